@@ -1,278 +1,142 @@
-//! Chooses the moves: the busiest rank hands a compact group of partitions to a rank with room,
-//! until no rank is above the target or the busiest cannot be relieved.
-//!
-//! This moves little more than the excess itself, so the job stands still as briefly as it can. No
-//! partition moves twice, which bounds the work.
+//! Makes rival plans from a sample: one that moves few partitions, and one that places them all afresh.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
 
-use stencil_model::PartitionId;
-use stencil_placement::Move;
+use stencil_model::Structure;
+use stencil_placement::{Move, Partitioner, Ranks, Rearrangement, SCATTER_PARTITIONS_MIN};
 use stencil_protocol::RankId;
 use stencil_protocol::worker::Loads;
 
-use crate::Situation;
-use crate::sample::{LONGEST_MAX, Sample, Share};
-use crate::speed::{self, Comparison};
+use crate::refine::{Draft, Model};
+use crate::sample::Sample;
+use crate::speed;
 use crate::window::Window;
 
-/// About how many partitions or ranks one call looks at, which keeps the leader's turns short.
-const EFFORT_PER_CALL: usize = 20_000;
-/// A rank may stay above the ideal time by this share.
-const TOLERANCE: f64 = 0.015;
-/// Besides its neighbours, the busiest rank may give to this many of the ranks with most room.
-const DISTANT_RECEIVERS: usize = 4;
-/// Room on a neighbour counts this many times, since giving to one cuts fewer links.
-const NEIGHBOUR_PREFERENCE: f64 = 2.0;
-/// A swap is chosen from this many partitions on each side.
-const SWAP_CANDIDATES: usize = 48;
+/// A machine is taken to send this many bytes of halos in a round trip, and to receive as many.
+const BYTES_PER_ROUND_TRIP: f64 = 256.0 * 1024.0;
+/// Scattering may add this share to a job's time, or the second once its load is suspected to move.
+const SCATTER_OVERHEAD_MAX: f64 = 0.035;
+const SCATTER_OVERHEAD_MOVING_MAX: f64 = 0.12;
 
-/// A plan in the making. Ranks are known by their index in the order of their answers.
-#[derive(Default)]
-pub(crate) struct Planner {
-    pub sample: Sample,
-    shares: Vec<Share>,
-    /// These are filled in this order, once every rank has answered.
-    comparisons: Vec<Vec<Comparison>>,
-    slowness: Vec<f64>,
-    /// The time that no rank should exceed, and the busiest rank's time before any move.
-    target_ms: f64,
-    before_ms: f64,
-    /// The partitions that have been given a new rank.
-    moved: BTreeMap<PartitionId, usize>,
-    /// The rank that is handing over a group, and the one that takes it.
-    giving: Option<(usize, usize)>,
-    /// How much the current call has done.
-    effort: usize,
+/// Work that takes time in proportion to a job's partitions, and so must not be done in the leader's
+/// turn. [`Planner::run`] may be called on any thread. Its balancer finds the result by itself.
+#[derive(Clone, Debug)]
+pub struct Planner {
+    pub(crate) structure: Arc<Structure>,
+    /// The ranks that may be given partitions, and every rank's account of those that it holds.
+    pub(crate) ranks: Ranks,
+    pub(crate) answers: BTreeMap<RankId, Loads>,
+    /// The time that the plans are to be good for.
+    pub(crate) window: Window,
+    pub(crate) round_trip_ms: f64,
+    pub(crate) is_scattered: bool,
+    /// Whether a compact job may be scattered, or a scattered one made compact.
+    pub(crate) may_change_style: bool,
+    /// Whether an earlier patch has been made, and so has not lasted.
+    pub(crate) is_patched: bool,
+    pub(crate) results: Sender<Vec<Plan>>,
 }
 
-/// What moving one partition would do.
-#[derive(Clone, Copy)]
-struct Offer {
-    partition: PartitionId,
-    bytes: u64,
-    /// By how much its rank's load would fall, and the receiver's rise.
-    relief_ms: f64,
-    added_ms: f64,
-    /// Its own time on the receiver.
-    time_ms: f64,
-    /// Its links to the receiver, less those to its own rank.
-    pull: f64,
-}
-
-/// The moves, and what they are expected to do.
+/// Some moves, and what they are expected to do.
+#[derive(Debug)]
 pub(crate) struct Plan {
-    pub moves: Vec<Move>,
+    pub patch: Rearrangement,
+    /// The patch that takes it back.
+    pub reversal: Rearrangement,
     /// The busiest rank's time for an iteration, before the moves and after them.
     pub before_ms: f64,
     pub after_ms: f64,
     /// The most that any one rank sends or receives.
-    pub transfer_bytes: u64,
-    /// The slowest rank's time if the job were scattered instead, which gives all the same work,
-    pub scattered_ms: f64,
-    /// and the share that cutting every link would add to that.
-    pub scattering_overhead: f64,
+    pub transfer_bytes: f64,
+    /// The share by which the most that any rank holds will grow.
+    pub bytes_growth: f64,
 }
 
 impl Planner {
-    /// Takes a rank's answer. Its load is taken from `window`.
-    pub fn add(&mut self, rank: RankId, loads: &Loads, window: &Window, now: &Situation) {
-        self.shares.push(self.sample.add(rank, loads, window, now));
+    /// Makes the plans, and passes them to the balancer, if that still wants them.
+    pub fn run(self) {
+        self.results.send(self.plans(&Sample::new(&self))).ok();
     }
 
-    /// Does a bounded amount of work, once every rank has answered. Returns the plan when it is
-    /// finished, which costs O(ranks + moves).
-    pub fn advance(&mut self) -> Option<Plan> {
-        self.effort = 0;
-        while self.effort < EFFORT_PER_CALL {
-            if let Some(share) = self.shares.get(self.comparisons.len()) {
-                self.effort += 8 * share.staying.len();
-                self.comparisons.push(speed::compare(&self.sample, share));
-            } else if self.slowness.is_empty() {
-                self.slowness = speed::solve(&self.comparisons);
-                self.before_ms = self.shares[self.busiest()].time_ms();
-                self.target_ms = self.ideal_ms() * (1.0 + TOLERANCE);
-            } else if let Some((from, to)) = self.giving.take() {
-                let is_over = self.shares[from].time_ms() > self.target_ms;
-                self.giving =
-                    (is_over && self.give(from, to, self.target_ms)).then_some((from, to));
-            } else if !self.relieve() {
-                return Some(self.plan());
-            }
+    fn plans(&self, sample: &Sample) -> Vec<Plan> {
+        let homes = Vec::from_iter(sample.tiles.iter().map(|tile| tile.home));
+        let model = self.model(sample, &homes);
+        let present = Draft::new(&model, &homes);
+        let refined = self.plan(&present, &Draft::new(&model, &homes).refined(), self.is_scattered);
+        let scatters = if self.may_change_style { self.should_scatter(&model) } else { self.is_scattered };
+        crate::debug::dump(format_args!("it {:.1} rtt {:.2} ideal {:.1} wire {:.3} link_bytes {:.0} overhead {:.3} cutmax {} slowness {:.2?} loads {:.1?} counts {:?}", self.window.iteration_ms(), self.round_trip_ms, model.ideal_ms, model.wire_ms, sample.link_bytes, sample.scattering_overhead(), present.max(|it| it.cut_links), model.slowness, Vec::from_iter(self.ranks.keys().map(|&a| self.window.load_ms(a))), Vec::from_iter(self.answers.values().map(|a| a.partitions.len())))); // XDEBUG
+        if scatters && self.is_scattered {
+            return vec![refined];
         }
-        None
+        // A scattered placement is not fitted to the present costs, since they are expected to change.
+        let draft = Draft::new(&model, &self.lay_out(&model, scatters));
+        let draft = if scatters { draft } else { draft.refined() };
+        let fresh = self.plan(&present, &draft, scatters);
+        if crate::debug::is("X_PLAN", "recut") && !self.is_patched { return vec![fresh]; } // XDEBUG
+        if crate::debug::is("X_PLAN", "refine") { return vec![refined]; } // XDEBUG
+        let is_rival = draft.fits() && fresh.after_ms < refined.before_ms.midpoint(refined.after_ms);
+        if is_rival { vec![fresh, refined] } else { vec![refined] }
     }
 
-    fn plan(&self) -> Plan {
-        let Self { shares, slowness, .. } = self;
-        let step = |(&partition, &to): (_, &usize)| Move { partition, to: shares[to].id };
-        let transfers = shares.iter().map(|share| share.sent_bytes.max(share.received_bytes));
-        let mean_speed = slowness.iter().map(|it| it.recip()).sum::<f64>() / slowness.len() as f64;
-        Plan {
-            moves: self.moved.iter().map(step).collect(),
-            before_ms: self.before_ms,
-            after_ms: shares[self.busiest()].time_ms(),
-            transfer_bytes: transfers.max().unwrap_or(0),
-            scattered_ms: self.target_ms
-                * mean_speed
-                * slowness.iter().copied().fold(0.0, f64::max),
-            scattering_overhead: self.sample.scattering_overhead(),
-        }
+    /// Whether the job's costs vary within ranks, and it can afford to have every link cut.
+    fn should_scatter(&self, Model { sample, latency_ms, ideal_ms, .. }: &Model) -> bool {
+        let is_uneven = sample.has_uneven_shares();
+        let may_move = is_uneven && (self.is_scattered || self.is_patched);
+        let overhead_max = if may_move { SCATTER_OVERHEAD_MOVING_MAX } else { SCATTER_OVERHEAD_MAX };
+        (is_uneven || self.is_scattered)
+            && sample.scattering_overhead() + latency_ms / ideal_ms < overhead_max
+            && sample.tiles.len() >= SCATTER_PARTITIONS_MIN * sample.ranks.len()
     }
 
-    /// How much work `rank` does in a unit of time.
-    fn power(&self, rank: usize) -> f64 {
-        self.shares[rank].cores() / self.slowness[rank]
+    fn model<'a>(&self, sample: &'a Sample, homes: &[usize]) -> Model<'a> {
+        let (slowness, latency_ms) = (speed::slowness(sample), sample.exchanges * self.round_trip_ms);
+        let mut model = Model { sample, slowness, latency_ms, ideal_ms: 0.0, wire_ms: 0.0 };
+        // No placement beats the work shared by power, or the costliest tile on the fastest rank.
+        let costs = Vec::from_iter((0..homes.len()).map(|tile| model.cost_ms(tile)));
+        let power: f64 = (0..sample.ranks.len()).map(|rank| model.power(rank)).sum();
+        let fastest = model.slowness.iter().copied().fold(f64::MAX, f64::min);
+        let even_ms = costs.iter().sum::<f64>() / power;
+        model.ideal_ms = costs.iter().map(|cost| cost * fastest).fold(even_ms, f64::max);
+        // The network is known to be at least as fast as the job has needed so far.
+        let proven_ms = self.window.iteration_ms() / Draft::new(&model, homes).max(|it| it.cut_links);
+        model.wire_ms =
+            proven_ms.min(sample.link_bytes / BYTES_PER_ROUND_TRIP * self.round_trip_ms);
+        model
     }
 
-    /// The least time that any placement allows: that of the work shared by the ranks' power, or
-    /// that of the costliest partition on the fastest rank.
-    fn ideal_ms(&self) -> f64 {
-        let ranks = || 0..self.shares.len();
-        let work: f64 = ranks().map(|rank| self.shares[rank].load_ms * self.power(rank)).sum();
-        let even_ms = work / ranks().map(|rank| self.power(rank)).sum::<f64>();
-        let fastest = self.slowness.iter().copied().fold(f64::MAX, f64::min);
-        let longest = |rank: usize| self.shares[rank].longest_ms / self.slowness[rank] * fastest;
-        ranks().map(longest).fold(even_ms, f64::max)
-    }
-
-    fn busiest(&self) -> usize {
-        best(0..self.shares.len(), |&rank| self.shares[rank].time_ms()).unwrap_or(0)
-    }
-
-    /// The time of the longest partition of `rank`, if that and not its load keeps it too busy.
-    fn overlong_ms(&self, rank: usize) -> Option<f64> {
-        let Share { longest_ms, load_ms, .. } = self.shares[rank];
-        (longest_ms > LONGEST_MAX * self.target_ms.max(load_ms)).then_some(longest_ms)
-    }
-
-    /// The rank at the other end of each of a partition's links.
-    fn peers(&self, partition: PartitionId) -> impl Iterator<Item = usize> {
-        let neighbours = self.sample.neighbours(self.sample.tile(partition));
-        neighbours.map(|(id, tile)| self.moved.get(&id).copied().unwrap_or(tile.home))
-    }
-
-    /// Makes the first move of a new group from the busiest rank, or else a swap. Returns false if
-    /// there is nothing more to do.
-    fn relieve(&mut self) -> bool {
-        let from = self.busiest();
-        let (time_ms, may_swap) = (self.shares[from].time_ms(), self.overlong_ms(from).is_none());
-        let receivers = if time_ms > self.target_ms { self.receivers(from) } else { Vec::new() };
-        self.effort += self.shares.len() + self.shares[from].staying.len();
-        // A receiver goes above the target only if no other has room.
-        [self.target_ms, time_ms * (1.0 - TOLERANCE)].into_iter().any(|limit_ms| {
-            let to = receivers.iter().find(|&&to| self.give(from, to, limit_ms));
-            self.giving = to.map(|&to| (from, to));
-            to.is_some() || (may_swap && receivers.iter().any(|&to| self.swap(from, to, limit_ms)))
-        })
-    }
-
-    /// The ranks that `from` might give to, the best first.
-    fn receivers(&self, from: usize) -> Vec<usize> {
-        let peers = self.shares[from].staying.iter().flat_map(|&partition| self.peers(partition));
-        let peers = BTreeSet::from_iter(peers.chain([from]));
-        let room = |rank: usize| (self.target_ms - self.shares[rank].load_ms) * self.power(rank);
-        let overlong_cost = self.overlong_ms(from).unwrap_or(0.0) / self.slowness[from];
-        let is_fast_enough = |&rank: &usize| overlong_cost * self.slowness[rank] <= self.target_ms;
-        let distant = (0..self.shares.len()).filter(|rank| !peers.contains(rank));
-        let mut ranks = Vec::from_iter(distant.filter(is_fast_enough));
-        if ranks.len() > DISTANT_RECEIVERS {
-            ranks.select_nth_unstable_by(DISTANT_RECEIVERS, |&a, &b| room(b).total_cmp(&room(a)));
-            ranks.truncate(DISTANT_RECEIVERS);
-        }
-        ranks.extend(peers.iter().filter(|&&rank| rank != from));
-        let merit = |rank: &usize| {
-            // Room beyond what `from` has to give only breaks ties.
-            let useful = room(*rank).min(room(from).abs()) + room(*rank) / 100.0;
-            if peers.contains(rank) { useful.max(useful * NEIGHBOUR_PREFERENCE) } else { useful }
+    /// The rank of each tile in a placement that ignores where they are now. A scattered one ignores
+    /// their costs too, since those are expected to change.
+    fn lay_out(&self, model: &Model, scatters: bool) -> Vec<usize> {
+        let (sample, structure) = (model.sample, &*self.structure);
+        let numbers = BTreeMap::from_iter(sample.ranks.iter().map(|it| it.0).zip(0..));
+        let cost = &|id| match scatters {
+            true => structure.cost_hint(id),
+            false => sample.indices.get(&id).map(|&tile| model.reserved_ms(model.cost_ms(tile))),
         };
-        ranks.sort_by(|a, b| merit(b).total_cmp(&merit(a)));
-        ranks
+        let speed = &|rank| model.slowness[numbers[&rank]].recip();
+        let moves = Partitioner { structure, ranks: &self.ranks, cost, speed, scatters }.plan().moves;
+        let owners = BTreeMap::from_iter(moves.iter().map(|it| (it.partition, numbers[&it.to])));
+        sample.tiles.iter().map(|tile| owners[&tile.id]).collect()
     }
 
-    /// What moving each of the partitions that `from` still holds to `to` would do.
-    fn offers(&self, from: usize, to: usize) -> impl Iterator<Item = Offer> {
-        self.shares[from].staying.iter().map(move |&partition| {
-            let (mut links, mut own, mut theirs) = (0.0, 0.0, 0.0);
-            for peer in self.peers(partition) {
-                links += 1.0;
-                own += f64::from(peer == from);
-                theirs += f64::from(peer == to);
-            }
-            let tile = self.sample.tile(partition);
-            let time_ms = tile.time_ms * self.slowness[to] / self.slowness[from];
-            let change_ms = |rank: usize, time_ms, inner: f64| {
-                let core_ms =
-                    self.sample.reserved_ms(time_ms) + (links - 2.0 * inner) * tile.link_ms;
-                core_ms / self.shares[rank].cores()
-            };
-            let (relief_ms, added_ms) =
-                (change_ms(from, tile.time_ms, own), change_ms(to, time_ms, theirs));
-            Offer { partition, bytes: tile.bytes, relief_ms, added_ms, time_ms, pull: theirs - own }
-        })
+    fn plan(&self, present: &Draft, draft: &Draft, scatters: bool) -> Plan {
+        let (sample, scatters) = (draft.model.sample, Some(scatters).filter(|&it| it != self.is_scattered));
+        let mut patch = Rearrangement { measured: true, scatters, ..Rearrangement::default() };
+        let mut reversal = Rearrangement { scatters: Some(self.is_scattered), ..patch.clone() };
+        let mut sent_and_received = vec![[0, 0]; sample.ranks.len()];
+        for (tile, &to) in sample.tiles.iter().zip(&draft.owners).filter(|(it, to)| it.home != **to)
+        {
+            patch.moves.push(Move { partition: tile.id, to: sample.ranks[to].0 });
+            reversal.moves.push(Move { partition: tile.id, to: sample.ranks[tile.home].0 });
+            sent_and_received[tile.home][0] += tile.bytes;
+            sent_and_received[to][1] += tile.bytes;
+        }
+        let transfer_bytes = sent_and_received.into_iter().flatten().max().unwrap_or(0) as f64;
+        let (before_ms, after_ms) = (present.peak_ms(), draft.peak_ms());
+        let bytes_growth = draft.max(|it| it.bytes) / present.max(|it| it.bytes) - 1.0;
+        crate::debug::dump(format_args!("cand moves {} before {before_ms:.1} after {after_ms:.1} cutmax {} growth {bytes_growth:.2} scatters {scatters:?}", patch.moves.len(), draft.max(|it| it.cut_links))); // XDEBUG
+        Plan { patch, reversal, before_ms, after_ms, transfer_bytes, bytes_growth }
     }
-
-    /// Moves one partition, if one leaves the receiver within `limit_ms`. It prefers those that keep
-    /// both shares compact, and then costly ones, which relieve most for their bytes.
-    fn give(&mut self, from: usize, to: usize, limit_ms: f64) -> bool {
-        let (giver, receiver) = (&self.shares[from], &self.shares[to]);
-        self.effort += giver.staying.len() + 1;
-        let offers = self.offers(from, to).filter(|offer| {
-            let has_room = receiver.load_ms + offer.added_ms <= limit_ms;
-            let is_overlong =
-                self.sample.tile(offer.partition).time_ms > LONGEST_MAX * self.target_ms;
-            let helps = match self.overlong_ms(from) {
-                // If no fast rank has room, one takes it anyway, and then gives away short ones.
-                Some(_) => is_overlong && (has_room || limit_ms > self.target_ms),
-                None => offer.relief_ms > 0.0 && has_room,
-            };
-            let fits = receiver.capacity.holds(receiver.bytes + offer.bytes);
-            helps && fits && offer.time_ms <= limit_ms
-        });
-        let typical_ms = giver.load_ms / giver.staying.len() as f64;
-        let chosen = best(offers, |offer| offer.pull + offer.relief_ms / typical_ms);
-        chosen.inspect(|&offer| self.accept(offer, from, to)).is_some()
-    }
-
-    /// Exchanges two partitions, if that leaves both ranks within `limit_ms`.
-    fn swap(&mut self, from: usize, to: usize, limit_ms: f64) -> bool {
-        self.effort += 8 * SWAP_CANDIDATES;
-        let returns = Vec::from_iter(self.offers(to, from).take(SWAP_CANDIDATES));
-        let outs = self.offers(from, to).take(SWAP_CANDIDATES);
-        let pairs = outs.flat_map(|out| returns.iter().map(move |&back| (out, back)));
-        let fits = |rank: usize, gained: Offer, lost: Offer| {
-            let Share { load_ms, bytes, capacity, .. } = self.shares[rank];
-            (load_ms + gained.added_ms - lost.relief_ms).max(gained.time_ms) <= limit_ms
-                && capacity.holds(bytes + gained.bytes - lost.bytes)
-        };
-        let pairs = pairs.filter(|&(out, back)| fits(to, out, back) && fits(from, back, out));
-        let chosen = best(pairs, |(out, back)| out.pull + back.pull);
-        let Some((out, back)) = chosen else { return false };
-        self.accept(out, from, to);
-        self.accept(back, to, from);
-        true
-    }
-
-    fn accept(&mut self, offer: Offer, from: usize, to: usize) {
-        self.moved.insert(offer.partition, to);
-        let giver = &mut self.shares[from];
-        giver.staying.retain(|&partition| partition != offer.partition);
-        let times = giver.staying.iter().map(|&partition| self.sample.tile(partition).time_ms);
-        giver.longest_ms = times.fold(giver.longest_received_ms, f64::max);
-        giver.load_ms -= offer.relief_ms;
-        giver.bytes -= offer.bytes;
-        giver.sent_bytes += offer.bytes;
-        let receiver = &mut self.shares[to];
-        receiver.longest_received_ms = receiver.longest_received_ms.max(offer.time_ms);
-        receiver.longest_ms = receiver.longest_ms.max(offer.time_ms);
-        receiver.load_ms += offer.added_ms;
-        receiver.bytes += offer.bytes;
-        receiver.received_bytes += offer.bytes;
-    }
-}
-
-/// The item with the highest score.
-fn best<T>(items: impl Iterator<Item = T>, score: impl Fn(&T) -> f64) -> Option<T> {
-    let scored = items.map(|item| (score(&item), item));
-    scored.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, item)| item)
 }

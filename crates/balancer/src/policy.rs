@@ -1,6 +1,8 @@
 //! Decides when to take a sample, and whether a plan is worth the time that its moves take.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
 
 use stencil_model::Structure;
 use stencil_placement::{Placement, Rearrangement};
@@ -11,7 +13,7 @@ use crate::plan::{Plan, Planner};
 use crate::trial::Trial;
 use crate::window::{History, Span, Watch, Window};
 
-/// A patch must promise to save at least this share of each iteration,
+/// A patch must promise to save this share of each iteration, beyond the wander of the job's pace,
 const GAIN_MIN: f64 = 0.02;
 /// and this many times its stall, since predictions are hopeful and it may have to be undone.
 const PAYBACK: f64 = 2.0;
@@ -21,7 +23,7 @@ const SAVING_MARGIN: f64 = 0.25;
 /// An imbalance is expected to last this many times as long as it has been seen.
 const PERSISTENCE: f64 = 2.0;
 /// The same for one that a job has had from its start, and for what its first patches leave of that.
-const PERSISTENCE_FROM_START: [f64; 3] = [24.0, 16.0, 4.0];
+const PERSISTENCE_FROM_START: [f64; 3] = [32.0, 16.0, 4.0];
 /// After the first patch, an imbalance must have lasted this many iterations.
 const PROOF_ITERATIONS: f64 = 16.0;
 /// In a scattered job it must have lasted this many, since most pass by themselves there.
@@ -30,21 +32,22 @@ const PROOF_ITERATIONS_SCATTERED: f64 = 64.0;
 const QUIET_PROOFS: f64 = 8.0;
 /// After a sample that led to nothing, a rise of the highest load by this factor justifies another.
 const NEW_LOAD: f64 = 1.1;
-/// A job is scattered only if that adds at most this share to its time, and moving everything takes
-/// at most this many iterations.
-const SCATTER_OVERHEAD_MAX: f64 = 0.035;
-const SCATTER_ITERATIONS_MAX: f64 = 8.0;
-/// With fewer partitions for each rank than this, a scattered share is too poor a sample.
-const SCATTER_PARTITIONS_MIN: usize = 4;
 /// Grants stay short for this many windows under a new placement, unless the highest load is below
 /// this multiple of the mean.
 const YOUNG_WINDOWS: u64 = 32;
 const EVEN_PEAK: f64 = 1.1;
-/// A sample that is not complete in this time is dropped.
-const SAMPLE_TIMEOUT_MS: f64 = 5e3;
-/// The rate of a transfer until one has been measured. Unlike a checkpoint, it has the network and
-/// the cores to itself.
+/// A sample that has led to no plans in this time is dropped.
+const SAMPLE_TIMEOUT_MS: f64 = 10e3;
+/// A rank that has been emptied can no longer be measured. It is tried again only for an imbalance
+/// that has lasted this long.
+const EMPTY_RANK_PROOF_MS: f64 = 60e3;
+/// The rate at which a rank sends or receives partitions. Unlike a checkpoint, a transfer has the
+/// network and the cores to itself.
 const TRANSFER_BYTES_PER_MS: f64 = 2.0 * ASSUMED_BYTES_PER_MS as f64;
+/// A job starts again only to avoid a transfer that would take at least this long,
+const RESTART_TRANSFER_MS_MIN: f64 = 750.0;
+/// and this many times as long as it has run.
+const RESTART_ADVANTAGE_MIN: f64 = 1.5;
 
 /// What the leader knows of a job at one moment.
 #[derive(Clone, Copy)]
@@ -52,7 +55,7 @@ pub struct Situation<'a> {
     /// The leader's clock.
     pub time_ms: f64,
     /// The job's partitions and links.
-    pub structure: &'a Structure,
+    pub structure: &'a Arc<Structure>,
     /// Where the partitions are, once every logged patch has taken effect.
     pub placement: &'a Placement,
     /// The iteration in which the last move takes effect, or in which the attempt began.
@@ -67,21 +70,30 @@ pub struct Situation<'a> {
     pub is_steady: bool,
     /// Whether a checkpoint is being written.
     pub is_saving: bool,
-    /// The size of all its partitions.
-    pub state_bytes: u64,
+    /// The share of the job's time that checkpoints take.
+    pub saving_share: f64,
+    /// For how long the job has run, set-up included, if it could still be run again from its start.
+    pub age_ms: Option<f64>,
+    /// The least round trip between two typical machines of the job.
+    pub round_trip_ms: f64,
     /// Whether the job has left it to Stencil to choose between compact and scattered regions.
-    pub may_scatter: bool,
+    pub is_style_free: bool,
 }
 
 /// What the balancer wants done.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub enum Advice {
     /// Ask every rank what its partitions cost, and pass the answers to [`Balancer::on_loads`].
     Sample,
+    /// Run this, on another thread.
+    Plan(Planner),
     /// Make a patch. It stays valid if the driver edits the graph meanwhile.
     Rearrange {
         /// The moves.
         plan: Rearrangement,
+        /// Whether to run the job again from its start under the new placement, so that there is no
+        /// state to send.
+        restarts: bool,
         /// Why, for the job's events.
         reason: String,
     },
@@ -92,19 +104,18 @@ pub enum Advice {
 pub struct Balancer {
     watch: Watch,
     placed: Placed,
-    /// The last patch, until it has taken effect,
-    transfer: Option<Transfer>,
-    /// and until it has paid for itself.
+    /// The last patch, until it has been judged.
     trial: Option<Trial>,
     /// How many plans it has advised.
     patches: usize,
     /// The fewest iterations for which an imbalance must have lasted. It doubles with each patch and
     /// halves in quiet times, so a load that moves faster than patches can follow is left alone.
     proof_iterations: f64,
-    /// It scatters a job at most once.
+    /// It scatters a job at most once, and then leaves its style alone.
     has_scattered: bool,
-    /// The rate at which a rank sends or receives partitions, once a patch has shown it.
-    bytes_per_ms: Option<f64>,
+    /// The share that the last patch to be undone lost. Its links had costs that nothing reports, so
+    /// later patches must promise at least half as much.
+    harm: f64,
 }
 
 /// What has been learnt under one placement. It is discarded when partitions move.
@@ -116,7 +127,7 @@ struct Placed {
     /// Whether it has been seen to be even, or is no longer young.
     is_settled: bool,
     inquiry: Option<Inquiry>,
-    /// The highest level of span, and the highest load, for which a sample has been taken.
+    /// The level of the last span for which a sample was taken, and the highest load of any.
     /// The next sample needs a longer span or a higher load, so futile samples become ever rarer.
     sampled: Option<(u32, f64)>,
 }
@@ -126,16 +137,9 @@ struct Inquiry {
     /// The imbalance that it is about.
     span: Span,
     since_ms: f64,
-    awaited: BTreeSet<RankId>,
-    planner: Planner,
-}
-
-/// A patch that has been advised, and what the job was doing then.
-struct Transfer {
-    bytes: f64,
-    since_ms: f64,
-    since_iteration: u64,
-    period_ms: f64,
+    answers: BTreeMap<RankId, Loads>,
+    /// Where the plans will come, once every rank has answered.
+    plans: Option<Receiver<Vec<Plan>>>,
 }
 
 impl Balancer {
@@ -145,24 +149,16 @@ impl Balancer {
     }
 
     /// Takes a rank's answer to [`Advice::Sample`].
-    pub fn on_loads(&mut self, rank: RankId, loads: &Loads, now: &Situation) {
-        if let Some(Inquiry { span, awaited, planner, .. }) = &mut self.placed.inquiry
-            && now.placement.contains(rank)
-            && awaited.remove(&rank)
-        {
-            planner.add(rank, loads, &span.recent, now);
+    pub fn on_loads(&mut self, rank: RankId, loads: &Loads) {
+        if let Some(inquiry) = self.placed.inquiry.as_mut().filter(|it| it.plans.is_none()) {
+            inquiry.answers.insert(rank, loads.clone());
         }
     }
 
-    /// Takes the least round trip between two typical machines of the job, after [`Advice::Sample`].
-    pub fn set_round_trip(&mut self, round_trip_ms: f64) {
-        let Some(inquiry) = &mut self.placed.inquiry else { return };
-        inquiry.planner.sample.round_trip_ms = round_trip_ms;
-    }
-
-    /// Learns of a rollback, after which only what is known of the machines still holds.
-    pub fn on_rollback(&mut self) {
-        (self.watch, self.placed, self.transfer, self.trial) = Default::default();
+    /// Learns of a rollback. The last patch stays on trial only if the rollback `is_for_patch`.
+    pub fn on_rollback(&mut self, is_for_patch: bool) {
+        (self.watch, self.placed) = Default::default();
+        self.trial.take_if(|_| !is_for_patch);
     }
 
     /// Whether a patch may follow soon. It would wait behind all that has been granted, so the
@@ -171,8 +167,7 @@ impl Balancer {
         !self.placed.is_settled || self.placed.inquiry.is_some()
     }
 
-    /// What to do now, if anything. It costs O(ranks) for each window, and a fixed effort while a
-    /// plan is being made.
+    /// What to do now, if anything. It costs O(ranks) at most.
     pub fn poll(&mut self, now: &Situation) -> Option<Advice> {
         let has_moved = now.placed_at != self.placed.iteration;
         if has_moved || now.iterations <= now.placed_at || !now.is_steady {
@@ -180,129 +175,136 @@ impl Balancer {
             self.watch.interrupt(now.iterations);
             return None;
         }
-        if let Some(transfer) = self.transfer.take() {
-            self.measure_rate(&transfer, now);
-        }
         self.placed.is_settled |= self.placed.windows == 0 && now.iterations > now.placed_at + 4;
+        self.placed.inquiry.take_if(|it| now.time_ms > it.since_ms + SAMPLE_TIMEOUT_MS);
         let advice = self.watch.poll(now).and_then(|window| self.on_window(&window, now));
-        advice.or_else(|| self.advance_plan(now))
+        advice.or_else(|| self.hand_to_planner(now)).or_else(|| self.decide(now))
     }
 
     fn on_window(&mut self, window: &Window, now: &Situation) -> Option<Advice> {
-        let is_even = window.relative_load(window.busiest()) < EVEN_PEAK;
+        let is_even = window.peak_ms() < EVEN_PEAK * window.mean_load_ms();
         self.placed.windows += 1;
         self.placed.is_settled = is_even || self.placed.windows > YOUNG_WINDOWS;
-        if let Some((plan, reason)) = self.trial.as_mut().and_then(|it| it.on_window(window)) {
-            self.proof_iterations *= 4.0;
-            return Some(Advice::Rearrange { plan, reason });
+        let spans = self.placed.history.add(window);
+        if let Some(everything) = spans.last().filter(|span| span.is_everything) {
+            if everything.whole.iterations > QUIET_PROOFS * self.proof_iterations {
+                self.proof_iterations /= 2.0;
+            }
+            if let Some(undoing) = self.judge(everything, now) {
+                return Some(undoing);
+            }
         }
-        self.trial.take_if(|trial| trial.is_over());
         // The longest span is the least noisy.
-        let mut spans = self.placed.history.add(window).into_iter().rev();
-        let span = spans.find(|span| self.is_worth_a_sample(span, now))?;
-        let (level, load_ms) = self.placed.sampled.unwrap_or_default();
-        self.placed.sampled = Some((level.max(span.whole.level), load_ms.max(span.peak_ms())));
-        let (awaited, planner) = (now.placement.ranks().collect(), Planner::default());
-        self.placed.inquiry = Some(Inquiry { span, since_ms: now.time_ms, awaited, planner });
+        let span = spans.into_iter().rfind(|span| self.is_worth_a_sample(span, now))?;
+        let highest_ms = self.placed.sampled.unwrap_or_default().1.max(span.peak_ms());
+        self.placed.sampled = Some((span.whole.level, highest_ms));
+        let (since_ms, answers) = (now.time_ms, BTreeMap::new());
+        self.placed.inquiry = Some(Inquiry { span, since_ms, answers, plans: None });
         Some(Advice::Sample)
     }
 
-    /// Whether the best imaginable patch for the imbalance of `span` would be made.
-    fn is_worth_a_sample(&mut self, span: &Span, now: &Situation) -> bool {
-        let (window, load_ms) = (&span.recent, span.peak_ms());
-        if span.is_everything && span.whole.iterations > QUIET_PROOFS * self.proof_iterations {
-            self.proof_iterations /= 2.0;
+    /// Ends the last patch's trial if `span` is long enough, and undoes the patch if that pays.
+    fn judge(&mut self, span: &Span, now: &Situation) -> Option<Advice> {
+        let trial = self.trial.take_if(|trial| trial.is_due(span))?;
+        if trial.gain(span) < GAIN_MIN {
+            // The prediction was wrong, so the next one needs more evidence than this verdict had.
+            self.proof_iterations = 2.0 * self.proof_iterations.max(span.whole.iterations);
         }
+        let (harm, Plan { reversal, transfer_bytes, .. }) = (trial.harm(span), trial.plan);
+        let (stall_ms, restarts) = stall(transfer_bytes, span, now);
+        let (moves, percent) = (reversal.moves.len(), harm * 100.0);
+        let reason =
+            format!("balancing: undoing the last {moves} moves, which lost {percent:.1}% or more");
+        let pays = self.profit_ms(harm, stall_ms, span, now) > 0.0;
+        self.harm = if pays { harm } else { self.harm };
+        pays.then_some(Advice::Rearrange { plan: reversal, restarts, reason })
+    }
+
+    /// Whether `span` shows a lasting imbalance, about which there is something new to learn.
+    fn is_worth_a_sample(&self, span: &Span, now: &Situation) -> bool {
+        let (window, load_ms) = (&span.recent, span.peak_ms());
         let scattered = if now.placement.is_scattered() { PROOF_ITERATIONS_SCATTERED } else { 0.0 };
         let margin = GAIN_MIN + span.noise + SAVING_MARGIN * window.saving_ms / window.wall_ms;
-        let is_proven = span.whole.iterations >= self.proof_iterations.max(scattered);
+        let is_proven = span.whole.iterations >= self.proof_iterations.max(scattered)
+            && span.excess > margin
+            && span.gain(load_ms, window.mean_load_ms()) > 0.0;
         let is_free = self.trial.as_ref().is_none_or(|trial| trial.is_outdated(load_ms))
             && self.placed.inquiry.is_none();
-        let is_new = self.placed.sampled.is_none_or(|(level, sampled_ms)| {
-            span.whole.level > level || load_ms > NEW_LOAD * sampled_ms
-        });
-        // At best the busiest rank sheds exactly its excess, and every rank then has the mean load.
-        let held = now.placement.partitions(span.busiest).len() as f64;
-        let held_bytes = now.state_bytes as f64 * held / now.structure.partitions().len() as f64;
-        let stall_ms = self.stall_ms(held_bytes * span.excess / (1.0 + span.excess), window);
-        // A rank with fewer partitions than cores takes longer than its load for each core suggests.
-        let sparsity = (now.placement.capacity(span.busiest).weight() as f64 / held).max(1.0);
-        let gain = span.gain(sparsity * load_ms, sparsity * window.mean_load_ms());
-        span.excess > margin
-            && is_proven
-            && is_free
-            && is_new
-            && self.pays(gain, stall_ms, span, now)
+        match self.placed.sampled {
+            // A job that began scattered is sampled once in any case, to see what that costs.
+            None if now.placement.is_scattered() && now.is_style_free && self.patches == 0 => true,
+            Some((level, highest_ms)) if span.whole.level <= level && load_ms <= NEW_LOAD * highest_ms => false,
+            _ => is_proven && is_free,
+        }
     }
 
-    fn advance_plan(&mut self, now: &Situation) -> Option<Advice> {
-        let is_late = |since_ms| now.time_ms > since_ms + SAMPLE_TIMEOUT_MS;
-        self.placed.inquiry.take_if(|it| !it.awaited.is_empty() && is_late(it.since_ms));
-        let inquiry = self.placed.inquiry.as_mut().filter(|it| it.awaited.is_empty())?;
-        let plan = inquiry.planner.advance()?;
-        self.placed.inquiry.take().and_then(|inquiry| self.decide(inquiry.span, plan, now))
-    }
-
-    /// Advises a patch if one pays: scattering if that is cheap, and otherwise the planner's moves.
-    fn decide(&mut self, span: Span, plan: Plan, now: &Situation) -> Option<Advice> {
-        let (window, ranks) = (&span.recent, now.placement.ranks().len());
-        let refined = (span.gain(plan.before_ms, plan.after_ms), plan.transfer_bytes as f64);
-        let even_gain = span.gain(plan.before_ms, plan.scattered_ms) - plan.scattering_overhead;
-        let scattered = (even_gain, now.state_bytes as f64 / ranks as f64);
-        let scatters = now.may_scatter
-            && !self.has_scattered
-            && now.structure.partitions().len() >= SCATTER_PARTITIONS_MIN * ranks
-            && scattered.0 > refined.0 / 2.0
-            && plan.scattering_overhead < SCATTER_OVERHEAD_MAX
-            && self.stall_ms(scattered.1, window) < SCATTER_ITERATIONS_MAX * window.period_ms();
-        let (gain, bytes) = if scatters { scattered } else { refined };
-        let (stall_ms, period_ms) = (self.stall_ms(bytes, window), window.period_ms());
-        if !self.pays(gain, stall_ms, &span, now) {
+    /// Asks for plans, once every rank has answered.
+    fn hand_to_planner(&mut self, now: &Situation) -> Option<Advice> {
+        let Inquiry { span, answers, plans, .. } = self.placed.inquiry.as_mut()?;
+        if !now.placement.ranks().all(|rank| answers.contains_key(&rank)) {
             return None;
         }
-        // A scattering is held to the planner's result too, so that a poor one blocks nothing.
-        let Plan { moves, after_ms: expected_ms, .. } = plan;
-        let refinement = Rearrangement { moves, measured: true, ..Rearrangement::default() };
-        let plan = if scatters { now.placement.scatter(now.structure) } else { refinement };
+        let uses_empty_ranks = self.patches == 0 || span.whole.wall_ms > EMPTY_RANK_PROOF_MS;
+        let is_used = |rank: &RankId| uses_empty_ranks || !now.placement.partitions(*rank).is_empty();
+        let ranks = now.placement.ranks().filter(is_used);
+        let (results, receiver) = mpsc::channel();
+        *plans = Some(receiver);
+        Some(Advice::Plan(Planner {
+            structure: now.structure.clone(),
+            ranks: ranks.map(|rank| (rank, now.placement.capacity(rank))).collect(),
+            answers: std::mem::take(answers),
+            window: span.recent.clone(),
+            round_trip_ms: now.round_trip_ms,
+            is_scattered: now.placement.is_scattered(),
+            may_change_style: now.is_style_free && !self.has_scattered,
+            is_patched: self.patches > 0,
+            results,
+        }))
+    }
+
+    /// Once the plans have come, advises the one that saves most time, if any saves enough.
+    /// Scattering goes first, since it also serves for the imbalances to come.
+    fn decide(&mut self, now: &Situation) -> Option<Advice> {
+        let plans = self.placed.inquiry.as_ref()?.plans.as_ref()?.try_recv().ok()?;
+        let span = self.placed.inquiry.take()?.span;
+        // A checkpoint takes as long as the fullest rank needs.
+        let gain = |it: &Plan| span.gain(it.before_ms, it.after_ms) - now.saving_share * it.bytes_growth;
+        let profit_ms = |it: &Plan| self.profit_ms(gain(it), stall(it.transfer_bytes, &span, now).0, &span, now);
+        plans.iter().for_each(|it| crate::debug::dump(format_args!("at {} gain {:.3} stall {:?} profit {:.0} noise {:.3} saving {:.3} wander {:.3} age {:?}", now.iterations, gain(it), stall(it.transfer_bytes, &span, now), profit_ms(it), span.noise, now.saving_share, self.placed.history.wander(), now.age_ms))); // XDEBUG
+        let merit = |it: &Plan| (it.patch.scatters == Some(true), profit_ms(it) as u64);
+        let mut plan = plans.into_iter().filter(|it| profit_ms(it) > 0.0).max_by_key(merit)?;
+        let (stall_ms, restarts) = stall(plan.transfer_bytes, &span, now);
         let reason = format!(
             "balancing: the busiest worker had {:.0}% more to do than the mean; {} moves{} should \
              save {:.1}% of each iteration, for a stall of {stall_ms:.0} ms",
             span.excess * 100.0,
-            plan.moves.len(),
-            if scatters { " to scatter the partitions" } else { "" },
-            gain * 100.0,
+            plan.patch.moves.len(),
+            plan.patch.scatters.map_or("", |yes| if yes { " to scatter it" } else { " to gather it" }),
+            gain(&plan) * 100.0,
         );
         self.patches += 1;
-        self.has_scattered |= scatters;
+        self.has_scattered |= plan.patch.scatters == Some(true);
         self.proof_iterations = (2.0 * self.proof_iterations).max(PROOF_ITERATIONS);
-        let (since_ms, since_iteration) = (now.time_ms, now.iterations);
-        self.transfer = Some(Transfer { bytes, since_ms, since_iteration, period_ms });
-        self.trial = Some(Trial::new(span, expected_ms, now.placement.reversal(&plan), stall_ms));
-        Some(Advice::Rearrange { plan, reason })
+        let patch = std::mem::take(&mut plan.patch);
+        self.trial = Some(Trial { plan, before: span, stall_ms });
+        Some(Advice::Rearrange { plan: patch, restarts, reason })
     }
 
-    /// Whether a patch saves enough, in the time for which the imbalance of `span` should last.
-    fn pays(&self, gain: f64, stall_ms: f64, span: &Span, now: &Situation) -> bool {
+    /// The time that a patch saves while the imbalance of `span` lasts, less what its stall must earn.
+    fn profit_ms(&self, gain: f64, stall_ms: f64, span: &Span, now: &Situation) -> f64 {
         let from_start = PERSISTENCE_FROM_START.get(self.patches).filter(|_| span.is_everything);
         let lasts_ms = from_start.unwrap_or(&PERSISTENCE) * span.whole.wall_ms;
         let left_ms = now.iterations_left.map(|left| left as f64 * span.recent.period_ms());
-        gain > GAIN_MIN && gain * lasts_ms.min(left_ms.unwrap_or(lasts_ms)) > PAYBACK * stall_ms
+        let saved_ms = gain * lasts_ms.min(left_ms.unwrap_or(lasts_ms));
+        if gain > GAIN_MIN.max(self.harm / 2.0) + self.placed.history.wander() { saved_ms - PAYBACK * stall_ms } else { 0.0 }
     }
+}
 
-    /// How long the job stands still for a patch in which one rank sends or receives `bytes`.
-    fn stall_ms(&self, bytes: f64, window: &Window) -> f64 {
-        bytes / self.bytes_per_ms.unwrap_or(TRANSFER_BYTES_PER_MS) + window.iteration_ms() / 2.0
-    }
-
-    /// Learns the rate of transfer from a patch that has just taken effect.
-    fn measure_rate(&mut self, transfer: &Transfer, now: &Situation) {
-        let iterations = now.iterations.saturating_sub(transfer.since_iteration);
-        let working_ms = iterations as f64 * transfer.period_ms;
-        let stall_ms = now.time_ms - transfer.since_ms - working_ms;
-        // A short transfer is lost in the noise of the iterations around it.
-        if transfer.bytes / TRANSFER_BYTES_PER_MS > working_ms / 2.0 {
-            self.bytes_per_ms = Some(transfer.bytes / stall_ms.max(working_ms / 8.0));
-            self.trial.iter_mut().for_each(|trial| trial.stall_ms = trial.stall_ms.max(stall_ms));
-        }
-    }
+/// The time that is lost to a patch in which one rank would send or receive `bytes`, and whether the
+/// job should start again instead, which loses the time that it has run.
+fn stall(bytes: f64, span: &Span, now: &Situation) -> (f64, bool) {
+    let transfer_ms = bytes / TRANSFER_BYTES_PER_MS + span.recent.iteration_ms() / 2.0;
+    if crate::debug::is("X_NO_RESTART", "1") { return (transfer_ms, false); } // XDEBUG
+    let is_quicker = |age_ms: &f64| transfer_ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * age_ms);
+    now.age_ms.filter(is_quicker).map_or((transfer_ms, false), |age_ms| (age_ms, true))
 }

@@ -1,146 +1,102 @@
 //! What each partition costs, and how the partitions are linked.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use rustc_hash::FxHashMap;
 use stencil_model::PartitionId;
 use stencil_placement::{Capacity, neighbours};
 use stencil_protocol::RankId;
-use stencil_protocol::worker::Loads;
 
-use crate::Situation;
-use crate::window::Window;
+use crate::Planner;
 
-/// A partition may take this many times as long as the other ranks need, before its rank counts as
-/// too slow for it. A rank that is emptied can no longer be measured.
-pub(crate) const LONGEST_MAX: f64 = 1.1;
 /// The core time that one halo takes at each end of a link between two ranks, apart from its bytes.
 const HALO_MS: f64 = 0.01;
 /// The rate at which one core sends halos and receives as many.
 const HALO_BYTES_PER_MS: f64 = 500e3;
+/// Partitions whose times differ by no more than this factor count as alike.
+const SPREAD_EVEN_MAX: f64 = 1.25;
 
-/// The ranks' answers about their partitions. Each is taken in as it arrives, at a cost in
-/// proportion to its own size.
-#[derive(Default)]
-pub(crate) struct Sample {
-    answers: usize,
-    tiles: FxHashMap<PartitionId, Tile>,
-    links: Vec<PartitionId>,
-    /// The least round trip between two typical machines of the job.
-    pub round_trip_ms: f64,
-    /// The mean load of a core, and the time that a partition waits for remote halos meanwhile.
-    period_ms: f64,
-    latency_ms: f64,
-    /// The time of all tasks in an iteration, and what cutting every link would add to it.
-    tasks_ms: f64,
-    all_links_ms: f64,
-}
-
-/// A partition as it was measured.
+/// A partition as it was measured. Tiles and ranks are known by their indices in the [`Sample`].
 pub(crate) struct Tile {
-    /// The rank that holds it, as an index in the order of their answers.
+    pub id: PartitionId,
+    /// The rank that holds it.
     pub home: usize,
     /// Its task time in an iteration on that rank. It is positive.
     pub time_ms: f64,
-    /// The core time that each of its links takes in an iteration if it leads to another rank.
-    pub link_ms: f64,
     /// The work that its driver expects of it, in any unit, or 1.
     pub hint: f64,
     pub bytes: u64,
-    links: Range<usize>,
+    /// The other end of each of its links.
+    pub links: Vec<usize>,
 }
 
-/// What a rank holds. The planner changes it move by move.
+/// All the ranks' answers, as one graph.
 #[derive(Default)]
-pub(crate) struct Share {
-    pub id: RankId,
-    pub capacity: Capacity,
-    /// The partitions that it had and still has.
-    pub staying: Vec<PartitionId>,
-    /// The time for its tasks and its halos in an iteration, divided by its cores.
-    pub load_ms: f64,
-    /// The longest time of any of its partitions, and of any that it has received.
-    pub longest_ms: f64,
-    pub longest_received_ms: f64,
-    pub bytes: u64,
-    pub sent_bytes: u64,
-    pub received_bytes: u64,
+pub(crate) struct Sample {
+    pub ranks: Vec<(RankId, Capacity)>,
+    pub tiles: Vec<Tile>,
+    pub indices: BTreeMap<PartitionId, usize>,
+    /// How many times a partition sends halos in an iteration,
+    pub exchanges: f64,
+    /// and how many bytes cross one link in each direction meanwhile.
+    pub link_bytes: f64,
 }
 
 impl Sample {
-    /// Takes the answer of rank `id`, and returns its share.
+    /// Partitions that the driver has removed since the answers, or added, are left out.
     ///
-    /// An answer covers only the last few iterations, so it decides only how the rank's load divides
-    /// among its partitions. The load itself is taken from `window`.
-    pub fn add(&mut self, id: RankId, loads: &Loads, window: &Window, now: &Situation) -> Share {
-        let home = self.answers;
-        self.answers += 1;
-        let measured = BTreeMap::from_iter(loads.partitions.iter().map(|it| (it.partition, it)));
-        let mean = |sum: f64| sum / measured.len().max(1) as f64;
-        let mean_ns = mean(measured.values().map(|load| load.iteration_ns as f64).sum());
-        let mean_bytes = mean(measured.values().map(|load| load.state_bytes as f64).sum());
-        let mut share = Share { id, capacity: now.placement.capacity(id), ..Share::default() };
-        let ms_per_ns = mean(window.load_ms(id) * share.cores()) / mean_ns.max(1.0);
-        let exchanges = f64::from(loads.exchanges_per_mille) / 1e3;
-        self.period_ms = window.mean_load_ms();
-        self.latency_ms = self.latency_ms.max(exchanges * self.round_trip_ms);
-        for &partition in now.placement.partitions(id) {
-            // The driver may have removed it from a rank that has answered, and added it again.
-            if self.tiles.contains_key(&partition) {
-                continue;
+    /// An answer covers only the last few iterations, so it decides only how a rank's load divides
+    /// among its partitions. The load itself is taken from the window.
+    pub fn new(Planner { structure, ranks, answers, window, .. }: &Planner) -> Self {
+        let (mut sample, mut halo_bytes) = (Self::default(), 0.0);
+        for (home, (&rank, &capacity)) in ranks.iter().enumerate() {
+            sample.ranks.push((rank, capacity));
+            let loads = &answers[&rank];
+            let total_ns: f64 = loads.partitions.iter().map(|load| load.iteration_ns as f64).sum();
+            let ms_per_ns = window.load_ms(rank) * capacity.weight() as f64 / total_ns.max(1.0);
+            let exchanges = f64::from(loads.exchanges_per_mille) / 1e3;
+            sample.exchanges = sample.exchanges.max(exchanges);
+            for load in &loads.partitions {
+                let (id, bytes) = (load.partition, load.state_bytes);
+                if structure.partitions().contains(&id) && !sample.indices.contains_key(&id) {
+                    let time_ms = load.iteration_ns as f64 * ms_per_ns + 1e-6;
+                    let hint = structure.cost_hint(id).filter(|&it| it > 0.0).unwrap_or(1.0);
+                    sample.indices.insert(id, sample.tiles.len());
+                    sample.tiles.push(Tile { id, home, time_ms, hint, bytes, links: Vec::new() });
+                    halo_bytes += exchanges * loads.exchange_bytes as f64;
+                }
             }
-            // A partition that the driver has only just added is taken to be like the others.
-            let load = measured.get(&partition);
-            let time_ms = load.map_or(mean_ns, |load| load.iteration_ns as f64) * ms_per_ns + 1e-6;
-            let bytes = load.map_or(mean_bytes as u64, |load| load.state_bytes);
-            let hint = now.structure.cost_hint(partition).filter(|&it| it > 0.0).unwrap_or(1.0);
-            let start = self.links.len();
-            self.links.extend(neighbours(now.structure, partition));
-            let (links, others) = (start..self.links.len(), self.links[start..].iter());
-            let cut = others.filter(|&&other| now.placement.owner(other) != Some(id)).count();
-            let halo_bytes = loads.exchange_bytes as f64 / links.len().max(1) as f64;
-            let link_ms = exchanges * (HALO_MS + halo_bytes / HALO_BYTES_PER_MS);
-            self.tasks_ms += time_ms;
-            self.all_links_ms += links.len() as f64 * link_ms;
-            self.tiles.insert(partition, Tile { home, time_ms, link_ms, hint, bytes, links });
-            share.staying.push(partition);
-            share.load_ms += (self.reserved_ms(time_ms) + cut as f64 * link_ms) / share.cores();
-            share.longest_ms = share.longest_ms.max(time_ms);
-            share.bytes += bytes;
         }
-        share
+        for tile in &mut sample.tiles {
+            tile.links
+                .extend(neighbours(structure, tile.id).filter_map(|id| sample.indices.get(&id)));
+        }
+        sample.link_bytes = halo_bytes / sample.link_ends().max(1.0);
+        sample
     }
 
-    /// A partition that is in the sample.
-    pub fn tile(&self, partition: PartitionId) -> &Tile {
-        &self.tiles[&partition]
+    /// The tile at the other end of each of a tile's links.
+    pub fn neighbours(&self, tile: &Tile) -> impl Iterator<Item = &Tile> {
+        tile.links.iter().map(|&index| &self.tiles[index])
     }
 
-    /// The other end of each of a partition's links.
-    pub fn neighbours(&self, tile: &Tile) -> impl Iterator<Item = (PartitionId, &Tile)> {
-        self.links[tile.links.clone()].iter().filter_map(|&id| Some((id, self.tiles.get(&id)?)))
+    /// The core time that a link between two ranks takes at each end, in an iteration.
+    pub fn link_ms(&self) -> f64 {
+        self.exchanges * HALO_MS + self.link_bytes / HALO_BYTES_PER_MS
     }
 
-    /// The core time to set aside for a partition that takes `time_ms`. One whose tasks and halos
-    /// do not fit in an iteration cannot also wait for a core, so it is given more than it uses.
-    pub fn reserved_ms(&self, time_ms: f64) -> f64 {
-        time_ms * ((time_ms.min(self.period_ms) + self.latency_ms) / self.period_ms).clamp(1.0, 1.5)
-    }
-
-    /// The share that would be added to the time of an iteration if every link were cut.
+    /// The share that would be added to the job's core time if every link were cut.
     pub fn scattering_overhead(&self) -> f64 {
-        self.all_links_ms / self.tasks_ms + self.latency_ms / self.period_ms
-    }
-}
-
-impl Share {
-    pub fn cores(&self) -> f64 {
-        self.capacity.weight() as f64
+        self.link_ends() * self.link_ms() / self.tiles.iter().map(|tile| tile.time_ms).sum::<f64>()
     }
 
-    /// A partition's tasks run one after another, so more cores do not shorten the longest.
-    pub fn time_ms(&self) -> f64 {
-        self.load_ms.max(self.longest_ms / LONGEST_MAX)
+    /// Whether the partitions of some rank differ in time, which no slow machine explains. An eighth
+    /// at either extreme is ignored. A rank lists its costliest partitions first.
+    pub fn has_uneven_shares(&self) -> bool {
+        let spread = |it: &[Tile]| it[it.len() / 8].time_ms / it[it.len() * 7 / 8].time_ms;
+        self.tiles.chunk_by(|a, b| a.home == b.home).any(|share| spread(share) > SPREAD_EVEN_MAX)
+    }
+
+    fn link_ends(&self) -> f64 {
+        self.tiles.iter().map(|tile| tile.links.len() as f64).sum()
     }
 }

@@ -7,52 +7,56 @@
 
 use std::collections::BTreeMap;
 
-use crate::sample::{Sample, Share, Tile};
+use crate::sample::{Sample, Tile};
 
 /// The assumption that a rank is of typical speed counts for as much as this many links.
 const PRIOR_WEIGHT: f64 = 0.2;
-/// Estimates err by about this much along coasts, so each is halved, but lowered by no more than this.
-const DISCOUNT_MAX: f64 = 0.1;
-/// A slope is taken from at most this many links, which covers a 3-D grid and bounds the cost of hubs.
-const SLOPE_LINKS_MAX: usize = 26;
+/// An estimate errs by at least this much, and by this share of the typical misfit of one link.
+const ERROR_MIN: f64 = 0.08;
+const ERROR_PER_MISFIT: f64 = 0.4;
 const SOLVER_SWEEPS: usize = 40;
 
-/// Says by how much a rank is slower than the rank `other`, on the evidence of `links` links.
-pub(crate) struct Comparison {
-    other: usize,
-    step: f64,
-    links: f64,
+/// Each rank's slowness, as a factor.
+pub(crate) fn slowness(sample: &Sample) -> Vec<f64> {
+    // Where costs are smooth, part of each step continues their slope. Where they are rough, slopes
+    // only add noise. Ignoring a slope biases the result, so it takes a much better fit to do that.
+    let slopes = Vec::from_iter(sample.tiles.iter().map(|tile| inward_slope(sample, tile)));
+    let (smooth, rough) = (fit(sample, &slopes), fit(sample, &vec![0.0; slopes.len()]));
+    crate::debug::dump(format_args!("smooth {smooth:.2?} rough {rough:.2?}")); // XDEBUG
+    let (misfit, slowness) = if smooth.0 < 1.5 * rough.0 { smooth } else { rough };
+    // An estimate that is smaller than its error is ignored.
+    let error = ERROR_MIN.max(ERROR_PER_MISFIT * misfit);
+    slowness.into_iter().map(|it| if it.abs() > error { it.exp() } else { 1.0 }).collect()
 }
 
-/// Compares the rank that holds `share` with each rank that it borders.
-pub(crate) fn compare(sample: &Sample, share: &Share) -> Vec<Comparison> {
-    let mut steps = BTreeMap::<usize, Vec<f64>>::new();
-    for tile in share.staying.iter().map(|&partition| sample.tile(partition)) {
-        let own_slope = inward_slope(sample, tile);
-        for (_, other) in sample.neighbours(tile).filter(|(_, other)| other.home != tile.home) {
-            // Part of the step continues the slope on either side, and so belongs to the costs.
-            let slope = (own_slope - inward_slope(sample, other)) / 2.0;
-            steps.entry(other.home).or_default().push(step(tile, other) - slope);
+/// The slownesses that best explain the steps at all borders, after the typical misfit of one link.
+fn fit(sample: &Sample, slopes: &[f64]) -> (f64, Vec<f64>) {
+    // For each rank, the steps in time over its links to each of the others.
+    let mut borders = vec![BTreeMap::<usize, Vec<f64>>::new(); sample.ranks.len()];
+    for (tile, own_slope) in sample.tiles.iter().zip(slopes) {
+        let links = sample.neighbours(tile).zip(&tile.links);
+        for (other, &index) in links.filter(|(other, _)| other.home != tile.home) {
+            let step = step(tile, other) - (own_slope - slopes[index]) / 2.0;
+            borders[tile.home].entry(other.home).or_default().push(step);
         }
     }
-    let summarise = |(other, mut steps): (usize, Vec<f64>)| {
-        steps.sort_by(f64::total_cmp);
-        let median = steps[steps.len() / 2].midpoint(steps[(steps.len() - 1) / 2]);
-        Comparison { other, step: median, links: steps.len() as f64 }
-    };
-    steps.into_iter().map(summarise).collect()
-}
-
-/// Each rank's slowness, as the factors that fit every rank's comparisons best in least squares.
-pub(crate) fn solve(comparisons: &[Vec<Comparison>]) -> Vec<f64> {
-    let mut slowness = vec![0.0; comparisons.len()];
-    for rank in (0..SOLVER_SWEEPS).flat_map(|_| 0..comparisons.len()) {
-        let terms = || comparisons[rank].iter();
-        let sum: f64 = terms().map(|it| it.links * (slowness[it.other] + it.step)).sum();
-        slowness[rank] = sum / terms().fold(PRIOR_WEIGHT, |weight, it| weight + it.links);
+    borders.iter_mut().flatten().for_each(|(_, steps)| steps.sort_by(f64::total_cmp));
+    let (mut slowness, mut misfits) = (vec![0.0; borders.len()], Vec::new());
+    for (rank, borders) in (0..SOLVER_SWEEPS).flat_map(|_| borders.iter().enumerate()) {
+        let (mut sum, mut weight) = (0.0, PRIOR_WEIGHT);
+        for (&other, steps) in borders {
+            let median = steps[steps.len() / 2].midpoint(steps[(steps.len() - 1) / 2]);
+            sum += steps.len() as f64 * (slowness[other] + median);
+            weight += steps.len() as f64;
+        }
+        slowness[rank] = sum / weight;
     }
-    let discounted = |it: f64| it - (it / 2.0).clamp(-DISCOUNT_MAX, DISCOUNT_MAX);
-    slowness.into_iter().map(|it| discounted(it).exp()).collect()
+    for (borders, own) in borders.iter().zip(&slowness) {
+        for (&other, steps) in borders {
+            misfits.extend(steps.iter().map(|step| (slowness[other] + step - own).powi(2)));
+        }
+    }
+    ((misfits.iter().sum::<f64>() / misfits.len() as f64).sqrt(), slowness)
 }
 
 /// By how much `tile` takes longer than `other`, beyond what their hints explain.
@@ -64,7 +68,7 @@ fn step(tile: &Tile, other: &Tile) -> f64 {
 /// The links along the border cancel in the sum.
 fn inward_slope(sample: &Sample, tile: &Tile) -> f64 {
     let (mut rise, mut outward_links) = (0.0, 0.0_f64);
-    for (_, other) in sample.neighbours(tile).take(SLOPE_LINKS_MAX) {
+    for other in sample.neighbours(tile) {
         if other.home == tile.home { rise += step(other, tile) } else { outward_links += 1.0 }
     }
     rise / outward_links.max(1.0)

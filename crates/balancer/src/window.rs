@@ -9,9 +9,14 @@ use crate::Situation;
 
 /// The shortest window. One also lasts at least as long as a grant.
 const WINDOW_MS: f64 = 50.0;
+/// The wander of a job's pace is taken from spans of at least this length. Each moves the estimate by
+/// this share of the difference, and counts as no more than this, since a real change is not noise.
+const WANDER_SPAN_MS_MIN: f64 = 1000.0;
+const WANDER_WEIGHT: f64 = 0.25;
+const WANDER_MAX: f64 = 0.1;
 
 /// Totals over some consecutive iterations.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Window {
     pub iterations: f64,
     pub wall_ms: f64,
@@ -21,7 +26,7 @@ pub(crate) struct Window {
     busy_ms: BTreeMap<RankId, f64>,
     /// The job's task time, divided by all its cores.
     mean_ms: f64,
-    /// The part of it that lies in windows during which a checkpoint was being written.
+    /// The part of it that lies in windows at whose end a checkpoint was being written.
     pub saving_ms: f64,
     /// It was merged from 2^level of the shortest windows.
     pub level: u32,
@@ -48,9 +53,9 @@ impl Window {
         self.busy_ms.get(&rank).unwrap_or(&self.mean_ms) / self.iterations
     }
 
-    /// The rank with the highest load.
-    pub fn busiest(&self) -> RankId {
-        self.busy_ms.iter().max_by(|a, b| a.1.total_cmp(b.1)).map_or(RankId(0), |(&rank, _)| rank)
+    /// The highest load of any rank.
+    pub fn peak_ms(&self) -> f64 {
+        self.busy_ms.values().copied().fold(0.0, f64::max) / self.iterations
     }
 
     /// The load of `rank` over the mean load.
@@ -75,12 +80,12 @@ pub(crate) struct Span {
     pub whole: Window,
     /// The best guide to what comes next: its second half, or all of it if `is_everything`.
     pub recent: Window,
-    /// The rank that exceeded the mean by most in both halves and in the newest window.
-    pub busiest: RankId,
-    /// The least share by which it did so.
+    /// The most by which one rank exceeded the mean in both halves and in the newest window, as a share.
     pub excess: f64,
     /// The typical change in a rank's relative load from one half to the other.
     pub noise: f64,
+    /// The time of an iteration in each half.
+    pub halves_ms: [f64; 2],
     /// Whether it covers all that has been measured under the present placement.
     pub is_everything: bool,
 }
@@ -111,28 +116,38 @@ impl Span {
 pub(crate) struct History {
     /// The oldest and longest first.
     windows: Vec<Window>,
+    wander: f64,
 }
 
 impl History {
+    /// The share by which the time of an iteration typically changes from one second to the next.
+    pub fn wander(&self) -> f64 {
+        self.wander
+    }
+
     /// Adds a window, and returns the spans that it completes, the shortest first. Costs O(ranks)
     /// on average.
     pub fn add(&mut self, newest: &Window) -> Vec<Span> {
         let (mut spans, mut recent) = (Vec::new(), newest.clone());
         while let Some(early) = self.windows.pop_if(|early| early.level == recent.level) {
-            let (mut busiest, mut peak, mut squares) = (newest.busiest(), 0.0, 0.0);
+            let (mut peak, mut squares) = (0.0_f64, 0.0);
             for &rank in recent.busy_ms.keys() {
                 let [first, second, last] =
                     [&early, &recent, newest].map(|w| w.relative_load(rank));
                 squares += (first - second).powi(2);
-                if first.min(second).min(last) > peak {
-                    (busiest, peak) = (rank, first.min(second).min(last));
-                }
+                peak = peak.max(first.min(second).min(last));
             }
             let noise = (squares / recent.busy_ms.len() as f64).sqrt();
+            let halves_ms = [early.iteration_ms(), recent.iteration_ms()];
             let (whole, is_everything) = (early.merged(&recent), self.windows.is_empty());
+            if whole.wall_ms > WANDER_SPAN_MS_MIN {
+                let change = (halves_ms[0] / halves_ms[1]).ln().abs().min(WANDER_MAX);
+                self.wander += WANDER_WEIGHT * (change - self.wander);
+            }
             let half = std::mem::replace(&mut recent, whole.clone());
             let recent = if is_everything { whole.clone() } else { half };
-            spans.push(Span { whole, recent, busiest, excess: peak - 1.0, noise, is_everything });
+            let excess = peak - 1.0;
+            spans.push(Span { whole, recent, excess, noise, halves_ms, is_everything });
         }
         self.windows.push(recent);
         spans
@@ -147,7 +162,6 @@ pub(crate) struct Watch {
     /// When the current window opened, and the count of committed iterations then.
     opened: Option<(f64, u64)>,
     iterations_seen: u64,
-    has_saved: bool,
 }
 
 #[derive(Default)]
@@ -193,14 +207,12 @@ impl Watch {
 
     /// Closes the current window if it is due, and opens the next. That costs O(ranks).
     pub fn poll(&mut self, now: &Situation) -> Option<Window> {
-        self.has_saved |= now.is_saving;
         let has_advanced = now.iterations > self.iterations_seen;
         self.iterations_seen = now.iterations;
         if !has_advanced || self.opened.is_some_and(|(at_ms, _)| now.time_ms < at_ms + WINDOW_MS) {
             return None;
         }
         let opened = self.opened.replace((now.time_ms, now.iterations));
-        let has_saved = std::mem::replace(&mut self.has_saved, now.is_saving);
         let mut window = Window { ungranted_ms: f64::MAX, ..Window::default() };
         let mut all_cores = 0.0;
         self.ranks.retain(|&rank, _| now.placement.contains(rank));
@@ -219,7 +231,7 @@ impl Watch {
         let (opened_ms, first_iteration) = opened?;
         window.iterations = now.iterations.checked_sub(first_iteration)? as f64;
         window.wall_ms = now.time_ms - opened_ms;
-        window.saving_ms = if has_saved { window.wall_ms } else { 0.0 };
+        window.saving_ms = if now.is_saving { window.wall_ms } else { 0.0 };
         window.mean_ms /= all_cores;
         (window.busy_ms.len() == now.placement.ranks().len() && window.mean_ms > 0.0)
             .then_some(window)

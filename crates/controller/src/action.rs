@@ -1,6 +1,7 @@
 //! What a controller is told besides messages, and what it asks for.
 
 use serde::Serialize;
+use stencil_balancer::Planner;
 use stencil_model::id_type;
 use stencil_protocol::Term;
 use stencil_protocol::client::{Reply, ToDriver};
@@ -38,6 +39,8 @@ pub enum Action {
     /// Find out whether a quorum still follows this term, and call
     /// [`on_confirmed`](crate::Controller::on_confirmed).
     Confirm(Term, Ticket),
+    /// Run this on another thread, since it may take long. It needs no answer.
+    Plan(Planner),
     /// Send a message.
     Send(ConnId, Outgoing),
     /// Hang up, after what was sent. It may name a connection that is closed already.

@@ -6,7 +6,7 @@ use stencil_model::{Change, Declaration, Edit, PartitionId, Structure};
 
 use crate::graph::neighbours;
 use crate::plan::Draft;
-use crate::{Patches, Placement, layout};
+use crate::{Partitioner, Patches, Placement};
 
 impl Placement {
     /// Applies a checked `change` to `structure`, and places any new partitions. The job must have
@@ -38,7 +38,7 @@ impl Placement {
             self.place(structure, &added);
             for partition in added {
                 let arrival = self.arrival(structure, partition, None);
-                patches.entry(self.owners[partition]).or_default().arrivals.push(arrival);
+                patches.entry(self.owners[&partition]).or_default().arrivals.push(arrival);
             }
         }
         for partition in relinked {
@@ -56,7 +56,9 @@ impl Placement {
             return;
         }
         let plan = if self.owners.is_empty() {
-            layout::first(structure, self, self.is_scattered)
+            let ranks = &self.ranks().map(|rank| (rank, self.capacity(rank))).collect();
+            let (cost, scatters) = (&|partition| structure.cost_hint(partition), self.is_scattered);
+            Partitioner { structure, ranks, cost, speed: &|_| 1.0, scatters }.plan()
         } else {
             let mut draft = Draft::new(self.planner(structure, &|_| 0));
             draft.adopt(orphans).expect("a partition of no known size fits anywhere");

@@ -1,7 +1,5 @@
 //! Who is linked to whom, over all topologies.
 
-use std::collections::BTreeSet;
-
 use stencil_model::{PartitionId, Structure, Topology};
 
 /// The other end of each link of `partition`. A neighbour comes once for each link.
@@ -53,22 +51,6 @@ impl Graph {
             starts.push(ends.len());
         }
         Self { partitions, starts, ends }
-    }
-
-    /// The graph with a vertex for each run, and one link between runs that have any. The runs hold
-    /// every vertex once. It has no `partitions`.
-    pub(crate) fn merged(&self, runs: &[&[usize]]) -> Self {
-        let mut owners = vec![0; self.len()];
-        for (owner, run) in (0..).zip(runs) {
-            run.iter().for_each(|&vertex| owners[vertex] = owner);
-        }
-        let (mut starts, mut ends) = (vec![0], Vec::new());
-        for (owner, run) in (0..).zip(runs) {
-            let peers = run.iter().flat_map(|&vertex| self.neighbours(vertex)).map(|v| owners[v]);
-            ends.extend(BTreeSet::from_iter(peers.filter(|&peer| peer != owner)));
-            starts.push(ends.len());
-        }
-        Self { partitions: Vec::new(), starts, ends }
     }
 
     /// The number of vertices.

@@ -8,7 +8,6 @@ mod error;
 mod follow;
 mod graph;
 mod layout;
-mod owners;
 mod placement;
 mod plan;
 mod rearrange;
@@ -18,7 +17,11 @@ mod tree;
 
 pub use error::PlacementError;
 pub use graph::neighbours;
+pub use layout::{Partitioner, is_worth_scattering};
 pub use placement::{Capacity, Patches, Placement, Ranks};
 pub use plan::Planner;
 pub use rearrange::{Move, Rearrangement};
 pub use share::*;
+
+/// With fewer partitions for each rank than this, a scattered share is too poor a sample of a job.
+pub const SCATTER_PARTITIONS_MIN: usize = 4;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use stencil_model::{PartitionId, Structure};
 
-use crate::{Patches, Placement, PlacementError, RankId, Ranks, Reroute, layout};
+use crate::{Patches, Placement, PlacementError, RankId, Ranks, Reroute};
 
 /// One partition's new owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,24 +71,6 @@ impl Placement {
             patches.entry(rank).or_default().branch = Some(self.tree.branch(rank));
         }
         Ok(self.seal(patches))
-    }
-
-    /// A plan that gives each rank an even sample of every region. It moves nearly every partition.
-    pub fn scatter(&self, structure: &Structure) -> Rearrangement {
-        let mut plan = layout::first(structure, self, true);
-        plan.moves.retain(|step| self.owner(step.partition) != Some(step.to));
-        Rearrangement { measured: true, scatters: Some(true), ..plan }
-    }
-
-    /// The plan that takes the moves of `plan` back, once they have been made.
-    pub fn reversal(&self, plan: &Rearrangement) -> Rearrangement {
-        let back = |step: &Move| Some(Move { to: self.owner(step.partition)?, ..*step });
-        Rearrangement {
-            moves: plan.moves.iter().filter_map(back).collect(),
-            measured: true,
-            scatters: plan.scatters.map(|_| self.is_scattered),
-            ..Rearrangement::default()
-        }
     }
 
     /// Notes that `rank` has its fair share of the work, however many partitions it holds.

@@ -20,7 +20,7 @@ impl Placement {
         fresh: &Ranks,
     ) -> Result<Patches, PlacementError> {
         self.check_ranks(lost, fresh)?;
-        let undone = self.owners.partitions().filter(|p| !structure.partitions().contains(p));
+        let undone = self.owners.keys().copied().filter(|p| !structure.partitions().contains(p));
         for partition in undone.collect::<Vec<_>>() {
             self.unassign(partition);
         }

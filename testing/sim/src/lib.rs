@@ -33,7 +33,7 @@ pub use ring::{fickle_ring, ring, ring_of_several_kernels};
 pub use run::{run, run_program};
 pub use setup::{
     BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LAYOUT_SEEDS,
-    LONE_LOSS_SEEDS, Setup,
+    LONE_LOSS_SEEDS, START_AGAIN_SEEDS, Setup,
 };
 pub use staggered::staggered_plate;
 pub use sweep::{Sweep, sweep};

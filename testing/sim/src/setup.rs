@@ -22,6 +22,10 @@ pub const LAYOUT_SEEDS: u64 = 990_000;
 /// policy: no cap on lost work, and an interval that Stencil chooses.
 pub const DEFAULT_POLICY_SEEDS: u64 = 10_000;
 
+/// From this seed on, every patch that the leader plans starts its job again if it can. Otherwise
+/// none would, since simulated partitions are quick to send.
+pub const START_AGAIN_SEEDS: u64 = 100 * LONE_LOSS_SEEDS;
+
 /// What stays the same throughout a run.
 #[derive(Clone, Debug)]
 pub struct Setup {

@@ -175,6 +175,7 @@ impl Rig {
                     self.leader.on_apply(decode(&command));
                     self.log.push(command);
                 }
+                Action::Plan(planner) => planner.run(),
                 Action::Confirm(term, ticket) => self.leader.on_confirmed(term, ticket, true),
                 Action::Send(conn, Outgoing::Worker(message)) => {
                     let message = encode(&message);

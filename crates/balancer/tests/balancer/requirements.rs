@@ -85,7 +85,7 @@ fn r4_checkpoints_and_stolen_time_move_nothing_in_an_even_job() {
 fn r5_a_rollback_is_not_followed_by_a_rebalance() {
     let mut run = start("ocean+shared", 8);
     let patches = run.until(600).patches.len();
-    run.balancer.on_rollback();
+    run.balancer.on_rollback(false);
     // Much later, a machine begins to lose CPU time, and that does move partitions.
     assert_eq!(run.until(900).patches.len(), patches, "{:?}", run.patches);
 }

@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::sync::Arc;
 
 use stencil_balancer::{Advice, Balancer, Situation};
-use stencil_model::PartitionId;
+use stencil_model::{PartitionId, Structure};
 use stencil_placement::{Capacity, Placement, RankId, neighbours};
 use stencil_protocol::worker::{Loads, PartitionLoad, Report};
 use stencil_protocol::{Assignment, Attempt, JobId, Position};
@@ -18,6 +19,8 @@ const GRANTS_AHEAD: u64 = 3;
 const TICK_MS: f64 = 10.0;
 /// How long a stolen CPU stays away.
 const STALL_MS: f64 = 9.0;
+/// How long a job takes to join its workers again and fill its fields.
+const RESTART_MS: f64 = 200.0;
 const TRANSFER_BYTES_PER_MS: f64 = 150e3;
 
 #[derive(Default)]
@@ -68,6 +71,8 @@ pub struct Run {
     pub patches: Vec<(f64, usize, String)>,
     /// How many partitions' costs have been sent to the leader.
     pub surveyed: usize,
+    /// The world's, in the form that the balancer can keep.
+    structure: Arc<Structure>,
     partitions: Vec<Partition>,
     workers: Vec<Worker>,
     events: BinaryHeap<Reverse<(u64, Event)>>,
@@ -105,6 +110,7 @@ impl Run {
         };
         let mut run = Self {
             partitions: world.structure.partitions().iter().map(partition).collect(),
+            structure: Arc::new(world.structure.clone()),
             workers: vec![Worker::default(); world.workers as usize],
             events: [Reverse((0, Event::Tick))].into(),
             balancer: Balancer::default(),
@@ -322,16 +328,18 @@ impl Run {
         self.at(self.now_ms + TICK_MS, Event::Tick);
         let now = Situation {
             time_ms: self.now_ms,
-            structure: &self.world.structure,
+            structure: &self.structure,
             placement: &self.placement,
             committed: Position(self.committed),
             placed_at: self.patched,
             iterations: self.committed,
             iterations_left: self.world.iterations.checked_sub(self.committed),
             is_steady: true,
-            may_scatter: !self.placement.is_scattered(),
+            is_style_free: true,
+            round_trip_ms: if self.world.is_shared { 1.3 } else { 0.02 },
+            saving_share: self.world.saving_s / 60.0 / 4.0,
+            age_ms: Some(self.now_ms + RESTART_MS).filter(|_| self.world.may_start_again),
             is_saving: self.world.is_saving(self.now_ms / 1e3),
-            state_bytes: self.world.partition_bytes * self.partitions.len() as u64,
         };
         if !self.is_balanced {
             return;
@@ -339,19 +347,42 @@ impl Run {
         match self.balancer.poll(&now) {
             None => {}
             Some(Advice::Sample) => {
-                self.balancer.set_round_trip(if self.world.is_shared { 1.3 } else { 0.02 });
                 for rank in self.placement.ranks() {
                     let loads = self.loads(rank);
                     self.surveyed += loads.partitions.len();
-                    self.balancer.on_loads(rank, &loads, &now);
+                    self.balancer.on_loads(rank, &loads);
                 }
             }
-            Some(Advice::Rearrange { plan, reason }) => {
+            Some(Advice::Plan(planner)) => planner.run(),
+            Some(Advice::Rearrange { plan, restarts, reason }) => {
                 self.placement.rearrange(&self.world.structure, &plan).unwrap();
                 self.patched = self.granted;
                 self.patches.push((self.now_ms / 1e3, plan.moves.len(), reason));
+                if restarts {
+                    self.start_again();
+                }
             }
         }
+    }
+
+    /// Drops all the work so far, and begins anew under the present placement.
+    fn start_again(&mut self) {
+        for (id, partition) in (0..).zip(&mut self.partitions) {
+            let neighbours = std::mem::take(&mut partition.neighbours);
+            let worker = self.placement.owner(PartitionId(id)).unwrap().index();
+            let halos = [neighbours.len(), 0];
+            *partition =
+                Partition { neighbours, worker, halos, is_taken: true, ..Partition::default() };
+        }
+        self.workers.fill(Worker::default());
+        self.compared_ms.fill(0.0);
+        (self.finished, self.busy_ms, self.events, self.mean_and_peak_ms) = Default::default();
+        (self.committed, self.patched, self.steps_over, self.work_ms) = Default::default();
+        (self.grant, self.granted) = (SHORT_GRANT, GRANTS_AHEAD * SHORT_GRANT);
+        self.balancer.on_rollback(true);
+        self.at(self.now_ms + TICK_MS, Event::Tick);
+        (0..self.partitions.len())
+            .for_each(|p| self.at(self.now_ms + RESTART_MS, Event::Arrived(p)));
     }
 
     fn loads(&self, rank: RankId) -> Loads {
@@ -364,8 +395,10 @@ impl Run {
             iteration_ns: (0..STAGES).map(|stage| ns(p, stage)).sum(),
             state_bytes: self.world.partition_bytes,
         };
+        let mut partitions = Vec::from_iter(held().map(load));
+        partitions.sort_by_key(|load| Reverse(load.iteration_ns));
         Loads {
-            partitions: held().map(load).collect(),
+            partitions,
             exchanges_per_mille: 1000 * STAGES as u32,
             exchange_bytes: self.world.exchange_bytes,
             ..Loads::default()

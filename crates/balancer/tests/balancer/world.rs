@@ -21,6 +21,8 @@ pub struct World {
     pub has_barriers: bool,
     /// Whether the driver edits the graph all the time, so that some patch is always in flight.
     pub is_edited: bool,
+    /// Whether the job could be run again from its start, rather than having come from a checkpoint.
+    pub may_start_again: bool,
     pub partition_bytes: u64,
     pub memory_bytes: u64,
     pub iterations: u64,
@@ -81,6 +83,7 @@ impl World {
             work: Box::new(|_, _, _| 2.0),
             has_barriers: false,
             is_edited: false,
+            may_start_again: false,
             partition_bytes: 1 << 20,
             memory_bytes: 32 << 30,
             iterations: 2000,
@@ -176,6 +179,7 @@ impl World {
         };
         match word {
             "edited" => self.is_edited = true,
+            "fresh" => self.may_start_again = true,
             "slowed" => self.slowness = slow_during(10.0, 20.0, 3.0),
             "slow" => self.slowness = slow_during(0.0, f64::MAX, 3.0),
             "crawling" => self.slowness = slow_during(0.0, f64::MAX, 10.0),

@@ -67,6 +67,7 @@ impl Turns {
                 Action::Confirm(term, ticket) => self.ask_log(|log| async move {
                     Input::Confirmed { term, ticket, held: log.confirm(term.0).await }
                 }),
+                Action::Plan(planner) => drop(tokio::task::spawn_blocking(|| planner.run())),
                 Action::Send(conn, mut message) => {
                     self.complete(&mut message);
                     if matches!(message, Outgoing::Reply(Reply::Opened(_))) {

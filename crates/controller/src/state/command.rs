@@ -126,7 +126,14 @@ pub enum JobOp {
         statements: Vec<Statement>,
     },
     /// Leave the queue, with these workers and these spares.
-    Start(Vec<WorkerInfo>, Vec<WorkerInfo>),
+    Start {
+        /// Its ranks.
+        workers: Vec<WorkerInfo>,
+        /// Those that it holds idle.
+        spares: Vec<WorkerInfo>,
+        /// The least round trip between two typical machines of its ranks.
+        round_trip_us: u32,
+    },
     /// Hold these spares in place of the others.
     Reserve(Vec<WorkerInfo>),
     /// Release the job's workers, and keep it out of the queue.
@@ -183,6 +190,9 @@ pub enum AttemptOp {
     Fetch(RetryKey, Fetch),
     /// Order a patch.
     Patch(Box<PlannedPatch>),
+    /// Change the placement, and run the job again from its start, so that no state need be sent.
+    /// If a checkpoint has begun meanwhile, it is an ordinary patch.
+    StartAgain(Box<PlannedPatch>),
     /// Order a checkpoint, written over about this many milliseconds, and whether it must be
     /// whole: with the fields that have not changed, too.
     Checkpoint(Box<Copysets>, u32, bool),

@@ -39,6 +39,8 @@ pub(crate) struct Job {
     pub started: bool,
     /// When it did.
     pub started_ms: u64,
+    /// The least round trip between two typical machines of those on which it started.
+    pub round_trip_us: u32,
     /// Whether it holds no workers and asks for none, until it is woken.
     pub is_suspended: bool,
     /// What it had declared when its workers were last found to have room.
@@ -96,6 +98,7 @@ impl Job {
             events: Events::default(),
             started: false,
             started_ms: time_ms,
+            round_trip_us: 0,
             is_suspended: false,
             admitted: Footprint::default(),
             allocation: Allocation::default(),
@@ -175,7 +178,9 @@ impl Job {
     pub(super) fn apply(&mut self, op: JobOp, cx: &mut Applying) {
         match op {
             JobOp::Issue { key, first, statements } => self.issue(key, first, statements, cx),
-            JobOp::Start(workers, spares) => self.start(workers, spares, cx),
+            JobOp::Start { workers, spares, round_trip_us } => {
+                self.start(workers, spares, round_trip_us, cx)
+            }
             JobOp::Reserve(spares) => self.allocation.reserve(spares),
             JobOp::Suspend { reason } => self.suspend(reason, cx),
             JobOp::Wake => self.is_suspended = false,
@@ -212,6 +217,7 @@ impl Job {
             }
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
             AttemptOp::Patch(patch) => drop(self.apply_patch(*patch, cx)),
+            AttemptOp::StartAgain(patch) => self.start_again(*patch, cx),
             AttemptOp::Checkpoint(copysets, deadline_ms, is_whole) => {
                 self.checkpoint(&copysets, deadline_ms, is_whole, cx)
             }

@@ -97,8 +97,8 @@ impl State {
             }
             Op::Job(id, mut op) => {
                 match &mut op {
-                    JobOp::Start(workers, _) if !self.are_free(id, workers) => return applying,
-                    JobOp::Start(_, spares) | JobOp::Reserve(spares) => {
+                    JobOp::Start { workers, .. } if !self.are_free(id, workers) => return applying,
+                    JobOp::Start { spares, .. } | JobOp::Reserve(spares) => {
                         spares.retain(|worker| self.is_free(id, &worker.name));
                     }
                     _ => {}

@@ -20,6 +20,10 @@ use super::history::Mark;
 pub(crate) struct Run {
     /// Whether the ranks have their shares. Until then, changes of structure make no orders.
     pub placed: bool,
+    /// When they were given them.
+    pub placed_ms: u64,
+    /// Whether the job started again only to take a new placement, and not because of a fault.
+    pub is_for_patch: bool,
     /// How far the history is sequenced, and the structure there.
     pub sequenced: Mark,
     pub structure: Arc<Structure>,

@@ -211,6 +211,7 @@ impl World {
     fn carry_out(&mut self, action: Action) {
         match action {
             Action::Propose(_, command) => self.unapplied.push_back(command),
+            Action::Plan(planner) => planner.run(),
             Action::Confirm(term, ticket) => {
                 self.controller.on_confirmed(term, ticket, self.has_quorum)
             }

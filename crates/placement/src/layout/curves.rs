@@ -1,7 +1,5 @@
 //! Orders for the tiles of a grid, in any number of dimensions.
 
-use std::collections::BTreeSet;
-
 use stencil_model::{Grid, PartitionId};
 
 use super::division::{Demand, Division};
@@ -18,25 +16,6 @@ impl Tiles {
     pub fn new(grid: &Grid, partitions: &[PartitionId]) -> Self {
         let points = partitions.iter().map(|&partition| grid.coordinates(partition)).collect();
         Self { extents: grid.tiles.to_vec(), points }
-    }
-
-    /// One tile for each run. Along each axis the runs' centres are numbered in order, so runs that
-    /// tile the grid make a grid again.
-    pub fn merged(&self, runs: &[&[usize]]) -> Self {
-        let (mut extents, mut points) = (Vec::new(), vec![Point::default(); runs.len()]);
-        for axis in 0..self.extents.len() {
-            let centre = |run: &&[usize]| {
-                let sum: u64 = run.iter().map(|&vertex| u64::from(self.points[vertex][axis])).sum();
-                sum / run.len().max(1) as u64
-            };
-            let centres: Vec<_> = runs.iter().map(centre).collect();
-            let distinct = Vec::from_iter(BTreeSet::from_iter(centres.iter().copied()));
-            for (point, centre) in points.iter_mut().zip(centres) {
-                point[axis] = distinct.partition_point(|&other| other < centre) as u32;
-            }
-            extents.push(distinct.len() as u32);
-        }
-        Self { extents, points }
     }
 
     /// Cross-sections for [`Self::strips`] that make each of `ranks` runs nearly a cube. A zero

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use stencil_model::{PartitionId, Structure};
+use stencil_model::{FieldId, KernelSource, PartitionId, Structure};
 
+use crate::SCATTER_PARTITIONS_MIN;
 use crate::graph::{Graph, neighbours};
 
 /// The weight of a partition of mean cost.
@@ -15,13 +16,37 @@ const HUB_DEGREE: usize = 3;
 /// A component has at least this many partitions for each rank, and this share of the job's.
 const COMPONENT_PER_RANK_MIN: usize = 2;
 const COMPONENT_SHARE_MIN: f64 = 0.1;
+/// A job may begin scattered if the round trip between its machines and its halos are within these.
+const SCATTER_ROUND_TRIP_US_MAX: u32 = 200;
+const SCATTER_HALO_BYTES_MAX: usize = 16 << 10;
+
+/// Whether cutting every link is likely to cost less than an uneven load would.
+///
+/// Any field may come to be exchanged, so the one with the largest halos counts. A job with a compiled
+/// kernel never qualifies, since its tasks may take less time than even a small halo does.
+pub fn is_worth_scattering(structure: &Structure, ranks: usize, round_trip_us: u32) -> bool {
+    let (schema, partitions) = (structure.schema(), structure.partitions());
+    let halo_bytes = |field| {
+        let partition = *partitions.first()?;
+        let interior = schema.tile(field, partition).map_or(0, |tile| tile.interior_bytes());
+        Some(schema.stored_bytes(field, partition)? - interior)
+    };
+    let largest = (0..schema.fields.len() as u32).map(FieldId).filter_map(halo_bytes).max();
+    round_trip_us <= SCATTER_ROUND_TRIP_US_MAX
+        && largest.unwrap_or(0) <= SCATTER_HALO_BYTES_MAX
+        && partitions.len() >= SCATTER_PARTITIONS_MIN * ranks
+        && schema.kernels.iter().all(|kernel| matches!(kernel.source, KernelSource::Python(_)))
+}
 
 /// A weight for each vertex, or `None` if they are all expected to cost the same.
 ///
-/// The driver's hints come first. Without any, in a graph with hubs, half of the work is taken to
+/// What is known of each one's `cost` comes first. With nothing known, in a graph with hubs, half of the work is taken to
 /// be in proportion to the links.
-pub(super) fn weights(structure: &Structure, graph: &Graph) -> Option<Vec<u64>> {
-    let hints: Vec<_> = graph.partitions.iter().map(|&p| structure.cost_hint(p)).collect();
+pub(super) fn weights(
+    graph: &Graph,
+    cost: impl Fn(PartitionId) -> Option<f64>,
+) -> Option<Vec<u64>> {
+    let hints: Vec<_> = graph.partitions.iter().map(|&partition| cost(partition)).collect();
     let (hinted, total) = (hints.iter().flatten().count(), hints.iter().flatten().sum::<f64>());
     let degrees = || (0..graph.len()).map(|vertex| graph.neighbours(vertex).len());
     let links: usize = degrees().sum();

@@ -1,56 +1,92 @@
-//! Compact placement. Each method puts the partitions in an order, which is cut into one run for
+//! Places a whole job. Each method puts the partitions in an order, which is cut into one run for
 //! each rank. They are all cheap, so all are tried, and the one that needs the least traffic wins.
 
 mod bisect;
 mod curves;
 mod division;
 mod estimates;
-mod machines;
+
+use std::collections::BTreeMap;
 
 use stencil_model::{PartitionId, Structure, Topology};
 
 use self::curves::Tiles;
 use self::division::{Demand, Division};
+pub use self::estimates::is_worth_scattering;
 use crate::graph::Graph;
-use crate::{Move, Placement, Rearrangement};
+use crate::{Move, RankId, Ranks, Rearrangement};
 
-/// Places every partition of `structure`. Each rank gets a part of the estimated work of each
-/// component, in proportion to its cores. The plan is `measured` if partitions differ in weight.
-pub(crate) fn first(structure: &Structure, placement: &Placement, scatters: bool) -> Rearrangement {
-    let mut plan = Rearrangement::default();
-    for component in estimates::components(structure, placement.ranks().len()) {
-        place(structure, component, placement, scatters, &mut plan);
-    }
-    plan
+/// A rank's share of the work for each core of typical speed.
+const SHARE_PER_CORE: f64 = 1024.0;
+
+/// A request to place every partition of a job, wherever it is now.
+pub struct Partitioner<'a> {
+    /// The job's partitions and links.
+    pub structure: &'a Structure,
+    /// The workers that are to hold them.
+    pub ranks: &'a Ranks,
+    /// The work of a partition in any unit, if it has been measured or hinted.
+    pub cost: &'a dyn Fn(PartitionId) -> Option<f64>,
+    /// The speed of a rank's cores, relative to typical ones.
+    pub speed: &'a dyn Fn(RankId) -> f64,
+    /// Whether each rank is to hold an even sample of every region, rather than a compact one.
+    pub scatters: bool,
 }
 
-fn place(
-    structure: &Structure,
-    partitions: Vec<PartitionId>,
-    placement: &Placement,
-    scatters: bool,
-    plan: &mut Rearrangement,
-) {
-    let graph = Graph::new(structure, partitions);
-    let tiles = tiles(structure, &graph);
-    let (ranks, machines) = machines::group(placement);
-    let shares: Vec<_> = ranks.iter().map(|&id| placement.capacity(id).weight()).collect();
-    let weights = estimates::weights(structure, &graph);
-    plan.measured |= weights.is_some();
-    let weights = weights.unwrap_or_else(|| vec![1; graph.len()]);
-    let demand = Demand::new(&weights, &shares);
-    let division = match scatters {
-        true => demand.cut(scatter(structure, &graph, shares.len()).concat()),
-        false => best_division(&graph, tiles.as_ref(), has_graph(structure), &demand),
-    };
-    let mut runs: Vec<_> = division.runs().collect();
-    let are_alike = shares.iter().all(|&share| share == shares[0]);
-    if !scatters && are_alike && (2..ranks.len()).contains(&machines.len()) {
-        let dealt = machines::arrange(&graph, tiles.as_ref(), &runs, &machines);
-        runs = dealt.into_iter().map(|run| runs[run]).collect();
+/// A rank, and its share of the work relative to the others'.
+type Claim = (RankId, u64);
+
+impl Partitioner<'_> {
+    /// Gives each rank a part of each component's work, in proportion to its cores and their speed.
+    /// The plan is `measured` if partitions differ in weight. Costs O(job × log job).
+    pub fn plan(&self) -> Rearrangement {
+        // A halo that stays on its machine costs a fraction of one that leaves it, so compact regions
+        // are cut for machines first, and each of those for its machine's ranks.
+        let (mut numbers, mut machines) = (BTreeMap::new(), Vec::<Vec<Claim>>::new());
+        for (&rank, capacity) in self.ranks {
+            let share = capacity.weight() as f64 * SHARE_PER_CORE * (self.speed)(rank);
+            let machine = Some(capacity.machine).filter(|_| !self.scatters);
+            let number = *numbers.entry(machine).or_insert(machines.len());
+            machines.resize(machines.len().max(number + 1), Vec::new());
+            machines[number].push((rank, share.ceil() as u64));
+        }
+        let mut plan = Rearrangement::default();
+        for component in estimates::components(self.structure, self.ranks.len()) {
+            let graph = Graph::new(self.structure, component);
+            let weights = estimates::weights(&graph, self.cost);
+            plan.measured |= weights.is_some();
+            self.place(&graph, &weights.unwrap_or(vec![1; graph.len()]), &machines, &mut plan);
+        }
+        plan
     }
-    for (to, run) in ranks.into_iter().zip(runs) {
-        plan.moves.extend(run.iter().map(|&v| Move { partition: graph.partitions[v], to }));
+
+    /// Divides `graph` among `groups` of ranks, and each group's part among its ranks.
+    fn place(
+        &self,
+        graph: &Graph,
+        weights: &[u64],
+        groups: &[Vec<Claim>],
+        plan: &mut Rearrangement,
+    ) {
+        let total = |group: &Vec<Claim>| group.iter().map(|&(_, share)| share).sum();
+        let demand = Demand::new(weights, &Vec::from_iter(groups.iter().map(total)));
+        let (structure, tiles) = (self.structure, tiles(self.structure, graph));
+        let division = match self.scatters && groups.len() > 1 {
+            true => demand.cut(scatter(structure, graph, groups.len()).concat()),
+            false => best_division(graph, tiles.as_ref(), has_graph(structure), &demand),
+        };
+        for (group, run) in groups.iter().zip(division.runs()) {
+            let mut run = run.to_vec();
+            run.sort_unstable();
+            let partitions = run.iter().map(|&vertex| graph.partitions[vertex]);
+            if let [(to, _)] = group[..] {
+                plan.moves.extend(partitions.map(|partition| Move { partition, to }));
+                continue;
+            }
+            let weights = Vec::from_iter(run.iter().map(|&vertex| weights[vertex]));
+            let ranks = Vec::from_iter(group.iter().map(|&claim| vec![claim]));
+            self.place(&Graph::new(structure, partitions.collect()), &weights, &ranks, plan);
+        }
     }
 }
 

@@ -49,7 +49,7 @@ impl Planner<'_> {
             idle_turns = if shuffle.trade(giver, next, left > 1) { 0 } else { idle_turns + 1 };
             if idle_turns == 2 * ranks {
                 let mut staying =
-                    placement.owners.partitions().filter(|&p| !shuffle.draft.is_moved(p));
+                    self.structure.partitions().iter().copied().filter(|&p| !shuffle.draft.is_moved(p));
                 return Err(PlacementError::NoRoom(staying.next().unwrap_or_default()));
             }
         }

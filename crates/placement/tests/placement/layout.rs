@@ -152,8 +152,12 @@ fn every_worker_gets_a_share_of_each_component_but_small_subsets_change_nothing(
 #[test]
 fn a_scattered_job_gives_every_rank_a_sample_of_each_region_and_of_new_partitions() {
     let mut job = Job::grid(&[16, 16], 8);
-    let (compact, plan) = (job.placement.clone(), job.placement.scatter(&job.structure));
-    let reversal = job.placement.reversal(&plan);
+    let (compact, structure) = (job.placement.clone(), &job.structure);
+    let [plan, reversal] = [true, false].map(|scatters| {
+        let (ranks, cost, speed) = (&ranks(0..8), &|_| None, &|_| 1.0);
+        let plan = Partitioner { structure, ranks, cost, speed, scatters }.plan();
+        Rearrangement { scatters: Some(scatters), ..plan }
+    });
     job.apply(&plan);
     assert_eq!(job.counts(), (32, 32));
     let is_in_corner = |id: &&PartitionId| id.0 % 16 < 8 && id.0 / 16 < 8;

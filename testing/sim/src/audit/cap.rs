@@ -57,6 +57,10 @@ impl Work {
                 let (saved, is_excused) = (self.saved, self.is_excused);
                 *self = Self { attempt, saved, is_excused, ..Self::default() };
             }
+            EventKind::Patched { ref reason, .. } if reason.contains("starts again") => {
+                let (attempt, is_excused) = (self.attempt.next(), self.is_excused);
+                *self = Self { attempt, is_excused, ..Self::default() };
+            }
             _ => {}
         }
     }

@@ -251,6 +251,9 @@ fn describe(event: &Event) -> &'static str {
         }
         EventKind::Resumed { .. } if event.iteration.0 == 0 => "a rollback to the start",
         EventKind::Resumed { .. } => "a rollback to a checkpoint",
+        EventKind::Patched { reason, .. } if reason.contains("starts again") => {
+            "a patch starts its job again"
+        }
         EventKind::Patched { reason, .. } if reason.contains("user") => "a patch for a move",
         EventKind::Patched { reason, .. } if reason.contains("graph") => "a patch for an edit",
         EventKind::Patched { reason, .. } if reason.contains("joined") => "a patch for new workers",

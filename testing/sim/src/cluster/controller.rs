@@ -9,7 +9,7 @@ use stencil_protocol::worker::{Order, ToWorker};
 use stencil_protocol::{Term, status};
 
 use crate::network::{ConnectionId, Incoming, Service, decode};
-use crate::{Entry, Host, MS, Micros, Moment, Pid, Role, SECOND, World};
+use crate::{Entry, Host, MS, Micros, Moment, Pid, Role, SECOND, START_AGAIN_SEEDS, World};
 
 const PORT: u16 = 7000;
 /// The wall clock when a simulation begins.
@@ -145,8 +145,15 @@ impl World {
                 {
                     *drained |= self.now < self.forced_drains_at;
                 }
+                if self.setup.seed >= START_AGAIN_SEEDS
+                    && let Op::Attempt { op, .. } = &mut command.op
+                    && let AttemptOp::Patch(patch) = op
+                {
+                    *op = AttemptOp::StartAgain(patch.clone());
+                }
                 self.propose(pid, term, &command);
             }
+            Action::Plan(planner) => planner.run(),
             Action::Confirm(term, ticket) => self.confirm(pid, term, ticket),
             Action::Send(conn, Outgoing::Reply(reply)) => {
                 if let Reply::Opened(_) = reply {

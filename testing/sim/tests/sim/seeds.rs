@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use stencil_sim::{
     BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LAYOUT_SEEDS,
-    LONE_LOSS_SEEDS, Setup, run, sweep,
+    LONE_LOSS_SEEDS, START_AGAIN_SEEDS, Setup, run, sweep,
 };
 
 /// Rare paths, and how often the seeds must reach each: about a third of what they do.
@@ -127,6 +127,12 @@ fn branches_breaks_and_histories_keep_every_promise() {
 fn programs_with_every_order_of_axes_and_padded_views_keep_every_promise() {
     let paths = [("a partition moves", 200), ("a rollback to a checkpoint", 40)];
     check_seeds(LAYOUT_SEEDS..LAYOUT_SEEDS + 200, &paths);
+}
+
+#[test]
+fn patches_that_start_a_job_again_keep_every_promise() {
+    let paths = [("a patch starts its job again", 50)];
+    check_seeds(START_AGAIN_SEEDS..START_AGAIN_SEEDS + 400, &paths);
 }
 
 #[test]

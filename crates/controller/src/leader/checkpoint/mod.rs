@@ -54,8 +54,8 @@ impl Checkpointer {
         self.saved = job.manifest.saved();
         match &mut self.schedule {
             _ if !job.is_running() => self.schedule = None,
-            Some(schedule) => schedule.on_rollback(now.ms),
-            None => {
+            Some(schedule) if !job.run.is_for_patch => schedule.on_rollback(now.ms),
+            _ => {
                 let since = |began_ms| now.wall_ms.saturating_sub(began_ms);
                 let age_ms = since(job.saved.as_ref().map_or(job.started_ms, |it| it.began_ms));
                 let schedule = self.schedule.insert(Schedule::new(&job.spec, now.ms, age_ms));
@@ -68,6 +68,11 @@ impl Checkpointer {
                 );
             }
         }
+    }
+
+    /// The share of the job's time that checkpoints are expected to take.
+    pub fn cost_share(&self) -> f64 {
+        self.schedule.as_ref().map_or(0.0, Schedule::cost_share)
     }
 
     /// Brings the unsaved work up to date. Call it whenever workers may have gained or finished

@@ -55,7 +55,7 @@ impl Leader {
         let (before, attempt) = (led.ranks.attempt(), job.is_running().then_some(job.attempt));
         if attempt != before {
             if before.is_some() {
-                led.balancer.on_rollback();
+                led.balancer.on_rollback(job.run.is_for_patch);
             }
             let was_futile = !std::mem::take(&mut led.committer).has_advanced();
             led.recovery.on_new_attempt(before.is_some() && was_futile);
@@ -118,8 +118,9 @@ impl Leader {
         if led.ranks.attempt().is_some() {
             self.review_checkpoints(state, job);
             self.review_recovery(state, job);
-            let JobCoordinator { balancer, ranks, .. } = self.jobs.touch(job.id);
-            balance::review(balancer, job, ranks, &self.registry, now, &mut self.out);
+            if job.spec.balance {
+                balance::review(self.jobs.touch(job.id), job, now, &mut self.out);
+            }
         }
     }
 

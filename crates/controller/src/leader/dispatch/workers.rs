@@ -4,7 +4,6 @@ use stencil_protocol::Assignment;
 use stencil_protocol::worker::{self, FromWorker, ToWorker, WorkerFault};
 
 use crate::leader::Leader;
-use crate::leader::job::balance;
 use crate::state::Job;
 use crate::{ConnId, State};
 
@@ -91,7 +90,7 @@ impl Leader {
                     load.state_bytes = load.state_bytes.min(MEASURE_MAX);
                 }
                 led.load_cache.on_loads(rank, &loads, now.ms);
-                led.balancer.on_loads(rank, &loads, &balance::situation(job, &led.ranks, now, out));
+                led.balancer.on_loads(rank, &loads);
             }
             FromWorker::Waits(_, waits) => self.inquiries.on_waits(assignment, waits),
             _ => {} // The others name no assignment.

@@ -192,8 +192,9 @@ impl Ledger {
             None => return,
         }
         if std::mem::replace(&mut self.attempt, attempt).is_some_and(|a| Some(a) != attempt) {
-            return self.end_attempt(attempt.is_some());
+            return self.end_attempt(attempt.is_some() && !run.is_for_patch);
         }
+        self.open.is_for_patch = run.is_for_patch;
         let is_missing = now.has_heard_all() && run.placed && !ranks.absent().is_empty();
         self.open.has_fault |= is_missing || ranks.are_held_back();
         // The first patch only hands out the shares.

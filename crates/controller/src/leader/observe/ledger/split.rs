@@ -23,6 +23,8 @@ pub(super) struct Window {
     pub blocks: u64,
     /// How many of those an earlier attempt had committed.
     pub blocks_again: u64,
+    /// Whether they ran again to take a new placement, and not because of a fault.
+    pub is_for_patch: bool,
     /// Whether a rank was missing, or being restored.
     pub has_fault: bool,
     /// Whether a checkpoint was being written, or partitions were moving.
@@ -91,7 +93,9 @@ impl Window {
         };
         self.blame_events(&mut time, baseline);
         let again = time.scaled(self.blocks_again as f64 / self.blocks.max(1) as f64);
-        time - again + CoreTime { recovery: again.total(), spares: self.spares, ..<_>::default() }
+        time = time - again + CoreTime { spares: self.spares, ..<_>::default() };
+        *(if self.is_for_patch { &mut time.checkpoints_and_moves } else { &mut time.recovery }) += again.total();
+        time
     }
 
     fn blame_events(&self, time: &mut CoreTime, baseline: &mut Baseline) {
