@@ -38,6 +38,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [first-placement.md](first-placement.md): strips and bisection beat a Hilbert curve; try several orders and keep the best.
 - [patch-cost.md](patch-cost.md): what a patch costs beside a rebuild, and where the time goes.
 - [refining-balancer.md](refining-balancer.md): the present balancer, chosen on separate machines; speeds from neighbouring tiles beat a probe, and handing over groups beats cutting again.
+- [placing-by-measurement.md](placing-by-measurement.md): a young job starts again instead of sending its state; whole cores for long partitions; one verdict on a patch; cutting afresh tied again.
 - [measured-balancer.md](measured-balancer.md): the second balancer, now removed; costs by iteration and stage, three starting points, and what each heuristic is worth.
 - [balancer.md](balancer.md): the first balancer; direct trades with the idlest workers beat diffusion and recutting a curve.
 - [live-moves.md](live-moves.md): partitions stop while they move. Copying them as they ran, swapping slow machines for spares, and sharing a tile among cores were built, lost and were removed.

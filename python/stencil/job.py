@@ -58,8 +58,8 @@ class Job(JobCore):
             releases its workers until the script is run again under its name; 60 by default.
         balance: Whether partitions may move to even out measured load.
         placement: "compact" gives each worker a connected region. "scattered" gives each a sample
-            of every region, which suits loads that move, on a fast network. "auto" begins compact,
-            and scatters an uneven job if its halos are measured to be cheap.
+            of every region, which suits loads that move, on a fast network. "auto" chooses from the
+            round trip and the size of the halos, and the balancer may overrule it.
     """
 
     def __init__(

@@ -6,8 +6,8 @@
 //! 1. `window` compares the ranks' task time over the same iterations, from the reports that they
 //!    send anyway. An even job never gets beyond this step.
 //! 2. `policy` asks what each partition costs, once an imbalance has lasted long enough.
-//! 3. `plan` turns the answers into a few rival plans, away from the leader's thread. For that,
-//!    `sample` puts them in one graph, `speed` separates slow machines from costly partitions, and
+//! 3. `plan` turns the answers into plans, away from the leader's thread. For that,
+//!    `speed` separates slow machines from costly partitions, `model` predicts each rank's time, and
 //!    `refine` hands groups of partitions from the busiest ranks to those with room.
 //! 4. `policy` makes the best patch if it saves more time than it takes, and `trial` undoes it if
 //!    the job has become slower.
@@ -15,14 +15,15 @@
 //! `journal/refining-balancer.md` and `journal/placing-by-measurement.md` have the measurements
 //! behind the design and its constants.
 
-mod debug { pub fn is(n: &str, v: &str) -> bool { std::env::var(n).is_ok_and(|it| it == v) } pub fn dump(a: std::fmt::Arguments) { if is("X_DUMP", "1") { eprintln!("XPLAN {a}") } } } // XDEBUG
+mod model;
 mod plan;
 mod policy;
 mod refine;
-mod sample;
+mod situation;
 mod speed;
 mod trial;
 mod window;
 
 pub use plan::Planner;
-pub use policy::{Advice, Balancer, Situation};
+pub use policy::{Advice, Balancer};
+pub use situation::Situation;

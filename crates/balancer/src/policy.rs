@@ -1,14 +1,14 @@
 //! Decides when to take a sample, and whether a plan is worth the time that its moves take.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 
-use stencil_model::Structure;
-use stencil_placement::{Placement, Rearrangement};
+use stencil_placement::Rearrangement;
 use stencil_protocol::worker::{Loads, Report};
 use stencil_protocol::{ASSUMED_BYTES_PER_MS, Position, RankId};
 
+use crate::Situation;
+use crate::model::Sample;
 use crate::plan::{Plan, Planner};
 use crate::trial::Trial;
 use crate::window::{History, Span, Watch, Window};
@@ -48,37 +48,6 @@ const TRANSFER_BYTES_PER_MS: f64 = 2.0 * ASSUMED_BYTES_PER_MS as f64;
 const RESTART_TRANSFER_MS_MIN: f64 = 750.0;
 /// and this many times as long as it has run.
 const RESTART_ADVANTAGE_MIN: f64 = 1.5;
-
-/// What the leader knows of a job at one moment.
-#[derive(Clone, Copy)]
-pub struct Situation<'a> {
-    /// The leader's clock.
-    pub time_ms: f64,
-    /// The job's partitions and links.
-    pub structure: &'a Arc<Structure>,
-    /// Where the partitions are, once every logged patch has taken effect.
-    pub placement: &'a Placement,
-    /// The iteration in which the last move takes effect, or in which the attempt began.
-    pub placed_at: u64,
-    /// The orders before this are committed.
-    pub committed: Position,
-    /// How many iterations are committed.
-    pub iterations: u64,
-    /// How many more the driver expects, if it has said.
-    pub iterations_left: Option<u64>,
-    /// Whether every rank is present, and no change of placement is on its way to the log.
-    pub is_steady: bool,
-    /// Whether a checkpoint is being written.
-    pub is_saving: bool,
-    /// The share of the job's time that checkpoints take.
-    pub saving_share: f64,
-    /// For how long the job has run, set-up included, if it could still be run again from its start.
-    pub age_ms: Option<f64>,
-    /// The least round trip between two typical machines of the job.
-    pub round_trip_ms: f64,
-    /// Whether the job has left it to Stencil to choose between compact and scattered regions.
-    pub is_style_free: bool,
-}
 
 /// What the balancer wants done.
 #[derive(Debug)]
@@ -195,7 +164,8 @@ impl Balancer {
             }
         }
         // The longest span is the least noisy.
-        let span = spans.into_iter().rfind(|span| self.is_worth_a_sample(span, now))?;
+        let spans = spans.into_iter().filter(|_| self.placed.inquiry.is_none());
+        let span = spans.rev().find(|span| self.is_worth_a_sample(span, now))?;
         let highest_ms = self.placed.sampled.unwrap_or_default().1.max(span.peak_ms());
         self.placed.sampled = Some((span.whole.level, highest_ms));
         let (since_ms, answers) = (now.time_ms, BTreeMap::new());
@@ -211,13 +181,12 @@ impl Balancer {
             self.proof_iterations = 2.0 * self.proof_iterations.max(span.whole.iterations);
         }
         let (harm, Plan { reversal, transfer_bytes, .. }) = (trial.harm(span), trial.plan);
-        let (stall_ms, restarts) = stall(transfer_bytes, span, now);
+        self.harm = Some(harm).filter(|_| self.pays(harm, transfer_bytes, span, now))?;
         let (moves, percent) = (reversal.moves.len(), harm * 100.0);
         let reason =
             format!("balancing: undoing the last {moves} moves, which lost {percent:.1}% or more");
-        let pays = self.profit_ms(harm, stall_ms, span, now) > 0.0;
-        self.harm = if pays { harm } else { self.harm };
-        pays.then_some(Advice::Rearrange { plan: reversal, restarts, reason })
+        let (_, restarts) = stall(transfer_bytes, span, now);
+        Some(Advice::Rearrange { plan: reversal, restarts, reason })
     }
 
     /// Whether `span` shows a lasting imbalance, about which there is something new to learn.
@@ -225,17 +194,15 @@ impl Balancer {
         let (window, load_ms) = (&span.recent, span.peak_ms());
         let scattered = if now.placement.is_scattered() { PROOF_ITERATIONS_SCATTERED } else { 0.0 };
         let margin = GAIN_MIN + span.noise + SAVING_MARGIN * window.saving_ms / window.wall_ms;
-        let is_proven = span.whole.iterations >= self.proof_iterations.max(scattered)
-            && span.excess > margin
-            && span.gain(load_ms, window.mean_load_ms()) > 0.0;
-        let is_free = self.trial.as_ref().is_none_or(|trial| trial.is_outdated(load_ms))
-            && self.placed.inquiry.is_none();
-        match self.placed.sampled {
-            // A job that began scattered is sampled once in any case, to see what that costs.
-            None if now.placement.is_scattered() && now.is_style_free && self.patches == 0 => true,
-            Some((level, highest_ms)) if span.whole.level <= level && load_ms <= NEW_LOAD * highest_ms => false,
-            _ => is_proven && is_free,
-        }
+        let is_proven = span.whole.iterations >= self.proof_iterations.max(scattered);
+        let is_free = self.trial.as_ref().is_none_or(|trial| trial.is_outdated(load_ms));
+        let is_new = self.placed.sampled.is_none_or(|(level, highest_ms)| {
+            span.whole.level > level || load_ms > NEW_LOAD * highest_ms
+        });
+        // A job that began scattered is sampled once in any case, to see what that costs.
+        let is_guess = now.placement.is_scattered() && now.is_style_free && self.patches == 0;
+        is_guess && self.placed.sampled.is_none()
+            || span.excess > margin && is_proven && is_free && is_new
     }
 
     /// Asks for plans, once every rank has answered.
@@ -245,16 +212,15 @@ impl Balancer {
             return None;
         }
         let uses_empty_ranks = self.patches == 0 || span.whole.wall_ms > EMPTY_RANK_PROOF_MS;
-        let is_used = |rank: &RankId| uses_empty_ranks || !now.placement.partitions(*rank).is_empty();
-        let ranks = now.placement.ranks().filter(is_used);
+        let is_used = |rank| uses_empty_ranks || !now.placement.partitions(rank).is_empty();
+        let ranks = now.placement.ranks().filter(|&rank| is_used(rank));
+        let ranks = ranks.map(|rank| (rank, now.placement.capacity(rank))).collect();
+        let (answers, window) = (std::mem::take(answers), span.recent.clone());
         let (results, receiver) = mpsc::channel();
         *plans = Some(receiver);
         Some(Advice::Plan(Planner {
             structure: now.structure.clone(),
-            ranks: ranks.map(|rank| (rank, now.placement.capacity(rank))).collect(),
-            answers: std::mem::take(answers),
-            window: span.recent.clone(),
-            round_trip_ms: now.round_trip_ms,
+            sample: Sample { ranks, answers, window, round_trip_ms: now.round_trip_ms },
             is_scattered: now.placement.is_scattered(),
             may_change_style: now.is_style_free && !self.has_scattered,
             is_patched: self.patches > 0,
@@ -262,24 +228,20 @@ impl Balancer {
         }))
     }
 
-    /// Once the plans have come, advises the one that saves most time, if any saves enough.
-    /// Scattering goes first, since it also serves for the imbalances to come.
+    /// Once the plans have come, advises the first that saves enough.
     fn decide(&mut self, now: &Situation) -> Option<Advice> {
         let plans = self.placed.inquiry.as_ref()?.plans.as_ref()?.try_recv().ok()?;
         let span = self.placed.inquiry.take()?.span;
-        // A checkpoint takes as long as the fullest rank needs.
-        let gain = |it: &Plan| span.gain(it.before_ms, it.after_ms) - now.saving_share * it.bytes_growth;
-        let profit_ms = |it: &Plan| self.profit_ms(gain(it), stall(it.transfer_bytes, &span, now).0, &span, now);
-        plans.iter().for_each(|it| crate::debug::dump(format_args!("at {} gain {:.3} stall {:?} profit {:.0} noise {:.3} saving {:.3} wander {:.3} age {:?}", now.iterations, gain(it), stall(it.transfer_bytes, &span, now), profit_ms(it), span.noise, now.saving_share, self.placed.history.wander(), now.age_ms))); // XDEBUG
-        let merit = |it: &Plan| (it.patch.scatters == Some(true), profit_ms(it) as u64);
-        let mut plan = plans.into_iter().filter(|it| profit_ms(it) > 0.0).max_by_key(merit)?;
+        let gain = |plan: &Plan| span.gain(plan.before_ms, plan.after_ms);
+        let mut plan =
+            plans.into_iter().find(|it| self.pays(gain(it), it.transfer_bytes, &span, now))?;
         let (stall_ms, restarts) = stall(plan.transfer_bytes, &span, now);
         let reason = format!(
             "balancing: the busiest worker had {:.0}% more to do than the mean; {} moves{} should \
              save {:.1}% of each iteration, for a stall of {stall_ms:.0} ms",
             span.excess * 100.0,
             plan.patch.moves.len(),
-            plan.patch.scatters.map_or("", |yes| if yes { " to scatter it" } else { " to gather it" }),
+            plan.purpose,
             gain(&plan) * 100.0,
         );
         self.patches += 1;
@@ -290,13 +252,15 @@ impl Balancer {
         Some(Advice::Rearrange { plan: patch, restarts, reason })
     }
 
-    /// The time that a patch saves while the imbalance of `span` lasts, less what its stall must earn.
-    fn profit_ms(&self, gain: f64, stall_ms: f64, span: &Span, now: &Situation) -> f64 {
+    /// Whether a patch in which one rank would send or receive `bytes` saves enough, in the time for
+    /// which the imbalance of `span` should last.
+    fn pays(&self, gain: f64, bytes: f64, span: &Span, now: &Situation) -> bool {
         let from_start = PERSISTENCE_FROM_START.get(self.patches).filter(|_| span.is_everything);
         let lasts_ms = from_start.unwrap_or(&PERSISTENCE) * span.whole.wall_ms;
         let left_ms = now.iterations_left.map(|left| left as f64 * span.recent.period_ms());
         let saved_ms = gain * lasts_ms.min(left_ms.unwrap_or(lasts_ms));
-        if gain > GAIN_MIN.max(self.harm / 2.0) + self.placed.history.wander() { saved_ms - PAYBACK * stall_ms } else { 0.0 }
+        gain > GAIN_MIN.max(self.harm / 2.0) + self.placed.history.wander()
+            && saved_ms > PAYBACK * stall(bytes, span, now).0
     }
 }
 
@@ -304,7 +268,7 @@ impl Balancer {
 /// job should start again instead, which loses the time that it has run.
 fn stall(bytes: f64, span: &Span, now: &Situation) -> (f64, bool) {
     let transfer_ms = bytes / TRANSFER_BYTES_PER_MS + span.recent.iteration_ms() / 2.0;
-    if crate::debug::is("X_NO_RESTART", "1") { return (transfer_ms, false); } // XDEBUG
-    let is_quicker = |age_ms: &f64| transfer_ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * age_ms);
+    let is_quicker =
+        |age_ms: &f64| transfer_ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * age_ms);
     now.age_ms.filter(is_quicker).map_or((transfer_ms, false), |age_ms| (age_ms, true))
 }

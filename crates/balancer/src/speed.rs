@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::sample::{Sample, Tile};
+use stencil_model::PartitionId;
 
 /// The assumption that a rank is of typical speed counts for as much as this many links.
 const PRIOR_WEIGHT: f64 = 0.2;
@@ -16,13 +16,26 @@ const ERROR_MIN: f64 = 0.08;
 const ERROR_PER_MISFIT: f64 = 0.4;
 const SOLVER_SWEEPS: usize = 40;
 
+/// A partition as it was measured. Tiles and ranks are known by their indices.
+pub(crate) struct Tile {
+    pub id: PartitionId,
+    /// The rank that holds it.
+    pub home: usize,
+    /// Its task time in an iteration on that rank. It is positive.
+    pub time_ms: f64,
+    /// The work that its driver expects of it, in any unit, or 1.
+    pub hint: f64,
+    pub bytes: f64,
+    /// The other end of each of its links.
+    pub links: Vec<usize>,
+}
+
 /// Each rank's slowness, as a factor.
-pub(crate) fn slowness(sample: &Sample) -> Vec<f64> {
+pub(crate) fn slowness(tiles: &[Tile], ranks: usize) -> Vec<f64> {
     // Where costs are smooth, part of each step continues their slope. Where they are rough, slopes
     // only add noise. Ignoring a slope biases the result, so it takes a much better fit to do that.
-    let slopes = Vec::from_iter(sample.tiles.iter().map(|tile| inward_slope(sample, tile)));
-    let (smooth, rough) = (fit(sample, &slopes), fit(sample, &vec![0.0; slopes.len()]));
-    crate::debug::dump(format_args!("smooth {smooth:.2?} rough {rough:.2?}")); // XDEBUG
+    let slopes = Vec::from_iter(tiles.iter().map(|tile| inward_slope(tiles, tile)));
+    let (smooth, rough) = (fit(tiles, ranks, &slopes), fit(tiles, ranks, &vec![0.0; slopes.len()]));
     let (misfit, slowness) = if smooth.0 < 1.5 * rough.0 { smooth } else { rough };
     // An estimate that is smaller than its error is ignored.
     let error = ERROR_MIN.max(ERROR_PER_MISFIT * misfit);
@@ -30,14 +43,13 @@ pub(crate) fn slowness(sample: &Sample) -> Vec<f64> {
 }
 
 /// The slownesses that best explain the steps at all borders, after the typical misfit of one link.
-fn fit(sample: &Sample, slopes: &[f64]) -> (f64, Vec<f64>) {
+fn fit(tiles: &[Tile], ranks: usize, slopes: &[f64]) -> (f64, Vec<f64>) {
     // For each rank, the steps in time over its links to each of the others.
-    let mut borders = vec![BTreeMap::<usize, Vec<f64>>::new(); sample.ranks.len()];
-    for (tile, own_slope) in sample.tiles.iter().zip(slopes) {
-        let links = sample.neighbours(tile).zip(&tile.links);
-        for (other, &index) in links.filter(|(other, _)| other.home != tile.home) {
-            let step = step(tile, other) - (own_slope - slopes[index]) / 2.0;
-            borders[tile.home].entry(other.home).or_default().push(step);
+    let mut borders = vec![BTreeMap::<usize, Vec<f64>>::new(); ranks];
+    for (tile, own_slope) in tiles.iter().zip(slopes) {
+        for &index in tile.links.iter().filter(|&&index| tiles[index].home != tile.home) {
+            let step = step(tile, &tiles[index]) - (own_slope - slopes[index]) / 2.0;
+            borders[tile.home].entry(tiles[index].home).or_default().push(step);
         }
     }
     borders.iter_mut().flatten().for_each(|(_, steps)| steps.sort_by(f64::total_cmp));
@@ -66,9 +78,9 @@ fn step(tile: &Tile, other: &Tile) -> f64 {
 
 /// By how much time rises over one link from a tile at a border towards the inside of its rank.
 /// The links along the border cancel in the sum.
-fn inward_slope(sample: &Sample, tile: &Tile) -> f64 {
+fn inward_slope(tiles: &[Tile], tile: &Tile) -> f64 {
     let (mut rise, mut outward_links) = (0.0, 0.0_f64);
-    for other in sample.neighbours(tile) {
+    for other in tile.links.iter().map(|&index| &tiles[index]) {
         if other.home == tile.home { rise += step(other, tile) } else { outward_links += 1.0 }
     }
     rise / outward_links.max(1.0)

@@ -24,7 +24,8 @@ pub(crate) struct Trial {
 impl Trial {
     /// Whether the time since the patch, which `after` covers, is enough to judge it.
     pub fn is_due(&self, after: &Span) -> bool {
-        after.is_everything && after.whole.wall_ms > WATCHED_MIN_MS.max(WATCHED_STALLS * self.stall_ms)
+        after.is_everything
+            && after.whole.wall_ms > WATCHED_MIN_MS.max(WATCHED_STALLS * self.stall_ms)
     }
 
     /// The share of an iteration that the patch has saved, in the faster half of the time since.

@@ -166,26 +166,21 @@ pub(crate) struct Watch {
 
 #[derive(Default)]
 struct Marks {
-    at_opening: Option<Mark>,
-    /// The last committed report, and those after it.
-    reports: VecDeque<Mark>,
-}
-
-/// A rank's totals up to a position.
-#[derive(Clone, Copy)]
-struct Mark {
-    done: Position,
-    busy_us: u64,
+    /// Its total task time when the window opened.
+    at_opening_us: Option<u64>,
+    /// That total up to each position that it has reported, from the last that is committed.
+    reports: VecDeque<(Position, u64)>,
+    /// The time since the opening for which it has had nothing granted.
     ungranted_us: u64,
 }
 
 impl Marks {
-    /// The last report at or before `committed`. Earlier ones are dropped.
-    fn as_of(&mut self, committed: Position) -> Option<Mark> {
-        while self.reports.get(1).is_some_and(|next| next.done <= committed) {
+    /// The total in the last report at or before `committed`. Earlier reports are dropped.
+    fn busy_us(&mut self, committed: Position) -> Option<u64> {
+        while self.reports.get(1).is_some_and(|&(done, _)| done <= committed) {
             self.reports.pop_front();
         }
-        self.reports.front().copied().filter(|mark| mark.done <= committed)
+        self.reports.front().filter(|&&(done, _)| done <= committed).map(|&(_, busy_us)| busy_us)
     }
 }
 
@@ -193,11 +188,10 @@ impl Watch {
     /// Takes a report. Costs O(log ranks).
     pub fn on_report(&mut self, report: &Report, committed: Position) {
         let marks = self.ranks.entry(report.assignment.rank).or_default();
-        let ungranted_before = marks.reports.back().map_or(0, |mark| mark.ungranted_us);
-        let ungranted_us = ungranted_before.saturating_add(report.ungranted_us);
-        marks.reports.pop_back_if(|mark| mark.done >= report.done);
-        marks.reports.push_back(Mark { done: report.done, busy_us: report.busy_us, ungranted_us });
-        marks.as_of(committed);
+        marks.ungranted_us = marks.ungranted_us.saturating_add(report.ungranted_us);
+        marks.reports.pop_back_if(|(done, _)| *done >= report.done);
+        marks.reports.push_back((report.done, report.busy_us));
+        marks.busy_us(committed);
     }
 
     /// Drops the current window, because something other than the job's own work is taking time.
@@ -217,12 +211,12 @@ impl Watch {
         let mut all_cores = 0.0;
         self.ranks.retain(|&rank, _| now.placement.contains(rank));
         for (&rank, marks) in &mut self.ranks {
-            let last = marks.as_of(now.committed);
-            let first = std::mem::replace(&mut marks.at_opening, last);
+            let last = marks.busy_us(now.committed);
+            let first = std::mem::replace(&mut marks.at_opening_us, last);
+            let ungranted_ms = std::mem::take(&mut marks.ungranted_us) as f64 / 1e3;
             let Some((first, last)) = first.zip(last) else { continue };
             let cores = now.placement.capacity(rank).weight() as f64;
-            let busy_ms = last.busy_us.saturating_sub(first.busy_us) as f64 / 1e3;
-            let ungranted_ms = last.ungranted_us.saturating_sub(first.ungranted_us) as f64 / 1e3;
+            let busy_ms = last.saturating_sub(first) as f64 / 1e3;
             window.busy_ms.insert(rank, busy_ms / cores);
             window.ungranted_ms = window.ungranted_ms.min(ungranted_ms);
             window.mean_ms += busy_ms;

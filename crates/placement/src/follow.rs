@@ -6,7 +6,7 @@ use stencil_model::{Change, Declaration, Edit, PartitionId, Structure};
 
 use crate::graph::neighbours;
 use crate::plan::Draft;
-use crate::{Partitioner, Patches, Placement};
+use crate::{Patches, Placement, lay_out};
 
 impl Placement {
     /// Applies a checked `change` to `structure`, and places any new partitions. The job must have
@@ -56,9 +56,8 @@ impl Placement {
             return;
         }
         let plan = if self.owners.is_empty() {
-            let ranks = &self.ranks().map(|rank| (rank, self.capacity(rank))).collect();
-            let (cost, scatters) = (&|partition| structure.cost_hint(partition), self.is_scattered);
-            Partitioner { structure, ranks, cost, speed: &|_| 1.0, scatters }.plan()
+            let ranks = self.ranks().map(|rank| (rank, self.capacity(rank))).collect();
+            lay_out(structure, &ranks, self.is_scattered)
         } else {
             let mut draft = Draft::new(self.planner(structure, &|_| 0));
             draft.adopt(orphans).expect("a partition of no known size fits anywhere");

@@ -17,11 +17,8 @@ mod tree;
 
 pub use error::PlacementError;
 pub use graph::neighbours;
-pub use layout::{Partitioner, is_worth_scattering};
+pub use layout::{SCATTER_PARTITIONS_MIN, is_worth_scattering, lay_out};
 pub use placement::{Capacity, Patches, Placement, Ranks};
 pub use plan::Planner;
-pub use rearrange::{Move, Rearrangement};
+pub use rearrange::Rearrangement;
 pub use share::*;
-
-/// With fewer partitions for each rank than this, a scattered share is too poor a sample of a job.
-pub const SCATTER_PARTITIONS_MIN: usize = 4;

@@ -62,7 +62,10 @@ pub struct Placement {
 }
 
 /// Equal placements must be encoded alike.
-fn in_order<S: Serializer>(map: &FxHashMap<PartitionId, RankId>, out: S) -> Result<S::Ok, S::Error> {
+fn in_order<S: Serializer>(
+    map: &FxHashMap<PartitionId, RankId>,
+    out: S,
+) -> Result<S::Ok, S::Error> {
     BTreeMap::from_iter(map).serialize(out)
 }
 

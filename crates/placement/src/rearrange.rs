@@ -5,16 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use stencil_model::{PartitionId, Structure};
 
-use crate::{Patches, Placement, PlacementError, RankId, Ranks, Reroute};
-
-/// One partition's new owner.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Move {
-    /// The partition.
-    pub partition: PartitionId,
-    /// Where it goes. If it is there already, nothing happens.
-    pub to: RankId,
-}
+use crate::{Move, Patches, Placement, PlacementError, RankId, Ranks, Reroute};
 
 /// Everything that one patch does to a placement.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,6 +12,15 @@ id_type! {
     Epoch(u64)
 }
 
+/// One partition's new owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Where it goes. If it is there already, nothing happens.
+    pub to: RankId,
+}
+
 /// One rank's part in a patch. Only sources, destinations and their neighbours get one.
 ///
 /// A patch either moves partitions or follows one change of structure, never both. It costs the

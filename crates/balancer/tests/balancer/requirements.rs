@@ -208,3 +208,61 @@ fn r3_a_good_patch_is_kept_when_the_network_turns_slow_just_after_it() {
     assert!(after_ms > 1.05 * before_ms, "{before_ms} ms before, and {after_ms} ms after");
     assert!(run.patches.iter().all(|patch| !patch.2.contains("undoing")), "{:?}", run.patches);
 }
+
+#[test]
+fn r2_a_large_job_that_has_just_begun_starts_again_and_sends_nothing() {
+    let runs = ["ocean+large+fresh", "ocean+large"].map(|name| {
+        let mut run = start(name, 8);
+        run.world.iterations = 40_000;
+        run.until(200);
+        run
+    });
+    let [again, sent] = &runs;
+    assert_eq!((again.patches.len(), again.restarts, sent.restarts), (1, 1, 0));
+    assert!(again.now_ms < sent.now_ms / 2.0, "{} against {}", again.now_ms, sent.now_ms);
+}
+
+#[test]
+fn r2_a_job_with_little_state_never_repeats_its_work() {
+    let mut run = start("ocean+fresh", 8);
+    assert!(run.until(200).moves() > 0 && run.restarts == 0, "{:?}", run.patches);
+}
+
+#[test]
+fn r6_a_slow_machine_keeps_no_more_long_partitions_than_it_has_cores() {
+    let mut run = start("ring", 8);
+    // By speed alone it would hold ten, each of which takes nearly a whole iteration.
+    run.world.slowness = Box::new(|worker, _| if worker == 3 { 2.1 } else { 1.0 });
+    assert_eq!(run.until(100).placement.partitions(RankId(3)).len(), 8);
+}
+
+#[test]
+fn r3_a_small_patch_is_kept_when_a_machine_begins_to_lose_time_just_after_it() {
+    let mut run = start("ring", 16);
+    run.world.slowness = Box::new(|worker, _| if worker == 3 { 1.15 } else { 1.0 });
+    while run.patches.is_empty() {
+        run.until(run.committed + 1);
+    }
+    // No further patch may end the trial, so the partitions become too large to move.
+    run.world.partition_bytes = 119 << 20;
+    run.world.slowness = Box::new(|worker, _| match worker {
+        3 => 1.15,
+        4 => 1.6,
+        _ => 1.0,
+    });
+    run.until(400);
+    assert!(run.patches.iter().all(|patch| !patch.2.contains("undoing")), "{:?}", run.patches);
+}
+
+#[test]
+fn r3_a_job_that_began_scattered_is_gathered_only_if_its_tasks_are_short() {
+    for (task_ms, is_scattered) in [(0.1, false), (2.0, true)] {
+        let mut world = World::named("ring", 8, 1);
+        (world.work, world.begins_scattered) = (Box::new(move |_, _, _| task_ms), true);
+        world.partition_bytes = 1 << 16;
+        let mut run = Run::new(world);
+        run.until(1000);
+        assert_eq!(run.placement.is_scattered(), is_scattered, "{:?}", run.patches);
+        assert_eq!(run.border() < 20.0, !is_scattered);
+    }
+}

@@ -69,6 +69,8 @@ pub struct Run {
     pub committed: u64,
     /// The time in seconds, the number of moves and the reason of each patch.
     pub patches: Vec<(f64, usize, String)>,
+    /// How many of them started the job again.
+    pub restarts: usize,
     /// How many partitions' costs have been sent to the leader.
     pub surveyed: usize,
     /// The world's, in the form that the balancer can keep.
@@ -101,7 +103,8 @@ impl Run {
             machine: id.into(),
         };
         let ranks = (0..world.workers).map(|id| (RankId(id), capacity(id))).collect();
-        let mut placement = Placement::default();
+        let mut placement =
+            if world.begins_scattered { Placement::scattered() } else { Placement::default() };
         placement.restart(&world.structure, &BTreeSet::new(), &ranks).unwrap();
         let partition = |&id: &PartitionId| {
             let neighbours: Vec<_> = neighbours(&world.structure, id).map(|p| p.index()).collect();
@@ -118,6 +121,7 @@ impl Run {
             now_ms: 0.0,
             committed: 0,
             patches: Vec::new(),
+            restarts: 0,
             surveyed: 0,
             patched: 0,
             grant: SHORT_GRANT,
@@ -337,7 +341,6 @@ impl Run {
             is_steady: true,
             is_style_free: true,
             round_trip_ms: if self.world.is_shared { 1.3 } else { 0.02 },
-            saving_share: self.world.saving_s / 60.0 / 4.0,
             age_ms: Some(self.now_ms + RESTART_MS).filter(|_| self.world.may_start_again),
             is_saving: self.world.is_saving(self.now_ms / 1e3),
         };
@@ -367,6 +370,7 @@ impl Run {
 
     /// Drops all the work so far, and begins anew under the present placement.
     fn start_again(&mut self) {
+        self.restarts += 1;
         for (id, partition) in (0..).zip(&mut self.partitions) {
             let neighbours = std::mem::take(&mut partition.neighbours);
             let worker = self.placement.owner(PartitionId(id)).unwrap().index();

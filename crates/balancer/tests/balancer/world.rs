@@ -23,6 +23,7 @@ pub struct World {
     pub is_edited: bool,
     /// Whether the job could be run again from its start, rather than having come from a checkpoint.
     pub may_start_again: bool,
+    pub begins_scattered: bool,
     pub partition_bytes: u64,
     pub memory_bytes: u64,
     pub iterations: u64,
@@ -83,6 +84,7 @@ impl World {
             work: Box::new(|_, _, _| 2.0),
             has_barriers: false,
             is_edited: false,
+            begins_scattered: false,
             may_start_again: false,
             partition_bytes: 1 << 20,
             memory_bytes: 32 << 30,

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use stencil_model::{FieldId, KernelSource, PartitionId, Structure};
 
-use crate::SCATTER_PARTITIONS_MIN;
 use crate::graph::{Graph, neighbours};
 
 /// The weight of a partition of mean cost.
@@ -16,6 +15,8 @@ const HUB_DEGREE: usize = 3;
 /// A component has at least this many partitions for each rank, and this share of the job's.
 const COMPONENT_PER_RANK_MIN: usize = 2;
 const COMPONENT_SHARE_MIN: f64 = 0.1;
+/// With fewer partitions for each rank than this, a scattered share is too poor a sample of a job.
+pub const SCATTER_PARTITIONS_MIN: usize = 4;
 /// A job may begin scattered if the round trip between its machines and its halos are within these.
 const SCATTER_ROUND_TRIP_US_MAX: u32 = 200;
 const SCATTER_HALO_BYTES_MAX: usize = 16 << 10;
@@ -40,13 +41,10 @@ pub fn is_worth_scattering(structure: &Structure, ranks: usize, round_trip_us: u
 
 /// A weight for each vertex, or `None` if they are all expected to cost the same.
 ///
-/// What is known of each one's `cost` comes first. With nothing known, in a graph with hubs, half of the work is taken to
+/// The driver's hints come first. Without any, in a graph with hubs, half of the work is taken to
 /// be in proportion to the links.
-pub(super) fn weights(
-    graph: &Graph,
-    cost: impl Fn(PartitionId) -> Option<f64>,
-) -> Option<Vec<u64>> {
-    let hints: Vec<_> = graph.partitions.iter().map(|&partition| cost(partition)).collect();
+pub(super) fn weights(structure: &Structure, graph: &Graph) -> Option<Vec<u64>> {
+    let hints: Vec<_> = graph.partitions.iter().map(|&p| structure.cost_hint(p)).collect();
     let (hinted, total) = (hints.iter().flatten().count(), hints.iter().flatten().sum::<f64>());
     let degrees = || (0..graph.len()).map(|vertex| graph.neighbours(vertex).len());
     let links: usize = degrees().sum();

@@ -6,88 +6,72 @@ mod curves;
 mod division;
 mod estimates;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_model::{PartitionId, Structure, Topology};
+use stencil_model::{Structure, Topology};
 
 use self::curves::Tiles;
 use self::division::{Demand, Division};
-pub use self::estimates::is_worth_scattering;
+pub use self::estimates::{SCATTER_PARTITIONS_MIN, is_worth_scattering};
 use crate::graph::Graph;
-use crate::{Move, RankId, Ranks, Rearrangement};
+use crate::{Move, Ranks, Rearrangement};
 
-/// A rank's share of the work for each core of typical speed.
-const SHARE_PER_CORE: f64 = 1024.0;
-
-/// A request to place every partition of a job, wherever it is now.
-pub struct Partitioner<'a> {
-    /// The job's partitions and links.
-    pub structure: &'a Structure,
-    /// The workers that are to hold them.
-    pub ranks: &'a Ranks,
-    /// The work of a partition in any unit, if it has been measured or hinted.
-    pub cost: &'a dyn Fn(PartitionId) -> Option<f64>,
-    /// The speed of a rank's cores, relative to typical ones.
-    pub speed: &'a dyn Fn(RankId) -> f64,
-    /// Whether each rank is to hold an even sample of every region, rather than a compact one.
-    pub scatters: bool,
+/// Places every partition of `structure`, wherever it is now. Each rank gets a part of the estimated
+/// work of each component, in proportion to its cores: a compact region, or if it `scatters` an even
+/// sample of every region. The plan is `measured` if partitions differ in weight.
+///
+/// Costs O(job × log job).
+pub fn lay_out(structure: &Structure, ranks: &Ranks, scatters: bool) -> Rearrangement {
+    // A halo that stays on its machine costs a fraction of one that leaves it, so compact regions are
+    // cut for machines first, and each of those for its machine's ranks.
+    let (mut numbers, mut machines) = (BTreeMap::new(), Vec::<Ranks>::new());
+    for (&rank, &capacity) in ranks {
+        let number =
+            *numbers.entry((!scatters).then_some(capacity.machine)).or_insert(machines.len());
+        machines.resize(machines.len().max(number + 1), Ranks::new());
+        machines[number].insert(rank, capacity);
+    }
+    let mut plan = Rearrangement::default();
+    for component in estimates::components(structure, ranks.len()) {
+        let graph = Graph::new(structure, component);
+        let weights = estimates::weights(structure, &graph);
+        plan.measured |= weights.is_some();
+        let weights = weights.unwrap_or_else(|| vec![1; graph.len()]);
+        plan.moves.extend(divide(structure, &graph, &weights, &machines, scatters));
+    }
+    plan
 }
 
-/// A rank, and its share of the work relative to the others'.
-type Claim = (RankId, u64);
-
-impl Partitioner<'_> {
-    /// Gives each rank a part of each component's work, in proportion to its cores and their speed.
-    /// The plan is `measured` if partitions differ in weight. Costs O(job × log job).
-    pub fn plan(&self) -> Rearrangement {
-        // A halo that stays on its machine costs a fraction of one that leaves it, so compact regions
-        // are cut for machines first, and each of those for its machine's ranks.
-        let (mut numbers, mut machines) = (BTreeMap::new(), Vec::<Vec<Claim>>::new());
-        for (&rank, capacity) in self.ranks {
-            let share = capacity.weight() as f64 * SHARE_PER_CORE * (self.speed)(rank);
-            let machine = Some(capacity.machine).filter(|_| !self.scatters);
-            let number = *numbers.entry(machine).or_insert(machines.len());
-            machines.resize(machines.len().max(number + 1), Vec::new());
-            machines[number].push((rank, share.ceil() as u64));
+/// Divides `graph` among `groups` of ranks, and each group's part among its ranks.
+fn divide(
+    structure: &Structure,
+    graph: &Graph,
+    weights: &[u64],
+    groups: &[Ranks],
+    scatters: bool,
+) -> Vec<Move> {
+    let cores = |group: &Ranks| group.values().map(|capacity| capacity.weight()).sum();
+    let demand = Demand::new(weights, &Vec::from_iter(groups.iter().map(cores)));
+    let division = match scatters && groups.len() > 1 {
+        true => demand.cut(scatter(structure, graph, groups.len()).concat()),
+        false => {
+            best_division(graph, tiles(structure, graph).as_ref(), has_graph(structure), &demand)
         }
-        let mut plan = Rearrangement::default();
-        for component in estimates::components(self.structure, self.ranks.len()) {
-            let graph = Graph::new(self.structure, component);
-            let weights = estimates::weights(&graph, self.cost);
-            plan.measured |= weights.is_some();
-            self.place(&graph, &weights.unwrap_or(vec![1; graph.len()]), &machines, &mut plan);
-        }
-        plan
-    }
-
-    /// Divides `graph` among `groups` of ranks, and each group's part among its ranks.
-    fn place(
-        &self,
-        graph: &Graph,
-        weights: &[u64],
-        groups: &[Vec<Claim>],
-        plan: &mut Rearrangement,
-    ) {
-        let total = |group: &Vec<Claim>| group.iter().map(|&(_, share)| share).sum();
-        let demand = Demand::new(weights, &Vec::from_iter(groups.iter().map(total)));
-        let (structure, tiles) = (self.structure, tiles(self.structure, graph));
-        let division = match self.scatters && groups.len() > 1 {
-            true => demand.cut(scatter(structure, graph, groups.len()).concat()),
-            false => best_division(graph, tiles.as_ref(), has_graph(structure), &demand),
-        };
-        for (group, run) in groups.iter().zip(division.runs()) {
-            let mut run = run.to_vec();
-            run.sort_unstable();
-            let partitions = run.iter().map(|&vertex| graph.partitions[vertex]);
-            if let [(to, _)] = group[..] {
-                plan.moves.extend(partitions.map(|partition| Move { partition, to }));
-                continue;
-            }
-            let weights = Vec::from_iter(run.iter().map(|&vertex| weights[vertex]));
-            let ranks = Vec::from_iter(group.iter().map(|&claim| vec![claim]));
-            self.place(&Graph::new(structure, partitions.collect()), &weights, &ranks, plan);
+    };
+    let mut moves = Vec::new();
+    for (group, run) in groups.iter().zip(division.runs()) {
+        let run = BTreeSet::from_iter(run);
+        let partitions = run.iter().map(|&&vertex| graph.partitions[vertex]);
+        if let [&to] = Vec::from_iter(group.keys())[..] {
+            moves.extend(partitions.map(|partition| Move { partition, to }));
+        } else {
+            let part = Graph::new(structure, partitions.collect());
+            let weights = Vec::from_iter(run.iter().map(|&&vertex| weights[vertex]));
+            let ranks = Vec::from_iter(group.iter().map(|(&id, &it)| Ranks::from([(id, it)])));
+            moves.extend(divide(structure, &part, &weights, &ranks, scatters));
         }
     }
+    moves
 }
 
 /// Divides the vertices of `graph` into `ranks` groups, each of which has an even sample of every

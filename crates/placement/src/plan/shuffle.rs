@@ -48,8 +48,12 @@ impl Planner<'_> {
             let next = later.map(|(&rank, _)| rank).next().unwrap_or(giver);
             idle_turns = if shuffle.trade(giver, next, left > 1) { 0 } else { idle_turns + 1 };
             if idle_turns == 2 * ranks {
-                let mut staying =
-                    self.structure.partitions().iter().copied().filter(|&p| !shuffle.draft.is_moved(p));
+                let mut staying = self
+                    .structure
+                    .partitions()
+                    .iter()
+                    .copied()
+                    .filter(|&p| !shuffle.draft.is_moved(p));
                 return Err(PlacementError::NoRoom(staying.next().unwrap_or_default()));
             }
         }

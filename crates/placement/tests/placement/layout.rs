@@ -152,11 +152,10 @@ fn every_worker_gets_a_share_of_each_component_but_small_subsets_change_nothing(
 #[test]
 fn a_scattered_job_gives_every_rank_a_sample_of_each_region_and_of_new_partitions() {
     let mut job = Job::grid(&[16, 16], 8);
-    let (compact, structure) = (job.placement.clone(), &job.structure);
-    let [plan, reversal] = [true, false].map(|scatters| {
-        let (ranks, cost, speed) = (&ranks(0..8), &|_| None, &|_| 1.0);
-        let plan = Partitioner { structure, ranks, cost, speed, scatters }.plan();
-        Rearrangement { scatters: Some(scatters), ..plan }
+    let compact = job.placement.clone();
+    let [plan, reversal] = [true, false].map(|scatters| Rearrangement {
+        scatters: Some(scatters),
+        ..lay_out(&job.structure, &ranks(0..8), scatters)
     });
     job.apply(&plan);
     assert_eq!(job.counts(), (32, 32));

@@ -11,8 +11,8 @@ pub const DRIVER_GRACE_DEFAULT_MS: u64 = 60_000;
 /// How a job's partitions are dealt to its workers. Results never depend on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PlacementStyle {
-    /// Compact, until the load is found to be uneven. The job is then scattered if the measured
-    /// round trip and the size of its halos make that cheap.
+    /// Scattered if the round trip and the halos are small, and otherwise compact. The balancer may
+    /// change that once it has timed the tasks.
     #[default]
     Auto,
     /// Each worker holds a connected region, so that few halos cross the network.

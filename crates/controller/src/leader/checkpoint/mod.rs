@@ -70,11 +70,6 @@ impl Checkpointer {
         }
     }
 
-    /// The share of the job's time that checkpoints are expected to take.
-    pub fn cost_share(&self) -> f64 {
-        self.schedule.as_ref().map_or(0.0, Schedule::cost_share)
-    }
-
     /// Brings the unsaved work up to date. Call it whenever workers may have gained or finished
     /// orders, and after each command.
     pub fn count_progress(&mut self, job: &Job, ranks: &Ranks, now: Clock) {

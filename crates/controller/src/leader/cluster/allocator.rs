@@ -104,7 +104,8 @@ impl Review<'_> {
                 && matches!(queue, Queue::Empty)
                 && let Some(idle) = arrange(job, idle, wanted)
             {
-                let (workers, spares) = (idle[..wanted].to_vec(), idle[idle.len() - spares..].to_vec());
+                let (workers, spares) =
+                    (idle[..wanted].to_vec(), idle[idle.len() - spares..].to_vec());
                 let round_trip_us = registry.resources(workers.iter()).round_trip_us;
                 let start = JobOp::Start { workers, spares, round_trip_us };
                 let (proposal, it) = (out.propose_for_job(job, start), jobs.touch(job.id));

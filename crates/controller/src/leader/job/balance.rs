@@ -24,7 +24,6 @@ pub fn review(led: &mut JobCoordinator, job: &Job, now: Clock, out: &mut Output)
         iterations_left: end.map(|end| end.saturating_sub(iterations)),
         is_steady: led.ranks.is_steady(job, out),
         is_saving: run.pending.is_some(),
-        saving_share: led.checkpoints.cost_share(),
         age_ms: job.is_unsaved().then(|| now.wall_ms.saturating_sub(run.placed_ms) as f64),
         round_trip_ms: f64::from(job.round_trip_us) / 1e3,
         is_style_free: job.spec.placement == PlacementStyle::Auto,

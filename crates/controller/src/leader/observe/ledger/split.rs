@@ -94,7 +94,8 @@ impl Window {
         self.blame_events(&mut time, baseline);
         let again = time.scaled(self.blocks_again as f64 / self.blocks.max(1) as f64);
         time = time - again + CoreTime { spares: self.spares, ..<_>::default() };
-        *(if self.is_for_patch { &mut time.checkpoints_and_moves } else { &mut time.recovery }) += again.total();
+        *(if self.is_for_patch { &mut time.checkpoints_and_moves } else { &mut time.recovery }) +=
+            again.total();
         time
     }
 

@@ -1,0 +1,174 @@
+//! Predicts a rank's time for an iteration from the partitions that it would hold.
+
+use std::collections::BTreeMap;
+
+use stencil_model::Structure;
+use stencil_placement::{Capacity, Ranks, neighbours};
+use stencil_protocol::RankId;
+use stencil_protocol::worker::Loads;
+
+use crate::speed::{self, Tile};
+use crate::window::Window;
+
+/// The core time that one halo takes at each end of a link between two ranks, apart from its bytes.
+const HALO_MS: f64 = 0.01;
+/// The rate at which one core sends halos and receives as many.
+const HALO_BYTES_PER_MS: f64 = 500e3;
+/// A machine is taken to send this many bytes of halos in a round trip, and to receive as many.
+const BYTES_PER_ROUND_TRIP: f64 = 384.0 * 1024.0;
+/// A partition is *long* if it takes this share of the ideal time, so that two cannot share a core.
+const LONG: f64 = 0.6;
+/// A slow rank keeps partitions that take up to this many times as long as the other ranks need,
+/// because a rank that is emptied can no longer be measured.
+const LONGEST_MAX: f64 = 1.1;
+
+/// What has been measured of a job.
+#[derive(Clone, Debug)]
+pub(crate) struct Sample {
+    /// The ranks that may be given partitions, and every rank's account of those that it holds.
+    pub ranks: Ranks,
+    pub answers: BTreeMap<RankId, Loads>,
+    /// An answer covers only the last few iterations, so it decides only how a rank's load divides
+    /// among its partitions. The load itself is taken from this.
+    pub window: Window,
+    /// The least round trip between two typical machines.
+    pub round_trip_ms: f64,
+}
+
+/// A job's partitions and ranks, which are known by their indices here.
+pub(crate) struct Model {
+    pub ranks: Vec<(RankId, Capacity)>,
+    /// Each rank's are together, the costliest first.
+    pub tiles: Vec<Tile>,
+    slowness: Vec<f64>,
+    /// The least time that any placement allows, if links cost nothing.
+    pub ideal_ms: f64,
+    /// The time that a partition waits for remote halos in an iteration.
+    latency_ms: f64,
+    /// The time that a cut link takes in an iteration at each end: of a core, and of the network.
+    link_ms: f64,
+    wire_ms: f64,
+}
+
+/// Sums over the partitions of one rank.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Load {
+    core_ms: f64,
+    cut_links: f64,
+    bytes: f64,
+    /// The number of long partitions, their times, and the squares of those.
+    long: [f64; 3],
+}
+
+impl Model {
+    /// Partitions that the driver has removed since the sample, or added, are left out.
+    pub fn new(
+        Sample { ranks, answers, window, round_trip_ms }: &Sample,
+        structure: &Structure,
+    ) -> Self {
+        let (mut tiles, mut indices) = (Vec::new(), BTreeMap::new());
+        let (mut exchanges, mut halo_bytes) = (0.0_f64, 0.0);
+        for (home, (&rank, capacity)) in ranks.iter().enumerate() {
+            let Loads { partitions, exchanges_per_mille, exchange_bytes, .. } = &answers[&rank];
+            let total_ns: f64 = partitions.iter().map(|load| load.iteration_ns as f64).sum();
+            let ms_per_ns = window.load_ms(rank) * capacity.weight() as f64 / total_ns.max(1.0);
+            exchanges = exchanges.max(f64::from(*exchanges_per_mille) / 1e3);
+            for load in partitions {
+                let (id, bytes) = (load.partition, load.state_bytes as f64);
+                if structure.partitions().contains(&id) && !indices.contains_key(&id) {
+                    let time_ms = load.iteration_ns as f64 * ms_per_ns + 1e-6;
+                    let hint = structure.cost_hint(id).filter(|&it| it > 0.0).unwrap_or(1.0);
+                    indices.insert(id, tiles.len());
+                    tiles.push(Tile { id, home, time_ms, hint, bytes, links: Vec::new() });
+                    halo_bytes += *exchange_bytes as f64;
+                }
+            }
+        }
+        for Tile { id, links, .. } in &mut tiles {
+            links.extend(neighbours(structure, *id).filter_map(|other| indices.get(&other)));
+        }
+        let (mut link_ends, mut cut_links) = (0.0_f64, vec![0.0; ranks.len()]);
+        for (tile, &other) in tiles.iter().flat_map(|it| it.links.iter().map(move |to| (it, to))) {
+            link_ends += 1.0;
+            cut_links[tile.home] += f64::from(tiles[other].home != tile.home);
+        }
+        let link_bytes = exchanges * halo_bytes / link_ends.max(1.0);
+        // The network is known to be at least as fast as the job has needed so far.
+        let proven_ms = window.iteration_ms() / cut_links.into_iter().fold(1.0, f64::max);
+        let mut model = Self {
+            ranks: ranks.clone().into_iter().collect(),
+            slowness: speed::slowness(&tiles, ranks.len()),
+            tiles,
+            ideal_ms: 0.0,
+            latency_ms: exchanges * round_trip_ms,
+            link_ms: exchanges * HALO_MS + link_bytes / HALO_BYTES_PER_MS,
+            wire_ms: proven_ms.min(link_bytes / BYTES_PER_ROUND_TRIP * round_trip_ms),
+        };
+        // No placement beats the work shared by power, or the costliest tile on the fastest rank.
+        let costs = || model.tiles.iter().map(|tile| model.cost_ms(tile));
+        let fastest = model.slowness.iter().copied().fold(f64::MAX, f64::min);
+        let even_ms = costs().sum::<f64>() / model.total_power();
+        model.ideal_ms = costs().map(|cost| cost * fastest).fold(even_ms, f64::max);
+        model
+    }
+
+    /// How much work `rank` does in a unit of time.
+    pub fn power(&self, rank: usize) -> f64 {
+        self.cores(rank) / self.slowness[rank]
+    }
+
+    pub fn total_power(&self) -> f64 {
+        (0..self.ranks.len()).map(|rank| self.power(rank)).sum()
+    }
+
+    /// Adds a tile to the `load` of `rank` if `sign` is 1, or takes it away if that is -1. Adding it
+    /// would raise the number of cut links by `cut_links`.
+    pub fn add(&self, load: &mut Load, rank: usize, tile: usize, cut_links: f64, sign: f64) {
+        let time_ms = self.cost_ms(&self.tiles[tile]) * self.slowness[rank];
+        // A tile whose tasks and halos do not fit in an iteration cannot also wait for a core, so
+        // more is set aside for it than it uses.
+        let urgency = (time_ms.min(self.ideal_ms) + self.latency_ms) / self.ideal_ms;
+        load.core_ms += sign * (time_ms * urgency.clamp(1.0, 1.5) + cut_links * self.link_ms);
+        load.cut_links += sign * cut_links;
+        load.bytes += sign * self.tiles[tile].bytes;
+        if time_ms > LONG * self.ideal_ms {
+            (0..).zip(&mut load.long).for_each(|(power, sum)| *sum += sign * time_ms.powi(power));
+        }
+    }
+
+    /// The time that `load` would take on one core of typical speed, halos included.
+    pub fn work_ms(&self, rank: usize, load: &Load) -> f64 {
+        load.core_ms / self.slowness[rank]
+    }
+
+    /// A rank's time for an iteration, which the scarcest of its resources decides.
+    pub fn time_ms(&self, rank: usize, load: &Load) -> f64 {
+        let (cores, [count, sum_ms, squares]) = (self.cores(rank), load.long);
+        let long_ms = if count > 0.0 { squares / sum_ms } else { 0.0 };
+        // If long tiles outnumber the cores, then the last ones run while other cores are idle.
+        let crowded_ms = if count > cores { sum_ms + (cores - 1.0) * long_ms / 2.0 } else { 0.0 };
+        // A tile's tasks run one after another. The count makes each departure an improvement.
+        let serial_ms = long_ms / LONGEST_MAX * (1.0 + count / 1e3);
+        (load.core_ms.max(crowded_ms) / cores).max(serial_ms).max(load.cut_links * self.wire_ms)
+    }
+
+    /// Whether `rank` has the memory for `load`.
+    pub fn fits(&self, rank: usize, load: &Load) -> bool {
+        self.ranks[rank].1.holds(load.bytes as u64)
+    }
+
+    /// The share that would be added to the time of an iteration if every link were cut.
+    pub fn scattering_overhead(&self) -> f64 {
+        let links_ms: f64 = self.tiles.iter().map(|it| it.links.len() as f64 * self.link_ms).sum();
+        (links_ms / self.total_power() + self.latency_ms) / self.ideal_ms
+    }
+
+    /// The time that a tile would take on a rank of typical speed.
+    fn cost_ms(&self, tile: &Tile) -> f64 {
+        tile.time_ms / self.slowness[tile.home]
+    }
+
+    fn cores(&self, rank: usize) -> f64 {
+        self.ranks[rank].1.weight() as f64
+    }
+}
