@@ -50,19 +50,24 @@ def test_tiles_that_are_mostly_land_count_for_less(cluster):
         assert held(cluster, job) == [3, 7, 8]
 
 
-@pytest.mark.parametrize(("placement", "changes"), [("compact", 2), ("auto", 2), ("scattered", 12)])
-def test_the_placement_decides_whether_neighbours_share_a_worker(cluster, placement, changes):
+@pytest.mark.parametrize(
+    ("placement", "length", "is_scattered"),
+    [("compact", 1, False), ("scattered", 4096, True), ("auto", 1, True), ("auto", 4096, False)],
+)
+def test_the_placement_decides_whether_neighbours_share_a_worker(
+    cluster, placement, length, is_scattered
+):
     def where(u):
         u[:] = int(os.environ["STENCIL_WORKER"].split("/")[0].lstrip("m"))
 
     with stencil.Job(cluster=cluster.folder, placement=placement) as job:
         job.graph(18, [(p, p + 1) for p in range(17)])
-        u = job.array("u", 1)
+        u = job.array("u", length)
         job.launch(where, write(u))
-        machines = np.concatenate([*u.fetch().values()])
+        machines = [piece[0] for piece in u.fetch().values()]
         assert held(cluster, job) == [6, 6, 6]
     seen = np.count_nonzero(np.diff(machines))
-    assert seen >= changes if placement == "scattered" else seen == changes
+    assert seen >= 12 if is_scattered else seen == 2
 
 
 def test_an_unknown_placement_is_refused():
