@@ -73,7 +73,8 @@ impl Planner {
         // A scattered placement is not fitted to the present costs, since they are expected to change.
         let draft = if scatters { draft } else { draft.refined() };
         let restyled = self.plan(model, before_ms, draft, Some(scatters));
-        let is_rival = restyled.after_ms < before_ms.midpoint(refined.after_ms);
+        // It must do a quarter as well as the small patch, which it cannot if a machine is slow.
+        let is_rival = before_ms - restyled.after_ms > (before_ms - refined.after_ms) / 4.0;
         if is_rival { vec![restyled, refined] } else { vec![refined] }
     }
 

@@ -136,7 +136,8 @@ impl Balancer {
         !self.placed.is_settled || self.placed.inquiry.is_some()
     }
 
-    /// What to do now, if anything. It costs O(ranks) at most.
+    /// What to do now, if anything. It costs O(ranks) at most. While a planner runs, it shares the job's
+    /// structure, so an edit of the graph then has to copy that.
     pub fn poll(&mut self, now: &Situation) -> Option<Advice> {
         let has_moved = now.placed_at != self.placed.iteration;
         if has_moved || now.iterations <= now.placed_at || !now.is_steady {
@@ -232,7 +233,9 @@ impl Balancer {
     fn decide(&mut self, now: &Situation) -> Option<Advice> {
         let plans = self.placed.inquiry.as_ref()?.plans.as_ref()?.try_recv().ok()?;
         let span = self.placed.inquiry.take()?.span;
-        let gain = |plan: &Plan| span.gain(plan.before_ms, plan.after_ms);
+        // While loads waver, some rank will still be slow at each moment, unless scattering ends that.
+        let noise = |plan: &Plan| if plan.patch.scatters == Some(true) { 0.0 } else { span.noise };
+        let gain = |plan: &Plan| span.gain(plan.before_ms, plan.after_ms * (1.0 + noise(plan)));
         let mut plan =
             plans.into_iter().find(|it| self.pays(gain(it), it.transfer_bytes, &span, now))?;
         let (stall_ms, restarts) = stall(plan.transfer_bytes, &span, now);

@@ -99,10 +99,9 @@ impl Span {
     /// The share of the job's time that is saved if the busiest rank's time falls as given.
     ///
     /// Computing and waiting for halos overlap in part, so an iteration is modelled as the 3-norm
-    /// of the two. A job that mostly waits therefore gains little from balance. Nor does one whose
-    /// machines waver, since some rank will still be slow at each moment.
+    /// of the two. A job that mostly waits therefore gains little from balance.
     pub fn gain(&self, before_ms: f64, after_ms: f64) -> f64 {
-        let (iteration_ms, after_ms) = (self.recent.iteration_ms(), after_ms * (1.0 + self.noise));
+        let iteration_ms = self.recent.iteration_ms();
         let busy = (before_ms / iteration_ms).min(1.0).powi(3);
         let left = (1.0 - busy + busy * (after_ms / before_ms).powi(3)).cbrt();
         (1.0 - left) * (iteration_ms / self.recent.period_ms()).min(1.0)

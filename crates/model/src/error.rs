@@ -90,8 +90,8 @@ pub enum Failure {
     #[error("{place} crashed its worker {times} times: {how}")]
     Crashes { place: Place, times: u32, how: String },
     #[error(
-        "{place} is not deterministic, or reads from a kernel or a file that has changed: a replay \
-         gave another result than the one that was already reported, fetched or written; seed \
+        "{place} is not deterministic, or reads from a kernel or a file that has changed: a replay, \
+         after a failure or to balance the job, gave another result than the one that was already reported, fetched or written; seed \
          random numbers from the task, keep no state between tasks, and leave input files alone"
     )]
     NotDeterministic { place: Place },
