@@ -11,6 +11,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [real-kernels.md](real-kernels.md): memory-bound kernels against MPI; keeping tiles on their cores, and where the rest of the time goes.
 - [cache-scheduling.md](cache-scheduling.md): stages between two exchanges share the cache, as fused bands in large tiles and depth first in small ones.
 - [land.md](land.md): land is hidden in place and found once; a rewritten field must still be scanned.
+- [layouts.md](layouts.md): one description of a field's axes, faces and ghost cells; why padded margins are blank; what levels first costs.
 - [halo-transport.md](halo-transport.md): what a halo frame costs against bare TCP, and how two links come to share a connection.
 - [latency.md](latency.md): halos between machines: merging packets within slack, task order, pinning, and the bound that latency sets.
 - [giving-way.md](giving-way.md): late halos were waiting for CPUs; cores give way, stay awake for tight partitions, and are freed when starved.

@@ -7,7 +7,7 @@ under 80b0278, which did not hide land, and hiding took up to 12% of a step on o
 | Cost in 46e52b2 | Now |
 |---|---|
 | Each task searched the mask for its tile's land, once for each field, even in tiles that are all sea | Searched once for each partition and channel |
-| Each task scanned the land of each field, even of one that never changes | Scanned again only after the field is written, as a comparison with a page of zeros |
+| Each task scanned the land of each field, even of one that never changes | Scanned again only after the field is written, as a comparison with a page of zeros (now [inline](layouts.md#what-levels-first-costs)) |
 | If a kernel had written on land, each task copied the *whole* field into fresh memory | The land alone is set aside, made zero in place, and put back after the task |
 
 The reference run still makes the copy, since that is plainly right, and so it checks the worker's way.

@@ -24,7 +24,7 @@ from stencil._lints import stalls
 from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
-from stencil.launches import Argument, Kernel, Launcher, write
+from stencil.launches import Argument, Kernel, Launcher, padded, write
 from stencil.output import Output
 from stencil.state import State, resumable_steps
 from stencil.topologies import Edges, Graph, Grid, Subset
@@ -355,7 +355,11 @@ class Job(JobCore):
         """Exchanges the contents of two like fields, as `a, b = b, a` cannot inside `repeat`."""
         if (type(first), first.shape, first.dtype) != (type(second), second.shape, second.dtype):
             raise BadInput(f"`{first.name}` and `{second.name}` differ in shape or dtype")
-        self.launch(swap, write(first), write(second))
+        layouts = [it._layout for it in (first, second) if isinstance(it, TiledField)]
+        has_ghosts = any(layout.has_ghosts for layout in layouts)
+        if has_ghosts and layouts[0] != layouts[1]:
+            raise BadInput(f"`{first.name}` and `{second.name}` differ in their ghost cells")
+        self.launch(swap, *(write(padded(it) if has_ghosts else it) for it in (first, second)))
 
     def steps(self, count: int | None = None, state: State | None = None) -> Iterator[int]:
         """Counts from 0, up to `count` if given, and ends an iteration after each step.

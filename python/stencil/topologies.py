@@ -127,8 +127,10 @@ class Grid(Topology, GridCore):
             return [bool(tile) for tile in given.flat], None, None
         land = ~given.astype(bool)
         if self._has_ghosts and land.any():
-            inland = self._inland(land)
-            return [not inland[self.index(t)].all() for t in range(prod(self.tiles))], land, inland
+            # A cell's last face goes with the next cell. So ghost cells reach one further than
+            # halos, and the tiles that are kept one further than ghost cells.
+            inland, unused = (self._beyond(land, self.halo + further) for further in (1, 2))
+            return [not unused[self.index(t)].all() for t in range(prod(self.tiles))], land, inland
         tiles = [land[self.index(tile)] for tile in range(prod(self.tiles))]
         sea = [not tile.all() for tile in tiles]
         for tile, has_sea in zip(tiles, sea, strict=True):
@@ -136,14 +138,13 @@ class Grid(Topology, GridCore):
             tile &= has_sea
         return sea, land if land.any() else None, None
 
-    def _inland(self, land: Array) -> Array:
-        """The land that is too far from the sea to hold ghost cells. Those reach one cell further
-        than halos, since a cell's last face goes with the next cell."""
+    def _beyond(self, land: Array, reach: int) -> Array:
+        """The land that is more than `reach` cells from the sea."""
         if self._fold:
             # There may be sea just across the fold.
             land = np.vstack([land[:-2], np.zeros_like(land[-2:])])
         for axis, wraps in zip(range(land.ndim), self._periodic, strict=False):
-            for _ in range(self.halo + 1):
+            for _ in range(reach):
                 before, after = (shifted(land, axis, by, wraps) for by in (-1, 1))
                 land = before & land & after
         return land
@@ -210,6 +211,8 @@ class Grid(Topology, GridCore):
             initial = unmasked(initial, f"`{name}`")
             dtype = dtype or initial.dtype
             extra = extra or [n for axis, n in enumerate(initial.shape) if axis not in split]
+        if np.ndim(extra) != 1 or min(extra, default=0) < 0:
+            raise BadInput(f"`extra` lists lengths, as in extra=(40,); `{name}` has {extra!r}")
         shape, kinds = list(extra), ["whole"] * len(extra)
         for axis, position in enumerate(split):
             shape.insert(position, self.shape[axis] + (axis in faces))

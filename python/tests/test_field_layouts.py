@@ -31,6 +31,9 @@ def test_a_model_with_every_layout_matches_numpy(job, kernels, tiles, wraps, sea
     sums = [model.step() for _ in job.steps(6)]
     assert [[float(total) for total in each] for each in sums] == [whole.step() for _ in sums]
     np.testing.assert_equal(model.fetch(), whole.fetch())
+    keys = {"t": np.s_[1, ::-1, 3:20:4], "u": np.s_[..., 6::6], "v": np.s_[12, 1:], "h": np.s_[5]}
+    for name, key in keys.items():
+        np.testing.assert_equal(model.fields[name][key], whole.at_sea(name)[key])
     if sea is not None and tiles in ((4, 5), (12, 7)):
         assert len(job.partitions) < np.prod(tiles)
 
@@ -137,6 +140,26 @@ def test_a_kernel_that_ignores_faces_or_walls_is_refused_on_automatic_tiles(venu
         job.launch(kernel, write(padded(a)))
 
 
+def test_swapping_fields_swaps_their_ghost_cells(job):
+    def fill(a, value):
+        a[...] = value
+
+    grid = job.grid((6, 6), (2, 2), ghosts=True)
+    a, b = grid.field("a"), grid.field("b")
+    job.launch(fill, write(padded(a)), 3)
+    job.swap(a, b)
+    corners = [job.launch(lambda a: a[0, 0], halo(it), reduce="sum") for it in (a, b)]
+    assert [float(total) for total in corners] == [0, 4 * 3]
+    with pytest.raises(BadInput, match="differ in their ghost cells"):
+        job.swap(a, grid.field("c", ghosts=False))
+
+
+def test_the_tile_that_exports_the_last_face_of_a_ghost_cell_is_kept():
+    """Cells 0 to 2 are sea, and 3 and 4 are ghost cells. The face after that goes with cell 5."""
+    with stencil.Job(reference=True) as job:
+        assert job.grid([15], [3], mask=np.arange(15) < 3, ghosts=True).partitions == [0, 1]
+
+
 def test_tiles_that_disagree_on_a_shared_face_cannot_be_fetched(job):
     def forget_the_last_face(u):
         u[:, :-1] = 1
@@ -208,6 +231,8 @@ def test_terms_that_could_be_laid_out_in_two_ways_are_refused(venue):
         (YX, {"staggered": "z"}, "can be staggered on the axes"),
         (YX, {"staggered": True}, "can be staggered on the axes"),
         (YX, {"staggered": "x", "initial": np.ones((6, 6))}, r"has shape \(6, 7\)"),
+        ({}, {"extra": 3}, "`extra` lists lengths"),
+        ({}, {"extra": {"z": 3}}, "`extra` lists lengths"),
         ({}, {"halo": 2}, "give job.grid the deepest"),
         ({}, {"halo": (0, 1)}, "must be one depth"),
         ({"mask": np.eye(6)}, {"ghosts": True}, r"declare job.grid\(..., ghosts=True\)"),

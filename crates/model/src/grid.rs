@@ -49,8 +49,9 @@ pub struct Grid {
     /// The cells that are land, if there is a mask by cell.
     pub land: Option<Land>,
     /// The part of that land which is too far from the sea to hold
-    /// [ghost cells](crate::Tiled::has_ghosts). If this is given, only tiles that are all inland may
-    /// be left out of the job. Ghost cells and staggered fields on a grid with land need it.
+    /// [ghost cells](crate::Tiled::has_ghosts). If this is given, a tile may be left out of the job
+    /// only if it and the cells around it are all inland. Ghost cells and staggered fields on a grid
+    /// with land need it.
     pub inland: Option<Land>,
 }
 

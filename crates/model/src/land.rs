@@ -90,8 +90,10 @@ pub(crate) fn intersection(first: &[Range<usize>], second: &[Range<usize>]) -> R
     first.iter().flat_map(within).filter(|run| !run.is_empty()).collect()
 }
 
-/// A comparison of slices uses the processor's widest instructions, and stops at a difference.
+/// Whether no bit is set. Where levels come first, land is thousands of short runs, and this takes
+/// from a third to three quarters of the time of a call to `memcmp` for each (`journal/layouts.md`).
 pub(crate) fn all_zero(bytes: &[u8]) -> bool {
-    static ZEROS: [u8; 4096] = [0; _];
-    bytes.chunks(ZEROS.len()).all(|chunk| *chunk == ZEROS[..chunk.len()])
+    let (words, tail) = bytes.as_chunks();
+    let union = |words: &[_]| words.iter().fold(0, |all, &word| all | u64::from_ne_bytes(word));
+    words.chunks(64).all(|words| union(words) == 0) && tail.iter().all(|&byte| byte == 0)
 }
