@@ -66,9 +66,10 @@ impl Controller {
         self.state.clone()
     }
 
-    /// The first invariant of the state that does not hold, for tests to call after each command.
+    /// The first invariant that does not hold, for tests to call after each command.
     pub fn broken_invariant(&self) -> Option<&'static str> {
-        self.state.live.values().find_map(|job| job.broken_invariant(&self.state))
+        let in_state = self.state.live.values().find_map(|job| job.broken_invariant(&self.state));
+        in_state.or_else(|| self.leader.as_ref()?.broken_invariant(&self.state))
     }
 
     /// A job's events from this index on, as far as this controller has applied the log.

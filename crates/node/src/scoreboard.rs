@@ -116,7 +116,7 @@ impl Scoreboard {
     }
 
     /// Blames the calling thread's task, and says whether it has one. Safe in a signal handler.
-    pub(crate) fn confess(&self) -> bool {
+    pub(crate) fn mark_own_task(&self) -> bool {
         let thread = thread_id();
         self.slots.iter().filter(|slot| slot[THREAD].load(Relaxed) == thread).any(blame)
     }
@@ -148,15 +148,15 @@ pub(crate) fn is_in_use(file: &File, cores: u32) -> bool {
     !suspects(file, cores).0.is_empty()
 }
 
-/// The tasks that confessed, or else all that were running; and whether they confessed.
+/// The tasks that marked themselves as they died, or else all that were running; and which of the two.
 pub(crate) fn suspects(file: &File, cores: u32) -> (Vec<(JobId, Place)>, bool) {
     let mut slots = vec![[[0; 8]; SLOT_WORDS]; cores as usize];
     if file.read_exact_at(slots.as_flattened_mut().as_flattened_mut(), 0).is_err() {
         return (Vec::new(), false);
     }
     let in_state = |state: u64| slots.iter().filter(move |slot| slot[STATE] == state.to_le_bytes());
-    let confessed = in_state(GUILTY).next().is_some();
-    (in_state(if confessed { GUILTY } else { RUNNING }).map(task).collect(), confessed)
+    let is_marked = in_state(GUILTY).next().is_some();
+    (in_state(if is_marked { GUILTY } else { RUNNING }).map(task).collect(), is_marked)
 }
 
 /// The backtrace that the worker has left, or an empty text.
@@ -182,7 +182,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_confession_clears_the_other_running_tasks() {
+    fn a_marked_task_clears_the_other_running_tasks() {
         let file = create(3).unwrap();
         let board = Scoreboard::map(file.try_clone().unwrap()).unwrap();
         let begin =
@@ -197,7 +197,7 @@ mod tests {
         std::thread::spawn(move || begin(2, "bystander")).join().unwrap();
         assert_eq!(names(), ["advect_tracers", "bystander"]);
 
-        board.confess();
+        board.mark_own_task();
         let [(job, place)] = &suspects(&file, 3).0[..] else { panic!("{:?}", names()) };
         assert_eq!(*job, JobId(7));
         assert_eq!(place.to_string(), "kernel `advect_tracers` in partition 5 at iteration 9");

@@ -1,6 +1,6 @@
-//! A worker's side of its tie to the node.
+//! A worker's side of its socket to the node.
 //!
-//! The tie is a socket on the worker's standard input. The node writes lines of JSON: a
+//! The socket is the worker's standard input. The node writes lines of JSON: a
 //! [`WorkerSetup`], then [`Directive`]s. The worker answers each with its answering thread's id.
 //! That thread does nothing else, so no kernel, however long, can look like silence.
 
@@ -62,14 +62,14 @@ impl Supervised {
         socket.local_addr()?;
         // A kernel that reads its input must not eat orders.
         rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
-        let mut tie = BufReader::new(socket);
-        let setup: WorkerSetup = read(&mut tie)?;
+        let mut socket = BufReader::new(socket);
+        let setup: WorkerSetup = read(&mut socket)?;
         let board = File::options().read(true).append(true).open(&setup.scoreboard)?;
         let scoreboard = Scoreboard::map(board)?;
-        crash::confess_on_death(scoreboard);
+        crash::mark_task_on_death(scoreboard);
         let (announce, leader) = watch::channel(None);
-        std::thread::Builder::new().name("node-tie".into()).spawn(move || {
-            let _ = obey(tie, &announce);
+        std::thread::Builder::new().name("node-socket".into()).spawn(move || {
+            let _ = obey(socket, &announce);
             // Not `exit`, whose handlers could wait for a lock that a kernel holds.
             let _ = kill_process(getpid(), Signal::KILL);
         })?;
@@ -77,18 +77,21 @@ impl Supervised {
     }
 }
 
-fn obey(mut tie: BufReader<UnixStream>, leader: &watch::Sender<Option<String>>) -> io::Result<()> {
+fn obey(
+    mut socket: BufReader<UnixStream>,
+    leader: &watch::Sender<Option<String>>,
+) -> io::Result<()> {
     let answer = rustix::thread::gettid().as_raw_pid().to_be_bytes();
     loop {
-        tie.get_mut().write_all(&answer)?;
-        if let Directive::Leader(address) = read(&mut tie)? {
+        socket.get_mut().write_all(&answer)?;
+        if let Directive::Leader(address) = read(&mut socket)? {
             leader.send_replace(Some(address));
         }
     }
 }
 
-fn read<T: DeserializeOwned>(tie: &mut impl BufRead) -> io::Result<T> {
+fn read<T: DeserializeOwned>(socket: &mut impl BufRead) -> io::Result<T> {
     let mut line = String::new();
-    tie.read_line(&mut line)?;
+    socket.read_line(&mut line)?;
     Ok(serde_json::from_str(&line)?)
 }

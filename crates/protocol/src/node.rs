@@ -12,6 +12,7 @@ use crate::*;
 
 /// From a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum FromNode {
     /// The first message of a session.
     Hello(Box<Hello>),
@@ -35,13 +36,8 @@ pub enum FromNode {
     StoreRequestDone(StoreRequestId, Result<(), String>),
     /// It was still there when this replica confirmation came.
     Present(ConfirmationId),
-    /// It has read a copy from its disk since it was asked to, and found it sound.
-    Verified {
-        /// The checkpoint that the request named.
-        checkpoint: CheckpointId,
-        /// The pack.
-        pack: PackId,
-    },
+    /// It has read a copy from its disk since this checkpoint asked for that, and found it sound.
+    Verified { checkpoint: CheckpointId, pack: PackId },
     /// The page of a record that [`StoreRequest::ReadPage`] asked for.
     Page(PackId, Bytes),
 }
@@ -114,6 +110,7 @@ pub enum DriverEnd {
 
 /// From the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum ToNode {
     /// Try this address, or else another controller. If the connection stays open, another hello
     /// may be sent on it later.
@@ -130,27 +127,15 @@ pub enum ToNode {
     /// Have the store do this.
     Store(StoreOrder),
     /// Run the driver of the job with this id and name, unless it is running here already.
-    StartDriver {
-        /// The job.
-        job: JobId,
-        /// The job's name.
-        name: String,
-        /// What to run.
-        driver: Driver,
-    },
+    StartDriver { job: JobId, name: String, driver: Driver },
     /// Kill this job's driver.
     StopDriver(JobId),
     /// Replace this worker process by a fresh one, unless it has ended. It holds no job.
     RestartWorker(Incarnation),
     /// Answer at once. A checkpoint waits to hear that its holders are all still there.
     ReplicaConfirmation(ConfirmationId),
-    /// Kill a worker that is stuck, report its end, and start another.
-    KillWorker {
-        /// Which run of which worker.
-        incarnation: Incarnation,
-        /// What to report as the way that it ended.
-        reason: String,
-    },
+    /// Kill a worker that is stuck, report its end with this reason, and start another.
+    KillWorker { incarnation: Incarnation, reason: String },
 }
 
 /// What the leader has a node's store do.
@@ -180,24 +165,21 @@ pub struct StoreRequestId {
 
 /// The part of an export, or the page, that a store request deals with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum StoreRequestTarget {
     /// The draft of the description, which every later store request reads.
     Draft,
     /// A pack, as the store names it. It may be a page of the record.
     Pack(PackId),
     /// One of several shares of a field's chunks.
-    Chunks {
-        /// The field.
-        field: FieldId,
-        /// Which share.
-        share: u32,
-    },
+    Chunks { field: FieldId, share: u32 },
     /// The description, whose presence makes the folder an export.
     Seal,
 }
 
 /// A node's part in an export, an import or the keeping of a record. Each can safely be repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum StoreRequest {
     /// Make the export's folder, with a draft of these contents.
     Draft(Arc<Contents>),
@@ -205,15 +187,9 @@ pub enum StoreRequest {
     ExportPieces(PackId, Vec<PartitionId>),
     /// Write a page of the record to the folder: these bytes, or else the store's.
     ExportPage(PackId, Option<Bytes>),
-    /// Make Zarr chunks from the pieces of a field that do not each fill one.
-    Assemble {
-        /// The field.
-        field: FieldId,
-        /// Which share of its chunks to make.
-        share: u32,
-        /// How many shares there are.
-        shares: u32,
-    },
+    /// Make Zarr chunks from the pieces of a field that do not each fill one. The work is divided
+    /// into `shares`, of which this is one.
+    Assemble { field: FieldId, share: u32, shares: u32 },
     /// Check that the folder has every file, and then write the metadata and the description.
     Seal,
     /// Store a page of the record from the folder.

@@ -156,7 +156,7 @@ impl<D: Disk> Store<D> {
     }
 
     /// Reports a copy that could not be read as lost, unless it was deleted or replaced meanwhile.
-    fn condemn(&self, pack: PackId, listing: Listing, why: &StoreError) {
+    fn report_lost(&self, pack: PackId, listing: Listing, why: &StoreError) {
         let _naming = self.naming.lock();
         if why.is_shortage() || self.listing(pack) != Some(listing) {
             return;

@@ -51,8 +51,8 @@ impl<D: Disk> Store<D> {
         wanted: Option<&[PartitionId]>,
     ) -> Result<PackReader<'_, D>, StoreError> {
         let listing = self.listing(pack).ok_or(StoreError::Missing)?;
-        let (file, mut header) =
-            read_header(&self.disk, pack).inspect_err(|why| self.condemn(pack, listing, why))?;
+        let (file, mut header) = read_header(&self.disk, pack)
+            .inspect_err(|why| self.report_lost(pack, listing, why))?;
         let wanted: Option<BTreeSet<_>> = wanted.map(|wanted| wanted.iter().copied().collect());
         let is_wanted = |partition| wanted.as_ref().is_none_or(|all| all.contains(&partition));
         let mut extents = VecDeque::<Range<u64>>::new();
@@ -75,7 +75,7 @@ impl<D: Disk> Store<D> {
 impl<D: Disk> PackReader<'_, D> {
     /// The pack's next bytes, until there are none.
     pub fn next_chunk(&mut self) -> Result<Option<&[u8]>, StoreError> {
-        self.fill().inspect_err(|why| self.store.condemn(self.pack, self.listing, why))?;
+        self.fill().inspect_err(|why| self.store.report_lost(self.pack, self.listing, why))?;
         Ok(Some(&self.chunk[..]).filter(|chunk| !chunk.is_empty()))
     }
 

@@ -41,8 +41,8 @@ impl<D: Disk> Store<D> {
         for (pack, listing) in packs {
             match self.disk.open(&file_name(pack)) {
                 Ok((_, len)) if len == listing.bytes => {}
-                Ok(_) => self.condemn(pack, listing, &Damage::Length.into()),
-                Err(error) => self.condemn(pack, listing, &error.into()),
+                Ok(_) => self.report_lost(pack, listing, &Damage::Length.into()),
+                Err(error) => self.report_lost(pack, listing, &error.into()),
             }
         }
     }

@@ -47,15 +47,15 @@ fn a_submitted_driver_outlives_its_own_death_and_its_machine_s() {
 }
 
 #[test]
-fn a_driver_dies_with_its_node_even_if_its_minder_is_killed_first() {
+fn a_driver_dies_with_its_node_even_if_its_groups_killer_is_killed_first() {
     let (cluster, notes) = (small_cluster(), TempDir::new().unwrap());
     let (lab, note) = (Lab(cluster.folder()), notes.path().join("pid"));
     submit_script(lab, r#"echo $$ > "$1"; exec sleep 300"#, &note);
     let driver = await_pid(&note);
     let stat = procfs::process::Process::new(driver as i32).unwrap().stat().unwrap();
-    let (minder, node) = (stat.pgrp as u32, stat.ppid as u32);
-    signal(minder, Signal::KILL);
-    eventually("the minder is dead", || !is_alive(minder));
+    let (killer, node) = (stat.pgrp as u32, stat.ppid as u32);
+    signal(killer, Signal::KILL);
+    eventually("the killer is dead", || !is_alive(killer));
     signal(node, Signal::KILL);
     eventually("the driver is dead", || !is_alive(driver));
 }

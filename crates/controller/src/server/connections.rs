@@ -27,8 +27,8 @@ const LINGER: Duration = Duration::from_secs(5);
 pub(super) enum Input {
     Log(Update),
     Confirmed { term: Term, ticket: Ticket, held: bool },
-    Request(ConnId, Box<Request>, OwnedSemaphorePermit),
-    Driver(ConnId, FromDriver, OwnedSemaphorePermit),
+    Request { conn: ConnId, request: Box<Request>, _room: OwnedSemaphorePermit },
+    Driver { conn: ConnId, message: FromDriver, _room: OwnedSemaphorePermit },
     Worker(ConnId, FromWorker),
     Node(ConnId, FromNode),
     Closed(ConnId),
@@ -152,15 +152,15 @@ async fn read(
                 modes.wait_for(|mode| !mode.throttled).await.ok();
                 let frame = receiver.recv_bytes().await?;
                 let bytes = frame.len().min(UNTAKEN_BYTES_MAX) as u32;
-                let Ok(held) = room.clone().acquire_many_owned(bytes).await else { return Ok(()) };
+                let Ok(_room) = room.clone().acquire_many_owned(bytes).await else { return Ok(()) };
                 match modes.borrow().is_driver {
-                    true => Input::Driver(conn, Frame::decode(&frame)?, held),
+                    true => Input::Driver { conn, message: Frame::decode(&frame)?, _room },
                     false => match Frame::decode(&frame)? {
                         Request::ReplaceController(old, new) if role == Role::Cluster => {
                             Input::Replace { conn, old, new }
                         }
                         Request::CannotReach { leader } => Input::CannotReach { leader },
-                        request => Input::Request(conn, Box::new(request), held),
+                        request => Input::Request { conn, request: request.into(), _room },
                     },
                 }
             }

@@ -36,8 +36,8 @@ impl Turns {
                 Input::Confirmed { term, ticket, held } => {
                     controller.on_confirmed(term, ticket, held)
                 }
-                Input::Request(conn, request, _room) => controller.on_request(conn, *request),
-                Input::Driver(conn, message, _room) => controller.on_driver(conn, message),
+                Input::Request { conn, request, _room } => controller.on_request(conn, *request),
+                Input::Driver { conn, message, _room } => controller.on_driver(conn, message),
                 Input::Worker(conn, message) => controller.on_worker(conn, message),
                 Input::Node(conn, message) => {
                     if matches!(message, FromNode::Hello(_)) {

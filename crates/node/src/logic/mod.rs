@@ -40,6 +40,7 @@ pub enum Directive {
 
 /// What a node wants done.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Action {
     /// Connect to this controller, then call [`Node::on_connected`] or [`Node::on_closed`].
     Dial(CallId, String),
@@ -61,7 +62,7 @@ pub enum Action {
     /// Pass an order to the store.
     Store(StoreOrder),
     /// Run the driver of the job with this id and name, and call [`Node::on_driver_ended`] in the end.
-    StartDriver(JobId, String, Driver),
+    StartDriver { job: JobId, name: String, driver: Driver },
     /// Kill this job's driver, and do not report its end.
     StopDriver(JobId),
 }
@@ -172,7 +173,7 @@ impl Node {
             ToNode::Store(order) => actions.push_back(Action::Store(order)),
             ToNode::StartDriver { job, name, driver } => {
                 if self.drivers.start(job) {
-                    actions.push_back(Action::StartDriver(job, name, driver));
+                    actions.push_back(Action::StartDriver { job, name, driver });
                 }
             }
             ToNode::RestartWorker(incarnation) => {

@@ -14,7 +14,7 @@ use stencil_protocol::node::{Driver, DriverEnd, Printer};
 use tokio::process::{Child, Command};
 
 use super::{Config, Shared, output};
-use crate::crash::Coroner;
+use crate::crash::DeathWatch;
 
 /// What a shell exits with when its command was killed by SIGKILL or SIGTERM.
 const SHELL_KILLED: [i32; 2] = [137, 143];
@@ -31,7 +31,7 @@ pub(super) async fn run(shared: Arc<Shared>, job: JobId, name: String, driver: D
         tracing::error!(job = name, %error, "cannot run a driver");
         let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
         match error.kind() {
-            // The machine's passing trouble is not the job's fault.
+            // A shortage on this machine is not the job's fault.
             ErrorKind::StorageFull
             | ErrorKind::QuotaExceeded
             | ErrorKind::OutOfMemory
@@ -58,12 +58,13 @@ async fn live(
     let home = shared.config.data_dir.join("drivers").join(job.to_string());
     let mut command = command(&shared.config, &driver.command)?;
     let (for_thread, folder) = (shared.clone(), home.clone());
-    tokio::task::spawn_blocking(move || furnish(&for_thread.config, &folder, &driver)).await??;
+    tokio::task::spawn_blocking(move || write_files(&for_thread.config, &folder, &driver))
+        .await??;
 
-    let (tether, minder) = start_minder(shared).await?;
-    command.process_group(minder.id().unwrap_or_default() as i32).stdin(Stdio::null());
+    let (lifeline, killer) = start_group_killer(shared).await?;
+    command.process_group(killer.id().unwrap_or_default() as i32).stdin(Stdio::null());
     command.kill_on_drop(true);
-    // The minder may be killed together with the node, as `stencil down` does. The signal comes when
+    // The group's killer may be killed together with the node, as `stencil down` does. The signal comes when
     // this thread ends, and the node's event loop keeps to one thread.
     // SAFETY: between fork and exec it makes one system call, and allocates nothing.
     #[allow(unsafe_code)]
@@ -76,13 +77,13 @@ async fn live(
     command.env("STENCIL_CONFIG", "");
     let log = home.join("output.log");
     let tail = output::capture(shared, &mut command, Printer::Driver(job), log)?;
-    let coroner = Coroner::new();
+    let death_watch = DeathWatch::new();
     let mut child = shared.launcher.spawn(command).await?;
     tracing::info!(job = name, pid = child.id(), folder = %home.display(), "started a driver");
     let status = child.wait().await?;
-    drop(tether);
+    drop(lifeline);
 
-    let death = coroner.examine(status, false, None);
+    let death = death_watch.examine(status, false, None);
     tracing::info!(job = name, how = death.how, "a driver ended");
     let tail = tokio::time::timeout(OUTPUT_WAIT, tail).await.ok().and_then(Result::ok);
     Ok(match status.code().filter(|code| !SHELL_KILLED.contains(code)) {
@@ -102,16 +103,16 @@ fn command(config: &Config, words: &[String]) -> io::Result<Command> {
 
 /// Starts a process group that kills itself once the returned pipe closes. So a driver's children
 /// do not outlive it or the node, however those end.
-async fn start_minder(shared: &Shared) -> io::Result<(io::PipeWriter, Child)> {
-    let (reader, tether) = io::pipe()?;
+async fn start_group_killer(shared: &Shared) -> io::Result<(io::PipeWriter, Child)> {
+    let (reader, lifeline) = io::pipe()?;
     let mut command = Command::new("/bin/sh");
     command.args(["-c", "read -r line; kill -9 0"]).stdin(reader).process_group(0);
-    Ok((tether, shared.launcher.spawn(command).await?))
+    Ok((lifeline, shared.launcher.spawn(command).await?))
 }
 
 /// Writes the driver's files, and a cluster folder without the cluster's own credentials. What an
 /// earlier run of the same job left in its folder stays.
-fn furnish(config: &Config, home: &Path, driver: &Driver) -> io::Result<()> {
+fn write_files(config: &Config, home: &Path, driver: &Driver) -> io::Result<()> {
     let client = Role::Client.file_name();
     Access::load_from(&config.cluster_dir, Role::Client).map_err(io::Error::other)?;
     write(&home.join("cluster").join(client), &std::fs::read(config.cluster_dir.join(client))?)?;

@@ -153,7 +153,7 @@ impl Server {
             Action::InspectWorker(index) => self.workers[&index].inspect(),
             Action::KillWorker(index) => self.workers[&index].kill(),
             Action::Store(order) => self.store.obey(order),
-            Action::StartDriver(job, name, driver) => {
+            Action::StartDriver { job, name, driver } => {
                 self.drivers.insert(job, Task::spawn(driver::run(shared(), job, name, driver)));
             }
             Action::StopDriver(job) => drop(self.drivers.remove(&job)),

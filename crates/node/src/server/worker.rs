@@ -1,4 +1,4 @@
-//! One run of one worker process, from the node's side of the tie in [`crate::supervised`].
+//! One run of one worker process, from the node's side of the socket in [`crate::supervised`].
 
 use std::fs::File;
 use std::io;
@@ -18,7 +18,7 @@ use tokio::process::Child;
 use tokio::sync::{Notify, mpsc};
 
 use super::{Config, Shared, Task, output};
-use crate::crash::Coroner;
+use crate::crash::DeathWatch;
 use crate::vitals::Vitals;
 use crate::{Directive, Node, WorkerSetup, scoreboard};
 
@@ -26,7 +26,7 @@ use crate::{Directive, Node, WorkerSetup, scoreboard};
 const DIRECTIVES_MAX: usize = 64;
 
 #[derive(Default)]
-struct Bells {
+struct Requests {
     inspect: Notify,
     kill: Notify,
 }
@@ -34,7 +34,7 @@ struct Bells {
 /// The loop's hold on a worker. No call waits.
 pub(super) struct Handle {
     directives: mpsc::Sender<Directive>,
-    bells: Arc<Bells>,
+    requests: Arc<Requests>,
     _task: Task,
 }
 
@@ -44,18 +44,18 @@ impl Handle {
     }
 
     pub fn inspect(&self) {
-        self.bells.inspect.notify_one();
+        self.requests.inspect.notify_one();
     }
 
     pub fn kill(&self) {
-        self.bells.kill.notify_one();
+        self.requests.kill.notify_one();
     }
 }
 
 pub(super) fn start(shared: Arc<Shared>, index: u32, incarnation: Incarnation) -> Handle {
     let (directives, queue) = mpsc::channel(DIRECTIVES_MAX);
-    let bells = Arc::<Bells>::default();
-    let run = Run { shared, index, incarnation, bells: bells.clone() };
+    let requests = Arc::<Requests>::default();
+    let run = Run { shared, index, incarnation, requests: requests.clone() };
     let task = Task::spawn(async move {
         let end = run.live(queue).await.unwrap_or_else(|error| {
             tracing::error!(index, %error, "cannot run a worker");
@@ -63,20 +63,20 @@ pub(super) fn start(shared: Arc<Shared>, index: u32, incarnation: Incarnation) -
         });
         run.shared.tell(move |server| server.node.on_worker_ended(index, end)).await;
     });
-    Handle { directives, bells, _task: task }
+    Handle { directives, requests, _task: task }
 }
 
 struct Run {
     shared: Arc<Shared>,
     index: u32,
     incarnation: Incarnation,
-    bells: Arc<Bells>,
+    requests: Arc<Requests>,
 }
 
 /// What the node observes of a worker from outside.
 struct Watch {
     board: File,
-    coroner: Coroner,
+    death_watch: DeathWatch,
     vitals: Vitals,
 }
 
@@ -85,13 +85,13 @@ impl Run {
         let cores = self.shared.config.cores;
         let board = scoreboard::create(cores)?;
         let setup = self.setup(&board);
-        let coroner = Coroner::new();
-        let (child, tie) = self.spawn(&setup.name).await?;
+        let death_watch = DeathWatch::new();
+        let (child, socket) = self.spawn(&setup.name).await?;
         let mut watch =
-            Watch { board, coroner, vitals: Vitals::new(child.id().unwrap_or_default()) };
-        let status = self.supervise(child, tie, &setup, directives, &mut watch).await?;
-        let (mut suspects, confessed) = scoreboard::suspects(&watch.board, cores);
-        let death = watch.coroner.examine(status, confessed, watch.vitals.memory_evidence());
+            Watch { board, death_watch, vitals: Vitals::new(child.id().unwrap_or_default()) };
+        let status = self.supervise(child, socket, &setup, directives, &mut watch).await?;
+        let (mut suspects, is_marked) = scoreboard::suspects(&watch.board, cores);
+        let death = watch.death_watch.examine(status, is_marked, watch.vitals.memory_evidence());
         suspects.retain(|_| death.self_inflicted);
         let how = death.how + &scoreboard::backtrace(&watch.board, cores);
         Ok(WorkerEnd { how, suspects, lacked_memory: death.lacked_memory })
@@ -136,7 +136,7 @@ impl Run {
     async fn supervise(
         &self,
         mut child: Child,
-        mut tie: UnixStream,
+        mut socket: UnixStream,
         setup: &WorkerSetup,
         directives: mpsc::Receiver<Directive>,
         watch: &mut Watch,
@@ -144,8 +144,8 @@ impl Run {
         let pid = child.id().unwrap_or_default();
         tracing::info!(index = self.index, pid, "started a worker");
         self.tell(move |node, index| node.on_worker_started(index, pid)).await;
-        let (reader, writer) = tie.split();
-        // A broken tie is no event in itself: the worker's exit or its silence follows.
+        let (reader, writer) = socket.split();
+        // A broken socket is no event in itself: the worker's exit or its silence follows.
         let converse = async {
             let listen = self.listen(reader, pid, watch);
             let _ = tokio::join!(instruct(writer, setup, directives), listen);
@@ -153,7 +153,7 @@ impl Run {
         };
         tokio::select! {
             status = child.wait() => return status,
-            () = self.bells.kill.notified() => {}
+            () = self.requests.kill.notified() => {}
             () = converse => {}
         }
         // A kernel's process that is stuck or stopped would not notice that its worker has gone.
@@ -187,7 +187,7 @@ impl Run {
 
     /// Looks at a worker that has just answered a ping.
     async fn observe(&self, watch: &mut Watch) {
-        watch.coroner.on_alive();
+        watch.death_watch.on_alive();
         let runs_tasks = scoreboard::is_in_use(&watch.board, self.shared.config.cores);
         if let Some((pid, pings)) = watch.vitals.sample(runs_tasks) {
             self.tell(move |node, index| node.on_kernel_process_stopped(index, pid, pings)).await;
@@ -197,7 +197,7 @@ impl Run {
     /// Returns once an inspection finds the answering thread waiting for a core.
     async fn found_runnable(&self, pid: u32, thread: i32) {
         loop {
-            self.bells.inspect.notified().await;
+            self.requests.inspect.notified().await;
             let stat = tokio::fs::read_to_string(format!("/proc/{pid}/task/{thread}/stat")).await;
             if stat.is_ok_and(|stat| stat.contains(") R ")) {
                 return;

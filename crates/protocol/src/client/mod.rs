@@ -43,74 +43,32 @@ impl std::str::FromStr for RetryKey {
 
 /// What a client asks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Request {
     /// Become the driver of the live job of this name, or else of a new one. The key is the
     /// driver's identity: repeating it reconnects, and another key takes the job over.
     Open(RetryKey, JobSpec),
     /// Start a job whose driver the cluster runs. Answered by `Accepted`.
-    Submit {
-        /// Makes the request safe to repeat.
-        key: RetryKey,
-        /// The job.
-        spec: JobSpec,
-        /// What to run.
-        driver: Driver,
-    },
+    Submit { key: RetryKey, spec: JobSpec, driver: Driver },
     /// End the named job, or free its checkpoint if it has failed. Answered by `Accepted`.
     Cancel(RetryKey, String),
     /// Take up the named job again from its last checkpoint, after it has failed. It then waits for
     /// a driver, which is held to what was committed. Answered by `Accepted`.
     Retry(RetryKey, String),
     /// Move partitions of the named job. Answered by `Accepted` once the patch is logged.
-    Move {
-        /// Makes the request safe to repeat.
-        key: RetryKey,
-        /// The job's name.
-        name: String,
-        /// What to move.
-        moves: Moves,
-    },
+    Move { key: RetryKey, name: String, moves: Moves },
     /// Take all work off a machine and keep it off (`true`), or let it back. Answered by `Accepted`.
-    Drain {
-        /// Makes the request safe to repeat.
-        key: RetryKey,
-        /// The machine.
-        machine: MachineName,
-        /// Whether to keep work off it, or to let it back.
-        drained: bool,
-    },
-    /// Export the named job to this folder. Answered by `Accepted`; an event says how it went.
-    Export {
-        /// Makes the request safe to repeat.
-        key: RetryKey,
-        /// The job's name.
-        name: String,
-        /// Where to write.
-        folder: String,
-        /// When to export, and what follows.
-        how: Exporting,
-    },
+    Drain { key: RetryKey, machine: MachineName, drained: bool },
+    /// Export the named job to this folder, once or from time to time. Answered by `Accepted`; an
+    /// event says how it went.
+    Export { key: RetryKey, name: String, folder: String, how: Exporting },
     /// Make a job from this export. Answered by `Accepted`. The job then waits for a driver.
-    Resume {
-        /// Makes the request safe to repeat.
-        key: RetryKey,
-        /// The new job.
-        spec: JobSpec,
-        /// The export that it continues.
-        origin: Box<Origin>,
-    },
+    Resume { key: RetryKey, spec: JobSpec, origin: Box<Origin> },
     /// Answered by `Status`, from any controller; only the leader's lists nodes and workers.
     Status,
     /// The named job's events from this index. Answered by `Events`; with `follow`, again and again
     /// until the job ends.
-    Events {
-        /// The job's name.
-        name: String,
-        /// The first [`Event::index`] wanted.
-        from: u64,
-        /// Whether to wait for more.
-        follow: bool,
-    },
+    Events { name: String, from: u64, follow: bool },
     /// What the named job waits for. Answered by `Why`.
     Why(String),
     /// What the named job has printed lately, from this [`Printed::index`] on. Answered by `Logs`.
@@ -119,22 +77,12 @@ pub enum Request {
     /// cluster's own credentials. Answered by `Accepted`.
     ReplaceController(String, String),
     /// To a follower, and not answered: the client keeps failing to connect to this leader.
-    CannotReach {
-        /// The address that the follower named.
-        leader: String,
-    },
+    CannotReach { leader: String },
     /// The named job in detail, less what is known. Answered by `StatusSnapshot`.
     StatusSnapshot(String, Option<Known>),
     /// Record the named job's tasks, on these workers or else on all. Answered by `Tracing`, and
     /// then by a `Traced` for each worker that lives to the window's end.
-    Trace {
-        /// The job's name.
-        name: String,
-        /// Which tasks to record.
-        window: Window,
-        /// Where to record them, or empty for everywhere.
-        workers: Vec<WorkerName>,
-    },
+    Trace { name: String, window: Window, workers: Vec<WorkerName> },
 }
 
 impl Request {

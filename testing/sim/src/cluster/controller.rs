@@ -130,6 +130,12 @@ impl World {
         while let Some(action) = self.controller(pid).logic.poll() {
             self.perform_for_controller(pid, action);
         }
+        // The leader's invariants cost too much for every turn, and a broken count stays broken.
+        if self.now.is_multiple_of(17)
+            && let Some(invariant) = self.controller(pid).logic.broken_invariant()
+        {
+            self.complain(format!("an invariant of a controller is broken: {invariant}"));
+        }
     }
 
     fn controller(&mut self, pid: Pid) -> &mut ControllerProcess {

@@ -163,7 +163,7 @@ impl World {
                 self.verify_packs(pid, checkpoint, packs)
             }
             Action::Store(StoreOrder::Delete(packs)) => self.delete_packs(pid, packs),
-            Action::StartDriver(job, name, _) => {
+            Action::StartDriver { job, name, .. } => {
                 let driver = self.start_driver(&name, Some((pid, job)));
                 self.node(pid).drivers.insert(job, driver);
             }

@@ -24,17 +24,7 @@ pub(crate) fn bare_status(
         }
     });
     let controller = Process { leader: false, ..process.clone() };
-    ClusterStatus {
-        controller,
-        leader,
-        processes: Vec::new(),
-        jobs,
-        excluded: excluded.collect(),
-        drains: Vec::new(),
-        waiting: None,
-        witnesses: Vec::new(),
-        cpu_ms: 0,
-    }
+    ClusterStatus { controller, leader, jobs, excluded: excluded.collect(), ..Default::default() }
 }
 
 impl Leader {
@@ -50,11 +40,8 @@ impl Leader {
                 machine: machine.clone(),
                 pid: node.pid,
                 data_dir: node.data_dir.clone(),
-                leader: false,
                 address: node.store.to_string(),
-                index: None,
-                cores: None,
-                job: None,
+                ..Process::default()
             };
             status.processes.push(process.clone());
             status.processes.extend(node.workers.iter().filter_map(|listed| {
