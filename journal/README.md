@@ -111,3 +111,4 @@ One file for each key design decision: the problem, the options with their numbe
 ## The code
 
 - [names.md](names.md): standard terms replaced our own, by a script that open branches could apply too. It lists the old words, which earlier entries use.
+- [controller-structure.md](controller-structure.md): components in place of one shared context, a job in parts, and the mechanisms that we weighed deleting and kept.
