@@ -54,7 +54,7 @@ The example's driver waits for the clock once in ten steps, which leaves some ch
 
 The simulator has a range of seeds whose random programs have scratch fields and outputs, some in only some iterations. Its witness compares
 the inputs of every task with the reference run's. When we made the look-ahead forget that `write()` and halos read a field, 6 of its 400 seeds failed.
-`controller/src/tests/dead_fields.rs` stops a worker between the checkpoint and the launch.
+A test stopped a worker between the checkpoint and the launch.
 
 ## What it misses
 

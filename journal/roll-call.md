@@ -24,5 +24,5 @@ It has not been timed between machines, or with many.
 **What failed.** At first the answers were counted at the leader's next tick. A test of the cap on lost work failed by that one
 tick, and rightly: a job that is held back for its checkpoint is idle meanwhile. Now the last answer acts at once.
 
-The tests are in `controller/src/tests/roll_call.rs`; three of the four fail without the call. The seed proves nothing any more, since new
+The tests are in `controller/src/tests/confirmation.rs`; three of the four fail without the call. The seed proves nothing any more, since new
 messages change what it does.

@@ -49,7 +49,7 @@ founding any cluster. It draws a new lineage, so that old disks and old witness 
 
 The surviving log may lack the last commits, and the rest of the cluster has acted on those. Nodes have seen later terms, workers have run
 later orders, and stores hold packs under ids that the log would give out again. So terms, job ids, checkpoint ids and attempts all jump to
-the wall clock, and every running job rolls back (`controller/src/state/refounding.rs`). A fixed jump would
+the wall clock, and every running job rolls back (`State::recover`). A fixed jump would
 give the same ids twice if the same backup were used twice.
 
 Pages of a driver's record are named by their offset, and cannot jump. If the surviving log was behind, stores may still hold later pages from the lost history. A driver that

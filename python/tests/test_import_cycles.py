@@ -18,7 +18,7 @@ CRATES = ROOT / "crates"
 PACKAGE = ROOT / "python/stencil"
 NOT_PRODUCT = {"tests", "testing", "fuzzing"}
 # The parts that still have cycles. Take one out when it has none, and never add one.
-KNOWN = {"checkpoint", "controller", "model"}
+KNOWN = {"checkpoint"}
 
 Graph = dict[Path, set[Path]]
 Name = tuple[str, ...]

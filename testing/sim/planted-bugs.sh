@@ -23,8 +23,9 @@ no_stamp_check() {
 acknowledge_at_two_copies() {
     expected='was synced only on'
     plant checkpoint/src/inventory/copies.rs '>= COPIES' '>= 2'
-    plant checkpoint/src/inventory/mod.rs 'entry.holders.len() >= COPIES' 'entry.holders.len() >= 2'
-    plant checkpoint/src/inventory/mod.rs 'fewest.unwrap_or(COPIES) as u32' '3'
+    plant checkpoint/src/inventory/mod.rs 'safety_with(manifest, COPIES)' 'safety_with(manifest, 2)'
+    plant checkpoint/src/inventory/mod.rs 'fewest as u32' '3'
+    plant checkpoint/src/inventory/mod.rs '(!agrees)' '(agrees && !agrees)'
     plant checkpoint/src/inventory/confirmation.rs 'count() < COPIES' 'count() < 2'
     plant checkpoint/src/inventory/confirmation.rs '..COPIES =>' '..2 =>'
     plant checkpoint/src/inventory/confirmation.rs 'fewest.try_into().unwrap_or(u32::MAX)' '3'
@@ -38,19 +39,20 @@ no_sync() {
 # Every other checkpoint is announced, and recovery goes on using the one before.
 resume_from_the_older_checkpoint() {
     expected='resumed from iteration'
-    plant controller/src/state/checkpoints.rs 'if !self.manifest.acknowledge(checkpoint) {' '
-        if self.saved.is_some() && checkpoint.0 % 2 == 0 {
-            self.manifest.abandon(checkpoint);
+    plant controller/src/state/job/attempt/saving.rs 'if self.checkpoints.acknowledge(' '
+        if self.checkpoints.saved.is_some() && checkpoint.0 % 2 == 0 {
+            let iteration = self.checkpoints.pending.as_ref().unwrap().mark.iteration;
+            self.checkpoints.give_up(Some(checkpoint), "");
             let saved = EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
-            return self.events.push(cx.time_ms, cut.mark.iteration, saved);
+            return self.events.push(cx.time_ms, iteration, saved);
         }
-        if !self.manifest.acknowledge(checkpoint) {'
+        if self.checkpoints.acknowledge('
 }
 
 # The job's own state stays right, so only what clients were told can show it.
 announce_a_replayed_iteration() {
     expected='announced iteration'
-    plant controller/src/state/commit.rs 'if mark.statement <= self.committed.statement' '
+    plant controller/src/state/job/attempt/commit.rs 'if mark.statement <= self.committed.statement' '
         if 0 < mark.iteration.0 && mark.iteration < self.committed.iteration {
             self.events.push(cx.time_ms, mark.iteration, EventKind::Committed);
         }
@@ -75,7 +77,7 @@ bear_with_a_stuck_task_for_long() {
 
 keep_a_pending_checkpoint_through_a_rollback() {
     expected='an invariant of the state is broken'
-    plant controller/src/state/membership.rs 'self.manifest.roll_back();' ''
+    plant controller/src/state/parts/checkpoints.rs 'self.manifest.roll_back();' ''
 }
 
 # plant FILE OLD NEW
@@ -96,7 +98,7 @@ rm -rf "$copy"
 mkdir -p "$copy"
 cp -R "$root/Cargo.lock" "$root/crates" "$root/testing" "$copy"
 mkdir "$copy/bench"
-cp -R "$root/bench/programs" "$root/bench/workloads" "$copy/bench"
+cp -R "$root/bench/control" "$root/bench/programs" "$root/bench/workloads" "$copy/bench"
 sed 's/^version = ".*"/version = "0.0.0-planted"/' "$root/Cargo.toml" >"$copy/Cargo.toml"
 printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/testing/sim/Cargo.toml"
 

@@ -139,7 +139,7 @@ fn log_command(state: &State, op: &Op) {
         Op::Job(id, JobOp::Repaired(copies)) => {
             (id, "repair", format!("rebuilt {} lost copies of its checkpoint", copies.len()))
         }
-        Op::Attempt { job: id, op: AttemptOp::Checkpoint(..), .. } => {
+        Op::Attempt { job: id, op: AttemptOp::Checkpoint { .. }, .. } => {
             (id, "checkpoint", "a checkpoint is due, and begins".into())
         }
         _ => return,

@@ -201,7 +201,7 @@ pub enum StoreRequest {
 }
 
 /// A driver that the cluster runs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Driver {
     /// Written to a fresh folder, in which the command runs.
     pub files: Vec<(String, Bytes)>,

@@ -118,10 +118,10 @@ impl Requests {
                 let events = job.events.since(std::mem::replace(next, job.events.next()));
                 out.reply(conn, Reply::Events(job.id, events));
             }
-            if job.outcome.is_some() {
+            if job.outcome().is_some() {
                 out.close(conn);
             }
-            job.outcome.is_none()
+            job.outcome().is_none()
         });
     }
 }

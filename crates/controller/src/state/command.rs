@@ -11,8 +11,6 @@ use stencil_protocol::client::{Fetch, Refusal, Request, RetryKey};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
 
-use super::Exported;
-
 /// One entry in the log. Whatever state it meets, applying it is safe: a stale one does nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Command {
@@ -24,6 +22,7 @@ pub struct Command {
 
 /// A change to the cluster's state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Op {
     /// Another leader has taken over.
     Lead(Term),
@@ -34,39 +33,15 @@ pub enum Op {
     /// Keep work off a machine.
     Quarantine(MachineName, Quarantine),
     /// End a quarantine.
-    Readmit {
-        /// The machine.
-        machine: MachineName,
-        /// Why.
-        reason: String,
-    },
+    Readmit { machine: MachineName, reason: String },
     /// A change to a live job.
     Job(JobId, JobOp),
     /// A change to a live job that is still in this attempt.
-    Attempt {
-        /// The job.
-        job: JobId,
-        /// The attempt that the change is for.
-        attempt: Attempt,
-        /// The change.
-        op: AttemptOp,
-    },
-    /// A submitted driver has exited after issuing its job's last statement.
-    ScriptEnded {
-        /// The job, which may have ended.
-        job: JobId,
-        /// Whether it succeeded or failed.
-        end: status::ScriptState,
-    },
+    Attempt { job: JobId, attempt: Attempt, op: AttemptOp },
+    /// A submitted driver has exited after issuing its job's last statement. The job may have ended.
+    ScriptEnded { job: JobId, end: status::ScriptState },
     /// Of an encoded op of this size, too large for one entry: the bytes from this offset.
-    Part {
-        /// The size of the whole.
-        size: usize,
-        /// Where these bytes belong.
-        offset: usize,
-        /// The bytes.
-        bytes: Bytes,
-    },
+    Part { size: usize, offset: usize, bytes: Bytes },
 }
 
 /// Why a machine gets no work, and until when. It also ends if a job cannot do without the machine.
@@ -80,67 +55,39 @@ pub struct Quarantine {
 
 /// What ends a quarantine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum QuarantineEnd {
-    /// The fault cannot be observed from outside a job, so the machine is simply tried again.
-    Time {
-        /// When, in milliseconds since 1970.
-        wall_ms: u64,
-    },
-    /// The machine has been healthy for long enough: it has not stuttered, and its links have worked.
-    Probation {
-        /// For how long it must be healthy.
-        healthy_ms: u64,
-        /// The machines to which its links broke.
-        peers: Vec<MachineName>,
-    },
+    /// The fault cannot be observed from outside a job, so the machine is simply tried again at this time.
+    Time { wall_ms: u64 },
+    /// The machine has been healthy for so long: it has not stuttered, and its links to the
+    /// `peers`, which had broken, have worked.
+    Probation { healthy_ms: u64, peers: Vec<MachineName> },
 }
 
 /// A request that changes something.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Ask {
     /// Do as the client asked.
     Request(Request),
-    /// Move partitions, as the leader planned.
-    Move {
-        /// The job.
-        job: JobId,
-        /// The attempt that the plan is for.
-        attempt: Attempt,
-        /// The plan.
-        patch: PlannedPatch,
-    },
+    /// Move partitions, as the leader planned for this attempt.
+    Move { job: JobId, attempt: Attempt, patch: PlannedPatch },
     /// Refuse it for good, so that an earlier sending that is still on its way is refused too.
     Refuse(Refusal),
 }
 
 /// A change to a job, whatever its attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum JobOp {
     /// Statements from this id on, from the driver with this key.
-    Issue {
-        /// The driver's key.
-        key: RetryKey,
-        /// The first statement's id.
-        first: StatementId,
-        /// The statements.
-        statements: Vec<Statement>,
-    },
-    /// Leave the queue, with these workers and these spares.
-    Start {
-        /// Its ranks.
-        workers: Vec<WorkerInfo>,
-        /// Those that it holds idle.
-        spares: Vec<WorkerInfo>,
-        /// The least round trip between two typical machines of its ranks.
-        round_trip_us: u32,
-    },
+    Issue { key: RetryKey, first: StatementId, statements: Vec<Statement> },
+    /// Leave the queue. `round_trip_us` is the least between two typical machines of the workers.
+    Start { workers: Vec<WorkerInfo>, spares: Vec<WorkerInfo>, round_trip_us: u32 },
     /// Hold these spares in place of the others.
     Reserve(Vec<WorkerInfo>),
     /// Release the job's workers, and keep it out of the queue.
-    Suspend {
-        /// Why.
-        reason: String,
-    },
+    Suspend { reason: String },
     /// Put a suspended job back in the queue.
     Wake,
     /// End the job.
@@ -148,7 +95,6 @@ pub enum JobOp {
     /// A worker ended in this way while it ran these tasks.
     Crashed(Vec<Place>, String),
     /// Keep the job off this machine. It fails in this way if that leaves no machine.
-    #[allow(missing_docs)]
     AvoidMachine { machine: MachineName, failure: Failure },
     /// The submitted driver is to run on this machine.
     HostDriver(MachineName),
@@ -176,16 +122,10 @@ pub enum JobOp {
 
 /// A change to one attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum AttemptOp {
-    /// Every rank has finished the orders before this position, which made these values.
-    Commit {
-        /// The first order that some rank has not finished.
-        position: Position,
-        /// The values that those before it made.
-        values: Vec<(ValueId, Scalar)>,
-        /// How far blocks may now be sequenced.
-        horizon: Horizon,
-    },
+    /// Every rank has finished the orders before this position.
+    Commit(Position, Advance),
     /// Order a fetch for the driver with this key.
     Fetch(RetryKey, Fetch),
     /// Order a patch.
@@ -193,20 +133,17 @@ pub enum AttemptOp {
     /// Change the placement, and run the job again from its start, so that no state need be sent.
     /// If a checkpoint has begun meanwhile, it is an ordinary patch.
     StartAgain(Box<PlannedPatch>),
-    /// Order a checkpoint, written over about this many milliseconds, and whether it must be
-    /// whole: with the fields that have not changed, too.
-    Checkpoint(Box<Copysets>, u32, bool),
+    /// Order a checkpoint, written over about `deadline_ms`. A whole one has the fields that have
+    /// not changed, too.
+    Checkpoint { copysets: Box<Copysets>, deadline_ms: u32, is_whole: bool },
     /// The pending checkpoint is saved.
     Acknowledge(Box<Acknowledgement>),
     /// Begin the next attempt.
     Rollback(Box<Rollback>),
     /// It has hung in this iteration, in this way.
     Hung(Iteration, String),
-    /// One of its workers was killed, by all signs for lack of memory.
-    OutOfMemory {
-        /// Which worker, and how.
-        reason: String,
-    },
+    /// One of its workers was killed, by all signs for lack of memory. The reason says which.
+    OutOfMemory { reason: String },
 }
 
 /// How far ahead of the committed position blocks are sequenced.
@@ -264,6 +201,28 @@ pub struct Rollback {
     pub new_workers: Vec<WorkerInfo>,
     /// Why.
     pub reason: String,
+}
+
+/// How an export ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exported {
+    /// The request that it answers, unless it was periodic.
+    pub request: Option<u64>,
+    /// What was written, or why nothing was.
+    pub outcome: Result<WrittenExport, String>,
+}
+
+/// What an export holds, and where it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WrittenExport {
+    /// The checkpoint.
+    pub checkpoint: CheckpointId,
+    /// How many whole iterations it holds.
+    pub iteration: Iteration,
+    /// Whether it also holds a part of the next.
+    pub inside_iteration: bool,
+    /// The export's own folder.
+    pub folder: String,
 }
 
 /// Something that a command did, which cannot be read from the state afterwards.

@@ -10,19 +10,25 @@ use super::{Batch, Job, State};
 impl Job {
     /// The first invariant that does not hold, if any. It costs O(ranks + batches).
     pub fn broken_invariant(&self, state: &State) -> Option<&'static str> {
-        let Self { run, history, allocation, manifest, placement, .. } = self;
+        let (run, history, allocation, placement) =
+            (&self.run, &self.history, &self.allocation, &self.placement);
+        let (checkpoints, manifest) = (&self.checkpoints, &self.checkpoints.manifest);
         let marks = [history.base, run.committed_mark, run.sequenced, history.head];
-        let saved_at = self.saved.as_ref().map(|saved| saved.mark.statement).unwrap_or_default();
-        let [saved, pending] = [&self.saved, &run.pending].map(|it| it.as_ref().map(|it| it.id));
+        let saved_at =
+            self.checkpoints.saved.as_ref().map(|saved| saved.mark.statement).unwrap_or_default();
+        let [saved, pending] =
+            [&self.checkpoints.saved, &checkpoints.pending].map(|it| it.as_ref().map(|it| it.id));
         let follow = |end, batch: &Arc<Batch>| (batch.from == end).then_some(batch.until);
         let ends = run.batches.iter().try_fold(run.committed, follow);
         let mut held = allocation.iter().map(|(_, it)| &it.info.name).chain(allocation.spares());
         let is_own = |name| state.holder(name).is_some_and(|holder| holder.id == self.id);
         let is_placed = || placement.ranks().eq(allocation.staying().map(|(id, _)| id));
         let invariants = [
-            (self.outcome.is_none(), "a live job has no outcome"),
-            (!(self.started && self.is_suspended), "a suspended job does not run"),
-            (self.started == (allocation.iter().len() > 0), "a job has ranks just while it runs"),
+            (self.outcome().is_none(), "a live job has no outcome"),
+            (
+                self.is_running() == (allocation.iter().len() > 0),
+                "a job has ranks just while it runs",
+            ),
             (held.all(is_own), "no two jobs hold one worker"),
             (!run.placed || is_placed(), "the ranks that stay are those with shares"),
             (marks.is_sorted_by_key(|it| it.statement), "the marks are in order"),
@@ -32,6 +38,7 @@ impl Job {
             (saved == manifest.saved(), "the manifest agrees on what is saved"),
             (pending == manifest.pending(), "the manifest agrees on what is pending"),
         ];
-        invariants.into_iter().find(|(holds, _)| !holds).map(|(_, invariant)| invariant)
+        let broken = invariants.into_iter().find(|(holds, _)| !holds);
+        broken.map(|(_, invariant)| invariant).or_else(|| manifest.broken_invariant())
     }
 }

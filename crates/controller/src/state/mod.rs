@@ -1,44 +1,27 @@
 //! The replicated state: a function of the log alone, and so the same on every controller.
+//!
+//! [`State`] holds the jobs, each [`Job`] is made of `parts`, and `command` lists what changes them.
 
-mod allocation;
-mod blame;
-mod checkpoints;
-mod cluster_recovery;
 mod command;
-mod commit;
-mod driver;
-mod events;
-mod exports;
-mod footprint;
-mod history;
 mod invariants;
 mod job;
 mod keys;
-mod membership;
-mod orders;
-mod patches;
-mod record;
+mod parts;
 mod requests;
-mod retry;
-mod rope;
-mod sequencer;
-mod setbacks;
-mod suspension;
+mod shelf;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 pub use command::{
-    Acknowledgement, Advance, Ask, AttemptOp, Command, Horizon, JobOp, Op, PlannedPatch,
-    Quarantine, QuarantineEnd, Rollback,
+    Acknowledgement, Advance, Ask, AttemptOp, Command, Exported, Horizon, JobOp, Op, PlannedPatch,
+    Quarantine, QuarantineEnd, Rollback, WrittenExport,
 };
 pub(crate) use command::{Applying, Effect};
-pub use exports::{Exported, WrittenExport};
-pub(crate) use footprint::Footprint;
-pub(crate) use job::Job;
+pub(crate) use job::{Batch, Job, Phase};
 pub(crate) use keys::Answer;
-pub(crate) use orders::Batch;
+pub(crate) use parts::footprint::Footprint;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Owner;
 use stencil_protocol::status::EventKind;
@@ -85,7 +68,14 @@ impl State {
             Op::Readmit { machine, .. } if !self.is_drained(&machine) => {
                 self.excluded.remove(&machine);
             }
-            Op::ScriptEnded { job, end } => self.end_script(job, end),
+            Op::ScriptEnded { job: id, end } => {
+                let ended = self.ended.iter_mut().find(|job| job.id == id).map(Arc::make_mut);
+                self.live
+                    .get_mut(&id)
+                    .or(ended)
+                    .into_iter()
+                    .for_each(|job| job.end_script(end.clone()));
+            }
             Op::Readmit { .. } => {}
             Op::Part { size: total, offset, bytes } => {
                 if let Some(op) = self.assemble(total, offset, bytes) {
@@ -112,7 +102,7 @@ impl State {
                     _ => true,
                 };
                 self.change_job(id, cx, |job, cx| {
-                    if possible && job.started && job.attempt == attempt {
+                    if possible && job.is_running() && job.attempt == attempt {
                         job.apply_to_attempt(op, cx);
                     }
                 });
@@ -154,11 +144,16 @@ impl State {
         self.excluded.get(machine) == Some(&Exclusion::Drained)
     }
 
-    fn end_script(&mut self, id: JobId, end: stencil_protocol::status::ScriptState) {
-        let ended = self.ended.iter_mut().find(|job| job.id == id).map(Arc::make_mut);
-        let submitted = self.live.get_mut(&id).or(ended).and_then(|job| job.submitted.as_mut());
-        if let Some(script) = submitted.and_then(|submitted| submitted.script.as_mut()) {
-            *script = end;
+    /// Carries on from a log that may lack the cluster's last commits, after `stencil recover`.
+    ///
+    /// Workers may have run orders that this log never saw, and stores may hold packs under ids that
+    /// it would give out again. So every counter jumps to the wall clock, which is beyond any value
+    /// that an earlier history can have reached, and every running job rolls back.
+    fn recover(&mut self, cx: &mut Applying) {
+        self.next_job.0 = self.next_job.0.max(cx.time_ms);
+        self.shelf.iter_mut().for_each(|job| job.recover(cx));
+        for id in self.live.keys().copied().collect::<Vec<_>>() {
+            self.change_job(id, cx, Job::recover);
         }
     }
 
@@ -191,7 +186,7 @@ impl State {
         let Some(job) = self.live.get_mut(&id) else { return };
         change(job, cx);
         job.sequence(cx);
-        if job.outcome.is_some()
+        if job.outcome().is_some()
             && let Some(job) = self.live.remove(&id)
         {
             if self.ended.len() == ENDED_MAX {

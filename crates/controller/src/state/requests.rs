@@ -1,10 +1,10 @@
 //! Applies clients' requests.
 
-use stencil_protocol::JobId;
-use stencil_protocol::client::{JobSpec, Outcome, Refusal, Request, RetryKey};
-use stencil_protocol::status::ScriptState;
+use std::path::Path;
+use std::sync::Arc;
 
-use super::job::Submitted;
+use stencil_protocol::JobId;
+use stencil_protocol::client::{JobSpec, Origin, Outcome, Refusal, Request, RetryKey};
 
 use super::{Answer, Applying, Ask, Effect, Exclusion, Job, State};
 
@@ -23,7 +23,7 @@ impl State {
     pub(crate) fn live_job(&self, name: &str) -> Result<&Job, Refusal> {
         match self.named(name) {
             None => Err(Refusal::UnknownJob(name.into())),
-            Some(job) if job.outcome.is_some() => Err(Refusal::Ended(name.into())),
+            Some(job) if job.outcome().is_some() => Err(Refusal::Ended(name.into())),
             Some(job) => Ok(job),
         }
     }
@@ -61,15 +61,9 @@ impl State {
                 self.check_submission(&spec)?;
                 let id = match self.live_job(&spec.name) {
                     Ok(job) => job.id,
-                    Err(_) => self.create(spec.clone(), cx)?,
+                    Err(_) => self.create(Job::new(self.next_job, spec.clone(), cx.time_ms))?,
                 };
-                self.change_job(id, cx, |job, _| {
-                    let script = spec.submission.as_ref().map(|_| ScriptState::Running);
-                    job.submitted
-                        .iter_mut()
-                        .for_each(|submitted| submitted.script = script.clone());
-                    job.open(key, spec);
-                });
+                self.change_job(id, cx, |job, _| job.open(key, spec));
                 return Ok(Some(Answer::Opened(id)));
             }
             Request::Submit { spec, driver, .. } => {
@@ -77,10 +71,9 @@ impl State {
                 let id = match self.live_job(&spec.name) {
                     Ok(job) if job.awaits_first_driver() => job.id,
                     Ok(_) => return Err(Refusal::NameTaken(spec.name)),
-                    Err(_) => self.create(spec.clone(), cx)?,
+                    Err(_) => self.create(Job::new(self.next_job, spec.clone(), cx.time_ms))?,
                 };
-                let submitted = Some(Submitted { driver, host: None, script: None });
-                self.change_job(id, cx, |job, _| (job.spec, job.submitted) = (spec, submitted));
+                self.change_job(id, cx, |job, _| job.submit(spec, driver));
             }
             Request::Cancel(_, name) => match self.live_job(&name).map(|job| job.id) {
                 Ok(id) => self.change_job(id, cx, |job, cx| job.end(Outcome::Cancelled, cx)),
@@ -111,16 +104,32 @@ impl State {
         Ok(Some(Answer::Accepted))
     }
 
+    /// Makes a job that waits for its driver, which will have the workers load the export.
+    fn resume(&mut self, spec: JobSpec, origin: Origin, cx: &mut Applying) -> Result<(), Refusal> {
+        if let Ok(job) = self.live_job(&spec.name) {
+            // A driver that is run again asks again, and just carries on.
+            let beside = |earlier: &Arc<Origin>| {
+                Path::new(&earlier.folder).parent() == Path::new(&origin.folder).parent()
+            };
+            let is_resumed = job.exports.origin.as_ref().is_some_and(beside);
+            return if is_resumed { Ok(()) } else { Err(Refusal::NameTaken(spec.name)) };
+        }
+        let job = Job::resumed(self.next_job, spec, origin, cx.time_ms)?;
+        cx.job = Some(self.create(job)?);
+        Ok(())
+    }
+
     /// A submitted driver may be slow to start, or be started by a deposed leader. It must not
     /// begin its job anew, or take it from its successor.
     fn check_submission(&self, spec: &JobSpec) -> Result<(), Refusal> {
         let Some((id, machine)) = &spec.submission else { return Ok(()) };
         let job = self.live.get(id).ok_or_else(|| Refusal::Ended(spec.name.clone()))?;
-        let is_host = job.driver_host() == Some(machine);
+        let is_host = job.drivers.host.as_ref() == Some(machine);
         if is_host { Ok(()) } else { Err(Refusal::Replaced(spec.name.clone())) }
     }
 
-    pub(super) fn create(&mut self, spec: JobSpec, cx: &Applying) -> Result<JobId, Refusal> {
+    /// Adds a job that has the next id.
+    fn create(&mut self, job: Job) -> Result<JobId, Refusal> {
         if self.live.len() >= LIVE_JOBS_MAX {
             let why =
                 format!("{LIVE_JOBS_MAX} jobs are live already; wait for some, or cancel them");
@@ -128,7 +137,7 @@ impl State {
         }
         let id = self.next_job;
         self.next_job = id.next();
-        self.live.insert(id, Job::new(id, spec, cx.time_ms));
+        self.live.insert(id, job);
         Ok(id)
     }
 }

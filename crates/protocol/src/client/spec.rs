@@ -36,7 +36,7 @@ impl std::str::FromStr for PlacementStyle {
 }
 
 /// What a job asks for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSpec {
     /// Unique among jobs that have not ended.
     pub name: String,

@@ -49,7 +49,7 @@ pub(crate) fn kind_of(command: &Command) -> Entry {
         Op::Ask(_, ask) if matches!(**ask, Ask::Move { .. }) => Entry::Patch,
         Op::Ask(..) => Entry::Request,
         Op::Attempt { op: AttemptOp::Patch(_), .. } => Entry::Patch,
-        Op::Attempt { op: AttemptOp::Checkpoint(..), .. } => Entry::Checkpoint,
+        Op::Attempt { op: AttemptOp::Checkpoint { .. }, .. } => Entry::Checkpoint,
         Op::Attempt { op: AttemptOp::Acknowledge(_), .. } => Entry::Acknowledge,
         Op::Attempt { op: AttemptOp::Rollback(_), .. } => Entry::Rollback,
         _ => Entry::Other,

@@ -79,7 +79,8 @@ impl Exports {
         // A job can finish while its driver is still reading the record.
         let ended = jobs.drivers().filter(|(_, id)| !state.live.contains_key(id));
         let read = ended.filter_map(|(_, id)| state.job(id)).flat_map(|job| {
-            (0..job.history.record.stored_pages()).map(|number| job.manifest.page(number))
+            (0..job.history.record.stored_pages())
+                .map(|number| job.checkpoints.manifest.page(number))
         });
         inventory.keep(exported.flatten().chain(read));
     }
@@ -93,10 +94,10 @@ fn begin(
     wall_ms: u64,
     out: &mut Output,
 ) -> Option<Work> {
-    let exports = &job.exports;
+    let (exports, manifest) = (&job.exports, &job.checkpoints.manifest);
     if let Some(origin) = exports.origin.as_ref().filter(|_| exports.is_importing) {
         let record = origin.contents.description.record.as_ref();
-        return Some(Work::Importing(Import::new(&job.manifest, &origin.folder, record)));
+        return Some(Work::Importing(Import::new(manifest, &origin.folder, record)));
     }
     let is_stalled = coordinator.is_some_and(JobCoordinator::is_stalled);
     let has_driver = coordinator.is_some_and(|it| it.driver.conn().is_some());
@@ -112,7 +113,7 @@ fn begin(
         (Some(request), _) => (&request.folder, Some(request.number)),
         (None, Some((folder, every_ms)))
             if wall_ms.saturating_sub(exports.last_ms) >= *every_ms
-                && job.manifest.saved() > exports.exported =>
+                && manifest.saved() > exports.exported =>
         {
             if can_save && is_on_workers && !job.is_export_boundary(job.history.base) {
                 return Some(end_with(job, JobOp::ExportDue, out));
@@ -121,7 +122,7 @@ fn begin(
         }
         _ => return None,
     };
-    let Some(checkpoint) = job.manifest.saved() else {
+    let Some(checkpoint) = manifest.saved() else {
         let cause = if is_stalled {
             "`stencil why` says what holds it up"
         } else if !is_on_workers {
@@ -129,7 +130,7 @@ fn begin(
         } else {
             "that takes three machines"
         };
-        let why = job.not_saved.as_deref().unwrap_or(cause);
+        let why = job.checkpoints.not_saved.as_deref().unwrap_or(cause);
         let outcome = Err(format!("the job has no saved checkpoint: {why}"));
         return Some(end_with(job, JobOp::Exported(Exported { request, outcome }), out));
     };
@@ -143,7 +144,7 @@ fn begin(
     };
     let record = &job.history.record;
     let page = |number| record.read(number * record.page_bytes());
-    let export = Box::new(Export::new(folder, job.started_ms, &job.manifest, contents, page));
+    let export = Box::new(Export::new(folder, job.started_ms, manifest, contents, page));
     let (iteration, inside_iteration) =
         (job.history.base.iteration, job.history.base.is_inside_iteration);
     let written =

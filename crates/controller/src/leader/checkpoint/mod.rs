@@ -51,20 +51,20 @@ impl Checkpointer {
     /// `is_inherited` says that the attempt began under another leader. All its time is then taken
     /// to be progress.
     pub fn on_new_attempt(&mut self, job: &Job, is_inherited: bool, now: Clock) {
-        self.saved = job.manifest.saved();
+        self.saved = job.checkpoints.manifest.saved();
         match &mut self.schedule {
             _ if !job.is_running() => self.schedule = None,
             Some(schedule) if !job.run.is_for_patch => schedule.on_rollback(now.ms),
             _ => {
                 let since = |began_ms| now.wall_ms.saturating_sub(began_ms);
-                let age_ms = since(job.saved.as_ref().map_or(job.started_ms, |it| it.began_ms));
+                let age_ms = since(job.unsaved_since_ms());
                 let schedule = self.schedule.insert(Schedule::new(&job.spec, now.ms, age_ms));
                 let has_unsaved = is_inherited && job.run.sequenced != job.history.base;
-                let pending_ms = job.run.pending.as_ref().map(|it| since(it.began_ms));
+                let pending_ms = job.checkpoints.pending.as_ref().map(|it| since(it.began_ms));
                 schedule.inherit(
                     if has_unsaved { age_ms } else { 0 },
                     pending_ms,
-                    job.not_saved.is_some(),
+                    job.checkpoints.not_saved.is_some(),
                 );
             }
         }
@@ -75,7 +75,7 @@ impl Checkpointer {
     pub fn count_progress(&mut self, job: &Job, ranks: &Ranks, now: Clock) {
         let Some(schedule) = &mut self.schedule else { return };
         schedule.count_progress(now.ms, now.wall_ms, ranks.watermark().is_some());
-        if std::mem::replace(&mut self.saved, job.manifest.saved()) != self.saved {
+        if std::mem::replace(&mut self.saved, job.checkpoints.manifest.saved()) != self.saved {
             schedule.on_saved(now.ms);
             self.cut_off.clear();
         }
@@ -107,13 +107,13 @@ impl Checkpointer {
     pub fn is_history_full(&self, job: &Job) -> bool {
         let is_hopeless = self.has_too_few_machines && self.is_failing();
         job.history.bytes() > HISTORY_BYTES_MAX
-            && (job.replicated_checkpoint().is_some() || !is_hopeless)
+            && (job.checkpoints.replicated().is_some() || !is_hopeless)
     }
 
     /// Says why the job's work is not being saved, or is held back.
     pub fn update_notices(&self, job: &Job, notices: &mut Notices) {
         let impossible = self.has_too_few_machines.then_some(TOO_FEW_MACHINES);
-        notices.set(Topic::Checkpoints, job.why_not_saved().or(impossible));
+        notices.set(Topic::Checkpoints, job.checkpoints.why_not_saved().or(impossible));
         // It stands from the first hold on, so that a driver hears it once.
         if let Some(hold) = self.why_held(job) {
             notices.set(Topic::Cap, Some(&hold));
@@ -134,7 +134,7 @@ impl Checkpointer {
 
     /// How often the job checkpoints and why, if that is more recent than what the log says.
     pub fn policy(&self, job: &Job) -> Option<String> {
-        let schedule = self.schedule.as_ref().filter(|_| job.why_not_saved().is_none());
+        let schedule = self.schedule.as_ref().filter(|_| job.checkpoints.why_not_saved().is_none());
         self.why_held(job).or_else(|| Some(schedule?.policy().reason))
     }
 
@@ -165,7 +165,7 @@ impl Checkpointer {
         expects_answers: bool,
         now_ms: u64,
     ) -> bool {
-        let (Some(pending), Some(schedule)) = (&job.run.pending, &mut self.schedule) else {
+        let (Some(pending), Some(schedule)) = (&job.checkpoints.pending, &mut self.schedule) else {
             return false;
         };
         let is_committed = pending.until <= job.run.committed;
@@ -191,26 +191,27 @@ impl Checkpointer {
         now: Clock,
         out: &mut Output,
     ) -> Result<Option<Safety>, &'static str> {
-        let (Some(pending), Some(schedule)) = (&job.run.pending, &self.schedule) else {
+        let (Some(pending), Some(schedule)) = (&job.checkpoints.pending, &self.schedule) else {
             return Ok(None);
         };
-        if now.has_heard_all() && inventory.lacks_inherited(&job.manifest) {
+        if now.has_heard_all() && inventory.lacks_inherited(&job.checkpoints.manifest) {
             return Err(
                 "no machine has a sound copy of a field that it inherits, so the next one \
-                        writes every field afresh",
+                 writes every field afresh",
             );
         }
         // One that could not be reported must not replace the last that was. It may if the job needs
         // it to shorten its history, or if its export would need no record.
         let is_for_export = job.exports.request.is_some() && job.history.is_at_point(pending.mark);
         let is_history_short = job.history.bytes() <= Demand::HISTORY_BYTES_EARLY;
-        if job.needs_lost_pages(pending.mark) && is_history_short && !is_for_export {
+        let is_unreportable = job.checkpoints.needs_lost_pages(&job.history, pending.mark);
+        if is_unreportable && is_history_short && !is_for_export {
             return Err("a part of the job's record is lost, so no driver could continue from it");
         }
         let safety = match pending.is_provisional {
             _ if !may_save => None,
-            true => inventory.provisional_safety(&job.manifest),
-            false => self.proof.poll(&job.manifest, inventory, registry, out),
+            true => inventory.provisional_safety(&job.checkpoints.manifest),
+            false => self.proof.poll(&job.checkpoints.manifest, inventory, registry, out),
         };
         if safety.is_none() && schedule.is_overdue(now.ms) {
             return Err("its copies did not reach three machines in time");
@@ -228,7 +229,8 @@ impl Checkpointer {
         out: &mut Output,
     ) {
         let Safety { machines_min, bytes } = safety;
-        let checkpoint = job.manifest.pending().expect("the evidence is for a pending checkpoint");
+        let checkpoint =
+            job.checkpoints.manifest.pending().expect("the evidence is for a pending checkpoint");
         // The schedule itself learns of it from the log, but the event gives the next interval.
         let mut next = self.schedule.clone().expect("a running job has a schedule");
         next.on_saved(now_ms);
@@ -249,7 +251,7 @@ impl Checkpointer {
         now_ms: u64,
         out: &mut Output,
     ) -> bool {
-        if job.manifest.pending() != Some(id) || self.is_proposing(out) {
+        if job.checkpoints.manifest.pending() != Some(id) || self.is_proposing(out) {
             return false;
         }
         let reason = format!("checkpoint {id} was not saved: {reason}");
@@ -290,7 +292,7 @@ impl Checkpointer {
         if !(job.run.placed && has_news && schedule.should_begin(now.ms, demand)) {
             return;
         }
-        let wants_provisional = job.replicated_checkpoint().is_none()
+        let wants_provisional = job.checkpoints.replicated().is_none()
             && (demand.history_bytes > HISTORY_BYTES_PROVISIONAL || demand.is_saved_lost);
         let provisional = || inventory.ring().filter(|_| wants_provisional);
         if let Some(mut copysets) = inventory.copysets(now.ms).or_else(provisional) {
@@ -301,8 +303,8 @@ impl Checkpointer {
                 copysets.stripe();
             }
             // If part of the saved checkpoint is lost, this one inherits nothing.
-            let begin =
-                AttemptOp::Checkpoint(Box::new(copysets), deadline_ms, demand.is_saved_lost);
+            let (copysets, is_whole) = (Box::new(copysets), demand.is_saved_lost);
+            let begin = AttemptOp::Checkpoint { copysets, deadline_ms, is_whole };
             self.proposal = out.propose_for_attempt(job, begin);
         }
         self.check_machines(job, inventory.connected().count(), now, out);

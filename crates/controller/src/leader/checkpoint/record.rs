@@ -60,16 +60,16 @@ impl RecordKeeper {
     ) {
         self.store_pages(job, inventory, registry, now.ms, out);
         if let (Some((number, _)), Some(copy)) = (self.missing, &self.copy) {
-            let page = [(job.manifest.page(number), copy)].into_iter();
+            let page = [(job.checkpoints.manifest.page(number), copy)].into_iter();
             let storing = self.copy_writer.poll(page, inventory, now.ms);
             registry.tell_nodes(out, storing.orders);
-            if storing.placed == 0 && !job.manifest.skipped_pages().contains(&number) {
+            if storing.placed == 0 && !job.checkpoints.manifest.skipped_pages().contains(&number) {
                 return;
             }
             (self.copy, self.next_census_ms) = (None, now.ms);
         }
         let is_due = now.ms >= self.next_census_ms && now.has_heard_all();
-        if is_due && job.outcome.is_none() && !job.exports.is_importing {
+        if is_due && job.outcome().is_none() && !job.exports.is_importing {
             self.take_census(job, driver, inventory, now, out);
         }
     }
@@ -83,7 +83,7 @@ impl RecordKeeper {
         out: &mut Output,
     ) {
         let record = &job.history.record;
-        let (waiting, skipped) = (record.waiting_pages(), job.manifest.skipped_pages());
+        let (waiting, skipped) = (record.waiting_pages(), job.checkpoints.manifest.skipped_pages());
         let (first, withheld) = (waiting.start, record.first_withheld_page());
         self.completed = self.completed.split_off(&withheld);
         if let Some(answer) =
@@ -91,8 +91,8 @@ impl RecordKeeper {
         {
             self.newest_answer = (answer.place.end, now_ms);
         }
-        let is_busy = now_ms < self.newest_answer.1 + QUIET_MS && job.run.pending.is_none();
-        if waiting.is_empty() || is_busy || job.outcome.is_some() {
+        let is_busy = now_ms < self.newest_answer.1 + QUIET_MS && job.checkpoints.pending.is_none();
+        if waiting.is_empty() || is_busy || job.outcome().is_some() {
             return;
         }
         let is_crowded = (waiting.end - first) * record.page_bytes() > UNDER_REPLICATED_BYTES;
@@ -102,7 +102,7 @@ impl RecordKeeper {
             let pages =
                 waiting.take_while(|number| !skipped.contains(number)).map_while(|number| {
                     let page = record.whole_page(number).or(self.completed.get(&number));
-                    Some((job.manifest.page(number), page?))
+                    Some((job.checkpoints.manifest.page(number), page?))
                 });
             let storing = self.writer.poll(pages, inventory, now_ms);
             registry.tell_nodes(out, storing.orders);
@@ -136,7 +136,8 @@ impl RecordKeeper {
     ) {
         let now_ms = now.ms;
         self.next_census_ms = now_ms + CENSUS_EVERY_MS;
-        let missing = missing_pages(&job.manifest, job.history.record.stored_pages(), inventory);
+        let missing =
+            missing_pages(&job.checkpoints.manifest, job.history.record.stored_pages(), inventory);
         self.census.clone_from(&missing);
         let first = missing.as_ref().map(|pages| *pages.start());
         self.missing = self.missing.filter(|it| Some(it.0) == first).or(first.zip(Some(now_ms)));
@@ -147,7 +148,7 @@ impl RecordKeeper {
         let is_certain = self
             .missing
             .is_none_or(|(_, since_ms)| now_ms >= since_ms + 2 * now.timeouts.failure_ms());
-        if is_certain && missing != job.lost_pages && out.is_applied(self.lost) {
+        if is_certain && missing != job.checkpoints.lost_pages && out.is_applied(self.lost) {
             self.lost = out.propose_for_job(job, JobOp::PagesLost(missing));
         }
     }
@@ -169,6 +170,6 @@ impl RecordKeeper {
 
     /// Whether a page is missing and the log does not say so. No checkpoint is acknowledged meanwhile.
     pub fn is_in_doubt(&self, job: &Job) -> bool {
-        self.census.is_some() && self.census != job.lost_pages
+        self.census.is_some() && self.census != job.checkpoints.lost_pages
     }
 }

@@ -10,7 +10,7 @@ use super::memory_admission::arrange;
 use crate::State;
 use crate::leader::job::{Ranks, Topic};
 use crate::leader::{Clock, Jobs, Output, Proposal, Registry};
-use crate::state::{AttemptOp, Job, JobOp, PlannedPatch};
+use crate::state::{AttemptOp, Job, JobOp, Phase, PlannedPatch};
 
 /// Workers that connect within this of each other join a job in one patch.
 const ARRIVALS_MS: u64 = 300;
@@ -94,9 +94,8 @@ impl Review<'_> {
         }
         let mut queue = Queue::Empty;
         let mut all = None;
-        let is_ready =
-            |job: &&Job| job.driver.is_some() && !job.is_suspended && !job.exports.is_importing;
-        for job in state.live.values().filter(|job| !job.started).filter(is_ready) {
+        let is_ready = |job: &&Job| job.drivers.key.is_some() && !job.exports.is_importing;
+        for job in state.live.values().filter(|job| job.phase == Phase::Queued).filter(is_ready) {
             let spares = job.spec.spares as usize;
             let wanted =
                 job.spec.workers.map_or(idle.len().saturating_sub(spares).max(1), |n| n as usize);
@@ -137,7 +136,7 @@ impl Review<'_> {
     }
 
     fn reallocate(&mut self, jobs: &mut Jobs, expand: bool, out: &mut Output) -> Option<Proposal> {
-        let mut running = self.state.live.values().filter(|job| job.started);
+        let mut running = self.state.live.values().filter(|job| job.is_running());
         running.find_map(|job| self.step(job, &mut jobs.touch(job.id).ranks, expand, out))
     }
 

@@ -77,7 +77,7 @@ fn check_drain(
         let need = if left == 0 { "jobs need one" } else { "checkpoints need three" };
         return refuse(format!("{left} machines would be left, and {need}; add a machine first"));
     }
-    for job in state.live.values().filter(|job| job.started) {
+    for job in state.live.values().filter(|job| job.is_running()) {
         let leaving = job.allocation.ranks_on(machine).count();
         let others = registry.replacements(job, state).filter(|w| stays(&w.name.machine));
         let present = job.allocation.staying().map(|(_, worker)| worker);

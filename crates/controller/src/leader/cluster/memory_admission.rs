@@ -1,6 +1,6 @@
 //! Decides about a job that has declared more state than its workers may hold.
 //!
-//! The state machine has stopped sequencing it (`state/footprint.rs`). If other workers could hold
+//! The state machine has stopped sequencing it (`Job::unadmitted`). If other workers could hold
 //! it, it goes back to the queue. If the cluster could not, it is refused.
 
 use std::cmp::Reverse;
@@ -11,7 +11,7 @@ use stencil_protocol::worker::WorkerInfo;
 
 use crate::State;
 use crate::leader::{Clock, Output, Proposal, Registry};
-use crate::state::{Footprint, Job, JobOp};
+use crate::state::{Footprint, Job, JobOp, Phase};
 
 #[derive(Default)]
 pub struct MemoryAdmission {
@@ -28,7 +28,10 @@ impl MemoryAdmission {
         now: Clock,
         out: &mut Output,
     ) {
-        if now.ms < self.next_look_ms || !out.is_applied(self.proposal) || job.is_suspended {
+        if now.ms < self.next_look_ms
+            || !out.is_applied(self.proposal)
+            || job.phase == Phase::Suspended
+        {
             return;
         }
         let Some(declared) = job.unadmitted() else { return };
@@ -47,7 +50,7 @@ impl MemoryAdmission {
         let best = roomiest(all, wanted);
         let op = if !declared.fits(memories(&best)) {
             JobOp::Fail(refusal(declared, &best))
-        } else if !job.started {
+        } else if !job.is_running() {
             return;
         } else {
             let reason =

@@ -314,7 +314,7 @@ impl Registry {
                 return false;
             }
             // A worker that a patch took out may still be writing its part of a checkpoint.
-            if job.is_none_or(|job| job.run.pending.is_none())
+            if job.is_none_or(|job| job.checkpoints.pending.is_none())
                 && now_ms >= used.since_ms + LINGER_MS
                 && used.ordered_ms.is_none_or(|then_ms| now_ms >= then_ms + REPEAT_MS)
             {

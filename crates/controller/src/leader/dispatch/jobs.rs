@@ -63,13 +63,13 @@ impl Leader {
             led.driver.fetching().into_iter().for_each(|fetching| fetching.restart());
             led.checkpoints.on_new_attempt(job, led.is_inherited && before.is_none(), now);
         }
-        if attempt != before || !job.started {
+        if attempt != before || !job.is_running() {
             self.allocator.mark_dirty();
         }
         if attempt.is_some() {
             led.ranks.follow_state(job, &self.registry, &self.inventory, now.ms, out);
             led.checkpoints.count_progress(job, &led.ranks, now);
-        } else if job.outcome.is_some() {
+        } else if job.outcome().is_some() {
             led.hosting.stop(job, &mut self.registry, out);
         }
     }
@@ -133,9 +133,10 @@ impl Leader {
         if checkpoints.is_proposing(out) {
             return;
         }
-        let Some(pending) = &job.run.pending else {
+        let Some(pending) = &job.checkpoints.pending else {
             let demand = Demand {
-                is_saved_lost: now.has_heard_all() && inventory.lacks_saved(&job.manifest),
+                is_saved_lost: now.has_heard_all()
+                    && inventory.lacks_saved(&job.checkpoints.manifest),
                 is_suspending: led.driver.absence().wants_checkpoint(job),
                 is_exporting: job
                     .is_export_checkpoint_due(led.driver.conn().is_some(), now.wall_ms),
@@ -176,7 +177,7 @@ impl Leader {
     ) {
         let (checkpoints, out) = (&mut self.jobs.touch(job.id).checkpoints, &mut self.out);
         if checkpoints.give_up(job, id, reason, self.now.ms, out)
-            && let Some(machine) = self.inventory.unreachable(&job.manifest, writer)
+            && let Some(machine) = self.inventory.unreachable(&job.checkpoints.manifest, writer)
             && checkpoints.blame(job, machine)
         {
             self.health.quarantine_unreachable(machine, state, &self.registry, self.now, out);

@@ -48,7 +48,7 @@ impl Leader {
             }
             FromNode::DriverEnded(id, end) if let Some(job) = state.job(id) => {
                 let (led, registry) = (self.jobs.touch(id), &self.registry);
-                if job.driver_host() == Some(&machine) {
+                if job.drivers.host.as_ref() == Some(&machine) {
                     led.hosting.on_ended(job, end, &led.driver, registry, now, &mut self.out);
                 }
             }
@@ -143,6 +143,7 @@ impl Leader {
 /// The driver of a job that has finished may still be writing its results.
 fn may_host(state: &State, id: JobId, machine: &MachineName) -> bool {
     state.job(id).is_some_and(|job| {
-        matches!(job.outcome, None | Some(Outcome::Finished)) && job.driver_host() == Some(machine)
+        matches!(job.outcome(), None | Some(Outcome::Finished))
+            && job.drivers.host.as_ref() == Some(machine)
     })
 }

@@ -83,8 +83,8 @@ impl Health {
             return None;
         }
         // A queued job counts only if none is running, since it may just be waiting its turn.
-        let any_runs = state.live.values().any(|job| job.started);
-        let is_short = |job: &Job| (job.started || !any_runs) && needs(job.id).lacks_workers;
+        let any_runs = state.live.values().any(|job| job.is_running());
+        let is_short = |job: &Job| (job.is_running() || !any_runs) && needs(job.id).lacks_workers;
         let is_needed =
             registry.all_usable().all(|it| state.excluded.contains_key(&it.name.machine))
                 || state.live.values().any(is_short);

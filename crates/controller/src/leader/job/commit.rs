@@ -71,8 +71,7 @@ impl Committer {
             && (is_awaited || !self.pacer.can_wait(job, now.us, position))
             && let Some(advance) = self.advance_to(job, ranks, position, expects_patch, now)
         {
-            let Advance { values, horizon } = advance;
-            let commit = AttemptOp::Commit { position, values, horizon };
+            let commit = AttemptOp::Commit(position, advance);
             self.in_flight.push_back((out.propose_for_attempt(job, commit), now.us));
         }
     }

@@ -188,7 +188,7 @@ impl Driver {
             || (session.is_full && !is_trusted)
             || head.bytes - job.committed.bytes > UNCOMMITTED_BYTES_MAX
             || head.statement.0 - job.committed.statement.0 > 2 * RUN_AHEAD_MAX;
-        let full = full && job.outcome.is_none();
+        let full = full && job.outcome().is_none();
         if full {
             // Its heartbeats are not being read.
             self.absence.on_heard(now_ms);
@@ -210,7 +210,7 @@ impl Driver {
         let Session { reading, key, .. } = self.session.as_mut()?;
         reading.take_if(|reading| reading.poll(job, inventory, registry, now, out));
         let key = reading.as_ref()?.is_stuck(now).then_some(*key)?;
-        if job.outcome.is_some() {
+        if job.outcome().is_some() {
             // The pages of a job that has ended are deleted as soon as its driver is not connected.
             self.turn_away(key, Refusal::Ended(job.spec.name.clone()), out);
             return None;
@@ -246,7 +246,7 @@ impl Driver {
         out: &mut Output,
     ) {
         if let Some(silence_ms) = self.absence.review(job, self.session.is_some(), now, out) {
-            let can_restore = inventory.can_restore(&job.manifest);
+            let can_restore = inventory.can_restore(&job.checkpoints.manifest);
             self.absence.suspend(state, job, silence_ms, can_save, can_restore, out);
         }
     }
@@ -296,7 +296,7 @@ impl Driver {
             let progress = Progress { committed, first_value, values, ..news };
             out.tell_driver(session.conn, ToDriver::Progress(progress));
         }
-        if let Some(outcome) = &job.outcome
+        if let Some(outcome) = job.outcome()
             && !std::mem::replace(&mut session.told_end, true)
         {
             if let Some(shelved) = state.shelved(job.id) {
@@ -325,7 +325,7 @@ impl Driver {
 impl Session {
     fn log_statements(&mut self, job: &Job, out: &mut Output) {
         let (first, statements) = std::mem::take(&mut self.issued);
-        if !statements.is_empty() && job.outcome.is_none() {
+        if !statements.is_empty() && job.outcome().is_none() {
             let bytes = encoded_len(&statements);
             let issue = JobOp::Issue { key: self.key, first, statements };
             self.unlogged.push_back((out.propose_for_job(job, issue), bytes));

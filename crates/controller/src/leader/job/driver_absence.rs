@@ -5,7 +5,7 @@ use stencil_protocol::client::DRIVER_GRACE_DEFAULT_MS;
 
 use crate::State;
 use crate::leader::{Clock, Output, Proposal};
-use crate::state::{Job, JobOp};
+use crate::state::{Job, JobOp, Phase};
 
 /// Watches one job's driver. A driver that is frozen counts as gone, like one that has hung up.
 #[derive(Default)]
@@ -30,7 +30,7 @@ impl DriverAbsence {
 
     /// Why a job keeps its workers although its driver's grace period is over.
     pub fn explain(&self, job: &Job) -> Option<&'static str> {
-        (self.goal.is_some() && job.started).then_some(
+        (self.goal.is_some() && job.is_running()).then_some(
             "the job's driver is gone, and the job keeps its workers until a checkpoint is saved or \
              another job needs them; run the driver again under the same name",
         )
@@ -45,7 +45,7 @@ impl DriverAbsence {
         now: Clock,
         out: &mut Output,
     ) -> Option<u64> {
-        if job.driver.is_none() || !out.is_applied(self.proposal) {
+        if job.drivers.key.is_none() || !out.is_applied(self.proposal) {
             return None;
         }
         // However short the grace period, it outlasts a failover.
@@ -53,12 +53,12 @@ impl DriverAbsence {
         let silence_ms = now.ms - *self.heard_ms.get_or_insert(now.ms);
         if silence_ms < grace_ms.max(now.timeouts.failure_ms()) || job.history.finished {
             self.goal = None;
-            if job.is_suspended && (is_connected || job.history.finished) {
+            if job.phase == Phase::Suspended && (is_connected || job.history.finished) {
                 self.proposal = out.propose_for_job(job, JobOp::Wake);
             }
             return None;
         }
-        if job.is_suspended || now.ms < self.next_look_ms {
+        if job.phase == Phase::Suspended || now.ms < self.next_look_ms {
             return None;
         }
         self.next_look_ms = now.ms + now.timeouts.heartbeat_ms();
@@ -92,14 +92,16 @@ impl DriverAbsence {
         can_restore: bool,
     ) -> Option<String> {
         let iteration = job.history.base.iteration;
-        if !job.started || !job.run.placed {
+        if !job.is_running() || !job.run.placed {
             return Some("it had nothing on workers".into());
         }
         // Workers that hold the only copy of a partition are never released.
         if !can_restore && job.waiting.is_empty() {
             return None;
         }
-        if !self.wants_checkpoint(job) && job.saved.as_ref().is_none_or(|it| !it.is_provisional) {
+        if !self.wants_checkpoint(job)
+            && job.checkpoints.saved.as_ref().is_none_or(|it| !it.is_provisional)
+        {
             return Some(format!("iteration {iteration} is saved"));
         }
         if !job.history.record.withheld().is_empty() {
@@ -109,8 +111,7 @@ impl DriverAbsence {
             ));
         }
         // Unsaved work can be done again, but that is worth it only if the workers are wanted.
-        let is_queued =
-            |other: &Job| !other.started && !other.is_suspended && other.driver.is_some();
+        let is_queued = |other: &Job| other.phase == Phase::Queued && other.drivers.key.is_some();
         (!can_save && state.live.values().any(is_queued)).then(|| {
             format!(
                 "no checkpoint could be saved and another job needs its workers, so it will repeat \

@@ -62,12 +62,12 @@ impl Hosting {
         now_ms: u64,
         out: &mut Output,
     ) {
-        let Some(submitted) = &job.submitted else { return };
+        let Some(submitted) = &job.drivers.submitted else { return };
         if job.history.finished || now_ms < self.not_before_ms || !out.is_applied(self.proposal) {
             return;
         }
         let stays = |host: &&MachineName| !self.must_move && !registry.is_silent(host, now_ms);
-        let Some(host) = submitted.host.as_ref().filter(stays) else {
+        let Some(host) = job.drivers.host.as_ref().filter(stays) else {
             let best = registry.connected_nodes().min_by_key(|(name, node)| {
                 (
                     self.divergent.contains(*name),
@@ -94,7 +94,7 @@ impl Hosting {
             let start = ToNode::StartDriver {
                 job: job.id,
                 name: job.spec.name.clone(),
-                driver: submitted.driver.clone(),
+                driver: submitted.clone(),
             };
             out.tell_node(conn, start);
         }
@@ -110,8 +110,8 @@ impl Hosting {
         now_ms: u64,
         out: &mut Output,
     ) {
-        let Some(machine) = job.driver_host() else { return };
-        if job.history.finished || job.outcome.is_some() {
+        let Some(machine) = job.drivers.host.as_ref() else { return };
+        if job.history.finished || job.outcome().is_some() {
             if let Some(end) = script_end(end) {
                 out.propose(Op::ScriptEnded { job: job.id, end });
             }
@@ -154,8 +154,9 @@ impl Hosting {
 
     /// The driver of a job that has finished is left to write its results.
     pub fn stop(&self, job: &Job, registry: &mut Registry, out: &mut Output) {
-        if job.outcome != Some(Outcome::Finished)
-            && let Some((conn, drivers)) = job.driver_host().and_then(|it| registry.drivers_on(it))
+        if job.outcome() != Some(&Outcome::Finished)
+            && let Some((conn, drivers)) =
+                job.drivers.host.as_ref().and_then(|it| registry.drivers_on(it))
         {
             // Its end is not reported, and it must not count as running if the job is retried.
             drivers.remove(&job.id);

@@ -62,7 +62,7 @@ impl Pacer {
         // The next patch, and a checkpoint's acknowledgement, wait for these commits.
         let committed = run.committed_mark.statement;
         let is_awaited = run.patched > run.committed
-            || run.pending.as_ref().is_some_and(|cut| cut.mark.statement > committed);
+            || job.checkpoints.pending.as_ref().is_some_and(|cut| cut.mark.statement > committed);
         if now_us - proposed_us >= COMMIT_INTERVAL_US || is_awaited {
             return false;
         }

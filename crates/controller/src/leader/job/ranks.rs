@@ -309,7 +309,7 @@ impl Ranks {
         let (Some(joining), Some(rank)) = (&batch.joining, job.allocation.get(id)) else { return };
         let partitions = if joining.restores { arrivals(batch, id) } else { Vec::new() };
         let Ok(restore) =
-            inventory.plan_restore(&job.manifest, &rank.info.name.machine, &partitions)
+            inventory.plan_restore(&job.checkpoints.manifest, &rank.info.name.machine, &partitions)
         else {
             return self.held_back.extend([id]);
         };

@@ -40,7 +40,7 @@ impl Reading {
             out.tell_driver(self.conn, ToDriver::Record(self.offset, bytes));
             return true;
         } else if self.offset / record.page_bytes() >= record.stored_pages()
-            && job.outcome.is_none()
+            && job.outcome().is_none()
         {
             // The driver is fetching this answer again.
             self.reachable_ms = now.ms;
@@ -67,6 +67,6 @@ impl Reading {
     }
 
     fn page(&self, job: &Job) -> PackId {
-        job.manifest.page(self.offset / job.history.record.page_bytes())
+        job.checkpoints.manifest.page(self.offset / job.history.record.page_bytes())
     }
 }

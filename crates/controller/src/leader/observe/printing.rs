@@ -58,7 +58,8 @@ impl Transcript {
         out: &mut Output,
     ) {
         // A submitted driver would only print the text back, but it has loggers for the records.
-        let is_wanted = |line: &&str| job.submitted.is_none() || line.starts_with(LOG_RECORD_MARK);
+        let is_wanted =
+            |line: &&str| job.drivers.submitted.is_none() || line.starts_with(LOG_RECORD_MARK);
         if let (Some(worker), Some(driver)) = (&worker, driver)
             && text.lines().any(|line| is_wanted(&line))
             && self.may_forward(text.len(), now.ms)

@@ -102,7 +102,7 @@ impl Leader {
     fn drain_state(&self, state: &State, machine: &MachineName) -> DrainState {
         let jobs = || state.live.values();
         let is_needed = self.inventory.relies_on(machine, |id| state.owner(id))
-            || jobs().any(|job| job.manifest.is_writing_to(machine));
+            || jobs().any(|job| job.checkpoints.manifest.is_writing_to(machine));
         if !self.now.has_heard_all() {
             DrainState::Unknown
         } else if self.registry.node_conn(machine).is_none() {

@@ -11,7 +11,7 @@ use super::waits::{describe, name_of, urgency};
 use crate::leader::job::{Ranks, Topic};
 use crate::leader::requests::Requests;
 use crate::leader::{JobCoordinator, Output};
-use crate::state::Job;
+use crate::state::{Job, Phase};
 use crate::{ConnId, State};
 
 /// A commit usually takes milliseconds.
@@ -99,7 +99,7 @@ pub fn own_reason(job: &Job, coordinator: &JobCoordinator, out: &Output) -> Opti
     let notice = [Topic::Machines, Topic::Workers, Topic::Record]
         .into_iter()
         .find_map(|topic| notices.get(topic));
-    let clause = match &job.outcome {
+    let clause = match job.outcome() {
         Some(Outcome::Finished) => "the job has finished".into(),
         Some(Outcome::Cancelled) => "the job was cancelled".into(),
         Some(Outcome::Failed(failure)) => format!("the job failed: {failure}"),
@@ -107,15 +107,15 @@ pub fn own_reason(job: &Job, coordinator: &JobCoordinator, out: &Output) -> Opti
             "the job waits for the controllers' log, which has committed nothing for {} s",
             out.stalled_ms() / 1000
         ),
-        None if job.driver.is_none() => "the job waits for its driver to start".into(),
-        None if job.is_suspended => {
+        None if job.drivers.key.is_none() => "the job waits for its driver to start".into(),
+        None if job.phase == Phase::Suspended => {
             "the job is suspended, since its driver is gone; run that again under the same \
                  name to carry on, or cancel the job to free its checkpoint"
                 .into()
         }
         None if let Some(why) = driver.absence().explain(job) => why.into(),
         None if notice.is_some() => notice?.into(),
-        None if !job.started => "the job is queued for workers".into(),
+        None if !job.is_running() => "the job is queued for workers".into(),
         None if job.unadmitted().is_some() => {
             "the job has declared more state than its workers may hold, and waits for more".into()
         }

@@ -133,7 +133,7 @@ impl Recovery {
             end.suspects.into_iter().filter(|s| s.0 == job.id).map(|s| s.1).collect();
         let (is_rank, worker) = (job.allocation.id_of(&name).is_some(), name.clone());
         if is_rank {
-            self.ends.insert(name, (end.how.clone(), job.has_crashed_at(&places)));
+            self.ends.insert(name, (end.how.clone(), job.blame.has_crashed_at(&places)));
         }
         if end.lacked_memory && is_rank {
             let reason = format!("worker {worker} ended ({})", end.how);
@@ -160,7 +160,7 @@ impl Recovery {
     ) -> Option<(MachineName, ToNode)> {
         self.overruns.on_probe_reply(rank, &reply, now.ms);
         self.watchdog.on_reply(rank, reply);
-        let may_restart = || inventory.can_restore(&job.manifest);
+        let may_restart = || inventory.can_restore(&job.checkpoints.manifest);
         let reason = self.overruns.judge(rank, Tolerances::new(now.timeouts), may_restart)?;
         let WorkerInfo { name, incarnation, .. } = job.allocation.get(rank)?.info.clone();
         self.restarted.insert(rank);
@@ -185,8 +185,10 @@ impl Recovery {
         } else if !self.watchdog.end_round(job.allocation.iter().len(), now.ms, round_ms) {
             return;
         }
-        let hang =
-            self.watchdog.hang(job, round_ms).filter(|_| inventory.can_restore(&job.manifest));
+        let hang = self
+            .watchdog
+            .hang(job, round_ms)
+            .filter(|_| inventory.can_restore(&job.checkpoints.manifest));
         if let Some((iteration, reason)) = hang {
             out.propose_for_attempt(job, AttemptOp::Hung(iteration, reason));
             return ranks.raise(format!("the job hung in iteration {iteration}"));
@@ -207,7 +209,7 @@ impl Recovery {
         now: Clock,
     ) {
         if let Some(machine) = self.slow_eviction.review(state, job, ranks, health, now)
-            && inventory.can_restore(&job.manifest)
+            && inventory.can_restore(&job.checkpoints.manifest)
         {
             ranks.raise(format!(
                 "{machine} keeps stalling, and was too slow to hand over its partitions"
@@ -269,7 +271,7 @@ impl Recovery {
         out: &mut Output,
     ) -> bool {
         self.next_try_ms = now.ms + RETRY_MS;
-        let needed = inventory.needed(&job.manifest);
+        let needed = inventory.needed(&job.checkpoints.manifest);
         let is_readable = needed.is_empty();
         let is_known = is_readable || now.has_heard_all();
         let text = format!("the job waits for a copy of its checkpoint, from {}", list(&needed));

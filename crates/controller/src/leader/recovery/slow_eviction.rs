@@ -54,7 +54,7 @@ impl SlowEviction {
         };
         let committed = job.run.committed_mark.iteration;
         let wait = self.0.get_or_insert_with(|| {
-            let saved_ms = job.saved.as_ref().map_or(job.started_ms, |saved| saved.began_ms);
+            let saved_ms = job.unsaved_since_ms();
             let unsaved_ms = now.wall_ms.saturating_sub(saved_ms);
             Wait { unsaved_ms, lost_ms: 0.0, committed, stalled_ms: 0.0, reviewed_ms: now.ms }
         });

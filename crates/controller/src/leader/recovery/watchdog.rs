@@ -60,7 +60,7 @@ impl Watchdog {
 
     /// If the job has hung: in which iteration, and what to tell the user.
     pub fn hang(&self, job: &Job, round_ms: u64) -> Option<(Iteration, String)> {
-        if self.still_rounds < STILL_ROUNDS_FIRST << job.hangs_in_a_row().min(32) {
+        if self.still_rounds < STILL_ROUNDS_FIRST << job.events.hangs_in_a_row().min(32) {
             return None;
         }
         let waits = self.earlier.iter().filter_map(|(&id, reply)| Some((id, reply.wait.as_ref()?)));

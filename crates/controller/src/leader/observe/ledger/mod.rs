@@ -199,8 +199,8 @@ impl Ledger {
         self.open.has_fault |= is_missing || ranks.are_held_back();
         // The first patch only hands out the shares.
         let is_moving = run.patched > run.committed && has_advanced;
-        self.open.is_disturbed |= is_moving || run.pending.is_some();
-        self.open.is_saving |= run.pending.is_some();
+        self.open.is_disturbed |= is_moving || job.checkpoints.pending.is_some();
+        self.open.is_saving |= job.checkpoints.pending.is_some();
         self.open.is_held |= is_held;
 
         if self.open.wall_us >= WINDOW_US && self.open.blocks > 0 {

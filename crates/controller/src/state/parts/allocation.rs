@@ -19,6 +19,7 @@ pub(crate) struct Rank {
 }
 
 /// Ranks and spares. They are held by name, so a worker that restarts is kept for its job.
+#[readonly::make]
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Allocation {
     ranks: BTreeMap<RankId, Rank>,
@@ -86,8 +87,15 @@ impl Allocation {
         (self.next.0..).map(RankId).zip(new_workers.iter().map(capacity)).collect()
     }
 
+    /// Takes on a job's first ranks and spares.
+    pub fn start(&mut self, workers: Vec<WorkerInfo>, spares: Vec<WorkerInfo>) {
+        self.strength = workers.len();
+        workers.into_iter().for_each(|worker| self.add(worker, Position(0)));
+        self.reserve(spares);
+    }
+
     /// Does nothing if a rank has that name.
-    pub(super) fn add(&mut self, info: WorkerInfo, joined: Position) {
+    pub fn add(&mut self, info: WorkerInfo, joined: Position) {
         if self.ids.contains_key(&info.name) {
             return;
         }
@@ -98,36 +106,41 @@ impl Allocation {
         self.next = self.next.next();
     }
 
-    pub(super) fn remove(&mut self, id: RankId) -> Option<WorkerInfo> {
+    pub fn remove(&mut self, id: RankId) -> Option<WorkerInfo> {
         let info = self.ranks.remove(&id)?.info;
         self.ids.remove(&info.name);
         self.cores = self.cores.wrapping_sub(info.cores);
         Some(info)
     }
 
-    pub(super) fn dismiss(&mut self, id: RankId, at: Position) {
+    pub fn dismiss(&mut self, id: RankId, at: Position) {
         self.ranks.entry(id).and_modify(|rank| rank.left = Some(at));
     }
 
     /// Assigns everyone at the start of an attempt.
-    pub(super) fn rejoin(&mut self) {
+    pub fn rejoin(&mut self) {
         self.ranks.values_mut().for_each(|rank| rank.joined = Position(0));
     }
 
-    pub(super) fn reserve(&mut self, spares: Vec<WorkerInfo>) {
+    pub fn reserve(&mut self, spares: Vec<WorkerInfo>) {
         self.cores = self.spares.values().fold(self.cores, |all, &n| all.wrapping_sub(n));
         let spares = spares.into_iter().filter(|worker| !self.ids.contains_key(&worker.name));
         self.spares = spares.map(|worker| (worker.name, worker.cores)).collect();
         self.cores = self.spares.values().fold(self.cores, |all, &n| all.wrapping_add(n));
     }
 
+    /// Holds nobody, and gives no rank's id again.
+    pub fn emptied(&self) -> Self {
+        Self { next: self.next, ..Self::default() }
+    }
+
     /// Holds nobody, and remembers how many cores it held.
-    pub(super) fn retire(self) -> Self {
+    pub fn retire(&self) -> Self {
         Self { cores: self.cores, ..Self::default() }
     }
 }
 
-pub(super) fn capacity(worker: &WorkerInfo) -> Capacity {
+pub fn capacity(worker: &WorkerInfo) -> Capacity {
     let machine = xxh3_64(worker.name.machine.0.as_bytes());
     Capacity { cores: worker.cores, memory_bytes: worker.memory_bytes, machine }
 }

@@ -9,28 +9,26 @@ use stencil_protocol::client::PlacementStyle;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::WorkerInfo;
 
-use super::allocation::capacity;
-use super::orders::{Joining, Run};
-use super::{Applying, Batch, Job, PlannedPatch, Rollback};
+use super::{Batch, Joining, Run};
+use crate::state::parts::allocation::capacity;
+use crate::state::{Applying, Effect, Job, Phase, PlannedPatch, Rollback};
 
 impl Job {
-    pub(super) fn start(
+    pub fn start(
         &mut self,
         workers: Vec<WorkerInfo>,
         spares: Vec<WorkerInfo>,
         round_trip_us: u32,
         cx: &Applying,
     ) {
-        if self.started || self.is_suspended || workers.is_empty() {
+        if self.phase != Phase::Queued || workers.is_empty() {
             return;
         }
-        (self.started, self.started_ms, self.allocation.strength) =
-            (true, cx.time_ms, workers.len());
+        (self.phase, self.started_ms) = (Phase::Running, cx.time_ms);
         self.round_trip_us = round_trip_us;
         self.note(EventKind::Started { workers: workers.len() as u32 }, cx);
-        workers.into_iter().for_each(|worker| self.allocation.add(worker, self.run.next));
-        self.allocation.reserve(spares);
-        if self.saved.is_some() {
+        self.allocation.start(workers, spares);
+        if self.checkpoints.saved.is_some() {
             self.place(cx);
         }
     }
@@ -56,18 +54,17 @@ impl Job {
             Err(error) => return self.fail(Failure::Unrecoverable(error.to_string()), cx),
         };
         (self.run.placed, self.run.placed_ms) = (true, cx.time_ms);
-        let mut batch = self.open_batch();
-        self.welcome(patches.keys().copied().collect(), self.saved.is_some(), &mut batch);
+        let (mut batch, restores) = (self.open_batch(), self.checkpoints.saved.is_some());
+        self.welcome(patches.keys().copied().collect(), restores, &mut batch);
         self.order_patches(patches, Vec::new(), &mut batch);
         self.close_batch(batch);
     }
 
-    pub(super) fn roll_back(&mut self, rollback: Rollback, cx: &mut Applying) {
+    pub fn roll_back(&mut self, rollback: Rollback, cx: &mut Applying) {
         let Rollback { lost, new_workers, reason } = rollback;
         if self.next_attempt(&lost, new_workers, cx) {
-            let resumed = EventKind::Resumed { attempt: self.attempt, reason };
-            self.events.push(cx.time_ms, self.history.base.iteration, resumed);
-            if self.saved.is_some() {
+            self.note_resumed(reason, cx);
+            if self.checkpoints.saved.is_some() {
                 self.place(cx);
             }
         }
@@ -75,12 +72,12 @@ impl Job {
 
     /// Whether it has neither a checkpoint nor one on the way, so that its history is all its work.
     pub fn is_unsaved(&self) -> bool {
-        self.saved.is_none() && self.run.pending.is_none()
+        self.checkpoints.saved.is_none() && self.checkpoints.pending.is_none()
     }
 
     /// Applies a patch, and then drops the attempt in which partitions would have been sent. No
     /// fault has been recovered from, so the patch is the only event.
-    pub(super) fn start_again(&mut self, mut patch: PlannedPatch, cx: &mut Applying) {
+    pub fn start_again(&mut self, mut patch: PlannedPatch, cx: &mut Applying) {
         if self.is_unsaved() {
             patch.reason += "; the job starts again, which is quicker than sending them";
         }
@@ -102,17 +99,53 @@ impl Job {
         if gone.len() == self.allocation.iter().len() && new_workers.is_empty() {
             return false;
         }
-        for rank in gone {
-            let assignment = self.assignment(rank);
-            cx.effects.extend(self.allocation.remove(rank).map(|w| self.release(w, assignment)));
-        }
-        self.attempt = self.attempt.next();
-        self.run = Run::starting_at(self.history.base, self.history.base_structure.clone());
+        gone.into_iter().for_each(|rank| self.release(rank, cx));
+        self.rewind();
         self.allocation.rejoin();
         new_workers.into_iter().for_each(|worker| self.allocation.add(worker, self.run.next));
-        self.manifest.roll_back();
-        self.waiting.clear();
         true
+    }
+
+    /// Takes the job off its workers, and back to its saved checkpoint. When it is woken it returns
+    /// to the queue, and starts again like a job that is retried.
+    pub fn suspend(&mut self, reason: String, cx: &mut Applying) {
+        let before = std::mem::replace(&mut self.phase, Phase::Suspended);
+        if before != Phase::Suspended {
+            self.note(EventKind::Suspended { reason }, cx);
+        }
+        if before == Phase::Running {
+            self.release_all(cx);
+            self.rewind();
+            let reason = "it was suspended, and goes on from here when it has workers again";
+            self.note_resumed(reason.into(), cx);
+        }
+    }
+
+    /// Begins the next attempt, where the history begins.
+    pub fn rewind(&mut self) {
+        self.attempt = self.attempt.next();
+        self.run = Run::starting_at(self.history.base, self.history.base_structure.clone());
+        self.checkpoints.roll_back();
+        self.waiting.clear();
+    }
+
+    pub fn note_resumed(&mut self, reason: String, cx: &Applying) {
+        let resumed = EventKind::Resumed { attempt: self.attempt, reason };
+        self.events.push(cx.time_ms, self.history.base.iteration, resumed);
+    }
+
+    pub fn release_all(&mut self, cx: &mut Applying) {
+        let ranks: Vec<_> = self.allocation.iter().map(|(id, _)| id).collect();
+        ranks.into_iter().for_each(|rank| self.release(rank, cx));
+        self.allocation.reserve(Vec::new());
+    }
+
+    /// Takes a rank out of the job.
+    pub(super) fn release(&mut self, rank: RankId, cx: &mut Applying) {
+        let ran_native_code = self.history.head_structure.schema().has_native_kernels();
+        let assignment = self.assignment(rank);
+        let released = |worker| Effect::Released { worker, assignment, ran_native_code };
+        cx.effects.extend(self.allocation.remove(rank).map(released));
     }
 
     pub(super) fn welcome(&mut self, ranks: BTreeSet<RankId>, restores: bool, batch: &mut Batch) {

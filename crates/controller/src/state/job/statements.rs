@@ -1,34 +1,28 @@
 //! Takes a driver's statements, and tells one that is run again what came before it.
 
-use serde::{Deserialize, Serialize};
 use stencil_model::{Failure, ModelError, Statement, StatementId, Structure};
 use stencil_protocol::client::{Fetch, JobSpec, Past, Refusal, RetryKey};
+use stencil_protocol::node::Driver;
+use stencil_protocol::status::ScriptState;
 
-use super::{Applying, Effect, Job};
-
-/// The run of the driver that has the job.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct DriverRecord {
-    pub key: RetryKey,
-    /// How many statements were logged when it opened the job.
-    pub inherited: StatementId,
-}
+use crate::state::parts::drivers::Drivers;
+use crate::state::{Applying, Effect, Job};
 
 impl Job {
     pub fn is_driven_by(&self, key: RetryKey) -> bool {
-        self.driver.is_some_and(|driver| driver.key == key)
+        self.drivers.key == Some(key)
     }
 
     /// Whether its driver has issued nothing of its own yet, and so may still be reading the record.
     pub fn is_driver_catching_up(&self) -> bool {
-        self.driver.is_some_and(|driver| driver.inherited == self.history.head.statement)
+        self.drivers.inherited == Some(self.history.head.statement)
     }
 
     /// The first fetch whose withheld answer went with an earlier driver. The job must be rolled back
     /// if it has passed that fetch, and waits there until the present driver has stored the answer.
     pub fn lost_fetch(&self) -> Option<StatementId> {
         let after = self.history.record.withheld().front()?.fetch.after;
-        self.driver.is_none_or(|driver| after < driver.inherited).then_some(after)
+        self.drivers.inherited.is_none_or(|inherited| after < inherited).then_some(after)
     }
 
     /// Whether an answer before `mark` is still withheld. No checkpoint there can be acknowledged.
@@ -56,8 +50,18 @@ impl Job {
         }
     }
 
-    pub(super) fn open(&mut self, key: RetryKey, spec: JobSpec) {
-        if self.driver.is_none() {
+    /// A job that was made from an export keeps that, and takes all else from the submission.
+    pub fn submit(&mut self, spec: JobSpec, driver: Driver) {
+        (self.spec, self.drivers) = (spec, Drivers::submitting(driver));
+    }
+
+    pub fn end_script(&mut self, end: ScriptState) {
+        self.drivers.end_script(end);
+    }
+
+    pub fn open(&mut self, key: RetryKey, spec: JobSpec) {
+        let is_submitted = spec.submission.is_some();
+        if self.drivers.key.is_none() {
             // A submitted job first hears from its driver here. What the submitter set stands.
             let asked = &self.spec;
             self.spec = JobSpec {
@@ -72,15 +76,17 @@ impl Job {
                 driver_grace_ms: asked.driver_grace_ms.or(spec.driver_grace_ms),
                 record_page_bytes: asked.record_page_bytes,
                 // A retried job is debugged only if its new driver asks for that again.
-                debug_folder: spec
-                    .debug_folder
-                    .or(self.submitted.as_ref().and(asked.debug_folder.clone())),
+                debug_folder: spec.debug_folder.or(self
+                    .drivers
+                    .submitted
+                    .as_ref()
+                    .and(asked.debug_folder.clone())),
                 name: spec.name,
                 submission: None,
             };
         }
-        self.driver = Some(DriverRecord { key, inherited: self.history.head.statement });
-        self.run.fetch = None;
+        self.drivers.open(key, self.history.head.statement, is_submitted);
+        self.run.set_fetch(None);
     }
 
     pub(super) fn issue(
@@ -99,7 +105,7 @@ impl Job {
             return self.turn_away(key, why, cx);
         };
         for statement in statements.into_iter().skip(repeats as usize) {
-            self.run.fetch = None;
+            self.run.set_fetch(None);
             let is_answer = matches!(statement, Statement::Fetched(_));
             if let Err(error) = self.history.append(statement) {
                 return self.fail(Failure::Invalid(error.to_string()), cx);
@@ -113,19 +119,21 @@ impl Job {
 
     /// The sequencer orders the fetch once it is there.
     pub(super) fn want_fetch(&mut self, key: RetryKey, fetch: Fetch, cx: &mut Applying) {
-        let Some(driver) = self.driver.filter(|driver| driver.key == key) else { return };
+        if !self.is_driven_by(key) {
+            return;
+        }
         let checked = if fetch.after == self.history.head.statement {
             self.history.head_structure.check_fetch(&fetch.selection)
         } else if self.history.record.withheld().iter().any(|answer| answer.fetch == fetch) {
             Ok(())
-        } else if fetch.after < driver.inherited {
+        } else if Some(fetch.after) < self.drivers.inherited {
             // The answer has just been stored after all, as the driver is about to hear.
             return;
         } else {
             Err(ModelError::Malformed("a fetch is not at the end of the statements"))
         };
         match checked {
-            Ok(()) => self.run.fetch = Some(fetch),
+            Ok(()) => self.run.set_fetch(Some(fetch)),
             Err(error) => self.turn_away(key, error.to_string(), cx),
         }
     }

@@ -7,6 +7,8 @@ use stencil_model::Iteration;
 use stencil_protocol::status::{Event, EventKind};
 
 const EVENTS_MAX: usize = 8192;
+/// Fewer may be one fault, and another during its recovery.
+const ROLLBACKS_MIN: usize = 3;
 
 /// Every recent event, and a sample of old ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,8 +40,34 @@ impl Events {
         self.kept.range(self.kept.partition_point(|e| e.index < index)..).cloned().collect()
     }
 
-    pub fn newest_first(&self) -> impl Iterator<Item = &Event> {
-        self.kept.iter().rev()
+    /// The events since the job last got further or saved a checkpoint, newest first.
+    fn since_progress(&self) -> impl Iterator<Item = &EventKind> {
+        self.kept.iter().rev().map(|event| &event.kind).take_while(|kind| {
+            !matches!(kind, EventKind::Committed | EventKind::CheckpointSaved { .. })
+        })
+    }
+
+    /// How often the job has hung since it last made progress.
+    pub fn hangs_in_a_row(&self) -> usize {
+        self.since_progress().filter(|kind| matches!(kind, EventKind::Hung { .. })).count()
+    }
+
+    /// What to tell the user, if it has neither got further nor saved since several rollbacks ago.
+    /// Kills from outside look just so, and may stop at any time, so this fails no job
+    /// (`journal/supervision.md`).
+    pub fn setbacks(&self, committed: Iteration) -> Option<String> {
+        let mut reasons = self.since_progress().filter_map(|kind| match kind {
+            EventKind::Resumed { reason, .. } => Some(reason),
+            _ => None,
+        });
+        let (latest, times) = (reasons.next()?, 1 + reasons.count());
+        (times >= ROLLBACKS_MIN).then(|| {
+            format!(
+                "the job has rolled back {times} times without getting beyond iteration {committed}, the \
+                 last because {latest}. It will go on trying. Workers that keep being killed may \
+                 lack memory: use more machines, or cancel the job"
+            )
+        })
     }
 
     /// Frees at least a sixteenth. Progress is dropped first, and what is rare last.

@@ -3,10 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Debugging, Failure, Place, StatementId};
+use stencil_model::{Failure, Iteration, Place, StatementId};
 use stencil_protocol::Attempt;
-
-use super::{Applying, Job};
 
 /// What has happened this often at one place would go on happening.
 const TIMES_MAX: u32 = 3;
@@ -16,7 +14,7 @@ const MEMORY_KILLS_MAX: u32 = 6;
 const PLACES_MAX: usize = 4096;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Blame {
+pub(crate) struct Blame {
     crashes: BTreeMap<Place, u32>,
     memory_kills: Option<MemoryKills>,
 }
@@ -39,48 +37,55 @@ fn strike(counts: &mut BTreeMap<Place, u32>, place: Place) -> bool {
     *times >= TIMES_MAX
 }
 
-impl Job {
+impl Blame {
     /// Whether a worker has ended while it ran one of these before.
     pub fn has_crashed_at(&self, places: &[Place]) -> bool {
-        places.iter().any(|place| self.blame.crashes.contains_key(place))
+        places.iter().any(|place| self.crashes.contains_key(place))
     }
 
-    /// Which tasks its workers are to save, if it is being debugged.
-    pub fn debugging(&self) -> Option<Debugging> {
-        let folder = self.spec.debug_folder.clone()?;
-        Some(Debugging { folder, suspects: self.blame.crashes.keys().cloned().collect() })
+    /// The tasks in which workers have ended.
+    pub fn suspects(&self) -> impl Iterator<Item = &Place> {
+        self.crashes.keys()
     }
 
-    pub(super) fn count_crash(&mut self, places: Vec<Place>, how: String, cx: &Applying) {
+    /// Returns the failure, if the job should now fail. `iteration` is the committed one.
+    pub fn on_crash(
+        &mut self,
+        places: Vec<Place>,
+        how: String,
+        iteration: Iteration,
+    ) -> Option<Failure> {
         // A task that has once run to its end is not to blame.
-        let (iteration, crashes) = (self.committed.iteration, &mut self.blame.crashes);
+        let crashes = &mut self.crashes;
         crashes.retain(|place, _| place.iteration >= iteration);
         let places: BTreeSet<_> = places.into_iter().filter(|p| p.iteration >= iteration).collect();
         let places: Vec<_> = places.into_iter().filter(|p| strike(crashes, p.clone())).collect();
-        let failure = match &places[..] {
-            [] => return,
+        Some(match &places[..] {
+            [] => return None,
             [place] => Failure::Crashes { place: place.clone(), times: TIMES_MAX, how },
             _ => Failure::CrashesAmong { places, times: TIMES_MAX, how },
-        };
-        self.fail(failure, cx);
+        })
     }
 
     /// Catches a leak, which kills a different task each time, and also in replays. One attempt in
     /// between may end in another way, since the signs of such a kill are sometimes missed.
-    pub(super) fn count_memory_kill(&mut self, reason: &str, cx: &Applying) {
-        let (checkpoint, latest) = (self.history.base.statement, self.attempt);
+    pub fn on_memory_kill(
+        &mut self,
+        checkpoint: StatementId,
+        latest: Attempt,
+        reason: &str,
+    ) -> Option<Failure> {
         let is_streak = |kills: &MemoryKills| {
             kills.checkpoint == checkpoint && latest <= kills.latest.next().next()
         };
-        let streak = self.blame.memory_kills.filter(is_streak);
+        let streak = self.memory_kills.filter(is_streak);
         let times = streak.map_or(1, |kills| kills.times + u32::from(kills.latest != latest));
-        self.blame.memory_kills = Some(MemoryKills { checkpoint, latest, times });
-        if times >= MEMORY_KILLS_MAX {
-            let why = format!(
+        self.memory_kills = Some(MemoryKills { checkpoint, latest, times });
+        (times >= MEMORY_KILLS_MAX).then(|| {
+            Failure::Unrecoverable(format!(
                 "it ran out of memory {times} times without saving a checkpoint in between. The \
                  last time, {reason}. Look for a leak in its kernels, or use more machines"
-            );
-            self.fail(Failure::Unrecoverable(why), cx);
-        }
+            ))
+        })
     }
 }

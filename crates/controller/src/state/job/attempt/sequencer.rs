@@ -11,7 +11,8 @@ use stencil_protocol::RankId;
 use stencil_protocol::worker::{Instance, Order, Plan};
 use stencil_template::{Lookup, Template};
 
-use super::{Applying, Batch, Effect, Horizon, Job};
+use super::Batch;
+use crate::state::{Applying, Effect, Horizon, Job};
 
 /// A batch ends once it has this many statements, or this many bytes.
 const BATCH_STATEMENTS: u64 = 1024;
@@ -31,7 +32,7 @@ impl Job {
         })
     }
 
-    pub(super) fn sequence(&mut self, cx: &mut Applying) {
+    pub fn sequence(&mut self, cx: &mut Applying) {
         if !self.is_running() || !self.admit_declarations() {
             return;
         }
@@ -42,6 +43,15 @@ impl Job {
         }
         self.order_fetch(cx);
         self.drop_committed(cx);
+    }
+
+    /// Returns whether the job's workers have room for all that it has declared.
+    fn admit_declarations(&mut self) -> bool {
+        let Some(declared) = self.unadmitted() else { return true };
+        let memories = self.allocation.staying().map(|(_, worker)| worker.memory_bytes);
+        let fits = declared.bytes <= self.admitted.bytes || declared.fits(memories);
+        self.admitted = if fits { declared } else { self.admitted };
+        fits
     }
 
     /// An empty batch at the end of the orders.
@@ -65,7 +75,7 @@ impl Job {
         let (run, head) = (&self.run, self.history.head);
         let full = run.sequenced.bytes - run.committed_mark.bytes >= AHEAD_BYTES
             || run.batches.len() >= AHEAD_BATCHES;
-        if run.sequenced == head || full || self.outcome.is_some() || self.is_paused() {
+        if run.sequenced == head || full || self.outcome().is_some() || self.is_paused() {
             return None;
         }
         let horizon = self.horizon();
@@ -141,9 +151,16 @@ impl Job {
             }
         };
         self.history.fill_in(&mut args);
-        template.writes.iter().for_each(|&field| self.manifest.mark_written(field));
+        template
+            .writes
+            .iter()
+            .for_each(|&field| self.checkpoints.manifest_mut().mark_written(field));
         if ends_iteration {
-            self.run.structure.schema().scratch_fields().for_each(|id| self.manifest.mark_dead(id));
+            self.run
+                .structure
+                .schema()
+                .scratch_fields()
+                .for_each(|id| self.checkpoints.manifest_mut().mark_dead(id));
         }
         let fixups = self.run.halos.run(&template);
         self.traffic.fixups += fixups.len() as u64;
@@ -158,7 +175,7 @@ impl Job {
 
     fn order_upload(&mut self, field: FieldId, pieces: Pieces, batch: &mut Batch) {
         self.run.halos.spoil(field);
-        self.manifest.mark_written(field);
+        self.checkpoints.manifest_mut().mark_written(field);
         let shares = self.by_owner(pieces, |piece| piece.0).into_iter();
         let orders = shares.map(|(rank, pieces)| (rank, Order::Upload(field, pieces)));
         batch.push_private(self.placement.epoch(), orders);
@@ -176,7 +193,7 @@ impl Job {
         let patched = !patches.is_empty();
         self.order_patches(patches, self.run.halos.iter().collect(), batch);
         if let Change::Edit(edit) = change {
-            self.manifest.mark_all_written();
+            self.checkpoints.manifest_mut().mark_all_written();
             if patched && self.run.sequenced.statement >= self.sequenced_max.statement {
                 let reason = "the driver changed the graph".into();
                 self.note_patch(edit.add.len() + edit.remove.len(), reason, cx);

@@ -4,14 +4,15 @@
 //! record, which gains an entry as each statement is committed. Nothing that is held here grows with
 //! the length of the run.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Answer, Arg, Iteration, ModelError, Scalar, Statement, StatementId, Structure, ValueId,
+    Answer, Arg, CHECKSUM_KERNEL, Iteration, ModelError, Op, Place, Register, Scalar, Statement,
+    StatementId, Structure, ValueId,
 };
 use stencil_protocol::client::{Bookmark, Fetch, LoggedPoint, RUN_AHEAD_MAX};
 use stencil_protocol::record::Entry;
@@ -73,6 +74,7 @@ struct Kept {
 }
 
 /// The statements since the saved checkpoint, and the end of the job's record.
+#[readonly::make]
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
     /// Where a rollback goes back to, and the structure there.
@@ -186,6 +188,63 @@ impl History {
             mark = next;
         }
         debug_assert_eq!(self.record.len(), end.record);
+    }
+
+    /// Logs a value if it is the next. Returns false if another was logged under its id.
+    pub fn log_value(&mut self, id: ValueId, value: Scalar) -> bool {
+        if id == self.values_logged() {
+            self.values.push(value);
+        }
+        self.values.get(id.0).is_none_or(|logged| *logged == value)
+    }
+
+    /// For noting which pages are stored.
+    pub fn record_mut(&mut self) -> &mut Record {
+        &mut self.record
+    }
+
+    /// The launch that made a value, or the last reduction before the arithmetic that did. For a
+    /// field's checksum, it is the last launch that wrote the field.
+    pub fn source_of(&self, value: ValueId) -> Place {
+        let mut mark = self.base;
+        let schema = self.head_structure.schema();
+        let mut writers = BTreeMap::new();
+        let mut source = None;
+        while let Some((statement, next)) = self.read(mark) {
+            let Statement::Block(block) = statement else {
+                mark = next;
+                continue;
+            };
+            let register = Register(value.0.saturating_sub(mark.value.0) as u32);
+            let sets_it = |op: &Op| match op {
+                Op::Launch(launch) => launch.reductions.iter().any(|r| r.1 == register),
+                Op::Compute(compute) => compute.out == register,
+                Op::Record(record) => record.registers().any(|its| its == register),
+                Op::Begin | Op::End(_) | Op::Break(_) => false,
+            };
+            let (ops, is_here) = (&block.body.ops, next.value > value);
+            let end = if is_here {
+                ops.iter().rposition(sets_it).map_or(0, |at| at + 1)
+            } else {
+                ops.len()
+            };
+            for op in &ops[..end] {
+                let Op::Launch(launch) = op else { continue };
+                let here = (launch.kernel, mark.iteration);
+                writers.extend(launch.writes.iter().map(|&field| (field, here)));
+                if is_here && !launch.reductions.is_empty() {
+                    let is_checksum = schema.kernel(launch.kernel).name == CHECKSUM_KERNEL;
+                    let writer = launch.reads.first().and_then(|field| writers.get(field));
+                    source = Some(*writer.filter(|_| is_checksum).unwrap_or(&here));
+                }
+            }
+            if is_here {
+                break;
+            }
+            mark = next;
+        }
+        let kernel = source.map_or("(unknown)".into(), |(id, _)| schema.kernel(id).name.clone());
+        Place { kernel, partition: None, iteration: source.map_or(mark.iteration, |(_, at)| at) }
     }
 
     /// The first value that is not in the log.

@@ -1,4 +1,12 @@
 //! One attempt's orders, kept from when they are sequenced until they are committed.
+//!
+//! Only this module and those in it change a [`Run`].
+
+mod commit;
+mod membership;
+mod patches;
+mod saving;
+mod sequencer;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -10,12 +18,12 @@ use stencil_protocol::worker::{Entry, Grant, Order};
 use stencil_protocol::{Assignment, Epoch, Position, RankId};
 use stencil_template::{Cache, CurrentHalos, Template};
 
-use super::Horizon;
-use super::allocation::Rank;
-use super::checkpoints::CheckpointPosition;
-use super::history::Mark;
+use crate::state::Horizon;
+use crate::state::parts::allocation::Rank;
+use crate::state::parts::history::Mark;
 
 /// The state of one attempt. A rollback replaces all of it.
+#[readonly::make]
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Run {
     /// Whether the ranks have their shares. Until then, changes of structure make no orders.
@@ -38,24 +46,27 @@ pub(crate) struct Run {
     pub patched: Position,
     /// The iteration in which partitions last moved, or in which the attempt began.
     pub placed_at: Iteration,
-    /// The checkpoint that is being written.
-    pub pending: Option<CheckpointPosition>,
     /// As last logged.
     pub horizon: Option<Horizon>,
     /// A fetch that waits for the sequencer.
-    pub(super) fetch: Option<Fetch>,
+    fetch: Option<Fetch>,
     /// How many batches have had blocks. The first are small, since nobody knows their cost yet.
-    pub(super) block_batches: u32,
+    block_batches: u32,
     /// The latest rank to join never saw the values below this.
-    pub(super) values_unseen: ValueId,
-    pub(super) cache: Cache,
-    pub(super) halos: CurrentHalos,
+    values_unseen: ValueId,
+    cache: Cache,
+    halos: CurrentHalos,
 }
 
 impl Run {
     pub(super) fn starting_at(mark: Mark, structure: Arc<Structure>) -> Self {
         let placed_at = mark.iteration;
         Self { sequenced: mark, committed_mark: mark, placed_at, structure, ..Self::default() }
+    }
+
+    /// Has the sequencer order this fetch once it is there, in place of any other.
+    pub(super) fn set_fetch(&mut self, fetch: Option<Fetch>) {
+        self.fetch = fetch;
     }
 
     /// The batches with orders that end after `position`.
@@ -82,8 +93,8 @@ pub(crate) struct Batch {
     pub common: Vec<Entry>,
     pub private: BTreeMap<RankId, Vec<Entry>>,
     pub joining: Option<Joining>,
-    pub(super) leavers: Vec<RankId>,
-    pub(super) values_logged: ValueId,
+    leavers: Vec<RankId>,
+    values_logged: ValueId,
 }
 
 /// The ranks whose first batch this is, and what they have missed.
@@ -113,17 +124,13 @@ impl Batch {
         Grant { assignment, from, until: self.until, values_logged: self.values_logged, entries }
     }
 
-    pub(super) fn push_common(&mut self, epoch: Epoch, order: Order) {
+    fn push_common(&mut self, epoch: Epoch, order: Order) {
         self.common.push(Entry { position: self.until, epoch, order });
         self.until = self.until.next();
     }
 
     /// Takes one position for all of them, or none if there are none.
-    pub(super) fn push_private(
-        &mut self,
-        epoch: Epoch,
-        orders: impl IntoIterator<Item = (RankId, Order)>,
-    ) {
+    fn push_private(&mut self, epoch: Epoch, orders: impl IntoIterator<Item = (RankId, Order)>) {
         let position = self.until;
         for (rank, order) in orders {
             self.private.entry(rank).or_default().push(Entry { position, epoch, order });

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use stencil_checkpoint::Manifest;
 use stencil_protocol::JobId;
 use stencil_protocol::client::{Outcome, Refusal};
-use stencil_protocol::status::EventKind;
 
-use super::orders::Run;
 use super::{Applying, Job, State};
 
 /// Each holds three copies of a job's data on the machines' disks.
@@ -16,7 +14,7 @@ const SHELVED_MAX: usize = 2;
 impl State {
     /// What a job keeps in the stores, unless it will never need anything there again.
     pub(crate) fn manifest(&self, id: JobId) -> Option<&Manifest> {
-        self.live.get(&id).or_else(|| self.shelved(id)).map(|job| &job.manifest)
+        self.live.get(&id).or_else(|| self.shelved(id)).map(|job| &job.checkpoints.manifest)
     }
 
     /// The failed job with this id as it would be retried, if it can be.
@@ -32,14 +30,16 @@ impl State {
     /// Keeps what a retry or an export needs of a job that has just ended. A run that is begun anew
     /// displaces an earlier one of its name only once it has something to show.
     pub(super) fn shelve(&mut self, job: &Job, cx: &Applying) {
-        let keeps = job.outcome.as_ref().is_some_and(|it| job.keeps_checkpoint_after(it));
-        if keeps || job.outcome == Some(Outcome::Finished) {
+        let keeps = job.outcome().is_some_and(|it| job.keeps_checkpoint_after(it));
+        if keeps || job.outcome() == Some(&Outcome::Finished) {
             self.discard_shelved(&job.spec.name, cx);
         }
         if keeps {
             if self.shelf.len() == SHELVED_MAX {
-                let exported =
-                    self.shelf.iter().find(|it| it.exports.exported == it.manifest.saved());
+                let exported = self
+                    .shelf
+                    .iter()
+                    .find(|it| it.exports.exported == it.checkpoints.manifest.saved());
                 let name = exported.unwrap_or(&self.shelf[0]).spec.name.clone();
                 self.discard_shelved(&name, cx);
             }
@@ -61,9 +61,7 @@ impl State {
         let first = job.events.next();
         change(job);
         if let Some(ended) = self.ended.iter_mut().find(|ended| ended.id == id) {
-            for event in job.events.since(first) {
-                Arc::make_mut(ended).events.push(event.time_ms, event.iteration, event.kind);
-            }
+            Arc::make_mut(ended).copy_events(job, first);
         }
     }
 
@@ -82,36 +80,10 @@ impl State {
                  {SHELVED_MAX} jobs that failed after saving one can be retried"
             )));
         };
-        let resumed = EventKind::Resumed { attempt: job.attempt, reason: "it was retried".into() };
-        job.events.push(cx.time_ms, job.history.base.iteration, resumed);
+        job.note_resumed("it was retried".into(), cx);
         self.ended.retain(|ended| ended.id != job.id);
         cx.job = Some(job.id);
         self.live.insert(job.id, job);
         Ok(())
-    }
-}
-
-impl Job {
-    pub(super) fn keeps_checkpoint_after(&self, outcome: &Outcome) -> bool {
-        matches!(outcome, Outcome::Failed(_)) && self.saved.is_some() && !self.exports.is_importing
-    }
-
-    /// What was not committed is dropped, so a fixed driver may differ from there on. So are the
-    /// events, since the last of them tells clients that the job is over. It counts as a new run, so
-    /// that its exports do not replace those from before the failure.
-    fn for_retry(&self, cx: &Applying) -> Self {
-        let mut job = Self::new(self.id, self.spec.clone(), cx.time_ms);
-        job.history = self.history.clone();
-        job.history.truncate(self.committed);
-        job.run = Run::starting_at(job.history.base, job.history.base_structure.clone());
-        (job.committed, job.sequenced_max) = (self.committed, self.committed);
-        (job.attempt, job.allocation.next) = (self.attempt.next(), self.allocation.next);
-        (job.placement, job.submitted) = (self.placement.clone(), self.submitted.clone());
-        (job.manifest, job.saved) = (self.manifest.clone(), self.saved.clone());
-        job.manifest.roll_back();
-        job.lost_pages.clone_from(&self.lost_pages);
-        job.exports = self.exports.clone();
-        job.events = self.events.emptied();
-        job
     }
 }

@@ -5,11 +5,12 @@ use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::{Order, Patch};
 use stencil_template::Halos;
 
-use super::{Applying, Batch, Job, PlannedPatch};
+use super::Batch;
+use crate::state::{Applying, Job, PlannedPatch};
 
 impl Job {
     /// Returns false, having changed nothing, if the plan is stale.
-    pub(super) fn apply_patch(&mut self, patch: PlannedPatch, cx: &Applying) -> bool {
+    pub fn apply_patch(&mut self, patch: PlannedPatch, cx: &Applying) -> bool {
         let PlannedPatch { base, mut plan, new_workers, reason } = patch;
         if plan.measured {
             // A driver may edit its graph more often than a plan can reach the log.

@@ -3,8 +3,6 @@
 use serde::{Deserialize, Serialize};
 use stencil_model::{FieldId, PartitionId, Structure};
 
-use super::Job;
-
 /// The state that a job has declared. Lists and messages are left out, since only kernels know
 /// their size. Tiles of one field count as equal, although they may differ by a row.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,25 +43,10 @@ impl Footprint {
         };
         memories.into_iter().map(room).fold(0, u64::saturating_add) >= self.partitions
     }
-}
 
-impl Job {
-    /// What the driver has declared, unless the job has been given room for all of that. Nothing is
-    /// sequenced until it has, so no worker ever tries to allocate it.
-    pub fn unadmitted(&self) -> Option<Footprint> {
-        let structure = &self.history.head_structure;
+    /// The footprint of `structure`, unless it has declared nothing beyond this one.
+    pub fn changed_in(self, structure: &Structure) -> Option<Self> {
         let size = (structure.schema().fields.len(), structure.partitions().len() as u64);
-        (size != (self.admitted.fields, self.admitted.partitions)).then(|| Footprint::of(structure))
-    }
-
-    /// Returns whether the job's workers have room for all that it has declared.
-    pub(super) fn admit_declarations(&mut self) -> bool {
-        let Some(declared) = self.unadmitted() else { return true };
-        let memories = self.allocation.staying().map(|(_, worker)| worker.memory_bytes);
-        let fits = declared.bytes <= self.admitted.bytes || declared.fits(memories);
-        if fits {
-            self.admitted = declared;
-        }
-        fits
+        (size != (self.fields, self.partitions)).then(|| Self::of(structure))
     }
 }

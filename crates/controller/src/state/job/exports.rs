@@ -1,111 +1,21 @@
-//! The exports that are wanted, and jobs that begin from one.
+//! Where to cut an export and what it holds, and jobs that begin from one.
 
 use std::collections::BTreeSet;
-use std::path::Path;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use stencil_model::{Arg, FieldId, Iteration, RestartPoint, StatementId, ValueId};
-use stencil_protocol::CheckpointId;
+use stencil_model::{Arg, FieldId, Iteration, RestartPoint, ValueId};
+use stencil_protocol::JobId;
 use stencil_protocol::client::{Bookmark, Exporting, JobSpec, LoggedPoint, Origin, Refusal};
 use stencil_protocol::export::*;
 use stencil_protocol::record::{decode_scalars, encode_scalars};
 use stencil_protocol::status::EventKind;
 
-use super::checkpoints::CheckpointPosition;
-use super::history::{History, Mark};
-use super::orders::Run;
-use super::record::Record;
-use super::{Applying, Job, State};
-
-/// How long an export waits for the driver to get to a place to cut it, if none is logged ahead.
-const BOUNDARY_TIMEOUT_MS: u64 = 30_000;
-
-/// A job's dealings with shared storage.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Exports {
-    pub request: Option<ExportRequest>,
-    /// The folder to export to from time to time, and how often.
-    pub periodic: Option<(String, u64)>,
-    /// When the last export ended, by the wall clock.
-    pub last_ms: u64,
-    /// The checkpoint that was last exported.
-    pub exported: Option<CheckpointId>,
-    /// The export that the job began from.
-    pub origin: Option<Arc<Origin>>,
-    /// Whether its record is still being read. The job gets no workers until it is.
-    pub is_importing: bool,
-    requests: u64,
-}
-
-/// An export that needs a fresh checkpoint.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ExportRequest {
-    pub number: u64,
-    pub folder: String,
-    /// The checkpoint must hold this many statements. `None` once a fresh one has failed, since an
-    /// old one is better than nothing.
-    pub from: Option<StatementId>,
-    /// When it was made, by the wall clock.
-    made_ms: u64,
-    /// Whether nobody waits for it.
-    is_periodic: bool,
-}
-
-/// How an export ended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Exported {
-    /// The request that it answers, unless it was periodic.
-    pub request: Option<u64>,
-    /// What was written, or why nothing was.
-    pub outcome: Result<WrittenExport, String>,
-}
-
-/// What an export holds, and where it is.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct WrittenExport {
-    /// The checkpoint.
-    pub checkpoint: CheckpointId,
-    /// How many whole iterations it holds.
-    pub iteration: Iteration,
-    /// Whether it also holds a part of the next.
-    pub inside_iteration: bool,
-    /// The export's own folder.
-    pub folder: String,
-}
-
-impl State {
-    /// Makes a job that waits for its driver, which will have the workers load the export.
-    pub(super) fn resume(
-        &mut self,
-        spec: JobSpec,
-        mut origin: Origin,
-        cx: &mut Applying,
-    ) -> Result<(), Refusal> {
-        if let Ok(job) = self.live_job(&spec.name) {
-            // A driver that is run again asks again, and just carries on.
-            let beside = |earlier: &Arc<Origin>| {
-                Path::new(&earlier.folder).parent() == Path::new(&origin.folder).parent()
-            };
-            let is_resumed = job.exports.origin.as_ref().is_some_and(beside);
-            return if is_resumed { Ok(()) } else { Err(Refusal::NameTaken(spec.name)) };
-        }
-        let history = history_from(&origin.contents, spec.record_page_bytes).map_err(|why| {
-            Refusal::Invalid(format!("cannot resume from {}: {why}", origin.folder))
-        })?;
-        origin.contents.record_tail = Bytes::new();
-        let id = self.create(spec, cx)?;
-        self.change_job(id, cx, |job, _| {
-            let start = history.base;
-            job.run = Run::starting_at(start, history.base_structure.clone());
-            job.manifest.skip_pages(history.skipped_pages());
-            (job.history, job.committed, job.sequenced_max) = (history, start, start);
-            (job.exports.origin, job.exports.is_importing) = (Some(Arc::new(origin)), true);
-        });
-        Ok(())
-    }
-}
+use super::attempt::Run;
+use crate::state::parts::checkpoints::CheckpointPosition;
+use crate::state::parts::exports::Exports;
+use crate::state::parts::history::{History, Mark};
+use crate::state::parts::record::Record;
+use crate::state::{Applying, Exported, Job, Phase, WrittenExport};
 
 /// The history that a resumed job begins with. Without a record to repeat, it is that of a new job.
 fn history_from(contents: &Contents, page_bytes: u32) -> Result<History, &'static str> {
@@ -139,9 +49,30 @@ fn history_from(contents: &Contents, page_bytes: u32) -> Result<History, &'stati
 }
 
 impl Job {
+    /// A job that waits for its driver, which will have the workers load the export.
+    pub fn resumed(
+        id: JobId,
+        spec: JobSpec,
+        mut origin: Origin,
+        time_ms: u64,
+    ) -> Result<Self, Refusal> {
+        let history = history_from(&origin.contents, spec.record_page_bytes).map_err(|why| {
+            Refusal::Invalid(format!("cannot resume from {}: {why}", origin.folder))
+        })?;
+        origin.contents.record_tail = Bytes::new();
+        let (mut job, start) = (Self::new(id, spec, time_ms), history.base);
+        job.run = Run::starting_at(start, history.base_structure.clone());
+        job.checkpoints.manifest_mut().skip_pages(history.skipped_pages());
+        (job.history, job.committed, job.sequenced_max) = (history, start, start);
+        job.exports = Exports::importing(origin);
+        Ok(job)
+    }
+
     /// Whether it was made from an export, and nobody has come to drive it yet.
-    pub(super) fn awaits_first_driver(&self) -> bool {
-        self.exports.origin.is_some() && self.driver.is_none() && self.submitted.is_none()
+    pub fn awaits_first_driver(&self) -> bool {
+        self.exports.origin.is_some()
+            && self.drivers.key.is_none()
+            && self.drivers.submitted.is_none()
     }
 
     /// Whether `mark` is where an export should be cut. That is a restart point if the driver makes
@@ -162,19 +93,18 @@ impl Job {
 
     /// Whether an export waits for a checkpoint newer than the saved one.
     pub fn export_needs_checkpoint(&self) -> bool {
-        let Some(from) = self.exports.request.as_ref().and_then(|request| request.from) else {
+        let Some(from) = self.exports.wanted_from() else {
             return false;
         };
-        self.saved.as_ref().is_none_or(|CheckpointPosition { mark, .. }| {
+        self.checkpoints.saved.as_ref().is_none_or(|CheckpointPosition { mark, .. }| {
             mark.statement < from || self.has_export_boundary_after(*mark)
         })
     }
 
     /// Whether an export should still wait for the job's driver to get to a place to cut it.
     pub fn export_awaits_driver(&self, wall_ms: u64) -> bool {
-        let request = self.exports.request.as_ref().filter(|request| request.from.is_some());
-        request.is_some_and(|request| wall_ms < request.made_ms + BOUNDARY_TIMEOUT_MS)
-            && !self.is_suspended
+        self.exports.may_wait(wall_ms)
+            && self.phase != Phase::Suspended
             && (self.export_needs_checkpoint() || !self.is_export_boundary(self.history.base))
     }
 
@@ -187,10 +117,10 @@ impl Job {
 
     /// Whether the sequencer waits where an export should be cut, for the leader to order a checkpoint.
     pub(super) fn is_paused_for_export(&self) -> bool {
-        let from = self.exports.request.as_ref().and_then(|request| request.from);
+        let from = self.exports.wanted_from();
         from.is_some_and(|from| from <= self.run.sequenced.statement)
             && self.run.placed
-            && self.run.pending.is_none()
+            && self.checkpoints.pending.is_none()
             && self.run.sequenced != self.history.base
             && self.is_export_boundary(self.run.sequenced)
             && self.export_needs_checkpoint()
@@ -198,7 +128,7 @@ impl Job {
 
     /// Whether an export of the saved checkpoint would need pages of the record that are lost.
     pub fn is_export_unresumable(&self) -> bool {
-        self.lost_pages.is_some() && !self.history.is_at_point(self.history.base)
+        self.checkpoints.lost_pages.is_some() && !self.history.is_at_point(self.history.base)
     }
 
     /// What an export of the saved checkpoint holds, or why it could not be resumed.
@@ -217,7 +147,9 @@ impl Job {
             inside_iteration: mark.is_inside_iteration,
             graph: GraphDescription::of(structure),
             fields: fields
-                .map(|(id, it)| FieldDescription::of(it, schema, self.manifest.stores(id)))
+                .map(|(id, it)| {
+                    FieldDescription::of(it, schema, self.checkpoints.manifest.stores(id))
+                })
                 .collect(),
             record: (!history.is_at_point(mark)).then(|| RecordDescription {
                 bytes: mark.record,
@@ -257,77 +189,38 @@ impl Job {
         Ok(Contents { description, driver_state, driver_scalars, record_tail: Bytes::new() })
     }
 
-    pub(super) fn want_export(
+    pub fn want_export(
         &mut self,
         folder: String,
-        when: Exporting,
+        how: Exporting,
         cx: &Applying,
     ) -> Result<(), Refusal> {
-        let exports = &mut self.exports;
-        if when == Exporting::Stop {
-            exports.periodic = None;
-            return Ok(());
-        }
-        if !folder.starts_with('/') {
-            return Err(Refusal::Invalid(format!("`{folder}` is not an absolute path")));
-        }
-        if let Some(other) =
-            exports.request.as_ref().filter(|it| it.folder != folder && !it.is_periodic)
-        {
-            let why = format!("an export to {} is under way; wait for it to end", other.folder);
-            return Err(Refusal::Invalid(why));
-        }
-        if let Exporting::Every(every_ms) = when {
-            exports.periodic = Some((folder.clone(), every_ms));
-        }
-        self.request_export(folder, false, cx);
-        Ok(())
+        self.exports
+            .want(folder, how, self.committed.statement, cx.time_ms)
+            .map_err(Refusal::Invalid)
     }
 
-    /// Asks for a periodic export of a fresh checkpoint, which can be cut at a restart point.
-    pub(super) fn want_periodic_export(&mut self, cx: &Applying) {
-        if let (None, Some((folder, _))) = (&self.exports.request, self.exports.periodic.clone()) {
-            self.request_export(folder, true, cx);
-        }
-    }
-
-    fn request_export(&mut self, folder: String, is_periodic: bool, cx: &Applying) {
-        let exports = &mut self.exports;
-        exports.requests += 1;
-        let (number, from) = (exports.requests, Some(self.committed.statement));
-        exports.request =
-            Some(ExportRequest { number, folder, from, made_ms: cx.time_ms, is_periodic });
-    }
-
-    pub(super) fn end_export(&mut self, Exported { request, outcome }: Exported, cx: &Applying) {
-        let exports = &mut self.exports;
-        let answered = exports.request.take_if(|each| Some(each.number) == request);
-        let requested = answered.is_some_and(|request| !request.is_periodic);
-        exports.last_ms = cx.time_ms;
+    pub fn end_export(&mut self, Exported { request, outcome }: Exported, cx: &Applying) {
+        let requested =
+            self.exports.end(request, outcome.as_ref().ok().map(|it| it.checkpoint), cx.time_ms);
         match outcome {
-            Ok(WrittenExport { checkpoint, iteration, inside_iteration, folder }) => {
-                exports.exported = Some(checkpoint);
-                self.events.push(
-                    cx.time_ms,
-                    iteration,
-                    EventKind::Exported { folder, requested, inside_iteration },
-                );
+            Ok(WrittenExport { iteration, inside_iteration, folder, .. }) => {
+                let exported = EventKind::Exported { folder, requested, inside_iteration };
+                self.events.push(cx.time_ms, iteration, exported);
             }
             Err(reason) => self.note(EventKind::ExportFailed { reason, requested }, cx),
         }
     }
 
     /// Tells whoever waits for an export that there will be none.
-    pub(super) fn give_up_export(&mut self, reason: &str, cx: &Applying) {
+    pub fn give_up_export(&mut self, reason: &str, cx: &Applying) {
         if let Some(request) = self.exports.request.as_ref().map(|request| request.number) {
             self.end_export(Exported { request: Some(request), outcome: Err(reason.into()) }, cx);
         }
     }
 
     pub(super) fn end_import(&mut self, cx: &Applying) {
-        if std::mem::take(&mut self.exports.is_importing)
-            && let Some(origin) = &self.exports.origin
-        {
+        if let Some(origin) = self.exports.end_import() {
             let (iteration, folder) =
                 (origin.contents.description.iteration, origin.folder.clone());
             self.events.push(cx.time_ms, Iteration(iteration), EventKind::Imported { folder });

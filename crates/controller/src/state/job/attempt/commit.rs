@@ -1,0 +1,48 @@
+//! Commits what every rank has finished.
+
+use stencil_model::Failure;
+use stencil_protocol::Position;
+use stencil_protocol::client::Outcome;
+use stencil_protocol::status::EventKind;
+
+use crate::state::{Advance, Applying, Job};
+
+impl Job {
+    pub fn commit(&mut self, until: Position, advance: Advance, cx: &mut Applying) {
+        let Advance { values, horizon } = advance;
+        if let Some(&(id, _)) =
+            values.iter().find(|&&(id, value)| !self.history.log_value(id, value))
+        {
+            return self.fail(Failure::NotDeterministic { place: self.history.source_of(id) }, cx);
+        }
+        let logged = self.history.values_logged();
+        let finished = self.run.batches.iter().take_while(|batch| batch.until <= until);
+        if let Some(last) = finished.take_while(|batch| batch.mark.value <= logged).last() {
+            self.run.committed = last.until;
+        }
+        self.run.horizon = Some(horizon);
+        self.drop_committed(cx);
+    }
+
+    /// Drops the committed batches, and any behind them that hold no orders.
+    pub(super) fn drop_committed(&mut self, cx: &mut Applying) {
+        let committed = self.run.committed;
+        while let Some(batch) = self.run.batches.pop_front_if(|batch| batch.until <= committed) {
+            self.run.committed_mark = batch.mark;
+            batch.leavers.iter().for_each(|&rank| self.release(rank, cx));
+        }
+        let mark = self.run.committed_mark;
+        // A replay passes old marks again, and none of that is announced.
+        if mark.statement <= self.committed.statement || self.outcome().is_some() {
+            return;
+        }
+        let before = std::mem::replace(&mut self.committed, mark);
+        self.history.record_committed(before, mark);
+        if mark.iteration > before.iteration {
+            self.note(EventKind::Committed, cx);
+        }
+        if self.history.finished && mark == self.history.head {
+            self.end(Outcome::Finished, cx);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Orders checkpoints, and takes their acknowledgements.
+
+use stencil_checkpoint::Copysets;
+use stencil_protocol::status::EventKind;
+use stencil_protocol::worker::Order;
+
+use crate::state::parts::checkpoints::CheckpointPosition;
+use crate::state::{Acknowledgement, Applying, Job};
+
+impl Job {
+    pub fn checkpoint(
+        &mut self,
+        copysets: &Copysets,
+        deadline_ms: u32,
+        is_whole: bool,
+        cx: &Applying,
+    ) {
+        let is_provisional = !copysets.are_full();
+        let would_weaken = is_provisional && self.checkpoints.replicated().is_some();
+        if !self.run.placed || self.checkpoints.pending.is_some() || would_weaken {
+            return;
+        }
+        if is_whole {
+            self.checkpoints.manifest_mut().mark_all_written();
+        }
+        let shards = self.allocation.staying().map(|(id, worker)| {
+            (&worker.name.machine, self.placement.partitions(id).iter().copied())
+        });
+        let (id, writes) = self.checkpoints.manifest_mut().begin(copysets, shards, deadline_ms);
+        let orders = self
+            .allocation
+            .staying()
+            .zip(writes)
+            .filter_map(|((rank, _), write)| Some((rank, Order::Checkpoint(Box::new(write?)))));
+        let mut batch = self.open_batch();
+        batch.push_private(self.placement.epoch(), orders);
+        let (mark, until) = (self.run.sequenced, batch.until);
+        self.checkpoints.begin(CheckpointPosition {
+            id,
+            mark,
+            until,
+            began_ms: cx.time_ms,
+            is_provisional,
+        });
+        self.close_batch(batch);
+    }
+
+    pub fn acknowledge(&mut self, acknowledgement: Acknowledgement, cx: &mut Applying) {
+        let Acknowledgement { checkpoint, machines_min, bytes, policy, advance } = acknowledgement;
+        let pending = self.checkpoints.pending.as_ref().filter(|it| it.id == checkpoint);
+        let Some(until) = pending.map(|it| it.until) else { return };
+        advance.into_iter().for_each(|advance| self.commit(until, advance, cx));
+        if !self.is_running() || until > self.run.committed {
+            return;
+        }
+        let left_out = self.checkpoints.manifest.left_out().collect();
+        if self.checkpoints.acknowledge(&policy, &mut self.history)
+            && let Some(iteration) = self.checkpoints.reported().map(|saved| saved.mark.iteration)
+        {
+            let saved =
+                EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
+            self.events.push(cx.time_ms, iteration, saved);
+        }
+    }
+}

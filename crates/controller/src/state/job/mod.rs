@@ -1,0 +1,315 @@
+//! One job, from its opening to its end: its parts, and the changes that concern several of them.
+//!
+//! Only this module and those in it change a job. `statements` takes what drivers issue, `attempt`
+//! turns that into orders for the ranks, and `exports` cuts exports.
+
+mod attempt;
+mod exports;
+mod statements;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use stencil_model::{Debugging, Failure};
+use stencil_placement::Placement;
+use stencil_protocol::client::{JobSpec, Outcome};
+use stencil_protocol::status::{EventKind, JobState, JobStatus, Traffic};
+use stencil_protocol::*;
+
+pub(crate) use self::attempt::Batch;
+use self::attempt::Run;
+use super::parts::allocation::Allocation;
+use super::parts::blame::Blame;
+use super::parts::checkpoints::Checkpoints;
+use super::parts::drivers::Drivers;
+use super::parts::events::Events;
+use super::parts::exports::Exports;
+use super::parts::history::{History, Mark};
+use super::parts::record::Record;
+use super::{Applying, AttemptOp, Footprint, JobOp, Rollback};
+
+/// Where a job is in its life.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    #[default]
+    Queued,
+    Running,
+    /// It holds no workers and asks for none, until it is woken.
+    Suspended,
+    Ended(Outcome),
+}
+
+#[readonly::make]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Job {
+    pub id: JobId,
+    pub spec: JobSpec,
+    pub phase: Phase,
+    pub drivers: Drivers,
+    pub history: History,
+    /// The furthest that any attempt has committed. It is what clients see.
+    pub committed: Mark,
+    pub events: Events,
+    /// When it last left the queue, or else when it was made.
+    pub started_ms: u64,
+    /// The least round trip between two typical machines of those on which it started.
+    pub round_trip_us: u32,
+    /// What it had declared when its workers were last found to have room.
+    admitted: Footprint,
+    pub allocation: Allocation,
+    pub placement: Placement,
+    pub attempt: Attempt,
+    pub run: Run,
+    pub checkpoints: Checkpoints,
+    pub exports: Exports,
+    /// It needs one of these to resume.
+    pub waiting: Vec<MachineName>,
+    /// The machines on which its kernels would give other bits than on the driver's, and why.
+    pub unlike: BTreeMap<MachineName, Failure>,
+    /// How it ran its blocks. The leader fills in the rest.
+    pub traffic: Traffic,
+    /// When the core-time in `traffic` was logged.
+    pub accounted_ms: u64,
+    pub blame: Blame,
+    /// The furthest that any attempt has sequenced.
+    sequenced_max: Mark,
+    /// The status as the job ended.
+    last_status: Option<Box<JobStatus>>,
+}
+
+impl Job {
+    pub(super) fn new(id: JobId, spec: JobSpec, time_ms: u64) -> Self {
+        let record = Record::new(spec.record_page_bytes, 0, &[]);
+        let history = History::starting_at(Default::default(), record);
+        let checkpoints = Checkpoints::new(id, time_ms);
+        Self { id, spec, history, checkpoints, started_ms: time_ms, ..Self::default() }
+    }
+
+    pub fn assignment(&self, rank: RankId) -> Assignment {
+        Assignment { job: self.id, attempt: self.attempt, rank }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.phase == Phase::Running
+    }
+
+    pub fn outcome(&self) -> Option<&Outcome> {
+        if let Phase::Ended(outcome) = &self.phase { Some(outcome) } else { None }
+    }
+
+    /// When the work that a rollback would undo began, by the wall clock.
+    pub fn unsaved_since_ms(&self) -> u64 {
+        self.checkpoints.saved.as_ref().map_or(self.started_ms, |saved| saved.began_ms)
+    }
+
+    /// What the driver has declared, unless the job has been given room for all of that. Nothing is
+    /// sequenced until it has, so no worker ever tries to allocate it.
+    pub fn unadmitted(&self) -> Option<Footprint> {
+        self.admitted.changed_in(&self.history.head_structure)
+    }
+
+    /// What to tell the user, if the job is rolled back again and again, and gets nowhere.
+    pub fn setbacks(&self) -> Option<String> {
+        self.events.setbacks(self.committed.iteration).filter(|_| self.is_running())
+    }
+
+    /// Which tasks its workers are to save, if it is being debugged.
+    pub fn debugging(&self) -> Option<Debugging> {
+        let folder = self.spec.debug_folder.clone()?;
+        Some(Debugging { folder, suspects: self.blame.suspects().cloned().collect() })
+    }
+
+    pub fn status(&self) -> JobStatus {
+        let script = self.drivers.script.clone();
+        if let Some(status) = &self.last_status {
+            return JobStatus { script, ..(**status).clone() };
+        }
+        let state = match &self.phase {
+            Phase::Ended(outcome) => JobState::Ended(outcome.clone()),
+            Phase::Suspended => JobState::Suspended,
+            Phase::Queued => JobState::Queued,
+            Phase::Running if self.waiting.is_empty() => JobState::Running,
+            Phase::Running => JobState::WaitingForMachines(self.waiting.clone()),
+        };
+        let Self { placement, checkpoints, .. } = self;
+        let held = |id| if placement.contains(id) { placement.partitions(id).len() } else { 0 };
+        let workers =
+            self.allocation.iter().map(|(id, it)| (it.info.name.clone(), held(id) as u64));
+        let saved = checkpoints.reported();
+        JobStatus {
+            id: self.id,
+            name: self.spec.name.clone(),
+            state,
+            iteration: self.committed.iteration,
+            iterations: self.spec.iterations,
+            partitions: self.history.head_structure.partitions().len() as u64,
+            workers: workers.collect(),
+            spares: self.allocation.spares().len() as u32,
+            attempt: self.attempt,
+            epoch: self.placement.epoch(),
+            checkpoint: saved.map(|saved| saved.mark.iteration),
+            unsaved_since_ms: saved.map_or(self.started_ms, |saved| saved.began_ms),
+            checkpoint_policy: checkpoints.why_not_saved().unwrap_or(&checkpoints.policy).into(),
+            traffic: self.traffic,
+            script,
+        }
+    }
+
+    pub(super) fn apply(&mut self, op: JobOp, cx: &mut Applying) {
+        match op {
+            JobOp::Issue { key, first, statements } => self.issue(key, first, statements, cx),
+            JobOp::Start { workers, spares, round_trip_us } => {
+                self.start(workers, spares, round_trip_us, cx)
+            }
+            JobOp::Reserve(spares) => self.allocation.reserve(spares),
+            JobOp::Suspend { reason } => self.suspend(reason, cx),
+            JobOp::Wake if self.phase == Phase::Suspended => self.phase = Phase::Queued,
+            JobOp::Wake => {}
+            JobOp::Fail(failure) => self.fail(failure, cx),
+            JobOp::Crashed(places, how) => {
+                let failure = self.blame.on_crash(places, how, self.committed.iteration);
+                failure.into_iter().for_each(|failure| self.fail(failure, cx));
+            }
+            JobOp::AvoidMachine { machine, failure } => drop(self.unlike.insert(machine, failure)),
+            JobOp::HostDriver(machine) => self.drivers.move_to(machine),
+            JobOp::Wait(machines) => {
+                if !machines.is_empty() && machines != self.waiting {
+                    self.note(EventKind::Waiting { machines: machines.clone() }, cx);
+                }
+                self.waiting = machines;
+            }
+            JobOp::NotSaved(checkpoint, reason) => {
+                if self.checkpoints.give_up(checkpoint, &reason) {
+                    self.note(EventKind::CheckpointFailed { reason }, cx);
+                    self.exports.on_checkpoint_failed();
+                }
+            }
+            JobOp::Repaired(holders) => self.checkpoints.manifest_mut().add_holders(&holders),
+            JobOp::Account(time) => {
+                (self.traffic.core_time, self.accounted_ms) = (*time, cx.time_ms)
+            }
+            JobOp::Exported(exported) => self.end_export(exported, cx),
+            JobOp::ExportDue => self.exports.want_periodic(self.committed.statement, cx.time_ms),
+            JobOp::Imported => self.end_import(cx),
+            JobOp::PagesStored(end) => self.history.record_mut().drop_pages(end),
+            JobOp::PageSupplied(number, page) => self.history.record_mut().supply(number, page),
+            JobOp::PagesLost(pages) => {
+                if let Some(reason) = self.checkpoints.set_lost_pages(pages) {
+                    self.note(EventKind::CheckpointFailed { reason: reason.into() }, cx);
+                }
+            }
+        }
+    }
+
+    pub(super) fn apply_to_attempt(&mut self, op: AttemptOp, cx: &mut Applying) {
+        match op {
+            AttemptOp::Commit(until, advance) => self.commit(until, advance, cx),
+            AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
+            AttemptOp::Patch(patch) => drop(self.apply_patch(*patch, cx)),
+            AttemptOp::StartAgain(patch) => self.start_again(*patch, cx),
+            AttemptOp::Checkpoint { copysets, deadline_ms, is_whole } => {
+                self.checkpoint(&copysets, deadline_ms, is_whole, cx)
+            }
+            AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, cx),
+            AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
+            AttemptOp::Hung(iteration, reason) => {
+                self.events.push(cx.time_ms, iteration, EventKind::Hung { reason })
+            }
+            AttemptOp::OutOfMemory { reason } => {
+                let failure =
+                    self.blame.on_memory_kill(self.history.base.statement, self.attempt, &reason);
+                failure.into_iter().for_each(|failure| self.fail(failure, cx));
+            }
+        }
+    }
+
+    /// Records an event at the committed iteration.
+    pub(super) fn note(&mut self, kind: EventKind, cx: &Applying) {
+        self.events.push(cx.time_ms, self.committed.iteration, kind);
+    }
+
+    pub(super) fn fail(&mut self, failure: Failure, cx: &Applying) {
+        self.end(Outcome::Failed(failure), cx);
+    }
+
+    pub(super) fn end(&mut self, outcome: Outcome, cx: &Applying) {
+        if self.outcome().is_some() {
+            return;
+        }
+        if !self.keeps_checkpoint_after(&outcome) {
+            self.give_up_export("the job ended first", cx);
+        }
+        let kind = match &outcome {
+            Outcome::Finished => EventKind::Finished,
+            Outcome::Failed(failure) => EventKind::Failed { reason: failure.to_string() },
+            Outcome::Cancelled => EventKind::Failed { reason: "it was cancelled".into() },
+        };
+        self.note(kind, cx);
+        self.phase = Phase::Ended(outcome);
+    }
+
+    /// Moves the counters beyond any that a lost part of the log gave out, and rolls back if it runs.
+    pub(super) fn recover(&mut self, cx: &mut Applying) {
+        self.attempt.0 = self.attempt.0.max((cx.time_ms / 1000) as u32);
+        self.checkpoints.manifest_mut().skip_ids_below(CheckpointId(cx.time_ms));
+        if self.is_running() {
+            let reason = "the cluster was recovered from one controller's log".into();
+            self.roll_back(Rollback { lost: [].into(), new_workers: Vec::new(), reason }, cx);
+        }
+    }
+
+    /// Adds the events of another copy of this job, from the index `first` on.
+    pub(super) fn copy_events(&mut self, other: &Self, first: u64) {
+        for event in other.events.since(first) {
+            self.events.push(event.time_ms, event.iteration, event.kind);
+        }
+    }
+
+    pub(super) fn keeps_checkpoint_after(&self, outcome: &Outcome) -> bool {
+        matches!(outcome, Outcome::Failed(_))
+            && self.checkpoints.saved.is_some()
+            && !self.exports.is_importing
+    }
+
+    /// The failed job as it would be retried. What was not committed is dropped, so a fixed driver may
+    /// differ from there on. So are the events, since the last of them tells clients that the job is
+    /// over. It counts as a new run, so that its exports do not replace those from before the failure.
+    pub(super) fn for_retry(&self, cx: &Applying) -> Self {
+        let mut job = Self {
+            drivers: self.drivers.closed(),
+            history: self.history.clone(),
+            committed: self.committed,
+            sequenced_max: self.committed,
+            events: self.events.emptied(),
+            allocation: self.allocation.emptied(),
+            placement: self.placement.clone(),
+            attempt: self.attempt,
+            checkpoints: self.checkpoints.for_retry(),
+            exports: self.exports.clone(),
+            ..Self::new(self.id, self.spec.clone(), cx.time_ms)
+        };
+        job.history.truncate(self.committed);
+        job.rewind();
+        job
+    }
+
+    /// Releases the workers of an ended job, and drops all that nobody will ask for.
+    pub(super) fn retire(mut self, cx: &mut Applying) -> Self {
+        let (last_status, allocation) = (Some(Box::new(self.status())), self.allocation.retire());
+        self.release_all(cx);
+        let keeps_record =
+            self.outcome() == Some(&Outcome::Finished) && self.is_driver_catching_up();
+        Self {
+            phase: self.phase,
+            drivers: self.drivers.retire(),
+            history: self.history.retire(keeps_record),
+            committed: self.committed,
+            events: self.events,
+            allocation,
+            checkpoints: self.checkpoints.retire(),
+            traffic: self.traffic,
+            last_status,
+            ..Self::new(self.id, self.spec, self.started_ms)
+        }
+    }
+}

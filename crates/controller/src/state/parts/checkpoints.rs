@@ -1,0 +1,134 @@
+//! A job's saved checkpoint, and the one that is being written.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use stencil_checkpoint::Manifest;
+use stencil_protocol::{CheckpointId, JobId, Position};
+
+use super::history::{History, Mark};
+
+/// Where a checkpoint lies in the job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CheckpointPosition {
+    pub id: CheckpointId,
+    pub mark: Mark,
+    /// The end of its order.
+    pub until: Position,
+    /// When it was ordered, by the wall clock.
+    pub began_ms: u64,
+    /// Whether it was written to fewer than three machines. A job that has saved no checkpoint takes
+    /// such a one when its history grows too large to keep, so that it can still roll back. It is
+    /// never reported as saved, and never replaces a checkpoint that was.
+    pub is_provisional: bool,
+}
+
+const RECORD_LOST: &str = "no checkpoint counts as saved, since neither a connected machine nor the \
+    driver has all of the job's record. The job can still finish and survive lost workers, but no new \
+    driver could continue it; keep this driver running, and bring back the machines that are away";
+
+#[readonly::make]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Checkpoints {
+    pub manifest: Manifest,
+    /// The checkpoint to which the job rolls back. The history begins there, or else at the start.
+    pub saved: Option<CheckpointPosition>,
+    pub pending: Option<CheckpointPosition>,
+    /// Why the last checkpoint failed, or none can begin, if none was saved since.
+    pub not_saved: Option<String>,
+    /// The first and the last page of the record that are lost. No checkpoint is reported as saved
+    /// while there are any. Rollbacks need no record, so the job goes on.
+    pub lost_pages: Option<RangeInclusive<u64>>,
+    /// When the next checkpoint is due and why, as of the last one saved.
+    pub policy: String,
+}
+
+impl Checkpoints {
+    pub fn new(job: JobId, time_ms: u64) -> Self {
+        Self { manifest: Manifest::new(job, time_ms), ..Self::default() }
+    }
+
+    /// The saved checkpoint, unless it is provisional.
+    pub fn replicated(&self) -> Option<&CheckpointPosition> {
+        self.saved.as_ref().filter(|saved| !saved.is_provisional)
+    }
+
+    /// The checkpoint that counts as saved: it is on three machines, and a driver can continue from it.
+    pub fn reported(&self) -> Option<&CheckpointPosition> {
+        self.replicated().filter(|_| self.lost_pages.is_none())
+    }
+
+    /// Why the job's work is not being saved, if it is not.
+    pub fn why_not_saved(&self) -> Option<&str> {
+        self.lost_pages.as_ref().map(|_| RECORD_LOST).or(self.not_saved.as_deref())
+    }
+
+    /// Whether a driver would need lost pages of the record to continue from a checkpoint at `mark`.
+    pub fn needs_lost_pages(&self, history: &History, mark: Mark) -> bool {
+        let skipped = history.skipped_pages_at(mark);
+        let mut lost = self.lost_pages.iter().flat_map(|pages| [pages.start(), pages.end()]);
+        !lost.all(|page| skipped.contains(page))
+    }
+
+    /// For noting writes and repairs, and for planning the checkpoint that [`Self::begin`] is given.
+    pub fn manifest_mut(&mut self) -> &mut Manifest {
+        &mut self.manifest
+    }
+
+    pub fn begin(&mut self, checkpoint: CheckpointPosition) {
+        self.pending = Some(checkpoint);
+    }
+
+    /// Makes the pending checkpoint the saved one, and the base of `history`. Returns whether it did.
+    pub fn acknowledge(&mut self, policy: &str, history: &mut History) -> bool {
+        let Some(saved) = self.pending.take().filter(|it| self.manifest.acknowledge(it.id)) else {
+            return false;
+        };
+        history.advance_base(saved.mark);
+        self.manifest.skip_pages(history.skipped_pages());
+        if !self.needs_lost_pages(history, saved.mark) {
+            self.lost_pages = None;
+        }
+        if !saved.is_provisional {
+            (self.not_saved, self.policy) = (None, policy.into());
+        }
+        self.saved = Some(saved);
+        true
+    }
+
+    /// Abandons the checkpoint with this id, or with none notes why none can begin. Returns whether
+    /// that is news.
+    pub fn give_up(&mut self, id: Option<CheckpointId>, reason: &str) -> bool {
+        let is_news = match id {
+            Some(id) => {
+                self.pending.take_if(|it| it.id == id).is_some() && self.manifest.abandon(id)
+            }
+            None => self.not_saved.as_deref() != Some(reason),
+        };
+        if is_news {
+            self.not_saved = Some(reason.into());
+        }
+        is_news
+    }
+
+    /// Returns what to tell the user, if no pages were lost before.
+    pub fn set_lost_pages(&mut self, pages: Option<RangeInclusive<u64>>) -> Option<&'static str> {
+        let before = std::mem::replace(&mut self.lost_pages, pages);
+        (before.is_none() && self.lost_pages.is_some()).then_some(RECORD_LOST)
+    }
+
+    pub fn roll_back(&mut self) {
+        self.pending = None;
+        self.manifest.roll_back();
+    }
+
+    /// For a job that is retried.
+    pub fn for_retry(&self) -> Self {
+        Self { not_saved: None, policy: String::new(), ..self.clone() }
+    }
+
+    /// What remains once the job has ended.
+    pub fn retire(self) -> Self {
+        Self { manifest: self.manifest.retire(), not_saved: self.not_saved, ..Self::default() }
+    }
+}

@@ -1,0 +1,55 @@
+//! Who drives a job, and the driver that the cluster runs for it.
+
+use serde::{Deserialize, Serialize};
+use stencil_model::StatementId;
+use stencil_protocol::MachineName;
+use stencil_protocol::client::RetryKey;
+use stencil_protocol::node::Driver;
+use stencil_protocol::status::ScriptState;
+
+#[readonly::make]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Drivers {
+    /// The run of a driver that has the job, once one has opened it.
+    pub key: Option<RetryKey>,
+    /// How many statements were logged when it did.
+    pub inherited: Option<StatementId>,
+    /// The driver that the cluster runs, if the job was submitted, and the machine that is to run it.
+    pub submitted: Option<Driver>,
+    pub host: Option<MachineName>,
+    /// `None` unless the job's latest driver is the submitted one.
+    pub script: Option<ScriptState>,
+}
+
+impl Drivers {
+    pub fn submitting(driver: Driver) -> Self {
+        Self { submitted: Some(driver), ..Self::default() }
+    }
+
+    pub fn open(&mut self, key: RetryKey, logged: StatementId, is_submitted: bool) {
+        (self.key, self.inherited) = (Some(key), Some(logged));
+        self.script = is_submitted.then_some(ScriptState::Running);
+    }
+
+    pub fn move_to(&mut self, machine: MachineName) {
+        if self.submitted.is_some() {
+            self.host = Some(machine);
+        }
+    }
+
+    pub fn end_script(&mut self, end: ScriptState) {
+        if let Some(script) = &mut self.script {
+            *script = end;
+        }
+    }
+
+    /// For a job that is retried, which waits for a new run of its driver.
+    pub fn closed(&self) -> Self {
+        Self { key: None, inherited: None, ..self.clone() }
+    }
+
+    /// Drops the submitted files.
+    pub fn retire(self) -> Self {
+        Self { submitted: self.submitted.map(|_| Driver::default()), ..self }
+    }
+}
