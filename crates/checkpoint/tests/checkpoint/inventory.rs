@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use stencil_checkpoint::{Inventory, Owner, Safety};
+use stencil_checkpoint::{ConfirmationStatus, Inventory, Owner, Safety};
 use stencil_model::FieldId;
 use stencil_protocol::PackId;
 use stencil_protocol::node::{FromNode, StoreOrder, ToNode};
@@ -338,4 +338,101 @@ fn a_drained_machine_stays_needed_while_too_few_others_are_up() {
     world.settle(60_000);
     assert!(world.inventory.relies_on(&machine(0), |_| Owner::Live(&world.manifest)));
     assert!(!world.inventory.can_evacuate());
+}
+
+#[test]
+fn a_confirmation_counts_only_answers_to_itself_from_the_same_sessions() {
+    let mut world = World::new(3);
+    world.begin(&[0]);
+    world.deliver(0);
+    let earlier = world.inventory.begin_confirmation(&world.manifest).id;
+    let call = world.inventory.begin_confirmation(&world.manifest);
+    assert_eq!(call.machines().count(), 3);
+    (0..2).for_each(|number| world.tell(number, &FromNode::Present(call.id)));
+    for wrong in [earlier, call.id.next()] {
+        world.tell(2, &FromNode::Present(wrong));
+        assert_eq!(world.inventory.confirmation_status(&call), ConfirmationStatus::Waiting);
+    }
+    world.tell(2, &FromNode::Present(call.id));
+    assert_eq!(world.inventory.confirmation_status(&call), ConfirmationStatus::Enough(3));
+    world.connect(2);
+    world.tell(2, &FromNode::Present(call.id));
+    assert_eq!(world.inventory.confirmation_status(&call), ConfirmationStatus::Void);
+}
+
+#[test]
+fn a_provisional_checkpoint_needs_a_copy_on_each_of_the_few_machines() {
+    let mut world = World::new(2);
+    let (ring, name) = (world.inventory.ring().unwrap(), machine(0));
+    assert_eq!(world.inventory.provisional_safety(&world.manifest), None);
+    world.manifest.mark_written(FieldId(0));
+    let (checkpoint, _) = world.manifest.begin(&ring, [(&name, owned_by(0))], 0);
+    let pack = PackId { job: crate::JOB, checkpoint, shard: Default::default(), field: FieldId(0) };
+    world.store(0, pack);
+    assert_eq!(world.inventory.provisional_safety(&world.manifest), None);
+    world.store(1, pack);
+    let safety = world.inventory.provisional_safety(&world.manifest);
+    assert_eq!(safety, Some(Safety { machines_min: 2, bytes: 10 }));
+    assert_eq!(world.inventory.safety(&world.manifest), None);
+}
+
+#[test]
+fn the_other_copies_of_a_new_pack_get_a_grace_and_the_time_to_be_sent() {
+    let mut world = World::new(4);
+    world.begin(&[0]);
+    let (holder, pack) = world.unsent[0];
+    world.now_ms = 10_000;
+    world.tell(holder, &FromNode::Stored(pack, 200_000_000));
+    assert_eq!(world.reconcile(5_000 + 1_999), []);
+    assert_eq!(world.reconcile(1).len(), 1);
+}
+
+#[test]
+fn a_new_leader_waits_for_the_other_holders_before_it_repairs() {
+    let mut world = World::new(4);
+    world.save(&[0]);
+    world.inventory = Inventory::new(world.now_ms, Default::default());
+    (1..4).for_each(|number| world.connect(number));
+    assert_eq!(world.reconcile(4_999), []);
+    assert_eq!(world.reconcile(1).len(), 3);
+}
+
+#[test]
+fn a_repair_is_ordered_again_only_if_its_own_target_leaves() {
+    let mut world = World::new(8);
+    world.save(&[0]);
+    world.disconnect(0);
+    let copies = |orders: Vec<_>| -> Vec<_> {
+        let copy = |(to, order)| match order {
+            ToNode::Store(StoreOrder::Copy(pack, _)) => (pack, to),
+            other => panic!("{other:?}"),
+        };
+        orders.into_iter().map(copy).collect()
+    };
+    let first = copies(world.reconcile(6_000));
+    let target = first[0].1.clone();
+    world.inventory.disconnect(&target, world.now_ms);
+    let again: BTreeSet<_> = copies(world.reconcile(0)).into_iter().map(|it| it.0).collect();
+    assert_eq!(again, first.iter().filter(|it| it.1 == target).map(|it| it.0).collect());
+}
+
+#[test]
+fn a_checkpoint_lacks_what_no_connected_machine_has() {
+    let mut world = World::new(5);
+    world.save(&[0, 1]);
+    world.begin(&[1]);
+    let lacks = |World { inventory, manifest, .. }: &World| {
+        (inventory.lacks_saved(manifest), inventory.lacks_inherited(manifest))
+    };
+    let lose = |world: &mut World, field| {
+        let pack = world.manifest.saved_packs().find(|it| it.field == FieldId(field)).unwrap();
+        world.holders(pack).into_iter().for_each(|it| world.tell(it, &FromNode::Lost(pack)));
+    };
+    assert_eq!(lacks(&world), (false, false));
+    lose(&mut world, 1);
+    assert_eq!(lacks(&world), (true, false));
+    assert!(!world.inventory.can_restore(&world.manifest));
+    lose(&mut world, 0);
+    assert_eq!(lacks(&world), (true, true));
+    assert_eq!(world.inventory.broken_invariant(), None);
 }

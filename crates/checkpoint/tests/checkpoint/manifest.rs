@@ -127,3 +127,55 @@ fn a_graph_edit_rewrites_fields_that_only_the_pending_checkpoint_has() {
     manifest.acknowledge(second);
     assert_eq!(begin(&mut manifest).1, [0, 1]);
 }
+
+#[test]
+fn an_ended_job_keeps_the_names_of_its_pages_and_nothing_else() {
+    let mut manifest = Manifest::new(JOB, 77);
+    manifest.mark_written(FieldId(0));
+    let (checkpoint, _) = begin(&mut manifest);
+    assert!(manifest.acknowledge(checkpoint));
+    manifest.skip_pages(2..5);
+    assert_eq!(manifest.saved(), Some(CheckpointId(77)));
+    let retired = manifest.clone().retire();
+    assert_eq!((retired.page(9), retired.skipped_pages()), (manifest.page(9), 2..5));
+    assert_eq!((retired.saved(), retired.saved_packs().count()), (None, 0));
+}
+
+#[test]
+fn only_the_holders_of_a_pending_checkpoint_are_written_to() {
+    let mut manifest = Manifest::new(JOB, 0);
+    let (sets, owner) = (copysets(0..5).unwrap(), machine(0));
+    manifest.mark_written(FieldId(0));
+    let (checkpoint, _) = manifest.begin(&sets, [(&owner, [PartitionId(0)])], 0);
+    for name in (0..5).map(machine) {
+        assert_eq!(manifest.is_writing_to(&name), set_of(&sets, 0).contains(&name));
+    }
+    manifest.acknowledge(checkpoint);
+    assert!(!manifest.is_writing_to(&owner));
+}
+
+#[test]
+fn a_dead_field_is_left_out_until_it_is_written_again() {
+    let mut manifest = Manifest::new(JOB, 0);
+    let mut save = |change: fn(&mut Manifest)| {
+        change(&mut manifest);
+        let (checkpoint, _) = begin(&mut manifest);
+        let left_out: Vec<_> = manifest.left_out().collect();
+        assert!(manifest.acknowledge(checkpoint) && manifest.left_out().next().is_none());
+        assert_eq!(manifest.broken_invariant(), None);
+        (left_out, manifest.stores(FieldId(1)))
+    };
+    assert_eq!(save(|it| it.mark_dead(FieldId(1))), (vec![], false));
+    assert_eq!(save(|it| it.mark_written(FieldId(1))), (vec![], true));
+    assert_eq!(save(|it| it.mark_dead(FieldId(1))), (vec![FieldId(1)], false));
+    assert_eq!(save(|it| it.mark_written(FieldId(1))), (vec![], true));
+}
+
+#[test]
+fn ids_are_skipped_only_forwards() {
+    let mut manifest = Manifest::new(JOB, 50);
+    manifest.skip_ids_below(CheckpointId(10));
+    assert_eq!(begin(&mut manifest).0, CheckpointId(50));
+    manifest.skip_ids_below(CheckpointId(90));
+    assert_eq!(begin(&mut manifest).0, CheckpointId(90));
+}
