@@ -10,6 +10,7 @@ demo: toolchain
 
 # The debug build takes several gigabytes, so it is deleted after a pass, unless KEEP_BUILD is set.
 # The last two targets mostly compile, and use no clock, so they run side by side.
+# Their recipes empty MAKEFLAGS, or Cargo would keep to make's two jobs.
 test: lint test-rust test-python test-dashboard
 	$(MAKE) --jobs 2 --output-sync=target --keep-going test-planted test-wheel
 	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/maturin target/wheel python/stencil/*.so)
@@ -64,7 +65,8 @@ test-dashboard: debug-build chromium .venv/ready
 # frames, as `stencil_fail` must, so the wheel uses the system's instead (journal/wheel-and-site.md).
 wheel: toolchain target/wheel/tools/ready
 	rm -f dist/*.whl
-	. target/wheel/tools/bin/activate && CARGO_TARGET_DIR=target/wheel CARGO_PROFILE_RELEASE_DEBUG=false \
+	. target/wheel/tools/bin/activate && \
+		MAKEFLAGS= CARGO_TARGET_DIR=target/wheel CARGO_PROFILE_RELEASE_DEBUG=false \
 		maturin build --release --locked --zig --compatibility manylinux_2_28 --out dist -- \
 		-C link-arg="$$(cc -print-file-name=libgcc_s.so.1)"
 
@@ -115,7 +117,7 @@ fuzz: toolchain
 
 # Plants bugs in a copy of the tree, and shows that the simulator finds each.
 test-planted: toolchain
-	testing/sim/planted-bugs.sh
+	MAKEFLAGS= testing/sim/planted-bugs.sh
 
 # Needs root, and installs Debian's Slurm. So it is not part of `test`.
 test-slurm: python

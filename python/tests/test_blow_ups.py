@@ -132,6 +132,37 @@ def test_the_task_that_made_the_first_nan_runs_again_on_its_inputs(where, tmp_pa
     assert "NaN to a max" in run("debug", folder / "failed.task", "--no-debugger", code=1)[1]
 
 
+HEALTHY = """
+import os, sys, numpy as np, stencil
+
+def smooth(u):
+    return (u[:-2, 1:-1] + u[2:, 1:-1] + np.sqrt(u[1:-1, :-2] * u[1:-1, 2:])) / 3
+
+with stencil.Job(checkpoint_every=0.1) as job:
+    grid = job.grid((40, 48), "auto", periodic=True)
+    u = grid.field("u", np.random.default_rng(0).random(grid.shape))
+    gaps = grid.field("gaps", np.where(np.eye(40, 48), np.nan, 1))
+    for step in job.steps(60):
+        u.map_overlap(smooth)
+        gaps.map_overlap(lambda it: it + 1)
+        if step == 30 and sys.argv[1:]:
+            job.wait()
+            os.kill(int(sys.argv[1]), 9)
+    print(u.sum())
+"""
+
+
+def test_a_watched_job_gives_the_same_answer_through_a_fault_and_saves_nothing(
+    own_cluster, tmp_path
+):
+    model, victim = script(tmp_path, HEALTHY), own_cluster.pids("worker")[0]
+    printed = own_cluster.run("run", model, "--debug", "--name=sound", "--", victim, cwd=tmp_path)[
+        0
+    ]
+    assert printed == run("run", model, "--reference")[0] and own_cluster.events("sound", "resumed")
+    assert not [*(tmp_path / "saved-tasks").glob("[fn]*.task")]
+
+
 def test_a_retried_job_is_debugged_from_its_checkpoint(cluster, tmp_path):
     slow = "        job.wait()\n        while step == 20 and not saved():\n            job.wait()\n"
     saved = f"""
