@@ -31,4 +31,4 @@ loops on the workers still go to a host. So the host opens its parent's standard
 **A surprise.** gdb hung on our libraries. They are loaded from `/proc/self/fd/N`, which gdb opened as its own descriptor, a pipe. The path now has the process's id.
 
 **Cost.** Real, on 8 CPUs of a busy host, three runs each in turn (`bench/python/watching_cost.py`). A step of a memory-bound C kernel on 3000 by 3000 cells took 2.8-4.6 ms,
-and 12.1-13.1 ms with `--debug`. On tiles that fit in the cache there was no difference. That is why it is not on by default.
+and 12.1-13.1 ms with `--debug`. On tiles that fit in the cache there was no difference. The scan has since stopped copying fields that are wholly finite, and two runs on a busier host then gave 2.2 and 3.2 times. That is why it is not on by default.

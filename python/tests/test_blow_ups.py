@@ -160,7 +160,7 @@ def test_a_watched_job_gives_the_same_answer_through_a_fault_and_saves_nothing(
         0
     ]
     assert printed == run("run", model, "--reference")[0] and own_cluster.events("sound", "resumed")
-    assert not [*(tmp_path / "saved-tasks").glob("[fn]*.task")]
+    assert not os.listdir(tmp_path / "saved-tasks")
 
 
 def test_a_retried_job_is_debugged_from_its_checkpoint(cluster, tmp_path):
@@ -221,6 +221,34 @@ with stencil.Job() as job:
     printed = debug("debug", tmp_path / "saved-tasks/crashed.task", typed=typed)
     assert "$1 = 5" in printed and "$2 = 12" in printed
     assert re.search(r"SIGSEGV.*\n.*advance .*crash\.c:6", printed), printed
+
+
+FORTRAN = """
+integer(c_int) function drain(task) bind(C)
+  use stencil
+  type(stencil_task) :: task
+  real(c_double), pointer :: u(:, :)
+  call stencil_write(task, 1, u)
+  u = u - 1
+  if (task%partition == 1) u(2, 1) = log(u(2, 1))
+  drain = STENCIL_OK
+end function
+"""
+
+
+def test_gdb_shows_the_arrays_of_a_fortran_task(tmp_path):
+    """Unlike one in C, such a library is edited to link to its own copy of a run-time library."""
+    (tmp_path / "drain.f90").write_text(FORTRAN)
+    text = """
+import stencil
+kernels = stencil.build("drain.f90", flags=["-g", "-O0"])
+with stencil.Job() as job:
+    job.launch(kernels.drain, stencil.write(job.grid((4, 3), (2, 1)).field("u", 0.5)))
+"""
+    run("run", script(tmp_path, text), "--reference", "--debug", cwd=tmp_path)
+    typed = ["break drain.f90:8", "continue", "print u(2, 1)", "continue"]
+    printed = debug("debug", tmp_path / "saved-tasks/nan-in-u.task", typed=typed)
+    assert "$1 = -0.5" in printed and "`u` is NaN at [2, 1]" in printed, printed
 
 
 STOPS = """

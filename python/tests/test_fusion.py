@@ -1,5 +1,7 @@
 """Native launches that workers fuse band by band give NumPy's answers, or are refused."""
 
+import re
+
 import numpy as np
 import pytest
 
@@ -25,6 +27,17 @@ int relax(stencil_task *t) {
   stencil_array u = stencil_write(t, 0, STENCIL_F64, 3), to = stencil_read(t, 1, STENCIL_F64, 3);
   EACH(u) AT(u, i, j) = 0.5 * AT(u, i, j) + 0.25 * AT(to, i, j);
   if (t->iteration == 3) printf("relaxed %d rows\n", (int)u.shape[0]), fflush(stdout);
+  return STENCIL_OK;
+}
+
+int spoil(stencil_task *t) {
+  stencil_array u = stencil_write(t, 0, STENCIL_F64, 3);
+  EACH(u) if (t->iteration == 3 && u.origin[0] + i == 55 && u.origin[1] + j == 17 && k == 5) {
+    char why[40];
+    AT(u, i, j) = __builtin_nan("");
+    snprintf(why, sizeof why, "it had %d rows", (int)u.shape[0]);
+    stencil_fail(t, why);
+  }
   return STENCIL_OK;
 }
 
@@ -82,6 +95,21 @@ def test_launches_that_overwrite_what_earlier_ones_read_match_numpy(own_cluster,
     logs = "".join(log.read_text() for log in own_cluster.folder.rglob("worker-*.out"))
     heights = [int(line.split()[-2]) for line in logs.splitlines() if "relaxed" in line]
     assert min(heights) < rows // 2
+
+
+def test_a_band_that_fails_names_the_cell_of_its_nan(own_cluster, kernels):
+    where = r"it had \d+ rows\n`u` is NaN at \[55, 17, 5\]$"
+    with (
+        pytest.raises(stencil.JobFailed, match=where) as failure,
+        stencil.Job(cluster=own_cluster.folder, workers=2) as job,
+    ):
+        grid = job.grid(SHAPE, "auto", halo=2, mask=COAST)
+        u, v = (grid.field(name, 1.0, extra=(LEVELS,)) for name in "uv")
+        for _ in job.steps(5):
+            job.launch(kernels.relax, write(u), v)
+            job.launch(kernels.spoil, write(u))
+    rows = int(re.search(r"(\d+) rows", str(failure.value))[1])
+    assert rows < grid.index(0)[0].stop // 2, "iteration 3 is the first in which workers try fusing"
 
 
 @pytest.mark.parametrize(

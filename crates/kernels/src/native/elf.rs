@@ -121,6 +121,13 @@ impl Elf {
                 copy.of(entry)?.vn_file.set(LE, add(name)?);
             }
         }
+        // gdb rejects a file whose table names a string outside the section of strings. The dynamic
+        // linker reads no section headers, so that table can be hidden from gdb alone.
+        for section in file.elf_section_table().iter() {
+            if [elf::SHT_GNU_VERNEED, elf::SHT_GNU_VERSYM].contains(&section.sh_type.get(LE)) {
+                copy.of(section)?.sh_type.set(LE, elf::SHT_PROGBITS);
+            }
+        }
 
         let header = copy.of(file.elf_header())?;
         header.e_phoff.set(LE, offset as u64);
