@@ -85,7 +85,6 @@ class Job(JobCore):
             )
         self.name = venue.job_name(name)
         """What the cluster calls it."""
-        every_ms = None if checkpoint_every is None else round(checkpoint_every * 1000)
         self._log_records = log_records.receiver()
         self._cluster = venue.cluster(cluster, reference)
         self._recorder = venue.recorder(self) if venue.recorder else None
@@ -94,11 +93,10 @@ class Job(JobCore):
         elif self._cluster is None:
             self._native = _native.Job.reference(self.name)
         else:
-            lost_ms = None if work_lost_max is None else round(work_lost_max * 1000)
-            grace_ms = None if driver_grace is None else round(driver_grace * 1000)
-            times_ms = every_ms, lost_ms, grace_ms
-            spec = venue.Spec(self.name, workers, spares, iterations, *times_ms, balance, placement)
-            self._native = self._cluster.open(spec)
+            seconds = checkpoint_every, work_lost_max, driver_grace
+            self._native = self._cluster.open(
+                self.name, (workers, spares), iterations, seconds, balance, placement
+            )
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
         self._outputs, self._grids, self._fields = [], [], {}
         self._subsets: dict[frozenset[int], Subset] = {}

@@ -16,12 +16,13 @@ import numpy as np
 
 from stencil import _native
 from stencil._driver.core import TopologyCore
+from stencil._native import Setup
 from stencil._shipping import files
 from stencil._shipping.snapshots import Shipper, Snapshot
 from stencil.draws import Draws, Form
 from stencil.errors import BadInput
 from stencil.fields import Adapted, Field, LocalField, TiledField, Use
-from stencil.library import NativeKernel, Setup
+from stencil.library import NativeKernel
 from stencil.task import WHOLE_TASK, Array, TaskMark, unmasked
 from stencil.topologies import Subset
 from stencil.values import ITEMS_MAX, Bins, Value, Vector, operand

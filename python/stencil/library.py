@@ -1,41 +1,20 @@
 """Kernels written in C, C++ and Fortran."""
 
+from __future__ import annotations
+
 import os
 import tempfile
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
 
 from stencil import _native
 from stencil._capture import settings
 from stencil._capture.platform import compares_machines
 from stencil._driver import venue
 from stencil._libraries import compiling, linking
+from stencil._native import Setup
 from stencil.errors import BadInput
-
-
-class _Context(NamedTuple):
-    """What a kernel sees of the driver's process."""
-
-    variables: list[tuple[bytes, bytes]]
-    folder: str | None
-
-
-class Setup(NamedTuple):
-    """A launch with no fields, which every copy of its library repeats before later tasks."""
-
-    name: str
-    launch: _native.Launch
-    numbers: list[float]
-    iteration: int
-    context: _Context
-
-
-class _Preamble(NamedTuple):
-    context: _Context
-    setups: Sequence[Setup]
-    is_setup: bool
 
 
 @dataclass(frozen=True)
@@ -54,8 +33,8 @@ class NativeKernel:
         self, job: _native.Job, launch: _native.Launch, setups: Sequence[Setup], is_setup: bool
     ) -> Callable[[], bool]:
         """Makes it the kernel of `launch`. Returns a test of whether that is still up to date."""
-        preamble = _Preamble(self._context(), setups, is_setup)
-        job.declare_native(launch, self.name, self.code, preamble)
+        launch.native(self._context(), setups, is_setup)
+        job.declare(launch, self.name, self.code)
         seen = dict(os.environb) if self.reads_environment else None
         here = os.getcwd() if self.opens_files else None
         return lambda: (
@@ -63,9 +42,10 @@ class NativeKernel:
             and (here is None or os.getcwd() == here)
         )
 
-    def _context(self) -> _Context:
+    def _context(self) -> _native._Context:
+        """What it sees of the driver's process."""
         variables = sorted(each for each in os.environb.items() if self._may_read(each[0]))
-        return _Context(variables, venue.working_directory() if self.opens_files else None)
+        return variables, venue.working_directory() if self.opens_files else None
 
     def _may_read(self, variable: bytes) -> bool:
         if not self.reads_environment:

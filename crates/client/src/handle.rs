@@ -10,8 +10,8 @@ use crate::Misuse;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Scope(pub u64);
 
-/// Where a handle may be used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// Where a handle may be used. The default belongs to no job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Owner {
     /// Tells apart the jobs of one process.
     job: u64,
@@ -37,7 +37,7 @@ pub(crate) fn unique_number() -> u64 {
 macro_rules! handle {
     ($(#[$doc:meta])* $name:ident($id:ty), $noun:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
         pub struct $name(pub(crate) Owner, pub(crate) $id);
 
         impl $name {

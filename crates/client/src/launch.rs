@@ -34,7 +34,7 @@ literals!(Scalar, f64, u64, i64);
 
 /// One kernel over a set of partitions, for [`Job::launch`](crate::Job::launch). A task finds
 /// each of its inputs at the index that it has here.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[must_use = "a launch does nothing until it is given to Job::launch"]
 pub struct Launch {
     /// What to run.
@@ -79,20 +79,7 @@ pub struct Captured {
 impl Launch {
     /// Runs `kernel` in every partition.
     pub fn new(kernel: KernelRef) -> Self {
-        Self {
-            kernel,
-            over: None,
-            reads: Vec::new(),
-            writes: Vec::new(),
-            outputs: Vec::new(),
-            halos: Vec::new(),
-            padded: Vec::new(),
-            params: Vec::new(),
-            arrays: Vec::new(),
-            reductions: Vec::new(),
-            whole_tiles: false,
-            captured: None,
-        }
+        Self { kernel, ..Self::default() }
     }
 
     /// Runs only in the partitions of `subset`. Their neighbours outside it still supply halos.

@@ -22,7 +22,6 @@ use stencil_model::{
 pub use native::{Bundle, DriverContext, NativeConfig, SetupCall};
 pub use platform::Platform;
 pub use signature::{Argument, Signature};
-pub use view::{DTYPES, dtype_name};
 
 /// The kind of process that runs the kernels, which decides how they are checked and how failures
 /// are handled.

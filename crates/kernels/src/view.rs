@@ -4,33 +4,7 @@ use stencil_model::{Buffer, Distribution, Dtype, FieldId, KernelError, Layout, T
 
 use crate::signature::{AXES_MAX, Argument};
 
-/// Every type, in the order of its discriminant and of `stencil_dtype`, which has no booleans.
-pub const DTYPES: [Dtype; 8] = [
-    Dtype::U8,
-    Dtype::I32,
-    Dtype::U32,
-    Dtype::I64,
-    Dtype::U64,
-    Dtype::F32,
-    Dtype::F64,
-    Dtype::Bool,
-];
-
 type PerAxis = [usize; AXES_MAX];
-
-/// What NumPy calls `dtype`.
-pub fn dtype_name(dtype: Dtype) -> &'static str {
-    match dtype {
-        Dtype::Bool => "bool",
-        Dtype::U8 => "uint8",
-        Dtype::I32 => "int32",
-        Dtype::U32 => "uint32",
-        Dtype::I64 => "int64",
-        Dtype::U64 => "uint64",
-        Dtype::F32 => "float32",
-        Dtype::F64 => "float64",
-    }
-}
 
 /// A row-major array inside margins. Everything is counted in items.
 #[derive(Clone, Debug)]

@@ -62,20 +62,13 @@ impl Structure {
         match change {
             Change::Declare(Declaration::Field(field)) => self.check_new_field(field),
             Change::Declare(Declaration::Topology(topology)) => self.check_topology(topology),
-            Change::Declare(Declaration::Kernel(spec)) => match &spec.source {
-                KernelSource::Builtin => Ok(()),
-                KernelSource::Native(hash) | KernelSource::Python(hash) => {
-                    let shipped = self.schema().code.contains_key(hash);
-                    require(shipped, || ModelError::MissingCode(spec.name.clone()))
-                }
-            },
+            Change::Declare(Declaration::Kernel(spec)) => {
+                let is_shipped = spec.code().is_none_or(|it| self.schema().code.contains_key(it));
+                require(is_shipped, || ModelError::MissingCode(spec.name.clone()))
+            }
             Change::Declare(Declaration::Discard(hashes)) => {
-                let is_needed = self.schema().kernels.iter().any(|spec| match &spec.source {
-                    KernelSource::Builtin => false,
-                    KernelSource::Native(hash) | KernelSource::Python(hash) => {
-                        hashes.contains(hash)
-                    }
-                });
+                let mut needed = self.schema().kernels.iter().filter_map(KernelSpec::code);
+                let is_needed = needed.any(|hash| hashes.contains(hash));
                 require(!is_needed, || ModelError::Malformed("a kernel's source is discarded"))
             }
             Change::Edit(edit) => self.check_edit(edit),

@@ -18,6 +18,15 @@ pub enum Dtype {
 }
 
 impl Dtype {
+    /// Every type, in the order of its discriminant and of `stencil_dtype`, which has no booleans.
+    pub const ALL: [Self; 8] =
+        [Self::U8, Self::I32, Self::U32, Self::I64, Self::U64, Self::F32, Self::F64, Self::Bool];
+
+    /// What NumPy and Zarr call it.
+    pub fn name(self) -> &'static str {
+        ["uint8", "int32", "uint32", "int64", "uint64", "float32", "float64", "bool"][self as usize]
+    }
+
     /// The size of one item.
     pub fn bytes(self) -> usize {
         match self {

@@ -2,12 +2,15 @@
 
 use std::cmp::Ordering;
 
+use derive_more::{Display, FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::{ExactSum, KernelError, Scalar};
 
 /// How the terms that tasks contribute are combined.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Display, FromStr)]
+#[display(rename_all = "lowercase")]
+#[from_str(rename_all = "lowercase")]
 pub enum Reduce {
     /// Their exact sum: an integer if they all are, and otherwise rounded once. Zero if there are none.
     Sum,
@@ -93,8 +96,7 @@ impl Accumulator {
     /// Fails if a term was NaN, or infinite in a sum.
     pub fn check(&self) -> Result<(), KernelError> {
         let Some(term) = self.rejected else { return Ok(()) };
-        let reduce = format!("{:?}", self.reduce).to_lowercase();
-        Err(format!("it contributed {term} to a {reduce}").into())
+        Err(format!("it contributed {term} to a {}", self.reduce).into())
     }
 
     /// The result, unless the sum is too large for a float.

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use derive_more::FromStr;
 use serde::{Deserialize, Serialize};
 
 /// A 64-bit float, an integer from -2^63 to 2^64 - 1, or a boolean. As in NumPy, the type goes with
@@ -131,7 +132,8 @@ impl From<i128> for Scalar {
 }
 
 /// An operation on two scalars, `a` and `b`. Only those that IEEE 754 defines to the last bit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, FromStr)]
+#[from_str(rename_all = "snake_case")]
 pub enum Arithmetic {
     /// The bits of `a`, unchanged.
     Copy,

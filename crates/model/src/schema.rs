@@ -121,6 +121,14 @@ pub struct KernelSpec {
 }
 
 impl KernelSpec {
+    /// The hash of its code, unless it is built in.
+    pub fn code(&self) -> Option<&CodeHash> {
+        match &self.source {
+            KernelSource::Builtin => None,
+            KernelSource::Native(hash) | KernelSource::Python(hash) => Some(hash),
+        }
+    }
+
     /// Whether it is in a shared library, which runs inside the worker's process.
     pub fn is_native(&self) -> bool {
         matches!(self.source, KernelSource::Native(_))

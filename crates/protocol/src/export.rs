@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Axis, Dtype, Edge, Edit, Field, Grid, KernelSource, KernelSpec, Layout, PartitionId, Schema,
+    Axis, CodeHash, Dtype, Edge, Edit, Field, Grid, KernelSpec, Layout, PartitionId, Schema,
     Structure, Tile, Tiled, Topology, TopologyId,
 };
 
@@ -231,20 +231,10 @@ impl FieldDescription {
             _ => Default::default(),
         };
         shape.iter_mut().zip(&axes).for_each(|(len, axis)| *len += 2 * u64::from(axis.ghosts));
-        let dtype = match dtype {
-            Dtype::Bool => "bool",
-            Dtype::U8 => "uint8",
-            Dtype::I32 => "int32",
-            Dtype::U32 => "uint32",
-            Dtype::I64 => "int64",
-            Dtype::U64 => "uint64",
-            Dtype::F32 => "float32",
-            Dtype::F64 => "float64",
-        };
         Self {
             name: field.name.clone(),
             layout,
-            dtype: dtype.into(),
+            dtype: dtype.name().into(),
             shape,
             dims: field.dims.clone(),
             tiles,
@@ -271,10 +261,6 @@ impl FieldDescription {
 
 /// What tells this kernel's code from other code, as [`Description::kernels`] lists it.
 pub fn code_hash(kernel: &KernelSpec) -> String {
-    match &kernel.source {
-        KernelSource::Builtin => "builtin".into(),
-        KernelSource::Native(hash) | KernelSource::Python(hash) => {
-            hash.0[..8].iter().map(|byte| format!("{byte:02x}")).collect()
-        }
-    }
+    let hex = |hash: &CodeHash| hash.0[..8].iter().map(|byte| format!("{byte:02x}")).collect();
+    kernel.code().map_or_else(|| "builtin".into(), hex)
 }

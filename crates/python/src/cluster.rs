@@ -5,26 +5,13 @@ use std::path::PathBuf;
 
 use pyo3::prelude::*;
 use stencil_cli::{Shape, TemporaryCluster};
+use stencil_client::protocol::client::JobSpec;
 use stencil_client::{self as client, Key, job_spec};
 use stencil_model::Iteration;
 
 use crate::command::program;
 use crate::convert::{blocking, exception, on_signal};
 use crate::job::Job;
-
-/// What a job asks for, as attributes.
-#[derive(FromPyObject)]
-pub struct Spec {
-    name: String,
-    workers: Option<u32>,
-    spares: u32,
-    iterations: Option<u64>,
-    checkpoint_every_ms: Option<u64>,
-    work_lost_max_ms: Option<u64>,
-    driver_grace_ms: Option<u64>,
-    balance: bool,
-    placement: String,
-}
 
 #[pyclass]
 pub struct Cluster {
@@ -35,8 +22,8 @@ pub struct Cluster {
 #[pymethods]
 impl Cluster {
     #[new]
-    fn connect(py: Python<'_>, folder: PathBuf) -> PyResult<Self> {
-        let cluster = blocking(py, || client::Cluster::connect(folder))?;
+    fn connect(folder: PathBuf) -> PyResult<Self> {
+        let cluster = blocking(|| client::Cluster::connect(folder))?;
         Ok(Self { cluster: cluster.with_interrupt(on_signal()), temporary: None })
     }
 
@@ -48,7 +35,7 @@ impl Cluster {
         let started = py.detach(|| TemporaryCluster::start(&program(python), &shape));
         let temporary = started.map_err(|error| exception(error.exit, error.message))?;
         let folder = temporary.folder().into();
-        Ok(Self { temporary: Some(temporary), ..Self::connect(py, folder)? })
+        Ok(Self { temporary: Some(temporary), ..Self::connect(folder)? })
     }
 
     fn temporary_folder(&self) -> Option<PathBuf> {
@@ -59,21 +46,25 @@ impl Cluster {
         self.cluster.id()
     }
 
-    fn open(&self, py: Python<'_>, asked: Spec) -> PyResult<Job> {
-        let mut spec = job_spec(&asked.name);
-        (spec.workers, spec.spares) = (asked.workers, asked.spares);
-        spec.iterations = asked.iterations.map(Iteration);
-        spec.checkpoint_every_ms = asked.checkpoint_every_ms;
-        spec.work_lost_max_ms = asked.work_lost_max_ms;
-        spec.driver_grace_ms = asked.driver_grace_ms;
-        spec.balance = asked.balance;
-        spec.placement =
-            asked.placement.parse().map_err(pyo3::exceptions::PyValueError::new_err)?;
-        Ok(Job::new(&asked.name, blocking(py, || self.cluster.open(spec))?))
+    fn open(
+        &self,
+        name: &str,
+        workers_and_spares: (Option<u32>, u32),
+        iterations: Option<u64>,
+        seconds: [Option<f64>; 3],
+        balance: bool,
+        placement: &str,
+    ) -> PyResult<Job> {
+        let mut spec = JobSpec { iterations: iterations.map(Iteration), balance, ..job_spec(name) };
+        (spec.workers, spec.spares) = workers_and_spares;
+        [spec.checkpoint_every_ms, spec.work_lost_max_ms, spec.driver_grace_ms] =
+            seconds.map(|seconds| Some((seconds? * 1e3).round() as u64));
+        spec.placement = placement.parse().map_err(pyo3::exceptions::PyValueError::new_err)?;
+        Ok(Job::new(name, blocking(|| self.cluster.open(spec))?))
     }
 
-    fn cancel(&self, py: Python<'_>, name: &str) -> PyResult<()> {
-        blocking(py, || self.cluster.cancel(name, Key::Fresh))
+    fn cancel(&self, name: &str) -> PyResult<()> {
+        blocking(|| self.cluster.cancel(name, Key::Fresh))
     }
 
     fn close(&mut self, py: Python<'_>) {

@@ -8,7 +8,6 @@ use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyInt};
 use stencil_client::{self as client, Exit, Interrupt};
-use stencil_kernels::DTYPES;
 use stencil_model::{Arithmetic, Dtype, PartitionId, Reduce, Scalar};
 
 pyo3::import_exception!(stencil.errors, JobFailed);
@@ -82,42 +81,17 @@ pub fn partitions(ids: Vec<u32>) -> Vec<PartitionId> {
 }
 
 pub fn dtype(name: &str) -> PyResult<Dtype> {
-    let found = DTYPES.into_iter().find(|&dtype| stencil_kernels::dtype_name(dtype) == name);
+    let found = Dtype::ALL.into_iter().find(|dtype| dtype.name() == name);
     found.ok_or_else(|| BadInput::new_err(format!("fields cannot hold {name}")))
 }
 
 pub fn reduce(name: &str) -> PyResult<Reduce> {
-    match name {
-        "sum" => Ok(Reduce::Sum),
-        "min" => Ok(Reduce::Min),
-        "max" => Ok(Reduce::Max),
-        _ => Err(BadInput::new_err(format!("reduce is 'sum', 'min' or 'max', not '{name}'"))),
-    }
+    let unknown = |_| BadInput::new_err(format!("reduce is 'sum', 'min' or 'max', not '{name}'"));
+    name.parse().map_err(unknown)
 }
 
 pub fn arithmetic(name: &str) -> PyResult<Arithmetic> {
-    Ok(match name {
-        "copy" => Arithmetic::Copy,
-        "add" => Arithmetic::Add,
-        "subtract" => Arithmetic::Subtract,
-        "multiply" => Arithmetic::Multiply,
-        "divide" => Arithmetic::Divide,
-        "min" => Arithmetic::Min,
-        "max" => Arithmetic::Max,
-        "minimum" => Arithmetic::Minimum,
-        "maximum" => Arithmetic::Maximum,
-        "floor" => Arithmetic::Floor,
-        "ceil" => Arithmetic::Ceil,
-        "abs" => Arithmetic::Abs,
-        "sqrt" => Arithmetic::Sqrt,
-        "less" => Arithmetic::Less,
-        "less_or_equal" => Arithmetic::LessOrEqual,
-        "equal" => Arithmetic::Equal,
-        "and" => Arithmetic::And,
-        "or" => Arithmetic::Or,
-        "not" => Arithmetic::Not,
-        _ => return Err(BadInput::new_err(format!("values cannot {name}"))),
-    })
+    name.parse().map_err(|_| BadInput::new_err(format!("values cannot {name}")))
 }
 
 thread_local! {
@@ -152,15 +126,14 @@ pub fn deaf_to_interrupt<T>(start: impl FnOnce() -> T) -> T {
 }
 
 /// Makes a call that may wait, while other Python threads run.
-pub fn blocking<T: Send>(
-    py: Python<'_>,
-    call: impl FnOnce() -> client::Result<T> + Send,
-) -> PyResult<T> {
-    py.detach(call).map_err(|error| match error {
-        client::Error::Interrupted => RAISED.take().unwrap_or(PyKeyboardInterrupt::new_err(())),
-        // Ctrl-C also kills the reference run's host, so a pending interrupt is reported instead of
-        // that failure.
-        _ => py.check_signals().err().unwrap_or(exception(error.exit(), error.to_string())),
+pub fn blocking<T: Send>(call: impl FnOnce() -> client::Result<T> + Send) -> PyResult<T> {
+    Python::attach(|py| {
+        py.detach(call).map_err(|error| match error {
+            client::Error::Interrupted => RAISED.take().unwrap_or(PyKeyboardInterrupt::new_err(())),
+            // Ctrl-C also kills the reference run's host, so a pending interrupt is reported instead
+            // of that failure.
+            _ => py.check_signals().err().unwrap_or(exception(error.exit(), error.to_string())),
+        })
     })
 }
 

@@ -7,7 +7,6 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyFloat, PyTuple};
 use pyo3::{IntoPyObjectExt, intern};
-use stencil_kernels::DTYPES;
 use stencil_kernels::python::{Array, Given, Mailbox, Neighbour, Output, Reply, Request};
 use stencil_model::{Accumulator, Coast, CodeHash, Dtype, Reduce};
 
@@ -41,10 +40,10 @@ impl Host {
     #[new]
     fn new(py: Python<'_>, mailbox: &str, memory: [Py<PyAny>; 2]) -> PyResult<Self> {
         let numpy = py.import("numpy")?;
-        let dtype = |&dtype| numpy.call_method1("dtype", (stencil_kernels::dtype_name(dtype),));
+        let dtype = |dtype: &Dtype| numpy.call_method1("dtype", (dtype.name(),));
         let views = Views {
             ndarray: numpy.getattr("ndarray")?.unbind(),
-            dtypes: DTYPES.iter().map(|d| Ok(dtype(d)?.unbind())).collect::<PyResult<_>>()?,
+            dtypes: Dtype::ALL.iter().map(|d| Ok(dtype(d)?.unbind())).collect::<PyResult<_>>()?,
             memory,
             classes: py.import("stencil.task")?.unbind(),
         };
@@ -126,7 +125,7 @@ impl Host {
 
     /// What each of the current task's reductions is: `sum`, `min` or `max`. Each bin is one.
     fn reductions(&self) -> Vec<String> {
-        self.reductions.iter().map(|reduce| format!("{reduce:?}").to_lowercase()).collect()
+        self.reductions.iter().map(Reduce::to_string).collect()
     }
 
     fn failed(&mut self, why: &str) -> PyResult<()> {

@@ -1,6 +1,5 @@
 //! The methods of the client's `Job`, for Python.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -16,7 +15,7 @@ use stencil_model::{
 };
 
 use crate::convert::*;
-use crate::launch::{Launch, Preamble};
+use crate::launch::Launch;
 
 type Object<'py> = Bound<'py, PyAny>;
 type Edges = Vec<(Topology, u32, u32)>;
@@ -34,8 +33,6 @@ pub struct Job {
 
 struct Driver {
     job: client::Job,
-    /// By code, name and signature.
-    kernels: BTreeMap<(CodeHash, String, Bytes), KernelRef>,
     checksum: Option<KernelRef>,
     bar: Option<bar::Following>,
 }
@@ -48,10 +45,7 @@ impl Job {
         let pipe = std::env::var_os("STENCIL_LOG_PIPE");
         let records = pipe.and_then(|path| std::fs::File::options().write(true).open(path).ok());
         let bar = Some(deaf_to_interrupt(|| bar::follow(name, monitor.clone(), records)));
-        Self {
-            driver: Mutex::new(Driver { job, kernels: BTreeMap::new(), checksum: None, bar }),
-            monitor,
-        }
+        Self { driver: Mutex::new(Driver { job, checksum: None, bar }), monitor }
     }
 
     fn driver(&self) -> PyResult<MutexGuard<'_, Driver>> {
@@ -61,17 +55,16 @@ impl Job {
 
     fn call<T: Send>(
         &self,
-        py: Python<'_>,
         call: impl FnOnce(&mut client::Job) -> client::Result<T> + Send,
     ) -> PyResult<T> {
         let job = &mut self.driver()?.job;
-        blocking(py, || call(job))
+        blocking(|| call(job))
     }
 
-    fn field(&self, py: Python<'_>, named: Named, layout: Layout) -> PyResult<Field> {
+    fn field(&self, named: Named, layout: Layout) -> PyResult<Field> {
         let (name, dims, is_scratch) = named;
         let field = stencil_model::Field { name, layout, dims, is_scratch };
-        self.call(py, |job| job.declare_field(field)).map(Field)
+        self.call(|job| job.declare_field(field)).map(Field)
     }
 }
 
@@ -124,19 +117,12 @@ impl Job {
         self.monitor.expect(Some(Iteration(iterations)));
     }
 
-    fn auto_tiles(
-        &self,
-        py: Python<'_>,
-        shape: Vec<u64>,
-        width: u32,
-        sea: f64,
-    ) -> PyResult<Vec<u32>> {
-        Ok(self.call(py, |job| job.auto_tiles(&shape, width, sea))?.tiles)
+    fn auto_tiles(&self, shape: Vec<u64>, width: u32, sea: f64) -> PyResult<Vec<u32>> {
+        Ok(self.call(|job| job.auto_tiles(&shape, width, sea))?.tiles)
     }
 
     fn grid(
         &self,
-        py: Python<'_>,
         tiling: (Vec<u32>, bool),
         edges: (Vec<bool>, Option<String>),
         width: u32,
@@ -150,11 +136,11 @@ impl Job {
             cells.map(|cells| Land::new(&shape, cells.as_bytes().iter().map(|&it| it != 0)))
         });
         let grid = Grid { tiles, periodic, fold, width, corners, auto, land, inland };
-        self.call(py, |job| job.masked_grid(grid, &sea)).map(Topology)
+        self.call(|job| job.masked_grid(grid, &sea)).map(Topology)
     }
 
     /// Declares `grid` again, with no diagonal neighbours and no more partitions.
-    fn without_corners(&self, py: Python<'_>, grid: Topology) -> PyResult<Topology> {
+    fn without_corners(&self, grid: Topology) -> PyResult<Topology> {
         let declare = |job: &mut client::Job| {
             let mut topology = job.structure().schema().topology(grid.0.id()).clone();
             if let stencil_model::Topology::Grid(grid) = &mut topology {
@@ -162,16 +148,15 @@ impl Job {
             }
             job.topology(topology)
         };
-        self.call(py, declare).map(Topology)
+        self.call(declare).map(Topology)
     }
 
-    fn graph(&self, py: Python<'_>) -> PyResult<Topology> {
-        self.call(py, client::Job::graph).map(Topology)
+    fn graph(&self) -> PyResult<Topology> {
+        self.call(client::Job::graph).map(Topology)
     }
 
     fn edit(
         &self,
-        py: Python<'_>,
         remove_edges: Edges,
         remove: Vec<u32>,
         add: Vec<u32>,
@@ -182,21 +167,20 @@ impl Job {
         let [remove_edges, add_edges] =
             [remove_edges, add_edges].map(|edges| edges.into_iter().map(edge).collect());
         let [remove, add] = [remove, add].map(partitions);
-        self.call(py, |job| job.edit(Edit { remove_edges, remove, add, add_edges }))
+        self.call(|job| job.edit(Edit { remove_edges, remove, add, add_edges }))
     }
 
-    fn hint_costs(&self, py: Python<'_>, costs: Vec<(u32, f64)>) -> PyResult<()> {
+    fn hint_costs(&self, costs: Vec<(u32, f64)>) -> PyResult<()> {
         let costs = costs.into_iter().map(|(id, cost)| (PartitionId(id), cost));
-        self.call(py, |job| job.hint_costs(costs))
+        self.call(|job| job.hint_costs(costs))
     }
 
-    fn subset(&self, py: Python<'_>, ids: Vec<u32>) -> PyResult<Subset> {
-        self.call(py, |job| job.subset(partitions(ids))).map(Subset)
+    fn subset(&self, ids: Vec<u32>) -> PyResult<Subset> {
+        self.call(|job| job.subset(partitions(ids))).map(Subset)
     }
 
     fn tiled(
         &self,
-        py: Python<'_>,
         named: Named,
         items: &str,
         grid: Topology,
@@ -213,86 +197,40 @@ impl Job {
         let orientation = Orientation { is_on_far_face, is_vector };
         let (dtype, grid) = (dtype(items)?, grid.0.id());
         let tiled = Tiled { dtype, grid, shape, axes, halo, has_ghosts, orientation };
-        self.field(py, named, Layout::Tiled(tiled))
+        self.field(named, Layout::Tiled(tiled))
     }
 
-    fn local(
-        &self,
-        py: Python<'_>,
-        named: Named,
-        items: &str,
-        shape: Option<Vec<u64>>,
-    ) -> PyResult<Field> {
+    fn local(&self, named: Named, items: &str, shape: Option<Vec<u64>>) -> PyResult<Field> {
         let dtype = dtype(items)?;
-        self.field(
-            py,
-            named,
-            shape.map_or(Layout::List(dtype), |shape| Layout::Array { dtype, shape }),
-        )
+        self.field(named, shape.map_or(Layout::List(dtype), |shape| Layout::Array { dtype, shape }))
     }
 
-    fn messages(&self, py: Python<'_>, name: &str) -> PyResult<Field> {
-        self.call(py, |job| job.field(name, Layout::Messages)).map(Field)
+    fn messages(&self, name: &str) -> PyResult<Field> {
+        self.call(|job| job.field(name, Layout::Messages)).map(Field)
     }
 
     /// Keeps `piece` with the job, unless it is there already, and returns its hash.
     fn ship<'py>(&self, py: Python<'py>, piece: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
-        let hash = self.call(py, |job| job.ship(Bytes::copy_from_slice(piece)))?;
+        let hash = self.call(|job| job.ship(Bytes::copy_from_slice(piece)))?;
         Ok(PyBytes::new(py, &hash.0))
     }
 
-    fn discard(&self, py: Python<'_>, hashes: Vec<[u8; 32]>) -> PyResult<()> {
-        self.call(py, |job| job.discard(hashes.into_iter().map(CodeHash).collect()))
+    fn discard(&self, hashes: Vec<[u8; 32]>) -> PyResult<()> {
+        self.call(|job| job.discard(hashes.into_iter().map(CodeHash).collect()))
     }
 
     /// Gives `launch` its kernel, which is shipped and declared unless it has been.
-    fn declare(
-        &self,
-        py: Python<'_>,
-        launch: &mut Launch,
-        name: String,
-        code: &[u8],
-    ) -> PyResult<()> {
-        let Driver { job, kernels, .. } = &mut *self.driver()?;
-        let hash = blocking(py, || job.ship(Bytes::copy_from_slice(code)))?;
-        let key = (hash, name.clone(), Bytes::from(launch.signature.encode()));
-        if !kernels.contains_key(&key) {
-            let source = KernelSource::Python(hash);
-            let spec = KernelSpec { name, source, config: key.2.clone() };
-            kernels.insert(key.clone(), blocking(py, || job.kernel(spec))?);
-        }
-        launch.kernel = Some(kernels[&key]);
+    fn declare(&self, launch: &mut Launch, name: String, code: &[u8]) -> PyResult<()> {
+        let hash = self.call(|job| job.ship(Bytes::copy_from_slice(code)))?;
+        let (source, config) = match launch.native_config.take() {
+            Some(config) => (KernelSource::Native(hash), config.into()),
+            None => (KernelSource::Python(hash), launch.signature.encode().into()),
+        };
+        launch.set_kernel(self.call(|job| job.kernel(KernelSpec { name, source, config }))?);
         Ok(())
     }
 
-    /// Gives `launch` a kernel in the library `code`, which sees these environment variables.
-    fn declare_native(
-        &self,
-        py: Python<'_>,
-        launch: &mut Launch,
-        name: String,
-        code: &[u8],
-        preamble: Preamble<'_>,
-    ) -> PyResult<()> {
-        let Driver { job, kernels, .. } = &mut *self.driver()?;
-        let hash = blocking(py, || job.ship(Bytes::copy_from_slice(code)))?;
-        let config = preamble.config(launch.signature.clone())?.encode();
-        let key = (hash, name.clone(), Bytes::from(config));
-        if !kernels.contains_key(&key) {
-            let spec =
-                KernelSpec { name, source: KernelSource::Native(hash), config: key.2.clone() };
-            kernels.insert(key.clone(), blocking(py, || job.kernel(spec))?);
-        }
-        launch.kernel = Some(kernels[&key]);
-        Ok(())
-    }
-
-    fn launch(
-        &self,
-        py: Python<'_>,
-        launch: &Launch,
-        params: Vec<Object<'_>>,
-    ) -> PyResult<Vec<Value>> {
+    fn launch(&self, launch: &Launch, params: Vec<Object<'_>>) -> PyResult<Vec<Value>> {
         if launch.has_generator() && self.driver()?.job.structure().schema().auto_tiles().is_some()
         {
             let why = "the draws of stencil.random() depend on the tiles, which this job leaves to \
@@ -300,17 +238,17 @@ impl Job {
             return Err(BadInput::new_err(why));
         }
         let launch = launch.with(&params)?;
-        Ok(self.call(py, |job| job.launch(&launch))?.into_iter().map(Value).collect())
+        Ok(self.call(|job| job.launch(&launch))?.into_iter().map(Value).collect())
     }
 
-    fn compute(&self, py: Python<'_>, name: &str, a: Object<'_>, b: Object<'_>) -> PyResult<Value> {
+    fn compute(&self, name: &str, a: Object<'_>, b: Object<'_>) -> PyResult<Value> {
         let (arithmetic, a, b) = (arithmetic(name)?, operand(&a)?, operand(&b)?);
-        self.call(py, |job| job.compute(arithmetic, a, b)).map(Value)
+        self.call(|job| job.compute(arithmetic, a, b)).map(Value)
     }
 
     /// The number, and whether it has overflowed. If so, it is the nearest float.
     fn read<'py>(&self, py: Python<'py>, value: Value) -> PyResult<(Object<'py>, bool)> {
-        let scalar = self.call(py, |job| job.read(value.0))?;
+        let scalar = self.call(|job| job.read(value.0))?;
         let known = if scalar.has_overflowed() { scalar.f64().into() } else { scalar };
         Ok((number(py, known)?, scalar.has_overflowed()))
     }
@@ -320,28 +258,28 @@ impl Job {
     }
 
     fn next_random_stream(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
-        match self.call(py, client::Job::next_random_stream)? {
+        match self.call(client::Job::next_random_stream)? {
             client::Param::Literal(number) => number.u64().into_py_any(py),
             client::Param::Value(value) => Value(value).into_py_any(py),
         }
     }
 
-    fn variable(&self, py: Python<'_>, initial: Object<'_>) -> PyResult<Variable> {
+    fn variable(&self, initial: Object<'_>) -> PyResult<Variable> {
         let initial = operand(&initial)?;
-        self.call(py, |job| job.variable(initial)).map(Variable)
+        self.call(|job| job.variable(initial)).map(Variable)
     }
 
-    fn get(&self, py: Python<'_>, variable: Variable) -> PyResult<Value> {
-        self.call(py, |job| job.get(variable.0)).map(Value)
+    fn get(&self, variable: Variable) -> PyResult<Value> {
+        self.call(|job| job.get(variable.0)).map(Value)
     }
 
-    fn assign(&self, py: Python<'_>, variable: Variable, to: Object<'_>) -> PyResult<()> {
+    fn assign(&self, variable: Variable, to: Object<'_>) -> PyResult<()> {
         let to = operand(&to)?;
-        self.call(py, |job| job.assign(variable.0, to))
+        self.call(|job| job.assign(variable.0, to))
     }
 
     fn peek<'py>(&self, py: Python<'py>, variable: Variable) -> PyResult<Object<'py>> {
-        from_operand(py, self.call(py, |job| job.peek(variable.0))?)
+        from_operand(py, self.call(|job| job.peek(variable.0))?)
     }
 
     fn resume_loop<'py>(
@@ -351,14 +289,14 @@ impl Job {
         scalars: Vec<Object<'py>>,
     ) -> PyResult<Option<(Bound<'py, PyBytes>, Vec<Object<'py>>)>> {
         let initial = driver_state(data, &scalars)?;
-        let Some(saved) = self.call(py, |job| job.resume_loop(initial))? else { return Ok(None) };
+        let Some(saved) = self.call(|job| job.resume_loop(initial))? else { return Ok(None) };
         let scalars = saved.scalars.into_iter().map(|scalar| from_operand(py, scalar));
         Ok(Some((PyBytes::new(py, &saved.data), scalars.collect::<PyResult<_>>()?)))
     }
 
-    fn restart_point(&self, py: Python<'_>, data: &[u8], scalars: Vec<Object<'_>>) -> PyResult<()> {
+    fn restart_point(&self, data: &[u8], scalars: Vec<Object<'_>>) -> PyResult<()> {
         let state = driver_state(data, &scalars)?;
-        self.call(py, |job| job.restart_point(state))
+        self.call(|job| job.restart_point(state))
     }
 
     /// The names of the fields in the export that the job was resumed from.
@@ -376,45 +314,45 @@ impl Job {
         Ok(export.map(|it| (it.iteration, it.record.is_some())))
     }
 
-    fn begin_repeat(&self, py: Python<'_>) -> PyResult<u64> {
-        Ok(self.call(py, client::Job::begin_repeat)?.0)
+    fn begin_repeat(&self) -> PyResult<u64> {
+        Ok(self.call(client::Job::begin_repeat)?.0)
     }
 
     fn skippable_scope(&self) -> PyResult<u64> {
         Ok(self.driver()?.job.skippable_scope().map_or(0, |scope| scope.0))
     }
 
-    fn break_if(&self, py: Python<'_>, scope: u64, condition: Object<'_>) -> PyResult<()> {
+    fn break_if(&self, scope: u64, condition: Object<'_>) -> PyResult<()> {
         let condition = operand(&condition)?;
-        self.call(py, |job| job.break_if(client::Scope(scope), condition))
+        self.call(|job| job.break_if(client::Scope(scope), condition))
     }
 
     /// A new history's count, and then its slots.
-    fn record(&self, py: Python<'_>, value: Object<'_>, limit: u32) -> PyResult<Vec<Value>> {
+    fn record(&self, value: Object<'_>, limit: u32) -> PyResult<Vec<Value>> {
         let value = operand(&value)?;
-        let client::History { count, slots } = self.call(py, |job| job.record(value, limit))?;
+        let client::History { count, slots } = self.call(|job| job.record(value, limit))?;
         Ok([count].into_iter().chain(slots).map(Value).collect())
     }
 
-    fn end_repeat(&self, py: Python<'_>, done: Object<'_>, max_rounds: u32) -> PyResult<()> {
+    fn end_repeat(&self, done: Object<'_>, max_rounds: u32) -> PyResult<()> {
         let done = operand(&done)?;
-        self.call(py, |job| job.end_repeat(done, max_rounds))
+        self.call(|job| job.end_repeat(done, max_rounds))
     }
 
-    fn end_iteration(&self, py: Python<'_>) -> PyResult<()> {
-        self.call(py, client::Job::end_iteration)
+    fn end_iteration(&self) -> PyResult<()> {
+        self.call(client::Job::end_iteration)
     }
 
-    fn upload(&self, py: Python<'_>, field: Field, pieces: Pieces<'_>) -> PyResult<()> {
+    fn upload(&self, field: Field, pieces: Pieces<'_>) -> PyResult<()> {
         let copy =
             |(id, piece): (u32, Bound<'_, PyBytes>)| (PartitionId(id), piece.as_bytes().to_vec());
         let pieces: Vec<_> = pieces.into_iter().map(copy).collect();
-        self.call(py, |job| job.upload(field.0, pieces))
+        self.call(|job| job.upload(field.0, pieces))
     }
 
     /// Puts a hash of `field` in the job's record, so that a replay which changes it fails the job.
     /// With `between`, only the partitions from one id to another count.
-    fn checksum(&self, py: Python<'_>, field: Field, between: Option<(u32, u32)>) -> PyResult<()> {
+    fn checksum(&self, field: Field, between: Option<(u32, u32)>) -> PyResult<()> {
         let Driver { job, checksum, .. } = &mut *self.driver()?;
         // The reference run has no replays, and nothing can leave a job from inside a loop.
         if job.id().is_none() || job.is_in_loop() {
@@ -422,12 +360,12 @@ impl Job {
         }
         let kernel = match *checksum {
             Some(kernel) => kernel,
-            None => *checksum.insert(blocking(py, || job.builtin(CHECKSUM_KERNEL))?),
+            None => *checksum.insert(blocking(|| job.builtin(CHECKSUM_KERNEL))?),
         };
         let (first, last) = between.unwrap_or((0, u32::MAX));
         let launch = client::Launch::new(kernel).reads(field.0).reduce(Reduce::Sum);
         let launch = launch.param(i64::from(first)).param(i64::from(last));
-        blocking(py, || job.launch(&client::Launch { whole_tiles: true, ..launch })).map(drop)
+        blocking(|| job.launch(&client::Launch { whole_tiles: true, ..launch })).map(drop)
     }
 
     fn fetch<'py>(
@@ -439,20 +377,20 @@ impl Job {
     ) -> PyResult<Pieces<'py>> {
         let (first, last) =
             some.iter().flatten().fold((u32::MAX, 0), |(a, b), &id| (a.min(id), b.max(id)));
-        self.checksum(py, field, some.as_ref().map(|_| (first, last)))?;
+        self.checksum(field, some.as_ref().map(|_| (first, last)))?;
         let indices =
             indices.into_iter().map(|(start, end, step)| Indices { range: start..end, step });
         let pieces =
-            self.call(py, |job| job.fetch_items(field.0, some.map(partitions), indices.collect()))?;
+            self.call(|job| job.fetch_items(field.0, some.map(partitions), indices.collect()))?;
         Ok(pieces.into_iter().map(|(id, piece)| (id.0, PyBytes::new(py, &piece))).collect())
     }
 
-    fn wait(&self, py: Python<'_>) -> PyResult<()> {
-        self.call(py, client::Job::wait)
+    fn wait(&self) -> PyResult<()> {
+        self.call(client::Job::wait)
     }
 
-    fn finish(&self, py: Python<'_>) -> PyResult<()> {
-        self.call(py, client::Job::finish)
+    fn finish(&self) -> PyResult<()> {
+        self.call(client::Job::finish)
     }
 
     /// Stops driving. With a reason, the job fails unless it has ended.

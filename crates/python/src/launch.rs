@@ -1,14 +1,11 @@
 //! A launch, built once from its arguments and issued many times.
 
-use std::ops::Range;
 use std::path::PathBuf;
 
 use pyo3::prelude::*;
-use stencil_client::{
-    self as client, Captured, FieldRef, KernelRef, Param, SubsetRef, TopologyRef,
-};
+use stencil_client::{self as client, Captured, FieldRef, KernelRef, Param};
 use stencil_kernels::{Argument, DriverContext, NativeConfig, SetupCall, Signature};
-use stencil_model::{Distribution, Iteration, Reduce};
+use stencil_model::{Distribution, Iteration};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::convert::{self, BadInput, Field, Subset, Topology};
@@ -18,21 +15,14 @@ use crate::convert::{self, BadInput, Field, Subset, Topology};
 #[derive(Default)]
 pub struct Launch {
     pub signature: Signature,
-    pub kernel: Option<KernelRef>,
-    over: Option<SubsetRef>,
-    reads: Vec<FieldRef>,
-    writes: Vec<FieldRef>,
-    outputs: Vec<FieldRef>,
-    padded: Vec<FieldRef>,
+    /// The config of a native kernel, if it has one.
+    pub native_config: Option<Vec<u8>>,
+    /// All but its parameters.
+    inner: client::Launch,
     /// The fields that give noise its shape. Their tiles must line up with the others.
     shapes: Vec<FieldRef>,
-    halos: Vec<(FieldRef, TopologyRef)>,
     /// For each parameter, whether it is an integer.
     integers: Vec<bool>,
-    arrays: Vec<Range<usize>>,
-    reductions: Vec<Reduce>,
-    whole_tiles: bool,
-    captured: Option<Captured>,
 }
 
 #[pymethods]
@@ -43,32 +33,34 @@ impl Launch {
     }
 
     fn reduce(&mut self, name: &str, bins: Option<usize>) -> PyResult<()> {
-        self.reductions.extend(std::iter::repeat_n(convert::reduce(name)?, bins.unwrap_or(1)));
+        self.inner
+            .reductions
+            .extend(std::iter::repeat_n(convert::reduce(name)?, bins.unwrap_or(1)));
         self.signature.bins.push(bins);
         Ok(())
     }
 
     fn over(&mut self, subset: Subset) {
-        self.over = Some(subset.0);
+        self.inner.over = Some(subset.0);
     }
 
     /// If `padded`, the kernel is shown the margins, which hold halos if they come `through` a grid.
     fn field(&mut self, field: Field, writes: bool, padded: bool, through: Option<Topology>) {
         match through {
-            Some(grid) => _ = place(&mut self.halos, (field.0, grid.0)),
-            None if padded => _ = place(&mut self.padded, field.0),
+            Some(grid) => _ = place(&mut self.inner.halos, (field.0, grid.0)),
+            None if padded => _ = place(&mut self.inner.padded, field.0),
             None => {}
         }
         self.signature.arguments.push(if writes {
-            self.writes.push(field.0);
-            Argument::Write { index: self.writes.len() - 1, padded }
+            self.inner.writes.push(field.0);
+            Argument::Write { index: self.inner.writes.len() - 1, padded }
         } else {
-            Argument::Read { index: place(&mut self.reads, field.0), padded }
+            Argument::Read { index: place(&mut self.inner.reads, field.0), padded }
         });
     }
 
     fn output(&mut self, field: Field, padded: bool) {
-        self.outputs.push(field.0);
+        self.inner.outputs.push(field.0);
         self.field(field, true, padded, None);
     }
 
@@ -85,14 +77,15 @@ impl Launch {
     }
 
     fn halos(&mut self, field: Field, through: Topology, dtype: &str) -> PyResult<()> {
-        let index = place(&mut self.halos, (field.0, through.0));
+        let index = place(&mut self.inner.halos, (field.0, through.0));
         self.signature.arguments.push(Argument::Halos { index, dtype: convert::dtype(dtype)? });
         Ok(())
     }
 
     fn outbox(&mut self, field: Field, through: Topology, dtype: &str) -> PyResult<()> {
-        let (index, topology, dtype) = (self.writes.len(), through.0.id(), convert::dtype(dtype)?);
-        self.writes.push(field.0);
+        let (index, topology, dtype) =
+            (self.inner.writes.len(), through.0.id(), convert::dtype(dtype)?);
+        self.inner.writes.push(field.0);
         self.signature.arguments.push(Argument::Outbox { index, topology, dtype });
         Ok(())
     }
@@ -109,7 +102,7 @@ impl Launch {
         let (index, dtype, axes) = (self.integers.len(), convert::dtype(dtype)?, lengths.len());
         let shape = std::array::from_fn(|axis| lengths.get(axis).copied().unwrap_or(0));
         self.integers.resize(index + lengths.iter().product::<usize>(), false);
-        self.arrays.push(index..self.integers.len());
+        self.inner.arrays.push(index..self.integers.len());
         self.signature.arguments.push(Argument::Array { index, dtype, axes, shape });
         Ok(())
     }
@@ -117,17 +110,36 @@ impl Launch {
     /// Takes the digests of a Python kernel, and the last parameters, which encode what it captures.
     fn captured(&mut self, code: &[u8], data: &[u8], params: usize) {
         let (code, data) = (xxh3_64(code), xxh3_64(&[data, &self.signature.encode()].concat()));
-        self.captured = Some(Captured { code, data, params });
+        self.inner.captured = Some(Captured { code, data, params });
         (0..params).for_each(|_| self.param(true));
     }
 
     fn task(&mut self, whole_tiles: bool) {
-        self.whole_tiles |= whole_tiles;
+        self.inner.whole_tiles |= whole_tiles;
         self.signature.arguments.push(Argument::Task);
+    }
+
+    /// Says, after its arguments, that its kernel is native and follows these set-up calls.
+    fn native(&mut self, context: Context, setups: Vec<Setup>, is_setup: bool) {
+        let context = DriverContext { variables: context.0, folder: context.1 };
+        let mut setups = Vec::from_iter(setups.into_iter().map(|setup| setup.0));
+        setups.iter_mut().for_each(|call| _ = call.context.take_if(|own| *own == context));
+        let config = NativeConfig { signature: self.signature.clone(), context, setups, is_setup };
+        self.native_config = Some(config.encode());
     }
 }
 
 impl Launch {
+    /// Completes it, once it has all its arguments.
+    pub fn set_kernel(&mut self, kernel: KernelRef) {
+        let client::Launch { reads, writes, halos, padded, .. } = &mut self.inner;
+        for &field in self.shapes.iter().filter(|field| !writes.contains(field)) {
+            place(reads, field);
+        }
+        padded.retain(|field| halos.iter().all(|(exchanged, _)| exchanged != field));
+        self.inner.kernel = kernel;
+    }
+
     /// Whether its tasks draw random numbers by partition.
     pub fn has_generator(&self) -> bool {
         self.signature.arguments.iter().any(|argument| matches!(argument, Argument::Random { .. }))
@@ -137,68 +149,33 @@ impl Launch {
         let params = params.iter().zip(&self.integers).map(|(param, &is_integer)| {
             if is_integer { integer(param) } else { convert::operand(param) }
         });
-        let mut reads = self.reads.clone();
-        for &field in self.shapes.iter().filter(|field| !self.writes.contains(field)) {
-            place(&mut reads, field);
-        }
-        let mut padded = self.padded.clone();
-        padded.retain(|field| self.halos.iter().all(|(exchanged, _)| exchanged != field));
-        Ok(client::Launch {
-            whole_tiles: self.whole_tiles,
-            captured: self.captured,
-            kernel: self.kernel.expect("a launch is declared before it is issued"),
-            over: self.over,
-            reads,
-            outputs: self.outputs.clone(),
-            writes: self.writes.clone(),
-            halos: self.halos.clone(),
-            padded,
-            params: params.collect::<PyResult<_>>()?,
-            arrays: self.arrays.clone(),
-            reductions: self.reductions.clone(),
-        })
+        Ok(client::Launch { params: params.collect::<PyResult<_>>()?, ..self.inner.clone() })
     }
 }
 
-/// What a native kernel needs besides its arguments. `library.py` has the same three classes.
-#[derive(FromPyObject)]
-pub struct Preamble<'py> {
-    context: Context,
-    setups: Vec<Setup<'py>>,
-    is_setup: bool,
-}
+/// What a native kernel sees of the driver's process: its environment variables, and its folder.
+type Context = (Vec<(Vec<u8>, Vec<u8>)>, Option<PathBuf>);
 
-#[derive(FromPyObject)]
-struct Context {
-    variables: Vec<(Vec<u8>, Vec<u8>)>,
-    folder: Option<PathBuf>,
-}
+/// A launch with no fields, which every copy of its library repeats before later tasks.
+#[pyclass(frozen, from_py_object)]
+#[derive(Clone)]
+pub struct Setup(SetupCall);
 
-#[derive(FromPyObject)]
-struct Setup<'py> {
-    name: String,
-    launch: Bound<'py, Launch>,
-    numbers: Vec<Bound<'py, PyAny>>,
-    iteration: u64,
-    context: Context,
-}
-
-impl Preamble<'_> {
-    pub fn config(self, signature: Signature) -> PyResult<NativeConfig> {
-        let convert = |Context { variables, folder }| DriverContext { variables, folder };
-        let context = convert(self.context);
-        let call = |setup: Setup<'_>| {
-            let number = |given| Ok(integer(given)?.literal().unwrap_or_default());
-            Ok(SetupCall {
-                name: setup.name,
-                signature: setup.launch.borrow().signature.clone(),
-                params: setup.numbers.iter().map(number).collect::<PyResult<_>>()?,
-                iteration: Iteration(setup.iteration),
-                context: Some(convert(setup.context)).filter(|own| *own != context),
-            })
-        };
-        let setups = self.setups.into_iter().map(call).collect::<PyResult<_>>()?;
-        Ok(NativeConfig { signature, context, setups, is_setup: self.is_setup })
+#[pymethods]
+impl Setup {
+    #[new]
+    fn new(
+        name: String,
+        launch: &Launch,
+        numbers: Vec<Bound<'_, PyAny>>,
+        iteration: u64,
+        context: Context,
+    ) -> PyResult<Self> {
+        let number = |given| Ok(integer(given)?.literal().unwrap_or_default());
+        let params = numbers.iter().map(number).collect::<PyResult<_>>()?;
+        let context = Some(DriverContext { variables: context.0, folder: context.1 });
+        let (signature, iteration) = (launch.signature.clone(), Iteration(iteration));
+        Ok(Self(SetupCall { name, signature, params, iteration, context }))
     }
 }
 

@@ -29,6 +29,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<host::Host>()?;
     module.add_class::<job::Job>()?;
     module.add_class::<launch::Launch>()?;
+    module.add_class::<launch::Setup>()?;
     module.add_class::<cluster::Cluster>()?;
     module.add_function(wrap_pyfunction!(platform::pack_library, module)?)?;
     module.add_function(wrap_pyfunction!(platform::checksum, module)?)?;

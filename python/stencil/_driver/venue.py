@@ -7,7 +7,6 @@ import secrets
 import subprocess
 import sys
 from collections.abc import Callable
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -17,21 +16,6 @@ from stencil.errors import Refused
 _named = itertools.count(1)
 recorder: Callable[[Any], Any] | None = None
 """Makes the recorder of each job, in a run of `stencil run --check`."""
-
-
-@dataclass(frozen=True)
-class Spec:
-    """What a job asks of its cluster."""
-
-    name: str
-    workers: int | None
-    spares: int
-    iterations: int | None
-    checkpoint_every_ms: int | None
-    work_lost_max_ms: int | None
-    driver_grace_ms: int | None
-    balance: bool
-    placement: str
 
 
 def job_name(asked: str | None) -> str:

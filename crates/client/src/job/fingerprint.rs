@@ -21,12 +21,10 @@ pub(super) struct Fingerprinter {
 }
 
 impl Fingerprinter {
-    pub fn on_kernel(&mut self, id: KernelId, KernelSpec { name, source, config }: &KernelSpec) {
-        let (code, data) = match source {
-            KernelSource::Builtin => (0, digest((name, config))),
-            KernelSource::Native(hash) | KernelSource::Python(hash) => {
-                (digest((hash, config)), digest(name))
-            }
+    pub fn on_kernel(&mut self, id: KernelId, spec: &KernelSpec) {
+        let (code, data) = match spec.code() {
+            None => (0, digest((&spec.name, &spec.config))),
+            Some(hash) => (digest((hash, &spec.config)), digest(&spec.name)),
         };
         self.kernels.insert(id, Captured { code, data, params: 0 });
     }

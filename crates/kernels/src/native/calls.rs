@@ -17,7 +17,7 @@ use stencil_model::{
 use super::stops;
 use crate::signature::AXES_MAX;
 use crate::signature::{Argument, Signature, readers};
-use crate::view::{DTYPES, View, dtype_name};
+use crate::view::View;
 
 /// `STENCIL_INTERFACE_VERSION`. Each version only adds calls, so older libraries still work.
 pub const INTERFACE_VERSION: c_int = 3;
@@ -168,10 +168,10 @@ impl Call<'_, '_> {
         let [dtype, axes] = expected;
         let stored_as = if view.dtype == Dtype::Bool { Dtype::U8 } else { view.dtype };
         // With no dtype it wants only the geometry.
-        if let Some(&dtype) = DTYPES.get(dtype as usize)
+        if let Some(&dtype) = Dtype::ALL.get(dtype as usize)
             && (dtype, axes as usize) != (stored_as, view.axes)
         {
-            let (wanted, given) = (dtype_name(dtype), dtype_name(view.dtype));
+            let (wanted, given) = (dtype.name(), view.dtype.name());
             self.mistaken(
                 number,
                 &format!("{axes}-D {wanted} rather than {}-D {given}", view.axes),
@@ -411,10 +411,7 @@ unsafe extern "C-unwind" fn send(
     let (index, topology, dtype) = call.outbox(number);
     let link = call.reader(topology, which);
     if bytes % dtype.bytes() as i64 != 0 {
-        abandon(format!(
-            "it sent {bytes} bytes, which are not whole items of {}",
-            dtype_name(dtype)
-        ));
+        abandon(format!("it sent {bytes} bytes, which are not whole items of {}", dtype.name()));
     }
     if bytes > 0 {
         // SAFETY: the kernel says that there are this many bytes.
