@@ -112,3 +112,4 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [names.md](names.md): standard terms replaced our own, by a script that open branches could apply too. It lists the old words, which earlier entries use.
 - [controller-structure.md](controller-structure.md): components in place of one shared context, a job in parts, and the mechanisms that we weighed deleting and kept.
+- [hosts-size.md](hosts-size.md): libraries and removed copies saved 700 lines of the client, the command and the hosts, not 1,500; what stayed, and why.

@@ -222,7 +222,7 @@ impl Job {
     /// Gives `launch` its kernel, which is shipped and declared unless it has been.
     fn declare(&self, launch: &mut Launch, name: String, code: &[u8]) -> PyResult<()> {
         let hash = self.call(|job| job.ship(Bytes::copy_from_slice(code)))?;
-        let (source, config) = match launch.native_config.take() {
+        let (source, config) = match launch.native_config.clone() {
             Some(config) => (KernelSource::Native(hash), config.into()),
             None => (KernelSource::Python(hash), launch.signature.encode().into()),
         };
