@@ -1,92 +1,70 @@
-"""A shallow-water model: its fields, and one time step. The arithmetic is in kernels.f90."""
+"""The ocean on Stencil: its fields, and one time step. mpi_ocean.f90 does the same with MPI."""
 
-from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 
-import numpy as np
+from world import EXCHANGES_A_ROUND, FLAGS, HALO, ROUNDS_MAX, TOLERANCE, WIDE_HALO
 
-from stencil import halo, out, write
+import stencil
+from stencil import halo, out, padded, write
 
-GRAVITY = 9.81
-DEPTH = 4000.0
-TOLERANCE = 1e-8
+SOURCES = [Path(__file__).with_name(name) for name in ("physics.f90", "kernels.f90")]
 
 
-@dataclass
-class Basin:
-    """A map that wraps from east to west, in metres. Every array but `sea` is by row."""
-
-    sea: np.ndarray
-    dx: np.ndarray
-    dx_north: np.ndarray
-    dy: float
-    coriolis: np.ndarray
+def build():
+    return stencil.build(*SOURCES, flags=FLAGS)
 
 
 class Model:
-    def __init__(self, job, kernels, basin, eta, u=0.0):
-        self.job, self.kernels, self.dy = job, kernels, basin.dy
-        sea = basin.sea
-        grid = job.grid(sea.shape, "auto", periodic=(False, True), corners=True, mask=sea)
-        self.grid = grid
+    def __init__(self, job, kernels, world, tiles="auto"):
+        self.job, self.kernels, self.dz, self.dt = job, kernels, world.dz, world.dt
+        options = {"periodic": (False, True), "fold": "F", "mask": world.sea, "dims": ("y", "x")}
+        self.grid = grid = job.grid(world.sea.shape, tiles, halo=WIDE_HALO, **options)
 
-        def by_row(name, values):
-            return grid.field(name, np.broadcast_to(values[:, None], sea.shape))
+        def field(name, *axes, halo=HALO, **options):
+            """A field whose leading `axes` are not split. In Fortran they come last."""
+            given = getattr(world, name, None)
+            return grid.field(name, given, dims=(*axes, "y", "x"), halo=halo, **options)
 
-        open_east = sea & np.roll(sea, -1, axis=1)
-        open_north = sea & np.pad(sea[1:], ((0, 1), (0, 0)))
-        self.east = grid.field("east gate", open_east * DEPTH * basin.dy)
-        self.north = grid.field("north gate", open_north * DEPTH * basin.dx_north[:, None])
-        self.dx, self.area = by_row("dx", basin.dx), by_row("area", basin.dx * basin.dy)
-        self.coriolis = by_row("coriolis", basin.coriolis)
-        self.eta, self.u = grid.field("eta", eta * sea), grid.field("u", u * open_east)
-        self.v = grid.field("v")
-        # Each step makes these afresh, so checkpoints need not hold them.
-        scratch = partial(grid.field, scratch=True)
-        self.flux_east, self.flux_north = scratch("east flux"), scratch("north flux")
-        self.x, self.r, self.p, self.q = map(scratch, "xrpq")
-        self.time, self.solver_rounds = job.variable(0), job.variable(0)
+        levels = len(world.dz)
+        self.t = field("t", "tracer", "z", extra=(2, levels))
+        self.u = field("u", "z", extra=(levels,), point="U", vector=True)
+        self.v = field("v", "z", extra=(levels,), point="V", vector=True)
+        self.eta = field("eta")
+        self.cells, self.corners = field("cells", "item"), field("corners", "few", point="F")
+        self.east, self.north = field("east", "face", point="U"), field("north", "face", point="V")
+        # Each step makes the scratch fields afresh, so checkpoints need not hold them.
+        self.flow_east = field("flow_east", point="U", vector=True, scratch=True)
+        self.flow_north = field("flow_north", point="V", vector=True, scratch=True)
+        wide = partial(field, halo=WIDE_HALO)
+        self.inflow = wide("inflow", scratch=True)
+        self.rise = wide("rise", "pair", extra=(2,), scratch=True)
+        gates = wide("gate_east", point="U"), wide("gate_north", point="V")
+        self.matrix = wide("pivots", "pair"), *gates
+        self.solver_rounds = job.variable(0)
+        job.launch(kernels.start, write(padded(self.t)), halo(self.cells), self.dz)
 
-    def step(self, courant):
-        """Issues one step. The driver waits for nothing: even `dt` goes from worker to worker."""
-        launch, k = self.job.launch, self.kernels
-        eta, u, v, f, dx, dy = self.eta, self.u, self.v, self.coriolis, self.dx, self.dy
-        dt = courant / launch(k.signal_rate, eta, u, v, dx, dy, DEPTH, reduce="max")
-        launch(k.push_east, write(u), out(self.flux_east), halo(v), halo(eta), self.east, f, dx, dt)
-        launch(
-            k.push_north,
-            write(v),
-            out(self.flux_north),
-            halo(u),
-            halo(eta),
-            self.north,
-            f,
-            dy,
-            dt,
-        )
-        self.solve(dt)
-        geometry = (self.east, self.north, self.area, dx, dy)
-        launch(k.end_step, write(eta), write(u), write(v), halo(self.x), self.r, *geometry, dt)
-        self.time.set(self.time + dt)
+    def step(self):
+        """Issues one step. The driver waits for nothing, not even for the solver."""
+        launch, k, dz, dt = self.job.launch, self.kernels, self.dz, self.dt
+        t, u, v, eta, rise = self.t, self.u, self.v, self.eta, self.rise
+        flows = self.flow_east, self.flow_north
+        cells, east, north, corners = map(halo, (self.cells, self.east, self.north, self.corners))
 
-    def solve(self, dt):
-        """Finds the rise of the surface by conjugate gradients, in a loop that the workers run."""
-        job, k = self.job, self.kernels
-        x, r, p, q, area = self.x, self.r, self.p, self.q, self.area
-        fluxes = (halo(self.flux_east), halo(self.flux_north))
-        geometry = (halo(self.east), halo(self.north), area, self.dx, self.dy)
-        first = job.launch(k.begin_solve, out(x), out(r), out(p), *fluxes, area, dt, reduce="sum")
-        error = job.variable(first)
-        with job.repeat(max_rounds=500) as loop:
-            curvature = job.launch(k.apply_operator, out(q), halo(p), *geometry, dt, reduce="sum")
-            left = job.launch(
-                k.descend, write(x), write(r), p, q, area, error / curvature, reduce="sum"
-            )
-            job.launch(k.redirect, write(p), r, area, left / error)
-            error.set(left)
-            self.solver_rounds.set(self.solver_rounds + 1)
-            loop.until(left <= TOLERANCE**2 * first)
+        changed = write(halo(u)), write(halo(v)), *map(out, map(padded, flows))
+        launch(k.momentum, *changed, halo(t), halo(eta), cells, east, north, corners, dz, dt)
+        launch(k.begin_solve, out(padded(self.inflow)), out(rise), *map(halo, flows), dt)
+        with self.job.repeat(ROUNDS_MAX) as loop:
+            for _ in range(EXCHANGES_A_ROUND):
+                launch(k.sweeps, write(halo(rise)), halo(self.inflow), *map(halo, self.matrix))
+            self.solver_rounds += 1
+            loop.until(launch(k.change, padded(rise), reduce="max") < TOLERANCE)
+        launch(k.end_solve, write(padded(u)), write(padded(v)), halo(rise), east, north, dt)
+        changed = write(halo(t)), write(padded(eta))
+        launch(k.tracers, *changed, halo(u), halo(v), cells, east, north, dz, dt)
 
-    def volume(self):
-        """The water above the level of rest, in cubic metres."""
-        return self.job.launch(self.kernels.volume, self.eta, self.area, reduce="sum")
+    def inventory(self):
+        """The volume, heat and salt of each level, as three vectors."""
+        arguments = self.t, self.eta, self.cells, self.dz
+        by_level = stencil.Bins(len(self.dz))
+        return self.job.launch(self.kernels.inventory, *arguments, reduce=(by_level,) * 3)

@@ -1,0 +1,57 @@
+"""Builds mpi_ocean.f90, runs it in the same world as ocean.py, and prints the same digest.
+
+python examples/ocean/mpi_ocean.py --ranks 4 --steps 100
+"""
+
+import argparse
+import os
+import subprocess
+import tempfile
+from pathlib import Path
+
+import numpy as np
+from world import EXCHANGES_A_ROUND, FLAGS, ROUNDS_MAX, TOLERANCE, World, digest
+
+SOURCES = [Path(__file__).resolve().with_name(name) for name in ("physics.f90", "mpi_ocean.f90")]
+# As stencil.build has them.
+OPTIMISATION = ["-O3", "-ffp-contract=off", *FLAGS]
+
+
+def run(world, ranks, steps, warmup=0, options=()):
+    """Returns the seconds after the warm-up, the solver's rounds, and the final state's planes."""
+    rows, columns = world.sea.shape
+    with tempfile.TemporaryDirectory() as folder:
+        subprocess.run(["mpif90", *OPTIMISATION, *SOURCES, "-o", "ocean"], cwd=folder, check=True)
+        with open(Path(folder, "world"), "wb") as file:
+            sizes = columns, rows, len(world.dz), EXCHANGES_A_ROUND, ROUNDS_MAX
+            np.array(sizes, np.int32).tofile(file)
+            np.array([world.dt, TOLERANCE, *world.dz]).tofile(file)
+            for name in ("cells", "east", "north", "corners", "pivots", "gate_east", "gate_north"):
+                getattr(world, name).tofile(file)
+        as_root = ["--allow-run-as-root"] if os.geteuid() == 0 else []
+        program = ["./ocean", "world", "result", steps, warmup]
+        line = map(str, ["mpirun", *as_root, *options, "-n", ranks, *program])
+        printed = subprocess.check_output([*line], cwd=folder, stdin=subprocess.DEVNULL)
+        seconds, rounds = printed.split()
+        return (
+            float(seconds),
+            int(rounds),
+            np.fromfile(Path(folder, "result")).reshape(-1, rows, columns),
+        )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--degrees", type=float, default=1.0)
+    parser.add_argument("--levels", type=int, default=20)
+    parser.add_argument("--steps", type=int, default=100)
+    parser.add_argument("--ranks", type=int, default=4)
+    args, options = parser.parse_known_args()
+    world = World(args.degrees, args.levels)
+    seconds, rounds, planes = run(world, args.ranks, args.steps, options=options)
+    print(f"{args.steps} steps in {seconds:.2f} s, {rounds / args.steps:.1f} solver rounds each")
+    print("digest", digest([planes]))
+
+
+if __name__ == "__main__":
+    main()
