@@ -26,8 +26,9 @@ from stencil.errors import BadInput
 
 INCLUDE_FOLDER = Path(__file__).parents[1] / "include"
 # With fused multiply-adds, which the compiler may use on one machine and not on another, about one
-# result in five differs in its last bit.
-_FLAGS = ["-O3", "-fPIC", "-ffp-contract=off", "-fexceptions"]
+# result in five differs in its last bit. With -fPIC alone, GCC inlines no function that a
+# library exports, and so cannot vectorise a loop that calls one.
+_FLAGS = ["-O3", "-fPIC", "-fno-semantic-interposition", "-ffp-contract=off", "-fexceptions"]
 # Backtraces need line numbers. The recorded switches would name temporary files.
 _LINE_NUMBERS = ["-g1", "-gno-record-gcc-switches"]
 _COMPILERS = {"CC": "cc", "CXX": "c++", "FC": "gfortran"}
