@@ -47,10 +47,12 @@ def prepare(folder, args):
 def report(args, world, seconds, rounds, eta, sums):
     step_s = seconds / (args.steps - args.warmup)
     return {
-        "digest": digest([eta, np.array(sums, np.uint64)])[:32],
-        "step_ms": step_s * 1e3,
-        "years_a_day": world.dt / step_s * DAY_S / YEAR_S,
-        "solver_rounds": rounds / args.steps,
+        "under": "mpi" if args.mpi else "stencil",
+        "degrees": args.degrees,
+        "digest": digest([eta, np.array(sums, np.uint64)])[:16],
+        "step_ms": round(step_s * 1e3, 2),
+        "years_a_day": round(world.dt / step_s * DAY_S / YEAR_S, 1),
+        "solver_rounds": round(rounds / args.steps, 1),
     }
 
 
@@ -67,7 +69,7 @@ def under_stencil(job, args, world, kernels):
     sums = [*map(int, job.launch(kernels.checksum, ocean.u, ocean.v, ocean.t, reduce=("sum",) * 2))]
     result = report(args, world, ended - warm, int(ocean.solver_rounds), ocean.eta.fetch(0), sums)
     tiles = {"tiles": ocean.grid.tiles, "partitions": len(job.partitions)}
-    return result | tiles | {"set_up_and_warmup_s": warm - began}
+    return result | tiles | {"warmup_s": round(warm - began, 1)}
 
 
 def under_mpi(args, world):

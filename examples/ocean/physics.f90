@@ -3,7 +3,8 @@
 ! These routines know nothing of Stencil or of MPI. Each works on one block of nx by ny cells, and
 ! expects its caller to have filled the margins that it reads. Level 1 is at the surface.
 ! u(i, j) is on the east face of cell (i, j), v(i, j) on its north face, and a corner to its north-east.
-! Every array is zero on land, and stays so.
+! Every array is zero on land, and stays so. Loops skip the land at both ends of each row, and
+! multiply by a mask elsewhere, so that they vectorise.
 !
 ! The faces on the north fold are stored twice, once for each side. Every expression here is
 ! bracketed so that turning the grid by half a circle gives the same bits, so the copies agree exactly.
@@ -48,6 +49,24 @@ contains
             + min(0.0_dp, max(2 * before, 2 * after, (before + after) / 2))
   end function
 
+  ! The first and last columns in each row of `sea` that are not zero, for a block with margins of `w`.
+  subroutine find_sea(nx, ny, w, sea, first, last)
+    integer, intent(in) :: nx, ny, w
+    real(dp), intent(in) :: sea(1 - w:nx + w, 1 - w:ny + w)
+    integer, intent(out), dimension(1 - w:ny + w) :: first, last
+    integer :: i, j
+    do j = 1 - w, ny + w
+      do i = 1 - w, nx + w
+        if (sea(i, j) /= 0) exit
+      end do
+      first(j) = i
+      do i = nx + w, first(j), -1
+        if (sea(i, j) /= 0) exit
+      end do
+      last(j) = i
+    end do
+  end subroutine
+
   ! An ocean at rest, whose surface has the climate's temperature and whose depths are cold.
   subroutine initialise(nx, ny, nz, t, cells, dz)
     integer, intent(in) :: nx, ny, nz
@@ -78,16 +97,22 @@ contains
     real(dp), dimension(1 - h:nx + h, 1 - h:ny + h) :: pressure, head, vorticity, shear, across, along
     real(dp), dimension(nx, ny) :: stress_east, stress_north
     real(dp) :: half_weight, divergence, turning, force, coupling
-    integer :: i, j, k, below
+    integer :: i, j, k, below, first(1 - h:ny + h), last(1 - h:ny + h)
 
+    call find_sea(nx, ny, h, cells(:, :, LEVELS), first, last)
+    head = 0; vorticity = 0; shear = 0; across = 0; along = 0
     pressure = g * eta
     stress_east = east(1:nx, 1:ny, WIND); stress_north = north(1:nx, 1:ny, WIND)
     flow_east = 0; flow_north = 0
     do k = 1, nz
-      along = u(:, :, k) * east(:, :, LENGTH)
-      across = v(:, :, k) * north(:, :, LENGTH)
+      do j = -1, ny + 1
+        do i = first(j), min(nx + 1, last(j))
+          along(i, j) = u(i, j, k) * east(i, j, LENGTH)
+          across(i, j) = v(i, j, k) * north(i, j, LENGTH)
+        end do
+      end do
       do j = 0, ny + 1
-        do i = 0, nx + 1
+        do i = max(0, first(j)), min(nx + 1, last(j))
           half_weight = -buoyancy(t(i, j, k, TEMPERATURE), t(i, j, k, SALT)) * (dz(k) / 2)
           divergence = ((along(i, j) - along(i - 1, j)) + (across(i, j) - across(i, j - 1))) * cells(i, j, PER_AREA)
           head(i, j) = (pressure(i, j) + half_weight) - cells(i, j, VISCOSITY) * divergence &
@@ -102,7 +127,7 @@ contains
 
       ! This reaches into the margins, for the sake of v.
       do j = 1, ny + 1
-        do i = 0, nx
+        do i = max(0, first(j)), min(nx, last(j))
           turning = (cells(i, j, CORIOLIS) * (across(i, j) + across(i, j - 1)) &
                      + cells(i + 1, j, CORIOLIS) * (across(i + 1, j) + across(i + 1, j - 1))) &
                     + (vorticity(i, j) * (across(i, j) + across(i + 1, j)) &
@@ -114,7 +139,7 @@ contains
         end do
       end do
       do j = 1, ny
-        do i = 1, nx
+        do i = max(1, first(j)), min(nx, last(j))
           turning = (cells(i, j, CORIOLIS) * (along(i, j) + along(i - 1, j)) &
                      + cells(i, j + 1, CORIOLIS) * (along(i, j + 1) + along(i - 1, j + 1))) &
                     + (vorticity(i, j) * (along(i, j) + along(i, j + 1)) &
@@ -142,7 +167,7 @@ contains
       real(dp) :: beneath, stress
       do j = 1, ny
         !GCC$ ivdep
-        do i = 1, nx
+        do i = max(1, first(j)), min(nx, last(j))
           beneath = wet(k + 1, faces(i, j, LEVELS))
           stress = beneath * coupling * (speed(i, j, k) - speed(i, j, below)) + (1 - beneath) * drag * speed(i, j, k)
           speed(i, j, k) = speed(i, j, k) + dt / dz(k) * (stress_above(i, j) - stress) * wet(k, faces(i, j, LEVELS))
@@ -171,7 +196,8 @@ contains
     real(dp), intent(inout) :: rise(1 - wide:nx + wide, 1 - wide:ny + wide, 2)
     real(dp), intent(in) :: pivots(1 - wide:nx + wide, 1 - wide:ny + wide, 2)
     real(dp), intent(in), dimension(1 - wide:nx + wide, 1 - wide:ny + wide) :: inflow, gate_east, gate_north
-    integer :: reach
+    integer :: reach, first(1 - wide:ny + wide), last(1 - wide:ny + wide)
+    call find_sea(nx, ny, wide, pivots(:, :, PER_DIAGONAL), first, last)
     do reach = wide - 1, 1, -2
       call sweep(rise(:, :, 2), rise(:, :, 1), reach)
       call sweep(rise(:, :, 1), rise(:, :, 2), reach - 1)
@@ -186,7 +212,7 @@ contains
       real(dp) :: jacobi
       integer :: i, j
       do j = 1 - reach, ny + reach
-        do i = 1 - reach, nx + reach
+        do i = max(1 - reach, first(j)), min(nx + reach, last(j))
           jacobi = pivots(i, j, PER_DIAGONAL) * (inflow(i, j) &
                    + ((gate_east(i, j) * x(i + 1, j) + gate_east(i - 1, j) * x(i - 1, j)) &
                       + (gate_north(i, j) * x(i, j + 1) + gate_north(i, j - 1) * x(i, j - 1))))
@@ -216,12 +242,17 @@ contains
     real(dp), intent(in) :: rise(1 - wide:nx + wide, 1 - wide:ny + wide), dt
     real(dp), intent(in), dimension(1 - h:nx + h, 1 - h:ny + h, 6) :: east, north
     real(dp), dimension(nx, ny) :: push_east, push_north
-    integer :: k
+    integer :: i, j, k, first(1 - h:ny + h), last(1 - h:ny + h)
+    call find_sea(nx, ny, h, east(:, :, LENGTH), first, last)
     push_east = g * dt * (rise(1:nx, 1:ny) - rise(2:nx + 1, 1:ny)) * east(1:nx, 1:ny, PER_DISTANCE)
     push_north = g * dt * (rise(1:nx, 1:ny) - rise(1:nx, 2:ny + 1)) * north(1:nx, 1:ny, PER_DISTANCE)
     do k = 1, nz
-      u(1:nx, 1:ny, k) = u(1:nx, 1:ny, k) + push_east * wet(k, east(1:nx, 1:ny, LEVELS))
-      v(1:nx, 1:ny, k) = v(1:nx, 1:ny, k) + push_north * wet(k, north(1:nx, 1:ny, LEVELS))
+      do j = 1, ny
+        do i = max(1, first(j)), min(nx, last(j))
+          u(i, j, k) = u(i, j, k) + push_east(i, j) * wet(k, east(i, j, LEVELS))
+          v(i, j, k) = v(i, j, k) + push_north(i, j) * wet(k, north(i, j, LEVELS))
+        end do
+      end do
     end do
   end subroutine
 
@@ -236,19 +267,27 @@ contains
     ! Flows are volumes a second. `lift` is how far the water at the top of a cell rises in a step.
     real(dp), dimension(1 - h:nx + h, 1 - h:ny + h) :: flow_east, flow_north, slopes, flux_east, flux_north
     real(dp) :: lift(nx, ny), from_below(nx, ny, 2), upward, gain
-    integer :: i, j, k, n
+    integer :: i, j, k, n, first(1 - h:ny + h), last(1 - h:ny + h)
 
-    lift = 0; from_below = 0
+    call find_sea(nx, ny, h, cells(:, :, LEVELS), first, last)
+    flow_east = 0; flow_north = 0; slopes = 0; flux_east = 0; flux_north = 0; lift = 0; from_below = 0
     do k = nz, 1, -1
-      flow_east = u(:, :, k) * east(:, :, LENGTH) * dz(k)
-      flow_north = v(:, :, k) * north(:, :, LENGTH) * dz(k)
-      lift = lift - dt * cells(1:nx, 1:ny, PER_AREA) * ((flow_east(1:nx, 1:ny) - flow_east(0:nx - 1, 1:ny)) &
-                                                        + (flow_north(1:nx, 1:ny) - flow_north(1:nx, 0:ny - 1)))
+      do j = 0, ny
+        do i = max(0, first(j)), min(nx, last(j))
+          flow_east(i, j) = u(i, j, k) * east(i, j, LENGTH) * dz(k)
+          flow_north(i, j) = v(i, j, k) * north(i, j, LENGTH) * dz(k)
+        end do
+        if (j == 0) cycle
+        do i = max(1, first(j)), min(nx, last(j))
+          lift(i, j) = lift(i, j) - dt * cells(i, j, PER_AREA) &
+                       * ((flow_east(i, j) - flow_east(i - 1, j)) + (flow_north(i, j) - flow_north(i, j - 1)))
+        end do
+      end do
       do n = 1, 2
         call fluxes(flux_east, t(:, :, k, n), u(:, :, k), flow_east, east, 1, 0)
         call fluxes(flux_north, t(:, :, k, n), v(:, :, k), flow_north, north, 0, 1)
         do j = 1, ny
-          do i = 1, nx
+          do i = max(1, first(j)), min(nx, last(j))
             gain = from_below(i, j, n) - dt * cells(i, j, PER_AREA) &
                    * ((flux_east(i, j) - flux_east(i - 1, j)) + (flux_north(i, j) - flux_north(i, j - 1)))
             if (k > 1) then
@@ -275,13 +314,13 @@ contains
       real(dp) :: reach
       integer :: i, j
       do j = 1 - dj, ny + dj
-        do i = 1 - di, nx + di
+        do i = max(1 - di, first(j)), min(nx + di, last(j))
           slopes(i, j) = slope((tracer(i, j) - tracer(i - di, j - dj)) * wet(k, faces(i - di, j - dj, LEVELS)), &
                                (tracer(i + di, j + dj) - tracer(i, j)) * wet(k, faces(i, j, LEVELS)))
         end do
       end do
       do j = 1 - dj, ny
-        do i = 1 - di, nx
+        do i = max(1 - di, first(j)), min(nx, last(j))
           reach = (1 - abs(speed(i, j)) * dt * faces(i, j, PER_DISTANCE)) / 2
           flux(i, j) = max(flow(i, j), 0.0_dp) * (tracer(i, j) + reach * slopes(i, j)) &
                        + min(flow(i, j), 0.0_dp) * (tracer(i + di, j + dj) - reach * slopes(i + di, j + dj))
@@ -295,35 +334,43 @@ contains
     integer, intent(in) :: nx, ny, nz
     real(dp), intent(inout) :: t(1 - h:nx + h, 1 - h:ny + h, nz, 2)
     real(dp), intent(in) :: eta(1 - h:nx + h, 1 - h:ny + h), cells(1 - h:nx + h, 1 - h:ny + h, 5), dz(nz), dt
-    ! The tridiagonal system is solved for each level's change, which loses less to rounding.
-    real(dp) :: exchange(nx, 0:nz), ratio(nx, 0:nz), change(nx, 0:nz + 1, 2), per_pivot(nx), thickness(nx)
-    integer :: j, k, n
-
-    exchange = 0; ratio = 0; change = 0
+    integer :: j, first(1 - h:ny + h), last(1 - h:ny + h)
+    call find_sea(nx, ny, h, cells(:, :, LEVELS), first, last)
     do j = 1, ny
-      thickness = dz(1) + eta(1:nx, j)
-      t(1:nx, j, 1, TEMPERATURE) = t(1:nx, j, 1, TEMPERATURE) &
-        + dt * air_sea_exchange * (cells(1:nx, j, CLIMATE) - t(1:nx, j, 1, TEMPERATURE)) / thickness
+      call mix_row(max(1, first(j)), min(nx, last(j)))
+    end do
+
+  contains
+
+    ! The tridiagonal system is solved for each level's change, which loses less to rounding.
+    subroutine mix_row(a, b)
+      integer, intent(in) :: a, b
+      real(dp) :: exchange(a:b, 0:nz), ratio(a:b, 0:nz), change(a:b, 0:nz + 1, 2), per_pivot(a:b), thickness(a:b)
+      integer :: k, n
+      exchange(:, 0) = 0; exchange(:, nz) = 0; ratio(:, 0) = 0; change(:, 0, :) = 0; change(:, nz + 1, :) = 0
+      thickness = dz(1) + eta(a:b, j)
+      t(a:b, j, 1, TEMPERATURE) = t(a:b, j, 1, TEMPERATURE) &
+        + dt * air_sea_exchange * (cells(a:b, j, CLIMATE) - t(a:b, j, 1, TEMPERATURE)) / thickness
       do k = 1, nz - 1
-        exchange(:, k) = wet(k + 1, cells(1:nx, j, LEVELS)) * (dt / ((dz(k) + dz(k + 1)) / 2)) &
-          * merge(convection, diffusivity, buoyancy(t(1:nx, j, k, TEMPERATURE), t(1:nx, j, k, SALT)) &
-                                           < buoyancy(t(1:nx, j, k + 1, TEMPERATURE), t(1:nx, j, k + 1, SALT)))
+        exchange(:, k) = wet(k + 1, cells(a:b, j, LEVELS)) * (dt / ((dz(k) + dz(k + 1)) / 2)) &
+          * merge(convection, diffusivity, buoyancy(t(a:b, j, k, TEMPERATURE), t(a:b, j, k, SALT)) &
+                                           < buoyancy(t(a:b, j, k + 1, TEMPERATURE), t(a:b, j, k + 1, SALT)))
       end do
       do k = 1, nz
         if (k > 1) thickness = dz(k)
         per_pivot = 1 / (thickness + exchange(:, k) + exchange(:, k - 1) * (1 - ratio(:, k - 1)))
         ratio(:, k) = exchange(:, k) * per_pivot
         do n = 1, 2
-          change(:, k, n) = per_pivot * (exchange(:, k) * (t(1:nx, j, min(k + 1, nz), n) - t(1:nx, j, k, n)) &
-            + exchange(:, k - 1) * (t(1:nx, j, max(k - 1, 1), n) - t(1:nx, j, k, n) + change(:, k - 1, n)))
+          change(:, k, n) = per_pivot * (exchange(:, k) * (t(a:b, j, min(k + 1, nz), n) - t(a:b, j, k, n)) &
+            + exchange(:, k - 1) * (t(a:b, j, max(k - 1, 1), n) - t(a:b, j, k, n) + change(:, k - 1, n)))
         end do
       end do
       do n = 1, 2
         do k = nz, 1, -1
           change(:, k, n) = change(:, k, n) + ratio(:, k) * change(:, k + 1, n)
-          t(1:nx, j, k, n) = t(1:nx, j, k, n) + change(:, k, n)
+          t(a:b, j, k, n) = t(a:b, j, k, n) + change(:, k, n)
         end do
       end do
-    end do
+    end subroutine
   end subroutine
 end module
