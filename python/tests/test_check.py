@@ -434,6 +434,6 @@ def test_a_script_that_fails_or_launches_nothing_does_not_pass(check, script, co
 
 
 def test_the_ocean_passes_and_prints_once(tmp_path):
-    script, options = HERE / "../../examples/ocean/ocean.py", ("--degrees", 2, "--hours", 1)
+    script, options = HERE / "../../examples/ocean/ocean.py", ("--degrees", 2, "--hours", 4)
     out, _ = run("run", script, "--check", "--", *options, "--output", "o.zarr", cwd=tmp_path)
     assert out.count("digest") == 1 and "restarted run" in out and "No breach" in out

@@ -30,7 +30,7 @@ def test_ocean(cluster, tmp_path):
 
     expected, records = ocean("reference", "--reference")
     printed, same_records = ocean("cluster", "--cluster", cluster.folder)
-    assert printed == expected and "wave speed" in printed
+    assert printed == expected and "salt changed" in printed
     assert len(records.time) > 3 and records.identical(same_records)
 
 
