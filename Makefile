@@ -1,7 +1,7 @@
 STENCIL := target/release/stencil
 PYTHON_SOURCES := python testing/faults/src crates/dashboard/tests examples bench docs/site
 
-.PHONY: g++ gdb docs wheel test-wheel audit clean demo formats test test-quick debug-build lint test-rust test-planted test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools
+.PHONY: g++ gdb docs wheel test-wheel audit clean demo formats test test-quick debug-build lint test-rust test-planted test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools mpi
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
@@ -39,7 +39,7 @@ formats: toolchain
 test-rust: toolchain network-tools
 	cargo test --workspace --locked --no-fail-fast
 
-test-python: python gdb
+test-python: python gdb mpi
 	.venv/bin/ruff format --check $(PYTHON_SOURCES)
 	.venv/bin/ruff check $(PYTHON_SOURCES)
 	.venv/bin/mypy
@@ -49,7 +49,7 @@ test-python: python gdb
 
 # Runs the package's tests under another interpreter, as in `make test-python-under PYTHON=python3.13`.
 test-python-under: OTHER = target/venv-$(shell $(PYTHON) -c 'import sys; print(sys.implementation.cache_tag)')
-test-python-under: toolchain gfortran gdb
+test-python-under: toolchain gfortran gdb mpi
 	@test -n "$(PYTHON)" || { echo "Name the interpreter: make $@ PYTHON=python3.13"; exit 1; }
 	$(PYTHON) -m venv $(OTHER)
 	$(OTHER)/bin/pip install -q "pip>=25.1"
@@ -106,6 +106,11 @@ network-tools:
 gfortran g++ gdb:
 	@command -v $@ >/dev/null || { apt-get update -q && apt-get install -qy $@; } || \
 		{ echo "Install $@ first"; exit 1; }
+
+# The ocean example is compared with its MPI version.
+mpi:
+	@command -v mpif90 >/dev/null || { apt-get update -q && apt-get install -qy libopenmpi-dev openmpi-bin; } || \
+		{ echo "Install Open MPI first"; exit 1; }
 
 chromium:
 	@command -v chromium >/dev/null || command -v chromium-browser >/dev/null || \

@@ -30,7 +30,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-TRACERS = Path(__file__).parent / "python" / "tracers.py"
+SCRIPTS = {
+    name: Path(__file__).parent / "python" / f"{name}.py" for name in ("tracers", "global_ocean")
+}
 PARTITIONS_EACH = 20
 PORTS_A_MACHINE, PORTS_A_VERSION = 3, 1000
 START_TIMEOUT_S = 300
@@ -82,13 +84,13 @@ class Version:
         return b"--tiles" in subprocess.check_output(line, env=self.environment())
 
     def run_job(self, words, timeout=None):
-        """Runs `tracers` or a workload of `stencil bench`, and returns its report."""
+        """Runs one of `SCRIPTS` or a workload of `stencil bench`, and returns its report."""
         workload, *options = map(str, words)
-        if workload != "tracers":
+        if workload not in SCRIPTS:
             return self.output(self.command("bench", workload, *options, "--json"), timeout)[0]
         if not self.path.is_dir():
             raise subprocess.SubprocessError("this row needs the Python package")
-        return self.output([sys.executable, TRACERS, *options], timeout)[0]
+        return self.output([sys.executable, SCRIPTS[workload], *options], timeout)[0]
 
 
 def grid(tiles, aspect):
@@ -110,6 +112,11 @@ def land(tiles_each, tile_cells, *more):
         *["tracers", *grid(workers * tiles_each, 1.25), "--seed", seed],
         *["--tile-cells", round(tile_cells * math.sqrt(scale)), *more],
     ]
+
+
+def global_ocean(workers, seed, scale):
+    """The example's model has no seed, and one size for any number of workers."""
+    return ["global_ocean", "--degrees", 0.25 if scale >= 1 else 1]
 
 
 def ring(workers, seed, scale):
@@ -139,6 +146,7 @@ ROWS = {
     "land-auto": Row(land(20, 96, "--tiles", "auto"), 1000, "step_ms", (), 0.2, "land"),
     # About 20 of each worker's 24 tiles hold some sea, and each of those takes 124 MiB.
     "land-full": Row(land(24, 200), 600, "step_ms", warmup_share=2 / 3),
+    "global": Row(global_ocean, 600, "years_a_day", EVERY_20_S),
     "rate": Row(ring, 1000, "tasks_per_s"),
 }
 
@@ -346,7 +354,7 @@ def summary(row, runs, baseline):
     pairs = zip(runs, figures, strict=True)
     ratios = [figure / bases[run["seed"]] for run, figure in pairs if run["seed"] in bases]
     note = ""
-    if row.figure == "goodput":
+    if row.figure in ("goodput", "years_a_day"):
         saves = (sum(e["event"] == "checkpoint_saved" for e in run["events"]) for run in runs)
         note = "saves " + " ".join(map(str, saves))
     if row.figure == "step_ms":

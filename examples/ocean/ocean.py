@@ -58,6 +58,7 @@ def main():
     )
     parser.add_argument("--hours", type=float, default=0)
     parser.add_argument("--tiles", type=int, nargs=2, help="rows and columns; automatic by default")
+    parser.add_argument("--checkpoint-every", type=float, metavar="SECONDS")
     parser.add_argument("--output", help="a Zarr store to write")
     parser.add_argument("--records", type=int, default=10, help="about how many it should hold")
     parser.add_argument("--picture", help="a picture to draw from the output")
@@ -66,7 +67,7 @@ def main():
         parser.error("--picture needs --output")
 
     world = World(args.degrees, args.levels)
-    with stencil.Job() as job:
+    with stencil.Job(checkpoint_every=args.checkpoint_every) as job:
         store = simulate(job, world, args)
     if args.picture:
         from picture import draw

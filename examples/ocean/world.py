@@ -16,7 +16,7 @@ SOUTH, JOIN, POLE_LONGITUDE = -78, 66, 80
 DEPTH = 4500
 HALO, WIDE_HALO = 2, 4
 """As `h` and `wide` in physics.f90."""
-EXCHANGES_A_ROUND, ROUNDS_MAX, TOLERANCE = 4, 200, 1e-6
+EXCHANGES_A_ROUND, ROUNDS_MAX, TOLERANCE = 8, 100, 1e-6
 """The solver stops after a round whose last sweep has moved the surface by under a micrometre."""
 FLAGS = ["-fno-trapping-math"]
 """This lets gfortran vectorise loops with a `merge` in them. It changes no result."""
