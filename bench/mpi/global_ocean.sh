@@ -6,7 +6,8 @@
 set -euo pipefail
 job=$(dirname "$0")/../python/global_ocean.py
 cores=$(nproc) turns=${1:-3} sizes=("${@:2}")
-[ ${#sizes[@]} -gt 0 ] || sizes=(1:1100 0.5:500 0.25:200)
+[ ${#sizes[@]} -gt 0 ] || sizes=(1:300 0.5:150 0.25:100)
+export OMPI_MCA_hwloc_base_binding_policy=core
 cluster=$(mktemp -d)/cluster
 trap 'stencil down --cluster "$cluster" >/dev/null; rm -r "$(dirname "$cluster")"' EXIT
 stencil up --cluster "$cluster" --machines 1 --cores "$cores" >/dev/null 2>&1

@@ -84,7 +84,8 @@ contains
   end subroutine
 
   ! Steps u and v by every force but the change in the surface's slope, and sums their flows over depth.
-  ! v turns with the new u, which keeps the Coriolis terms stable. Momentum is not advected vertically.
+  ! v turns with the new u, which keeps the Coriolis terms stable. Fast water is more viscous, which
+  ! keeps the forward step of advection stable. Momentum is not advected vertically.
   subroutine accelerate(nx, ny, nz, u, v, flow_east, flow_north, t, eta, cells, east, north, corners, dz, dt)
     integer, intent(in) :: nx, ny, nz
     real(dp), intent(inout), dimension(1 - h:nx + h, 1 - h:ny + h, nz) :: u, v
@@ -96,7 +97,7 @@ contains
     ! `head` is the pressure plus the kinetic energy, less the viscous stress of divergence.
     real(dp), dimension(1 - h:nx + h, 1 - h:ny + h) :: pressure, head, vorticity, shear, across, along
     real(dp), dimension(nx, ny) :: stress_east, stress_north
-    real(dp) :: half_weight, divergence, turning, force, coupling
+    real(dp) :: half_weight, energy, divergence, turning, force, coupling
     integer :: i, j, k, below, first(1 - h:ny + h), last(1 - h:ny + h)
 
     call find_sea(nx, ny, h, cells(:, :, LEVELS), first, last)
@@ -115,13 +116,14 @@ contains
         do i = max(0, first(j)), min(nx + 1, last(j))
           half_weight = -buoyancy(t(i, j, k, TEMPERATURE), t(i, j, k, SALT)) * (dz(k) / 2)
           divergence = ((along(i, j) - along(i - 1, j)) + (across(i, j) - across(i, j - 1))) * cells(i, j, PER_AREA)
-          head(i, j) = (pressure(i, j) + half_weight) - cells(i, j, VISCOSITY) * divergence &
-                       + ((u(i, j, k)**2 + u(i - 1, j, k)**2) + (v(i, j, k)**2 + v(i, j - 1, k)**2)) / 4
+          energy = ((u(i, j, k)**2 + u(i - 1, j, k)**2) + (v(i, j, k)**2 + v(i, j - 1, k)**2)) / 4
+          head(i, j) = (pressure(i, j) + half_weight) + energy - (cells(i, j, VISCOSITY) + 2 * dt * energy) * divergence
           pressure(i, j) = pressure(i, j) + 2 * half_weight
           vorticity(i, j) = wet(k, corners(i, j, LEVELS)) * corners(i, j, PER_AREA) * ( &
             (v(i + 1, j, k) * north(i + 1, j, DISTANCE) - v(i, j, k) * north(i, j, DISTANCE)) &
             - (u(i, j + 1, k) * east(i, j + 1, DISTANCE) - u(i, j, k) * east(i, j, DISTANCE)))
-          shear(i, j) = corners(i, j, VISCOSITY) * vorticity(i, j)
+          energy = ((u(i, j, k)**2 + u(i, j + 1, k)**2) + (v(i, j, k)**2 + v(i + 1, j, k)**2)) / 4
+          shear(i, j) = (corners(i, j, VISCOSITY) + 2 * dt * energy) * vorticity(i, j)
         end do
       end do
 

@@ -3,7 +3,7 @@
 import matplotlib.pyplot as plt
 import numpy as np
 import xarray
-from world import JOIN, POLE_LONGITUDE, locate
+from world import JOIN, POLE_LONGITUDE, SOUTH, locate
 
 LAND = "#d8d2c4"
 
@@ -11,19 +11,19 @@ LAND = "#d8d2c4"
 def draw(store, degrees, picture):
     record = xarray.open_zarr(store, chunks=None).isel(time=-1).load()
     latitude, longitude = locate(degrees, 1)
-    figure = plt.figure(figsize=(12, 4.3), layout="constrained")
-    world, arctic = figure.subplots(1, 2, width_ratios=(2.45, 1))
+    figure = plt.figure(figsize=(12, 4.5), layout="constrained")
+    world, arctic = figure.subplots(1, 2, width_ratios=(2.5, 1))
     figure.suptitle(
         f"The ocean example at {degrees:g}°, {float(record.time) / 86400:.0f} days after rest"
     )
 
     # South of the join, the grid's rows and columns are parallels and meridians.
-    rows = np.count_nonzero(latitude[:, 0] <= JOIN + 1e-9) - 1
+    rows = round((JOIN - SOUTH) / degrees)
     shift = round((POLE_LONGITUDE - 20) / degrees)
     speed = np.roll(record.speed.values[:rows], shift, axis=1)
     colours = plt.get_cmap("magma").with_extremes(bad=LAND)
-    extent = 20, 380, latitude[0, 0], JOIN
-    image = world.imshow(speed, colours, origin="lower", extent=extent, vmin=0, vmax=0.6)
+    extent = 20, 380, SOUTH, JOIN
+    image = world.imshow(speed, colours, origin="lower", extent=extent, vmin=0, vmax=0.8)
     world.set_xticks(range(60, 361, 60), ["60°E", "120°E", "180°", "120°W", "60°W", "0°"])
     world.set_yticks(range(-60, 61, 30), ["60°S", "30°S", "0°", "30°N", "60°N"])
     bar = {"location": "bottom", "shrink": 0.6, "aspect": 30}
