@@ -1,5 +1,6 @@
 ! Stencil's side of physics.f90: each kernel picks up the arguments of its launch, and passes them on.
 ! Fields come with their margins, so they are the contiguous arrays that those routines declare.
+! Declare a pointer `contiguous` only if its field is launched with halo() or padded().
 module kernels
   use stencil
   use physics

@@ -1,6 +1,5 @@
 """The ocean on Stencil: its fields, and one time step. mpi_ocean.f90 does the same with MPI."""
 
-from functools import partial
 from pathlib import Path
 
 from world import EXCHANGES_A_ROUND, FLAGS, HALO, ROUNDS_MAX, TOLERANCE, WIDE_HALO
@@ -21,26 +20,32 @@ class Model:
         options = {"periodic": (False, True), "fold": "F", "mask": world.sea, "dims": ("y", "x")}
         self.grid = grid = job.grid(world.sea.shape, tiles, halo=WIDE_HALO, **options)
 
-        def field(name, *axes, halo=HALO, **options):
+        def field(name, *axes, initial=None, halo=HALO, **options):
             """A field whose leading `axes` are not split. In Fortran they come last."""
-            given = getattr(world, name, None)
-            return grid.field(name, given, dims=(*axes, "y", "x"), halo=halo, **options)
+            return grid.field(name, initial, dims=(*axes, "y", "x"), halo=halo, **options)
+
+        def constant(name, *axes, **options):
+            return field(name, *axes, initial=getattr(world, name), **options)
 
         levels = len(world.dz)
         self.t = field("t", "tracer", "z", extra=(2, levels))
         self.u = field("u", "z", extra=(levels,), point="U", vector=True)
         self.v = field("v", "z", extra=(levels,), point="V", vector=True)
         self.eta = field("eta")
-        self.cells, self.corners = field("cells", "item"), field("corners", "few", point="F")
-        self.east, self.north = field("east", "face", point="U"), field("north", "face", point="V")
+        self.cells = constant("cells", "cell_item")
+        self.east = constant("east", "face_item", point="U")
+        self.north = constant("north", "face_item", point="V")
+        self.corners = constant("corners", "corner_item", point="F")
+        self.matrix = (
+            constant("pivots", "pair", halo=WIDE_HALO),
+            constant("gate_east", point="U", halo=WIDE_HALO),
+            constant("gate_north", point="V", halo=WIDE_HALO),
+        )
         # Each step makes the scratch fields afresh, so checkpoints need not hold them.
         self.flow_east = field("flow_east", point="U", vector=True, scratch=True)
         self.flow_north = field("flow_north", point="V", vector=True, scratch=True)
-        wide = partial(field, halo=WIDE_HALO)
-        self.inflow = wide("inflow", scratch=True)
-        self.rise = wide("rise", "pair", extra=(2,), scratch=True)
-        gates = wide("gate_east", point="U"), wide("gate_north", point="V")
-        self.matrix = wide("pivots", "pair"), *gates
+        self.inflow = field("inflow", halo=WIDE_HALO, scratch=True)
+        self.rise = field("rise", "pair", extra=(2,), halo=WIDE_HALO, scratch=True)
         self.solver_rounds = job.variable(0)
         job.launch(kernels.start, write(padded(self.t)), halo(self.cells), self.dz)
 
