@@ -31,14 +31,14 @@ impl Placement {
                 patches.entry(owner).or_default().departures.push((partition, None));
             }
             let added: BTreeSet<_> = edit.add.iter().copied().collect();
-            if !self.owners.is_empty() {
+            if self.owners.len() > 0 {
                 relinked.extend(added.iter().flat_map(|&new| neighbours(structure, new)));
             }
             relinked.retain(|partition| !added.contains(partition));
             self.place(structure, &added);
             for partition in added {
                 let arrival = self.arrival(structure, partition, None);
-                patches.entry(self.owners[&partition]).or_default().arrivals.push(arrival);
+                patches.entry(self.owners[partition]).or_default().arrivals.push(arrival);
             }
         }
         for partition in relinked {
@@ -55,7 +55,7 @@ impl Placement {
         if orphans.is_empty() {
             return;
         }
-        let plan = if self.owners.is_empty() {
+        let plan = if self.owners.len() == 0 {
             let ranks = self.ranks().map(|rank| (rank, self.capacity(rank))).collect();
             lay_out(structure, &ranks, self.is_scattered)
         } else {

@@ -8,6 +8,7 @@ mod error;
 mod follow;
 mod graph;
 mod layout;
+mod owners;
 mod placement;
 mod plan;
 mod rearrange;

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use stencil_model::{PartitionId, SetId, Structure};
 
+use crate::owners::Owners;
 use crate::tree::Tree;
 use crate::{Arrival, Epoch, Move, RankId, Routes, SharePatch};
 
@@ -49,24 +49,13 @@ pub type Patches = BTreeMap<RankId, SharePatch>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     pub(crate) epoch: Epoch,
-    /// Patches look this up for every link. Nothing may depend on its order, which differs between a
-    /// controller that built it and one that read it from a snapshot.
-    #[serde(serialize_with = "in_order")]
-    pub(crate) owners: FxHashMap<PartitionId, RankId>,
+    pub(crate) owners: Owners,
     pub(crate) ranks: BTreeMap<RankId, Rank>,
     /// Ranks by the level that one more partition would bring them to.
     pub(crate) by_level: BTreeSet<(u64, RankId)>,
     pub(crate) cores: u64,
     pub(crate) tree: Tree,
     pub(crate) is_scattered: bool,
-}
-
-/// Equal placements must be encoded alike.
-fn in_order<S: Serializer>(
-    map: &FxHashMap<PartitionId, RankId>,
-    out: S,
-) -> Result<S::Ok, S::Error> {
-    BTreeMap::from_iter(map).serialize(out)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,7 +97,7 @@ impl Placement {
 
     /// Who holds `partition`, if it is in the job.
     pub fn owner(&self, partition: PartitionId) -> Option<RankId> {
-        self.owners.get(&partition).copied()
+        self.owners.get(partition).copied()
     }
 
     /// The ranks, in ascending order.
@@ -158,12 +147,12 @@ impl Placement {
 
     pub(crate) fn routes(&self, structure: &Structure, partition: PartitionId) -> Routes {
         // The structure's partitions are the ones placed here, and ours are quicker to look up.
-        let exists = |tile| self.owners.contains_key(&tile);
+        let exists = |tile| self.owners.get(tile).is_some();
         let links = structure.topologies().map(|t| structure.links_among(partition, t, exists));
         let links: Vec<_> = links.collect();
         let owners = links
             .iter()
-            .map(|links| links.iter().map(|link| self.owners[&link.neighbour]).collect())
+            .map(|links| links.iter().map(|link| self.owners[link.neighbour]).collect())
             .collect();
         let nearby = || links.iter().flatten().map(|link| link.neighbour).chain([partition]);
         let sets = (0..).map(SetId).zip(structure.sets());
@@ -183,7 +172,8 @@ impl Placement {
 
     /// Makes `moves`, and returns who had each partition.
     pub(crate) fn assign_all(&mut self, moves: &[Move]) -> Vec<Option<RankId>> {
-        let sources: Vec<_> = moves.iter().map(|m| self.owners.insert(m.partition, m.to)).collect();
+        let sources: Vec<_> =
+            moves.iter().map(|m| self.owners.replace(m.partition, Some(m.to))).collect();
         let losses =
             moves.iter().zip(&sources).filter_map(|(m, from)| Some(((*from)?, false, m.partition)));
         let mut changes: Vec<_> =
@@ -202,7 +192,7 @@ impl Placement {
     /// Forgets `partition`, and returns who had it.
     pub(crate) fn unassign(&mut self, partition: PartitionId) -> Option<RankId> {
         self.owners
-            .remove(&partition)
+            .replace(partition, None)
             .inspect(|&from| self.update(from, |rank| rank.lose(partition)))
     }
 

@@ -20,7 +20,12 @@ impl Placement {
         fresh: &Ranks,
     ) -> Result<Patches, PlacementError> {
         self.check_ranks(lost, fresh)?;
-        let undone = self.owners.keys().copied().filter(|p| !structure.partitions().contains(p));
+        let undone = self
+            .ranks
+            .values()
+            .flat_map(|rank| &rank.partitions)
+            .copied()
+            .filter(|p| !structure.partitions().contains(p));
         for partition in undone.collect::<Vec<_>>() {
             self.unassign(partition);
         }

@@ -87,7 +87,7 @@ impl Draft<'_> {
             else {
                 return;
             };
-            let from = placement.owners[&partition];
+            let from = placement.owners[partition];
             match levy.dues.remove(&from) {
                 Some(1) => {}
                 Some(due) => drop(levy.dues.insert(from, due - 1)),
