@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use stencil_model::{FieldId, KernelSource, PartitionId, Structure};
+use stencil_model::{CHECKSUM_KERNEL, FieldId, KernelSource, PartitionId, Structure};
 
 use crate::graph::{Graph, neighbours};
 
@@ -33,10 +33,12 @@ pub fn is_worth_scattering(structure: &Structure, ranks: usize, round_trip_us: u
         Some(schema.stored_bytes(field, partition)? - interior)
     };
     let largest = (0..schema.fields.len() as u32).map(FieldId).filter_map(halo_bytes).max();
+    // Stencil adds the checksum kernel itself, at a fetch.
+    let mut kernels = schema.kernels.iter().filter(|kernel| kernel.name != CHECKSUM_KERNEL);
     round_trip_us <= SCATTER_ROUND_TRIP_US_MAX
         && largest.unwrap_or(0) <= SCATTER_HALO_BYTES_MAX
         && partitions.len() >= SCATTER_PARTITIONS_MIN * ranks
-        && schema.kernels.iter().all(|kernel| matches!(kernel.source, KernelSource::Python(_)))
+        && kernels.all(|kernel| matches!(kernel.source, KernelSource::Python(_)))
 }
 
 /// A weight for each vertex, or `None` if they are all expected to cost the same.
