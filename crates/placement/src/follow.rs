@@ -31,7 +31,7 @@ impl Placement {
                 patches.entry(owner).or_default().departures.push((partition, None));
             }
             let added: BTreeSet<_> = edit.add.iter().copied().collect();
-            if self.owners.len() > 0 {
+            if !self.owners.is_empty() {
                 relinked.extend(added.iter().flat_map(|&new| neighbours(structure, new)));
             }
             relinked.retain(|partition| !added.contains(partition));
@@ -55,7 +55,7 @@ impl Placement {
         if orphans.is_empty() {
             return;
         }
-        let plan = if self.owners.len() == 0 {
+        let plan = if self.owners.is_empty() {
             let ranks = self.ranks().map(|rank| (rank, self.capacity(rank))).collect();
             lay_out(structure, &ranks, self.is_scattered)
         } else {

@@ -24,6 +24,10 @@ impl Owners {
         self.len
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
     pub fn get(&self, PartitionId(id): PartitionId) -> Option<&RankId> {
         self.pages.get(&(id / PAGE_IDS))?[(id % PAGE_IDS) as usize].as_ref()
     }
