@@ -2,7 +2,7 @@
 
 **The problem.** These parts had 20,600 lines, and we hoped to remove 1,500 of them without a loss to users: by using libraries, and by
 deleting what was built twice or had been made redundant by [the kernel contract](kernel-contract.md). The guess was too high. We found
-about 700, of which 230 only moved to the tests.
+about 700, of which 216 only moved to the tests.
 
 ## What went
 

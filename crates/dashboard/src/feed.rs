@@ -1,4 +1,5 @@
-//! What the cluster last said, asked afresh when it is wanted and has grown old.
+//! Caches the cluster's answers. An answer is asked for again only when it is needed and has grown
+//! old.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -10,19 +11,21 @@ use stencil_client::protocol::status::{Event, EventKind};
 use stencil_client::protocol::status_snapshot::{Map, StatusSnapshot};
 use stencil_client::{Cluster, Status};
 
-/// A little under the second that a page waits between its looks.
+/// A page asks once a second. This is a little less, so that each request gets a fresh answer.
 const STATUS_SNAPSHOT_AGE_MAX: Duration = Duration::from_millis(900);
-/// A status lists every process, and a question goes to every worker that lags.
+/// Costly answers are kept for longer: the status lists every process, and `why` asks every worker
+/// that lags.
 const COSTLY_AGE_MAX: Duration = Duration::from_millis(2500);
 const TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_POINTS_MAX: usize = 1024;
 const EVENTS_MAX: usize = 500;
 
-/// Its methods block, and those who want the same thing share one request.
+/// The cached answers of one cluster. Its methods block, and callers who want the same answer share
+/// one request.
 pub(crate) struct Feed {
     cluster: Cluster,
     status: Mutex<Cached<Status>>,
-    /// For the jobs in the status, by name.
+    /// The cached answers about each job in the status, by the job's name.
     jobs: Mutex<BTreeMap<String, Arc<JobFeed>>>,
 }
 
@@ -32,7 +35,7 @@ struct JobFeed {
     why: Mutex<Cached<String>>,
 }
 
-/// The last answer, which is kept through failures.
+/// The last answer. It is kept when a later request fails.
 pub(crate) struct Cached<T> {
     pub value: Option<T>,
     /// Why the last request failed, if it did.
@@ -40,18 +43,19 @@ pub(crate) struct Cached<T> {
     asked: Option<Instant>,
 }
 
-/// A job's status snapshots, added up.
+/// All that a job's status snapshots have said so far. Each holds only what is new since the last.
 pub(crate) struct Record {
     pub latest: StatusSnapshot,
     pub map: Map,
     pub loads: HashMap<PartitionId, u64>,
-    /// Times in milliseconds and iterations, evenly thinned. The last is the latest commit.
+    /// Pairs of a time in milliseconds and the iteration committed then. They are thinned evenly,
+    /// but the latest commit is always last.
     pub progress: Vec<(u64, u64)>,
     progress_gap_ms: u64,
     /// The iteration of the export that the job began from. Progress starts there, since the jump
     /// to it is no measure of speed.
     imported: u64,
-    /// The latest, other than commits.
+    /// The latest events, other than commits.
     pub events: VecDeque<Event>,
 }
 
@@ -173,7 +177,8 @@ impl Record {
             self.progress.push((event.time_ms, event.iteration.0));
         } else if event.kind != EventKind::Committed {
             if self.events.len() == EVENTS_MAX {
-                // A month of checkpoints must not push out the one recovery.
+                // Routine events are dropped first, so that a month of checkpoints does not push
+                // out a recovery.
                 let is_routine = |event: &Event| {
                     matches!(
                         event.kind,

@@ -1,4 +1,4 @@
-//! Decides who may look.
+//! Decides which requests are served, and adds security headers to every response.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -8,13 +8,15 @@ use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
-/// Names come from users, so the page may run and fetch nothing but its own.
+/// The page shows names that users chose. In case one of them becomes markup, it may load and run
+/// only what this server sends.
 const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'";
 
 pub(crate) struct Gate {
-    /// Hashes compare in constant time.
+    /// The token is kept as a hash, because hashes are compared in constant time.
     token: Option<blake3::Hash>,
-    /// Cookies ignore ports, so its name holds ours.
+    /// The cookie's name. It includes our port, because browsers share cookies among all ports of a
+    /// host.
     cookie: String,
 }
 
@@ -24,11 +26,12 @@ impl Gate {
         Self { token, cookie: format!("stencil{port}=") }
     }
 
-    /// The answer to a request that is not to be served as it is.
+    /// The refusal or the redirection for a request, or `None` if the request is to be served.
     fn stop(&self, request: &Request) -> Option<Response> {
         let header = |name| request.headers().get(name).and_then(|v| v.to_str().ok()).unwrap_or("");
         let Some(token) = self.token else {
-            // Or else any site could reach us through a name of its own for 127.0.0.1.
+            // Without this check of the host, any web site could read the dashboard by pointing a
+            // name of its own at 127.0.0.1.
             let why = "Open this as localhost, or give `stencil dashboard` a --token-file.\n";
             let is_local = is_loopback(header(header::HOST));
             return (!is_local).then(|| (StatusCode::FORBIDDEN, why).into_response());

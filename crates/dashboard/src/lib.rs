@@ -23,7 +23,8 @@ use tokio::sync::Semaphore;
 const CONNECTIONS_MAX: usize = 256;
 /// A connection that sends no request for this long is closed.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// So is one that is this old, in case it never reads. Browsers just open another.
+/// A connection is closed at this age, in case its client never reads. A browser then opens
+/// another.
 const CONNECTION_AGE_MAX: Duration = Duration::from_secs(120);
 const REQUEST_BYTES_MAX: usize = 32 << 10;
 

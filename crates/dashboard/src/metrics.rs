@@ -36,7 +36,7 @@ const OF_JOBS: [(&str, &str, MetricType, OfJob); 9] = [
 #[derive(Debug)]
 struct Scrape(Status);
 
-/// An unreachable cluster has the default status.
+/// The metrics as text. For a cluster that cannot be reached, pass the default status.
 pub(crate) fn render(status: Status) -> Result<String, Error> {
     let (mut registry, mut out) = (Registry::with_prefix("stencil"), String::new());
     registry.register_collector(Box::new(Scrape(status)));
@@ -56,7 +56,7 @@ impl Collector for Scrape {
 
 impl Scrape {
     fn of_jobs(&self, out: &mut DescriptorEncoder) -> Result<(), Error> {
-        // Of jobs that share a name, the last.
+        // If several jobs have had one name, only the latest is reported.
         let jobs: BTreeMap<_, _> = self.0.jobs.iter().map(|job| (&job.name, job)).collect();
         let labels = |job: &JobStatus, more: Option<(&'static str, &str)>| -> Labels {
             [("name", job.name.clone())]
@@ -89,7 +89,8 @@ impl Scrape {
             let parts = job.traffic.core_time.parts();
             parts.map(|(part, us)| (labels(job, Some(("use", part))), us as f64 / 1e6))
         });
-        // The last second is an estimate, so a use can fall a little, which a counter may not.
+        // These are gauges, and not counters, because the last second is an estimate, and so a
+        // total can fall a little.
         family(out, "job_core_seconds", "Core-time held so far, by use", Gauge, times)
     }
 }

@@ -62,7 +62,8 @@ fn scrape(feed: &Feed) -> Option<Response> {
     Some(([(header::CONTENT_TYPE, METRICS)], text).into_response())
 }
 
-/// The feed blocks, so it gets a thread. Each connection uses one at a time.
+/// Runs `look` on another thread, because the feed blocks. A connection occupies at most one such
+/// thread.
 async fn answer<R: IntoResponse>(
     feed: Arc<Feed>,
     look: impl FnOnce(&Feed) -> Option<R> + Send + 'static,

@@ -1,4 +1,4 @@
-//! What the page is sent.
+//! Turns cached answers into the JSON that the page is sent.
 
 use serde_json::{Value, json};
 use stencil_client::Status;
@@ -43,7 +43,7 @@ pub(crate) fn job(cached: &Cached<Record>) -> Value {
         let Event { time_ms, iteration, ref kind, .. } = *event;
         json!({ "time": time_ms, "iteration": iteration, "kind": group(kind), "text": words::event(kind) })
     };
-    // An ended job has no allocation, but its map is still worth a look.
+    // This is empty for a job that has ended, which holds no workers. Its map is still shown.
     let busy = job
         .workers
         .iter()
@@ -92,7 +92,7 @@ fn parts(time: CoreTime) -> Value {
     time.parts().into_iter().collect()
 }
 
-/// The lane of the timeline.
+/// The lane of the timeline in which an event of this kind is drawn.
 fn group(kind: &EventKind) -> &'static str {
     use EventKind::*;
     match kind {

@@ -4,14 +4,15 @@ use std::fs::read_to_string;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-/// The control group's own count if there is one, since the machine's rises with any job's kill.
+/// The file that counts the kills. The control group's is preferred, because the machine's also
+/// counts those of unrelated programs.
 static COUNTER: LazyLock<PathBuf> = LazyLock::new(|| {
     let counters = crate::cgroup::own_files(&["memory.events", "memory.oom_control"]);
     let own = counters.into_iter().find(|file| read(file).is_some());
     own.unwrap_or_else(|| "/proc/vmstat".into())
 });
 
-/// How many there have been, if Linux says.
+/// How many processes have been killed for lack of memory, if Linux says.
 pub fn kills() -> Option<u64> {
     read(&COUNTER)
 }

@@ -12,7 +12,7 @@ const FATAL: [c_int; 5] = [libc::SIGKILL, libc::SIGTERM, libc::SIGINT, libc::SIG
 /// The `si_code` of a SIGSYS that a filter raised.
 const SYS_SECCOMP: c_int = 1;
 
-/// Sets the wire for the calling thread, and the threads and processes that it starts.
+/// Installs the filter for the calling thread, and for the threads and processes that it starts.
 #[allow(unsafe_code)]
 pub fn arm() -> io::Result<()> {
     let mut filter = filter();
@@ -33,13 +33,14 @@ pub fn arm() -> io::Result<()> {
     Ok(())
 }
 
-/// The signal that the thread was about to send, if the wire raised this one.
+/// If the filter raised this SIGSYS, the signal that the thread was about to send.
 pub fn tripped(info: &libc::siginfo_t) -> Option<c_int> {
     let is_ours = info.si_signo == libc::SIGSYS && info.si_code == SYS_SECCOMP;
     Some(info.si_errno).filter(|signal| is_ours && FATAL.contains(signal))
 }
 
-/// Sends this process a signal by a call that the wire lets through. Safe in a signal handler.
+/// Sends this process a signal by a call that the filter lets through. It is safe in a signal
+/// handler.
 #[allow(unsafe_code)]
 pub fn send_anyway(signal: c_int) {
     // SAFETY: both calls are async-signal-safe, and the value is never read as a pointer.
@@ -48,7 +49,8 @@ pub fn send_anyway(signal: c_int) {
     };
 }
 
-/// For other calls it reads only their number, so Linux allows those without running it.
+/// The filter's program. For calls that send no signal it reads only the call's number, which lets
+/// Linux allow them without running it.
 fn filter() -> Vec<sock_filter> {
     let (process, thread) = (std::process::id(), rustix::thread::gettid().as_raw_pid() as u32);
     // Each call, its first argument, and which of its arguments is the signal.

@@ -21,7 +21,8 @@ const LINE: usize = size_of::<Line>();
 /// (`journal/real-kernels.md`). So a thread's successive buffers begin at different lines of a page.
 fn stagger(len: usize) -> usize {
     const STAGGERED_BYTES_MIN: usize = 32 << 10;
-    // The period is prime, so every nth buffer differs too, as a partition's fields do in a restore.
+    // The period is prime, so buffers that are made at regular intervals also begin at different
+    // lines. A restore makes one partition's fields in that way.
     const PERIOD: usize = 61;
     const STRIDE: usize = 5;
     thread_local!(static LINES: Cell<usize> = const { Cell::new(0) });
@@ -33,11 +34,12 @@ fn stagger(len: usize) -> usize {
 
 /// Memory, aligned to 64 bytes, that another process can see too.
 pub trait SharedMemory: Send + Sync {
-    /// All of it.
+    /// Its bytes.
     fn bytes(&self) -> &[u8];
-    /// All of it, to change.
+    /// Its bytes, to be changed.
     fn bytes_mut(&mut self) -> &mut [u8];
-    /// At least `len` other bytes of the same kind, unless there is no room.
+    /// Allocates another block of this kind of memory, of at least `len` bytes, unless there is no
+    /// room.
     fn another(&self, len: usize) -> Option<Box<dyn SharedMemory>>;
 }
 

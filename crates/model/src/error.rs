@@ -133,7 +133,8 @@ pub struct KernelError {
 }
 
 impl KernelError {
-    /// Room for a long traceback. The text goes into the controllers' log, and into every status.
+    /// The limit on a message. It leaves room for a long traceback, but the text goes into the
+    /// controllers' log and into every status.
     const BYTES_MAX: usize = 64 << 10;
 
     /// The kernel must run elsewhere, because this machine differs from the driver's in `what`.
@@ -141,7 +142,7 @@ impl KernelError {
         Self { message: what, is_machine_unlike: true }
     }
 
-    /// The job's failure, if this happened at `place`.
+    /// The failure of a job in which this error happened at `place`.
     pub fn at(self, place: Place) -> Failure {
         match self.is_machine_unlike {
             true => Failure::UnlikeMachines { place, difference: self.message },

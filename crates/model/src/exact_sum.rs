@@ -107,7 +107,7 @@ fn round_magnitude(digits: &[i64; DIGITS]) -> f64 {
     f64::from_bits(((shift << FRACTION_BITS) + mantissa).min(f64::INFINITY.to_bits()))
 }
 
-/// The digits in use, for the wire.
+/// The form in which a sum is sent, which has only the digits that are in use.
 #[derive(Serialize, Deserialize)]
 struct Packed {
     low: usize,

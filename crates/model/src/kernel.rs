@@ -35,13 +35,13 @@ pub struct Task<'a> {
     pub writes: &'a mut [Buffer],
     /// For each channel, a halo from each neighbour that this partition reads, in key order.
     pub halos: &'a [Vec<Halo>],
-    /// Takes its contributions.
+    /// The reductions that it contributes to.
     pub reductions: &'a mut [Accumulator],
     /// The partition's links in every topology, by [`TopologyId`](crate::TopologyId).
     pub links: &'a [Vec<Link>],
-    /// Says which fields these are.
+    /// The launch, which says which fields these are.
     pub launch: &'a Launch,
-    /// Says what shape they have.
+    /// The job's schema, which says what shape the fields have.
     pub schema: &'a Schema,
 }
 

@@ -19,7 +19,7 @@ pub struct Link {
 }
 
 impl Link {
-    /// What tells this link from the partition's others.
+    /// The key that tells this link apart from the partition's other links.
     pub fn key(&self) -> (Side, PartitionId) {
         (self.side, self.neighbour)
     }

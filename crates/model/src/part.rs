@@ -115,9 +115,9 @@ pub struct RectangleChecks {
 impl RectangleChecks {
     /// A check costs a little more than the task, so this bounds the loss to about 0.1%.
     const INTERVAL_MAX: u64 = 1024;
-    /// A check covers at least this many tiles, or all of them,
+    /// A check covers at least this many tiles, or all of them if there are fewer.
     const TILES_MIN: u32 = 64;
-    /// and at least one tile in this many.
+    /// A check also covers at least one tile in this many.
     const TURNS_MAX: u32 = 8;
 
     /// Runs `task`. If it is on automatic tiles and its turn has come, also runs it in parts, and
@@ -148,7 +148,8 @@ impl RectangleChecks {
             _ => return false,
         };
         let turns = (tile_count(schema) / Self::TILES_MIN).clamp(1, Self::TURNS_MAX);
-        // By a hash, since the tile's number alone could pick whole columns of the grid.
+        // The turn comes from a hash, since the tile's number alone could pick whole columns of the
+        // grid.
         let own_turn = xxh3_64(&partition.0.to_le_bytes()) >> 1;
         (own_turn + check).is_multiple_of(turns.into())
     }
@@ -168,7 +169,8 @@ fn tile_count(schema: &Schema) -> u32 {
 struct Results {
     hashes: Vec<Xxh3Default>,
     reductions: Vec<Accumulator>,
-    /// The same without the parts that are all land, which other tiles might leave out of the job.
+    /// The reductions without the parts that are all land, since another tiling might leave those
+    /// out of the job.
     at_sea: Vec<Accumulator>,
 }
 
@@ -186,7 +188,8 @@ impl Results {
         parts: &[Rectangle],
     ) -> Result<Self, KernelError> {
         let (mut results, mut part) = (Self::new(whole), Part::default());
-        // Under another tile's number, a kernel whose result depends on that number shows it.
+        // The parts run under another tile's number, which exposes a kernel whose result depends on
+        // that number.
         let partition = PartitionId((whole.partition.0 + 1) % tile_count(whole.schema));
         let aliased = Task { partition, writes: &mut [], reductions: &mut [], ..*whole };
         for cells in parts {

@@ -26,12 +26,12 @@ pub struct Accumulator {
     reduce: Reduce,
     /// The sum of the float terms.
     floats: ExactSum,
-    /// How many there were.
+    /// How many float terms there were.
     float_terms: u64,
     /// The sum of the integer terms. It would take 2^63 of them to overflow this.
     integers: i128,
     extreme: Scalar,
-    /// The first term that could not be taken. It fails the task that gave it.
+    /// The first term that was NaN, or infinite in a sum. It fails the task that gave it.
     rejected: Option<f64>,
 }
 

@@ -19,7 +19,8 @@ enum ScalarKind {
     #[default]
     Float,
     Signed,
-    /// Only for integers that `Signed` cannot hold, so that equal integers are equal scalars.
+    /// This is used only for integers that `Signed` cannot hold, so that equal integers are equal
+    /// scalars.
     Unsigned,
     /// The bits are the nearest float.
     Overflowed,

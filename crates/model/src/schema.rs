@@ -41,7 +41,7 @@ impl Layout {
 /// One mutable object in every partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Field {
-    /// Unique in its job.
+    /// Its name, which is unique in its job.
     pub name: String,
     /// What it holds.
     pub layout: Layout,
@@ -83,7 +83,7 @@ impl Topology {
 pub struct Channel {
     /// What is read.
     pub field: FieldId,
-    /// From whom.
+    /// The topology that says which neighbours it is read from.
     pub topology: TopologyId,
 }
 

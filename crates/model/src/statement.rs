@@ -52,7 +52,7 @@ pub enum Answer {
 /// A driver's own variables, as they are between two blocks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestartPoint {
-    /// In a form of the driver's choosing.
+    /// The variables, in a form of the driver's choosing.
     pub data: Bytes,
     /// The scalars that the driver holds, whether or not it has read them.
     pub args: Vec<Arg>,
@@ -86,16 +86,17 @@ pub struct Block {
 /// Digests of what a block does, which do not depend on how its driver has numbered or encoded things.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
-    /// Of its kernels' code and settings.
+    /// A digest of its kernels' code and settings.
     pub code: u32,
-    /// Of all the rest: its ops, their fields and arguments, and the data that its kernels capture.
+    /// A digest of all the rest: its ops, their fields and arguments, and the data that its kernels
+    /// capture.
     pub data: u32,
 }
 
 /// A block's structure.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Body {
-    /// In order.
+    /// The ops, in the order in which they run.
     pub ops: Vec<Op>,
     /// How many registers the ops may set. They are [zero](Scalar::default) when the block begins, and
     /// become the job's next values when it ends.
@@ -161,8 +162,8 @@ pub struct Launch {
     /// Each task finds them [blank](crate::Tile::blank_margins), or zero in an output. The margins
     /// of a field that is neither here nor in `halos` hold nothing that can be relied on.
     pub padded: Vec<FieldId>,
-    /// Those of `writes` whose old contents are not needed. Each task finds them as declared: zero
-    /// or empty.
+    /// The fields in `writes` whose old contents are not needed. Each task finds them as declared:
+    /// zero or empty.
     pub outputs: Vec<FieldId>,
     /// The fields of `halos` that hold messages. Receiving takes messages out of them.
     pub receives: Vec<FieldId>,

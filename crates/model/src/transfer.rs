@@ -15,7 +15,7 @@ pub type Pieces = Vec<(PartitionId, Bytes)>;
 pub struct Selection {
     /// The field.
     pub field: FieldId,
-    /// Ascending, or `None` for all.
+    /// The partitions in ascending order, or `None` for all.
     pub partitions: Option<Vec<PartitionId>>,
     /// For each axis of a tiled field, the global indices that are wanted. Empty for whole pieces.
     pub indices: Vec<Indices>,
@@ -24,14 +24,14 @@ pub struct Selection {
 /// Every `step`th index of a range, beginning with its first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Indices {
-    /// Where they lie.
+    /// The range that the indices lie in.
     pub range: Range<usize>,
-    /// At least one.
+    /// The distance between indices, which is at least one.
     pub step: usize,
 }
 
 impl Indices {
-    /// Those that lie in `span`, counted from its start.
+    /// The indices that lie in `span`, counted from its start.
     fn within(&self, span: &Range<usize>) -> impl Iterator<Item = usize> {
         let skipped = span.start.saturating_sub(self.range.start).div_ceil(self.step);
         let inside = (self.range.start..self.range.end.min(span.end)).step_by(self.step);

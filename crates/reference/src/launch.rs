@@ -34,7 +34,8 @@ impl Reference {
         let spec = schema.kernel(launch.kernel);
         let set = launch.over.map(|set| &self.structure.sets()[set.index()]);
         let is_chosen = |id: &PartitionId| set.is_none_or(|set| set.contains(id));
-        // Each thread that runs a Python function starts a host process, so one runs them all.
+        // Each thread that runs a Python function starts a host process, so one thread runs all
+        // such tasks.
         let is_python = matches!(spec.source, KernelSource::Python(_));
         let grain = match self.schedule {
             Schedule::Sampled if !is_python => TASKS_PER_THREAD_MIN,

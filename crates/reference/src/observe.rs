@@ -8,19 +8,20 @@ use stencil_model::*;
 use crate::{Partition, Reference};
 
 /// How the tasks of a launch are run. No result of a kernel that keeps its contract depends on it.
-/// The last three run them all on the calling thread.
+/// The last three schedules use only the calling thread.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Schedule {
     /// As on a cluster, some tasks on automatic tiles are also run in parts.
     #[default]
     Sampled,
-    /// The same, but on as many threads as there are, for tasks that are slow to start.
+    /// Like `Sampled`, but even a few tasks are spread over all threads. This suits tasks that are
+    /// slow to start.
     Concurrent,
-    /// Each once, in the order of their partitions.
+    /// Each task runs once, in the order of the partitions.
     InOrder,
-    /// Each twice in a row. The results of the second count.
+    /// Each task runs twice in a row, and the results of its second run count.
     Repeated,
-    /// Each once, in an order that differs from launch to launch.
+    /// Each task runs once, in an order that differs from launch to launch.
     Shuffled,
 }
 

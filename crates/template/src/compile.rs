@@ -18,7 +18,8 @@ pub struct Halos {
 }
 
 impl Halos {
-    /// Those that `launch` needs. Messages go to their readers whether those run it or not.
+    /// The halos that `launch` needs. Messages are exchanged everywhere, even if the launch is over
+    /// a subset.
     fn of(launch: &Launch) -> impl Iterator<Item = Self> {
         launch.halos.iter().map(|&channel| {
             let readers = launch.over.filter(|_| !launch.receives.contains(&channel.field));
@@ -26,7 +27,7 @@ impl Halos {
         })
     }
 
-    /// Whether they are among those that are `current`, by themselves or with every partition's.
+    /// Whether `current` has these halos, or has the same channel's halos for every partition.
     pub(crate) fn are_among(self, current: &BTreeSet<Self>) -> bool {
         current.contains(&self) || current.contains(&Self { readers: None, ..self })
     }
@@ -126,7 +127,7 @@ impl Compiler {
         self.steps.push(Step::Launch(Arc::new(launch.clone())));
     }
 
-    /// Begins the scope that `rest` of the block begins inside.
+    /// Begins a scope. `rest` holds all the block's ops after that scope's `Begin`.
     fn begin_scope(&mut self, rest: &[Op]) {
         let (body, until) = split_at_end(rest);
         // Halos that a loop leaves alone are exchanged once, before it; the rest in every round.
@@ -141,7 +142,7 @@ impl Compiler {
         self.scopes.push(Scope { start: self.fence, breaks: Vec::new() });
     }
 
-    /// Leaves the target for [`Self::end_scope`] to fill in.
+    /// Adds a break, whose target [`Self::end_scope`] fills in later.
     fn break_if(&mut self, Break { condition, depth }: Break) {
         self.scopes[depth as usize].breaks.push((self.steps.len(), self.current.clone()));
         self.steps.push(Step::Break { condition, to: 0 });
@@ -188,7 +189,7 @@ fn footprint(ops: &[Op]) -> (BTreeSet<Halos>, BTreeSet<FieldId>) {
     (reads, writes)
 }
 
-/// The ops before the end of the scope that `ops` begin inside, and the test at that end.
+/// Given the ops that follow a `Begin`, returns those within its scope, and the test at its `End`.
 fn split_at_end(ops: &[Op]) -> (&[Op], Until) {
     let mut depth = 0;
     for (index, op) in ops.iter().enumerate() {
