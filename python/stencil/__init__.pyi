@@ -1,6 +1,7 @@
 # The public names. `__init__.py` reads this list at run time, and imports each on first use.
 
 from stencil._capture.scratch import scratch as scratch
+from stencil.checkpoints import open_checkpoint as open_checkpoint
 from stencil.control import Branch as Branch
 from stencil.control import History as History
 from stencil.control import Loop as Loop

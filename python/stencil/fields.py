@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import itertools
 import os
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from math import prod
 from types import EllipsisType
-from typing import Any, NamedTuple, NoReturn, TypeAlias, cast
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, TypeAlias, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -24,6 +25,9 @@ from stencil._lints import stalls
 from stencil.errors import BadInput
 from stencil.task import WHOLE_TASK, Array, List, converted, unmasked
 from stencil.values import Value
+
+if TYPE_CHECKING:
+    import xarray
 
 _DTYPES = ("bool", "uint8", "int32", "uint32", "int64", "uint64", "float32", "float64")
 _Index: TypeAlias = int | slice | EllipsisType
@@ -119,6 +123,8 @@ class TiledField(Field):
         """Its global shape."""
         self.halo = layout.halo
         """How many cells deep its halos are."""
+        self.attrs: dict[str, Any] = {}
+        """Its attributes, such as units, for `to_xarray` and output."""
         self._layout, self._dims = layout, dims
         is_on_far_face = layout.point in "VF", layout.point in "UF"
         axes = list(zip(layout.shape, layout.kinds, strict=True))
@@ -165,6 +171,28 @@ class TiledField(Field):
         Land, and tiles that are not in the job, hold `land`: by default NaN, or 0 for integers.
         """
         return self._fetch([range(length) for length in self.shape], land)
+
+    def to_xarray(self) -> xarray.DataArray:
+        """Waits for it, and returns the global array with its axes, coordinates and attributes."""
+        import xarray
+
+        axes = self.grid._axes
+        dims = self._dims_among(axes.dims or axes.default_dims())
+        coords = {
+            dim: (dim, axes.coords[dim], axes.attrs[dim])
+            for dim, length in zip(dims, self.shape, strict=True)
+            if np.shape(axes.coords.get(dim, ())) == (length,)
+        }
+        return xarray.DataArray(self.fetch(), coords, dims, self.name, self.attrs)
+
+    def _dims_among(self, grid_dims: Sequence[str]) -> list[str]:
+        """The names of all its axes, if those of its grid have these."""
+        split, unsplit = iter(grid_dims), (f"{self.name}_{nth}" for nth in itertools.count())
+        names = []
+        for kind, own in itertools.zip_longest(self._layout.kinds, self._dims):
+            usual = next(unsplit) if kind == "whole" else next(split) + "_face" * (kind == "faces")
+            names.append(usual if kind == "cells" else own or usual)
+        return names
 
     def __getitem__(self, key: _Index | tuple[_Index, ...]) -> Any:
         """Waits for it, and returns `fetch()[key]`. Only those items leave the workers."""

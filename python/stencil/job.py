@@ -20,12 +20,13 @@ from stencil._driver import notebook, unfinished, venue
 from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
+from stencil._io.variables import Levels
 from stencil._lints import stalls
 from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, padded, write
-from stencil.output import Output
+from stencil.output import Options, Output
 from stencil.state import State, resumable_steps
 from stencil.topologies import Edges, Graph, Grid, Subset
 from stencil.values import Bins, Value, Variable, Vector
@@ -385,19 +386,28 @@ class Job(JobCore):
         dims: Sequence[str] | None = None,
         coords: Mapping[str, ArrayLike] | None = None,
         attrs: Mapping[str, Mapping[str, Any]] | None = None,
+        dtype: DTypeLike | None = None,
+        levels: Levels | Mapping[str, Levels] | None = None,
+        mean: bool = False,
+        start: float = 0.0,
         overwrite: bool = False,
     ) -> Output:
         """Starts a Zarr v3 store for `fields` of one grid, in a folder that every machine sees.
 
         Args:
             dims: The names of the grid's axes; by default those given to `grid`.
-            coords: The coordinates along some of them, by name.
-            attrs: Attributes, such as units, for fields, coordinates and `time`, by name.
+            coords: The coordinates along some of the fields' axes, by name.
+            attrs: More attributes, for fields, coordinates and `time` by name, or under `/`.
+            dtype: "float32" writes floats in single precision.
+            levels: The indices to keep, as a list or a slice, of each field's first axis that is
+                not split. A dict chooses axes by name.
+            mean: Whether each record is the mean of the calls of `sample` since the one before.
+            start: The time at which the first mean begins.
             overwrite: Whether to replace another job's output. Other files are never replaced.
         """
-        output = Output(
-            self, venue.resolve(path), fields, dims, coords or {}, attrs or {}, overwrite
-        )
+        mean_start = float(start) if mean else None
+        options = Options(dims, coords or {}, attrs or {}, dtype, levels, mean_start)
+        output = Output(self, venue.resolve(path), fields, options, overwrite)
         self._outputs.append(output)
         return output
 

@@ -1,9 +1,10 @@
-"""Periodic output as Zarr v3.
+"""Periodic output as compressed, sharded Zarr v3 (`journal/zarr-output.md`).
 
-A record goes through three steps. One launch copies each tile into a staging field, which
-checkpoints keep like any other, and starts writing it in the background. The next launch makes
-sure that it is on disk, writing it from the staging field if need be. Once that is committed, the
-driver lengthens the time axis. Until then readers cannot see the record, whole or not.
+A record goes through three steps. Two launches gather it in a few tiles, which keep it in a staging
+field that checkpoints hold like any other, and start writing it in the background. The next such
+launch makes sure that it is on disk, writing it from the staging field if need be. Once that is
+committed, the driver moves its files into place and lengthens the time axis. Until then readers
+cannot see the record, whole or not.
 """
 
 from __future__ import annotations
@@ -11,24 +12,40 @@ from __future__ import annotations
 import secrets
 import threading
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
 from datetime import date
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, DTypeLike
 
 from stencil._driver.core import JobCore
 from stencil._io import records, store
 from stencil._io.axes import Labels
+from stencil._io.variables import Levels, Variable
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField
-from stencil.launches import write
-from stencil.task import WHOLE_TASK
+from stencil.launches import halo, write
+from stencil.task import WHOLE_TASK, Array
+from stencil.topologies import Gather
 from stencil.values import Value
 
 _PUBLISH_EVERY_S = 0.1
+
+
+@dataclass(frozen=True)
+class Options:
+    """What `Job.output` was told to write."""
+
+    dims: Sequence[str] | None
+    coords: Mapping[str, ArrayLike]
+    attrs: Mapping[str, Mapping[str, Any]]
+    dtype: DTypeLike | None
+    levels: Levels | Mapping[str, Levels] | None
+    mean_start: float | None
+    """When the first mean begins, or None if records are no means."""
 
 
 class Output:
@@ -43,16 +60,12 @@ class Output:
         job: JobCore,
         path: str,
         fields: Sequence[TiledField],
-        dims: Sequence[str] | None,
-        coords: Mapping[str, ArrayLike],
-        attrs: Mapping[str, Mapping[str, Any]],
+        options: Options,
         overwrite: bool,
     ) -> None:
         grids = {getattr(field, "grid", None) for field in fields}
         if len(grids) != 1 or None in grids:
             raise BadInput("an output takes one or more fields, all tiled on the same grid")
-        if any(set(field._layout.kinds[: len(field.grid.shape)]) != {"cells"} for field in fields):
-            raise BadInput("an output takes fields of cells whose first axes are the grid's")
         if path.endswith((".nc", ".nc4")):
             raise BadInput("output is Zarr, not NetCDF; name it .zarr, and convert it with xarray")
         if any(other.path == path for other in job._outputs):
@@ -60,31 +73,24 @@ class Output:
         self.path: str = path
         """The store's folder."""
         self._job, self._fields, self._grid = job, fields, fields[0].grid
-        if dims is None and (given := self._grid._axes.given):
-            dims, coords = given.dims, {**given.coords, **coords}
-        dims = dims or self._grid._axes.default_dims(tuple("uvwzyx"[-len(self._grid.shape) :]))
-        labels = Labels(tuple(dims), {name: np.asarray(at) for name, at in coords.items()})
-        self._grid._axes.check_output(labels)
+        self._variables, contents = _describe(fields, options)
+        self._is_mean = options.mean_start is not None
         cluster = job._cluster
-        identity = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)
-        identity = job._recorder.identity if job._recorder else identity
+        own = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)
         exported_owner = store.exported_owner(path, job._native.exported_fields())
-        # This job's own identity, until it writes its first record after the exported job's.
-        self._successor = identity if exported_owner else None
-        arrays = store.describe(self._grid._tiling, fields, dims, coords, attrs)
+        self._is_resumed = exported_owner is not None
         if job.is_catching_up:
             # It may have been resumed from an export, under a new id.
-            identity = store.owner(path)
-            self._declare_stages(identity)
+            self._identity = store.owner(path)
+            self._declare_stages()
             # A driver that has changed, or finds another job's store, is refused before it writes.
             job.wait()
-            self._store = store.Store(path, identity, arrays, coords, overwrite)
+            self._store = store.Store(path, self._identity, own, contents, overwrite)
         else:
-            identity = exported_owner or identity
-            self._store = store.Store(path, identity, arrays, coords, overwrite)
-            self._declare_stages(identity)
-        self._identity = identity
-        self._kernels: tuple[Any, Any] | None = None
+            self._identity = exported_owner or (job._recorder.identity if job._recorder else own)
+            self._store = store.Store(path, self._identity, own, contents, overwrite)
+            self._declare_stages()
+        self._choose_writers()
         self._written = self._settled = 0
         # Once more iterations than the first number are committed, the second is safe to publish.
         self._due: deque[tuple[int, int]] = deque()
@@ -93,11 +99,22 @@ class Output:
         self._publisher = threading.Thread(target=self._publish_until_closed, daemon=True)
         self._publisher.start()
 
-    def write(self, time: Value | float | None = None) -> None:
-        """Adds a record of the fields as they are now, at `time` or else at the iteration.
+    def sample(self, weight: Value | float = 1.0) -> None:
+        """Adds the fields as they are now to the next record, in an output of means.
 
-        Neither the driver nor the workers wait for the disk, unless it has not yet taken the
-        record before.
+        Give the time step as the `weight` if that varies.
+        """
+        if not self._is_mean:
+            raise BadInput(f"only an output with mean=True is sampled, and {self.path} has not")
+        sums = map(write, self._sums)
+        self._launch(records.sample_output, weight, *sums, *self._fields)
+
+    def write(self, time: Value | float | None = None) -> None:
+        """Adds a record, at `time` or else at the iteration.
+
+        It holds the fields as they are now, or with `mean=True` the mean of the samples since the
+        record before. Neither the driver nor the workers wait for the disk, unless it has not yet
+        taken the record before.
         """
         if self._trouble:
             raise self._trouble
@@ -108,20 +125,17 @@ class Output:
             raise BadInput(f"`time` is a number; xarray shows dates if the output has {units}")
         time = self._job.iteration if time is None else time
         time = time if isinstance(time, Value) else float(time)
-        if self._successor:
-            export_iteration, repeats_record = self._job._native.pending_export() or (0, True)
-            if not repeats_record:
-                # This is the script's set-up, whose records the exported job has written.
-                return
-            if self._job.iteration >= export_iteration:
-                self._store.prepare_withdrawal(self._successor, self._written)
-                self._successor = None
-        for field in self._fields:
+        if self._is_resumed and self._job._native.is_before_restart_point():
+            # This is the script's set-up, whose records the exported job has written.
+            return
+        for field in self._sums[1:] or self._fields:
             self._job._native.checksum(field._handle, None)
-        staged = [write(field) for field in (self._stamp, *self._staged)]
-        self._job.launch(
-            self._launches()[0], WHOLE_TASK, self._written, time, *staged, *self._fields
-        )
+        if self._is_mean:
+            self._launch(records.send_mean, write(self._parts), *map(write, self._sums))
+        else:
+            self._launch(records.send_output, write(self._parts), *self._fields)
+        inbox, staged = halo(self._parts), write(self._staged)
+        self._launch(records.write_output, self._written, time, inbox, staged)
         self._note_settled()
         self._written += 1
 
@@ -131,31 +145,36 @@ class Output:
         self._job.wait()
         self._store.publish(self._settled)
 
-    def _declare_stages(self, identity: str) -> None:
-        """Their names put the store's owner and fields into the job's record."""
-        prefix = f"output {len(self._job._outputs)}"
-        stamp = f"{prefix} record of {identity}"
-        self._stamp = LocalField(self._job, stamp, np.float64, (records.STAMP_ITEMS,), False)
-        self._staged = [
-            TiledField(self._grid, f"{prefix}: {field.name}", field.dtype, field._layout)
-            for field in self._fields
-        ]
+    def _declare_stages(self) -> None:
+        """The staging field's name puts the store's owner into the job's record."""
+        job, prefix = self._job, f"output {len(self._job._outputs)}"
+        self._gather = Gather(job)
+        self._parts = self._gather.messages(f"{prefix}: parts", np.uint8)
+        self._staged = LocalField(job, f"{prefix} record of {self._identity}", np.uint8, None)
+        # For means: the sum of the weights, and then the weighted sum of each field.
+        self._sums: list[LocalField | TiledField] = []
+        if self._is_mean:
+            self._sums.append(LocalField(job, f"{prefix}: weight", np.float64, (1,)))
+            for each in self._variables:
+                name = f"{prefix}: sum of {each.name}"
+                self._sums.append(TiledField(self._grid, name, np.float64, each.layout))
 
-    def _launches(self) -> tuple[Any, Any]:
-        if self._kernels is None:
-            sea = np.zeros(self._grid.tiles, bool)
-            sea.flat[self._grid.partitions] = True
-            names = tuple(field.name for field in self._fields)
-            plan = records.Plan(self.path, self._store.workspace, names, self._grid._tiling, sea)
-            self._kernels = (
-                partial(records.write_output, plan),
-                partial(records.flush_output, plan),
-            )
-        return self._kernels
+    def _choose_writers(self) -> None:
+        """Call it whenever the job's tiles may have changed, with no record staged."""
+        tiling, tiles = self._grid._tiling, self._grid.partitions
+        writers, edges = records.choose_writers(tiling, tiles, self._variables)
+        self._gather.rewire(edges)
+        workspace, first = self._store.workspace, min(tiles, default=0)
+        plan = records.Plan(self.path, workspace, tiling, self._variables, writers, first)
+        # A kernel is shipped again unless it is the same object.
+        self._kernel = cache(lambda function: partial(function, plan))
+
+    def _launch(self, function: Callable[..., None], *arguments: Any) -> None:
+        self._job.launch(self._kernel(function), WHOLE_TASK, *arguments)
 
     def _settle(self) -> None:
         if self._settled < self._written:
-            self._job.launch(self._launches()[1], WHOLE_TASK, self._stamp, *self._staged)
+            self._launch(records.flush_output, write(self._staged))
             self._note_settled()
 
     def _note_settled(self) -> None:
@@ -172,12 +191,7 @@ class Output:
         if counts is not None:
             self._written, self._settled = counts
             self._due.append((self._job.iteration, self._settled))
-        self._kernels = None
-
-    def _before_edit(self) -> None:
-        """A record is written by the tiles that it was taken from."""
-        self._settle()
-        self._kernels = None
+        self._choose_writers()
 
     def _publish_until_closed(self) -> None:
         try:
@@ -198,3 +212,54 @@ class Output:
         self._publish_committed()
         if finished:
             self._store.finish(self._written)
+
+
+def _describe(
+    fields: Sequence[TiledField], options: Options
+) -> tuple[list[Variable], store.Contents]:
+    """How each field is written, and the store's metadata and coordinates."""
+    axes, coords = fields[0].grid._axes, dict(options.coords)
+    dims = options.dims
+    if dims is None and axes.given:
+        dims, coords = axes.given.dims, {**axes.given.coords, **coords}
+    dims = tuple(dims or axes.default_dims())
+    if len(dims) != axes.count:
+        raise BadInput(f"the grid has {axes.count} axes, but dims is {list(dims)}")
+    axes.check_output(Labels(dims, {name: np.asarray(at) for name, at in coords.items()}))
+    if options.dtype is not None and np.dtype(options.dtype).name not in ("float32", "float64"):
+        raise BadInput(f"an output's dtype is float32 or float64, not {np.dtype(options.dtype)}")
+    contents, variables = store.Contents(options.mean_start), []
+    lengths: dict[str, int] = {}
+    chosen: dict[str, Array] = {}
+    for field in fields:
+        names = field._dims_among(dims)
+        unsplit = [
+            dim for dim, kind in zip(names, field._layout.kinds, strict=True) if kind == "whole"
+        ]
+        levels = options.levels
+        if not isinstance(levels, Mapping):
+            levels = {} if levels is None else dict.fromkeys(unsplit[:1], levels)
+        is_float = field.dtype.kind == "f"
+        dtype = field.dtype if is_float or options.mean_start is None else np.dtype("float64")
+        dtype = np.dtype(options.dtype or dtype) if dtype.kind == "f" else dtype
+        variables.append(variable := Variable.of(field, names, levels, dtype))
+        chosen |= {names[axis]: indices for axis, indices in variable.levels.items()}
+        for dim, length in zip(names, field.shape, strict=True):
+            if lengths.setdefault(dim, length) != length:
+                raise BadInput(f"the axis `{dim}` has two lengths in this output; rename one")
+            if dim not in dims and (known := axes.coords.get(dim, np.empty(0))).size == length:
+                coords.setdefault(dim, known) if known.dtype.kind in "iuf" else None
+        contents.add(field.name, variable.description, names, field.attrs)
+    if options.levels is not None:
+        asked = options.levels if isinstance(options.levels, Mapping) else chosen or ["levels"]
+        if unknown := [dim for dim in asked if dim not in chosen]:
+            raise BadInput(f"no field of this output has an axis of {unknown} that is not split")
+    for dim in (*coords, *chosen.keys() - coords.keys()):
+        values = np.asarray(coords.get(dim, np.arange(lengths.get(dim, 0))))
+        if values.shape != (lengths.get(dim),) or values.dtype.kind not in "iuf":
+            raise BadInput(
+                f"the coordinate `{dim}` must be a number for each item along one of {[*lengths]}"
+            )
+        contents.add_coordinate(dim, values[chosen.get(dim, ...)], axes.attrs.get(dim, {}))
+    contents.annotate(options.attrs)
+    return variables, contents

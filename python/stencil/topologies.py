@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 from math import prod
-from typing import Literal, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from stencil import _native
 from stencil._driver.core import GridCore, JobCore, TopologyCore
 from stencil._driver.notebook import Described
-from stencil._io.axes import Axes, Labels
+from stencil._io.axes import Axes, Labels, attrs_of
 from stencil._io.layout import Layout, shifted
 from stencil._io.tiling import Tiling
 from stencil.errors import BadInput
@@ -174,6 +174,8 @@ class Grid(Topology, GridCore):
         halo: int | None = None,
         ghosts: bool | None = None,
         scratch: bool = False,
+        coords: Mapping[str, ArrayLike] | None = None,
+        attrs: Mapping[str, Any] | None = None,
     ) -> TiledField:
         """Declares a global array, which is zero unless `initial` is given.
 
@@ -198,7 +200,11 @@ class Grid(Topology, GridCore):
             scratch: Whether it is work space, which checkpoints leave out. Its contents end with
                 each iteration: the first launch to write it finds zeros, and reading it before
                 that is refused.
+            coords: The coordinates along its named axes that the grid lacks, such as depth.
+            attrs: Its attributes, such as units, for `to_xarray` and output. They are added to
+                those of `initial`.
         """
+        attrs = {**attrs_of(initial), **(attrs or {})}
         split, faces = self._positions(name, tuple(dims)), self._faces(name, staggered)
         has_levels = initial is not None and np.ndim(initial) > len(split)
         names = list(dims or (self._axes.dims if faces and not has_levels else ()))
@@ -236,7 +242,9 @@ class Grid(Topology, GridCore):
             raise BadInput(f'the `point` of `{name}` is "T", "U", "V" or "F", not {point!r}')
         layout = Layout(tuple(shape), tuple(kinds), self._periodic, halo, ghosts, point, vector)
         own_dims = tuple(names) if len(names) == len(shape) else ()
+        self._axes.add_coords(dict(zip(own_dims, shape, strict=False)), coords or {})
         field = TiledField(self, name, dtype or np.float64, layout, own_dims, scratch)
+        field.attrs = attrs
         self._axes.add_dims(own_dims)
         if initial is not None:
             field.upload(initial)
@@ -286,3 +294,18 @@ class Graph(Topology):
         """
         gone, new = ([(self._handle, *edge) for edge in edges] for edges in (disconnect, connect))
         self._job._edit(gone, list(remove), list(add), new)
+
+
+class Gather(Topology):
+    """The links along which an output's records reach their writers."""
+
+    def __init__(self, job: JobCore) -> None:
+        self._job, self._handle = job, job._native.gather()
+
+    def rewire(self, edges: set[tuple[int, int]]) -> None:
+        """Gives it these pairs `(source, reader)`, and no others."""
+        present = set(self._job._native.edges(self._handle))
+        gone, new = sorted(present - edges), sorted(edges - present)
+        if gone or new:
+            cut, made = ([(self._handle, *edge) for edge in each] for each in (gone, new))
+            self._job._native.edit(cut, [], [], made)

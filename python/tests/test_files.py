@@ -1,7 +1,5 @@
 """Input from files, and Zarr output as xarray reads it."""
 
-import shutil
-
 import netCDF4
 import numpy as np
 import pytest
@@ -10,7 +8,7 @@ import zarr
 from support import wait_for
 
 import stencil
-from stencil._io import records, store
+from stencil._io import store
 
 FORCING = np.random.default_rng(0).random((3, 11, 13))
 
@@ -154,11 +152,11 @@ def test_a_record_whose_background_write_was_lost_is_written_from_its_stage(job,
     output.write()
     u.upload(0)
     job.wait()
-    notes = [tmp_path / "out" / output._store.workspace / str(tile) for tile in range(2)]
+    workspace = tmp_path / "out" / output._store.workspace
+    notes = [workspace / f"note-{tile}" for tile in range(2)]
     wait_for(lambda: all(note.exists() and note.stat().st_size for note in notes))
-    for note in notes:
-        note.unlink()
-    shutil.rmtree(tmp_path / "out/u/c/0")
+    for file in (*notes, *workspace.glob("record-*")):
+        file.unlink()
     output.flush()
     assert opened(output.path).u.values.tolist() == [[7] * 5]
 
@@ -166,7 +164,7 @@ def test_a_record_whose_background_write_was_lost_is_written_from_its_stage(job,
 def test_more_records_than_one_chunk_of_time(tmp_path):
     with stencil.Job(reference=True) as job:
         output = job.output(tmp_path / "out", job.grid((1,), (1,)).field("u"))
-        output._written = records.TIME_CHUNK - 1
+        output._written = store.TIME_CHUNK - 1
         output.write(5)
         output.write(6)
     assert opened(output.path).time.values[-2:].tolist() == [5, 6]
@@ -176,7 +174,7 @@ def test_a_replaced_driver_cannot_shorten_the_store(tmp_path):
     with stencil.Job(reference=True) as job:
         old = job.output(tmp_path / "out", job.grid((1,), (1,)).field("u"))._store
         old.publish(3)
-        new = store.Store(str(tmp_path / "out"), old._identity, old._arrays, {}, False)
+        new = store.Store(str(tmp_path / "out"), old._identity, old._job, old._contents, False)
         new.publish(2)
         assert len(opened(tmp_path / "out").time) == 3
         new.publish(9)
@@ -209,7 +207,7 @@ def test_an_output_folder_that_workers_cannot_write(venue, tmp_path):
     with pytest.raises(stencil.JobFailed, match="cannot write the output folder"):  # noqa: SIM117
         with stencil.Job(**venue) as job:
             output = job.output(tmp_path / "out", job.grid((4,), (2,)).field("u"))
-            (tmp_path / "out/u/c/1").touch()
+            (tmp_path / "out" / output._store.workspace / "record-1-u%2Fc%2F1%2F0").mkdir()
             for _ in job.steps(4):
                 output.write()
     assert len(opened(output.path).time) <= 1
@@ -233,8 +231,8 @@ def test_a_retried_job_replaces_records_that_were_never_committed(own_cluster, t
 
     def check(u):
         if u[0] < 0:
-            notes = "out/time/.job-*/?"
-            wait_for(lambda: any(note.read_bytes()[:1] == b"\2" for note in tmp_path.glob(notes)))
+            notes = "out/time/.job-*/note-?"
+            wait_for(lambda: any(note.stat().st_size == 16 for note in tmp_path.glob(notes)))
             raise ValueError("negative")
 
     with pytest.raises(stencil.JobFailed, match="negative"):

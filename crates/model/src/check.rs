@@ -162,6 +162,7 @@ impl Structure {
     }
 
     /// A job's topologies are all automatic grids with the same tile counts, or none of them is.
+    /// Those that gather output do not count.
     fn check_topology(&self, topology: &Topology) -> Checked {
         let mut auto_tiles = None;
         if let Topology::Grid(grid) = topology {
@@ -169,10 +170,13 @@ impl Structure {
             auto_tiles = grid.auto.then_some(&grid.tiles[..]);
         }
         let is_first = self.schema().topologies.is_empty() && self.partitions().is_empty();
-        require(is_first || auto_tiles == self.schema().auto_tiles(), || {
-            let why = "automatic tiles cannot share a job with a graph, or with other tiles";
-            ModelError::NeedsFixedTiles(why.into())
-        })
+        require(
+            is_first || *topology == Topology::Gather || auto_tiles == self.schema().auto_tiles(),
+            || {
+                let why = "automatic tiles cannot share a job with a graph, or with other tiles";
+                ModelError::NeedsFixedTiles(why.into())
+            },
+        )
     }
 
     /// Checks that a launch's tiled fields give each partition the same part of the domain.
@@ -272,7 +276,7 @@ impl Structure {
         }
         for edge in edit.remove_edges.iter().chain(&edit.add_edges) {
             declared("topology", edge.topology.0, self.schema().topologies.len())?;
-            let on_graph = *self.schema().topology(edge.topology) == Topology::Graph;
+            let on_graph = !matches!(self.schema().topology(edge.topology), Topology::Grid(_));
             require(on_graph, || ModelError::EdgeOnGrid)?;
         }
         edit.add_edges.iter().flat_map(|edge| [edge.from, edge.to]).try_for_each(|end| {

@@ -66,6 +66,9 @@ pub enum Topology {
     Grid(Grid),
     /// A directed graph, whose edges come from [`Edit`](crate::Edit)s.
     Graph,
+    /// A graph that only gathers output. It carries data so seldom that placement ignores it. Its edges
+    /// follow from the partitions, so exports leave them out.
+    Gather,
 }
 
 impl Topology {
@@ -73,7 +76,7 @@ impl Topology {
     pub fn opposite(&self, partition: PartitionId, side: Side) -> Side {
         match self {
             Self::Grid(grid) => grid.opposite(partition, side),
-            Self::Graph => side,
+            Self::Graph | Self::Gather => side,
         }
     }
 }

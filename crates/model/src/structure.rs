@@ -139,7 +139,7 @@ impl Structure {
                 links
             }
             Topology::Grid(_) => Vec::new(),
-            Topology::Graph => {
+            Topology::Graph | Topology::Gather => {
                 let key = |neighbour| (partition, topology, PartitionId(neighbour));
                 self.graph_links.range(key(0)..=key(u32::MAX)).map(|(_, link)| *link).collect()
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stencil_model::{Change, Declaration, Edit, PartitionId, Structure};
 
-use crate::graph::neighbours;
+use crate::graph::linked;
 use crate::plan::Draft;
 use crate::{Patches, Placement, lay_out};
 
@@ -20,7 +20,9 @@ impl Placement {
             Change::Declare(_) | Change::CostHints(_) => BTreeSet::new(),
             Change::Set(set) => set
                 .iter()
-                .flat_map(|&member| neighbours(structure, member).chain([member]))
+                .flat_map(|&member| {
+                    linked(structure, member, structure.topologies()).chain([member])
+                })
                 .collect(),
             Change::Edit(edit) => loosened(structure, edit),
         };
@@ -32,7 +34,9 @@ impl Placement {
             }
             let added: BTreeSet<_> = edit.add.iter().copied().collect();
             if !self.owners.is_empty() {
-                relinked.extend(added.iter().flat_map(|&new| neighbours(structure, new)));
+                relinked.extend(
+                    added.iter().flat_map(|&new| linked(structure, new, structure.topologies())),
+                );
             }
             relinked.retain(|partition| !added.contains(partition));
             self.place(structure, &added);
@@ -73,6 +77,7 @@ impl Placement {
 /// The partitions that lose a neighbour to `edit`, or lose or gain an edge.
 fn loosened(structure: &Structure, edit: &Edit) -> BTreeSet<PartitionId> {
     let edges = edit.remove_edges.iter().chain(&edit.add_edges);
-    let bereft = edit.remove.iter().flat_map(|&gone| neighbours(structure, gone));
+    let bereft =
+        edit.remove.iter().flat_map(|&gone| linked(structure, gone, structure.topologies()));
     edges.flat_map(|edge| [edge.from, edge.to]).chain(bereft).collect()
 }

@@ -1,13 +1,23 @@
 //! Who is linked to whom, over all topologies.
 
-use stencil_model::{PartitionId, Structure, Topology};
+use stencil_model::{PartitionId, Structure, Topology, TopologyId};
 
-/// The other end of each link of `partition`. A neighbour comes once for each link.
+/// The other end of each link of `partition` that placement heeds. A neighbour comes once for each link.
 pub fn neighbours(
     structure: &Structure,
     partition: PartitionId,
 ) -> impl Iterator<Item = PartitionId> {
-    let links = structure.topologies().flat_map(move |t| structure.links(partition, t));
+    let is_heeded = |id: &TopologyId| *structure.schema().topology(*id) != Topology::Gather;
+    linked(structure, partition, structure.topologies().filter(is_heeded))
+}
+
+/// The same for these topologies.
+pub(crate) fn linked(
+    structure: &Structure,
+    partition: PartitionId,
+    topologies: impl Iterator<Item = TopologyId>,
+) -> impl Iterator<Item = PartitionId> {
+    let links = topologies.flat_map(move |id| structure.links(partition, id));
     links.map(|link| link.neighbour).filter(move |&neighbour| neighbour != partition)
 }
 
@@ -27,6 +37,7 @@ pub(crate) fn visit_nearby(
             Topology::Grid(grid) if grid.contains(partition) => {
                 grid.visit_neighbours(partition, |_, tile| visit(tile))
             }
+            Topology::Gather => {}
             _ => structure.links(partition, id).iter().for_each(|link| visit(link.neighbour)),
         }
     }

@@ -189,8 +189,7 @@ impl GraphDescription {
     pub fn of(structure: &Structure) -> Self {
         Self {
             partitions: structure.partitions().iter().map(|partition| partition.0).collect(),
-            edges: structure
-                .edges()
+            edges: exported_edges(structure)
                 .map(|edge| [edge.topology.0, edge.from.0, edge.to.0])
                 .collect(),
         }
@@ -205,7 +204,7 @@ impl GraphDescription {
         };
         let partitions: BTreeSet<_> = self.partitions.iter().copied().map(PartitionId).collect();
         let edges: BTreeSet<_> = self.edges.iter().map(edge).collect();
-        let present: BTreeSet<_> = structure.edges().collect();
+        let present: BTreeSet<_> = exported_edges(structure).collect();
         Edit {
             remove_edges: present.difference(&edges).copied().collect(),
             remove: structure.partitions().difference(&partitions).copied().collect(),
@@ -213,6 +212,10 @@ impl GraphDescription {
             add_edges: edges.difference(&present).copied().collect(),
         }
     }
+}
+
+fn exported_edges(structure: &Structure) -> impl Iterator<Item = Edge> {
+    structure.edges().filter(|edge| *structure.schema().topology(edge.topology) != Topology::Gather)
 }
 
 impl FieldDescription {

@@ -155,6 +155,16 @@ impl Job {
         self.call(client::Job::graph).map(Topology)
     }
 
+    fn gather(&self) -> PyResult<Topology> {
+        self.call(|job| job.topology(stencil_model::Topology::Gather)).map(Topology)
+    }
+
+    fn edges(&self, graph: Topology) -> PyResult<Vec<(u32, u32)>> {
+        let driver = self.driver()?;
+        let edges = driver.job.structure().edges().filter(|edge| edge.topology == graph.0.id());
+        Ok(edges.map(|edge| (edge.from.0, edge.to.0)).collect())
+    }
+
     fn edit(
         &self,
         remove_edges: Edges,
@@ -306,12 +316,11 @@ impl Job {
         Ok(fields.map(|field| field.name.clone()).collect())
     }
 
-    /// Until the job's export is loaded: its iteration, and whether the driver repeats its record.
-    fn pending_export(&self) -> PyResult<Option<(u64, bool)>> {
+    /// Whether the driver is setting up a job whose export was cut at a restart point.
+    fn is_before_restart_point(&self) -> PyResult<bool> {
         let job = &self.driver()?.job;
-        let export =
-            job.origin().filter(|_| job.is_import_pending()).map(|it| &it.contents.description);
-        Ok(export.map(|it| (it.iteration, it.record.is_some())))
+        let is_at_point = job.origin().is_some_and(|it| it.contents.description.record.is_none());
+        Ok(is_at_point && job.is_import_pending())
     }
 
     fn begin_repeat(&self) -> PyResult<u64> {

@@ -12,6 +12,7 @@ mod launch;
 mod memory;
 mod platform;
 mod written_pages;
+mod zarr;
 
 use pyo3::prelude::*;
 
@@ -31,6 +32,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<launch::Launch>()?;
     module.add_class::<launch::Setup>()?;
     module.add_class::<cluster::Cluster>()?;
+    module.add_class::<zarr::ZarrArray>()?;
+    module.add_function(wrap_pyfunction!(zarr::zarr_group, module)?)?;
     module.add_function(wrap_pyfunction!(platform::pack_library, module)?)?;
     module.add_function(wrap_pyfunction!(platform::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(platform::sample_maths, module)?)?;

@@ -30,10 +30,7 @@ impl Memory {
     /// `is_private` promises that no other process or device writes to the bytes.
     #[new]
     fn new(py: Python<'_>, live: PyBuffer<u8>, is_private: bool) -> PyResult<Self> {
-        if !live.is_c_contiguous() {
-            return Err(PyValueError::new_err("the bytes are not contiguous"));
-        }
-        let bytes = bytes_of(&live);
+        let bytes = bytes_of(&live)?;
         let is_tracked = is_private && bytes.len() >= TRACKED_BYTES_MIN;
         let pages = is_tracked.then(|| TrackedPages::within(bytes)).flatten();
         let copy = PyBytes::new(py, bytes).unbind();
@@ -51,7 +48,7 @@ impl Memory {
         if self.has_changed.load(Relaxed) {
             return false;
         }
-        let (live, copy) = (bytes_of(&self.live), self.copy.as_bytes(py));
+        let (live, copy) = (bytes_of(&self.live).unwrap_or_default(), self.copy.as_bytes(py));
         let is_equal = match self.pages.as_ref().and_then(TrackedPages::take_suspects) {
             Some(suspects) => suspects.into_iter().all(|span| live[span.clone()] == copy[span]),
             None => live == copy,
@@ -64,7 +61,11 @@ impl Memory {
     }
 }
 
-fn bytes_of(buffer: &PyBuffer<u8>) -> &[u8] {
+/// The contents of an array or a `bytes`, without a copy.
+pub fn bytes_of(buffer: &PyBuffer<u8>) -> PyResult<&[u8]> {
+    if !buffer.is_c_contiguous() {
+        return Err(PyValueError::new_err("the bytes are not contiguous"));
+    }
     // SAFETY: the buffer is contiguous, and keeps its memory alive.
-    unsafe { std::slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes()) }
+    Ok(unsafe { std::slice::from_raw_parts(buffer.buf_ptr().cast(), buffer.len_bytes()) })
 }

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use pyo3::buffer::PyBuffer;
 use pyo3::prelude::*;
 use stencil_kernels::{Bundle, Platform, float_modes};
 use stencil_model::PartitionId;
 
 use crate::convert::BadInput;
+use crate::memory::bytes_of;
 
 /// The code to ship for a library of kernels, whether it asks for environment variables, and whether
 /// it opens files.
@@ -24,8 +26,8 @@ pub fn pack_library(
 
 /// A hash that can be added to many others in a float.
 #[pyfunction]
-pub fn checksum(data: &[u8], partition: u32) -> f64 {
-    stencil_kernels::checksum::term(data, PartitionId(partition))
+pub fn checksum(data: PyBuffer<u8>, partition: u32) -> PyResult<f64> {
+    Ok(stencil_kernels::checksum::term(bytes_of(&data)?, PartitionId(partition)))
 }
 
 #[pyfunction]

@@ -68,9 +68,10 @@ class JobCore(Described):
     def _edit(self, gone: Any, remove: Any, add: Any, new: Any) -> None:
         if min((*remove, *add, *(min(edge[1:]) for edge in gone + new)), default=0) < 0:
             raise BadInput("the ids of partitions start at 0")
-        if remove or add:
-            for output in self._outputs:
-                output._before_edit()
+        outputs = self._outputs if remove or add else []
+        # A record is written by the tiles that it was taken from.
+        for output in outputs:
+            output._settle()
         self._native.edit(gone, remove, add, new)
 
 

@@ -38,26 +38,27 @@ def cluster(folder: str | os.PathLike[str] | None, reference: bool) -> _native.C
     return _native.Cluster.temporary(sys.executable, [int(n) if n else None for n in shape])
 
 
+def export(
+    cluster: str | os.PathLike[str] | None, name: str, to: str
+) -> subprocess.CompletedProcess[str]:
+    """Runs `stencil export`, on the usual cluster if none is given."""
+    where = [f"--cluster={os.fspath(cluster)}"] if cluster else []
+    command = [sys.executable, "-P", "-m", "stencil", "export", *where, "--", name, to]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
 def export_if_temporary(cluster: _native.Cluster, name: str) -> None:
     """Exports a failed job's checkpoint, if it has one that would vanish with its cluster."""
     if (folder := cluster.temporary_folder()) is None:
         return
     to = f"{name}.restart"
-    command = [
-        sys.executable,
-        "-P",
-        "-m",
-        "stencil",
-        "export",
-        f"--cluster={folder}",
-        "--",
-        name,
-        to,
-    ]
-    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    done = export(folder, name, to)
     # A job that has no checkpoint is refused.
     if done.returncode != Refused.exit_code:
-        advice = f"To go on, start a cluster with `stencil up` and add --resume-from {to}\n"
+        advice = (
+            f"To go on, start a cluster with `stencil up` and add --resume-from {to}\n"
+            f'To look at it in xarray, call stencil.open_checkpoint("{to}")\n'
+        )
         said = done.stderr if done.returncode else done.stdout + advice
         print(f"The job's own cluster ends with it. {said}", end="", file=sys.stderr)
 

@@ -20,6 +20,8 @@ class Labels(NamedTuple):
 
     dims: tuple[str, ...]
     coords: Mapping[str, Array]
+    attrs: Mapping[str, Mapping[str, Any]] = {}
+    """Those of the coordinates."""
 
     @staticmethod
     def of(values: Any) -> Labels | None:
@@ -29,7 +31,7 @@ class Labels(NamedTuple):
             return None
         coords = getattr(values, "coords", {})
         found = {str(dim): np.asarray(coords[dim]) for dim in dims if dim in coords}
-        return Labels(tuple(map(str, dims)), found)
+        return Labels(tuple(map(str, dims)), found, {it: attrs_of(coords[it]) for it in found})
 
 
 @dataclass(frozen=True, eq=False)
@@ -77,17 +79,27 @@ class Axes:
     coords: dict[str, Array] = field(default_factory=dict)
     given: Labels | None = None
     """What the grid was declared with."""
+    attrs: dict[str, Mapping[str, Any]] = field(default_factory=dict)
+    """Those of the coordinates."""
 
     @staticmethod
     def declared(shape: tuple[int, ...], dims: Sequence[str], coords: Mapping[str, Any]) -> Axes:
         """The axes of a grid that is declared with names."""
         if len(set(dims)) != len(dims) or len(dims) != len(shape):
             raise BadInput(f"dims needs a different name for each axis of {shape}, not {dims}")
-        arrays = {name: np.array(values) for name, values in coords.items()}
-        for name, values in arrays.items():
-            if name not in dims or values.shape != (shape[list(dims).index(name)],):
+        axes = Axes(len(shape), tuple(dims))
+        axes.add_coords(dict(zip(dims, shape, strict=True)), coords)
+        axes.given = Labels(axes.dims, dict(axes.coords))
+        return axes
+
+    def add_coords(self, lengths: Mapping[str, int], coords: Mapping[str, Any]) -> None:
+        """Notes the coordinates along some axes that have these lengths, by name."""
+        for name, values in coords.items():
+            if np.shape(values) != (lengths.get(name),):
                 raise BadInput(f"the coordinate `{name}` needs an item for each cell of an axis")
-        return Axes(len(shape), tuple(dims), [], dict(arrays), Labels(tuple(dims), arrays))
+            if not _match(self.coords.setdefault(name, np.array(values)), np.asarray(values)):
+                raise BadInput(f"the grid has other coordinates along `{name}`; rename that axis")
+            self.attrs.setdefault(name, attrs_of(values))
 
     def align(self, labels: Labels, own_dims: tuple[str, ...], what: str) -> Alignment:
         """Matches an array to a field whose axes are called `own_dims`, if they have names yet."""
@@ -102,6 +114,7 @@ class Axes:
         for ours, theirs in pairs:
             if ours == theirs and ours in labels.coords:
                 self.coords.setdefault(ours, labels.coords[ours])
+                self.attrs.setdefault(ours, labels.attrs.get(ours, {}))
         return Alignment(dims, order, picks)
 
     def add_dims(self, dims: Sequence[str]) -> None:
@@ -121,8 +134,9 @@ class Axes:
             if _permutation(self.coords.get(ours), labels.coords.get(theirs)) not in (None, []):
                 raise BadInput(f"`{theirs}` is in another order on the grid; give it in that order")
 
-    def default_dims(self, usual: Sequence[str]) -> Sequence[str]:
-        """The `usual` names for an output's axes, unless one of them means another axis here."""
+    def default_dims(self) -> Sequence[str]:
+        """The usual names for the axes, unless one of them means another axis here."""
+        usual = tuple("uvwzyx"[-self.count :])
         return self.dims if _are_transposed(self.dims, usual) else usual
 
     def conflict(self, other: Axes) -> str | None:
@@ -192,6 +206,11 @@ class Axes:
             f"grid's `{ours}`, from {known[0]} to {known[-1]}; interpolate it, or go by position "
             "with the array's .values or with read(..., align=False)"
         )
+
+
+def attrs_of(values: Any) -> Mapping[str, Any]:
+    """The attributes of an xarray object. Anything else has none."""
+    return dict(getattr(values, "attrs", {}))
 
 
 def _are_transposed(first: Sequence[str], second: Sequence[str]) -> bool:

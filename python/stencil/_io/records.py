@@ -1,46 +1,49 @@
-"""The workers' part of a Zarr store: the kernels that write records.
+"""The workers' part of an output: the kernels that gather records into shards and write them.
 
-Chunks are all of one size and tiles need not be, so a chunk can be shared by several tiles. Chunks
-are uncompressed, and each tile writes its own bytes in place. Any write may be repeated, or overlap
-with a repeat of itself, since it always puts the same bytes in the same places.
+A *shard* is one file of a Zarr array, and holds a rectangle of one record. Its shape follows from
+the array alone. Each shard has a *writer*, which is one of the tiles that it overlaps. The others
+send it their parts as messages, so no two processes ever write to one file.
 
-The exception is a job that was resumed from an export, which writes the exported job's later
-records again. Those stay visible while it writes the same bytes, and are withdrawn before it
-changes any.
+Writers put whole files into the job's workspace, from which the driver moves them once their record
+is committed. A write may be repeated, or overlap with a repeat of itself, since it gives the same
+file.
 """
 
 import itertools
-import json
 import os
 import queue
 import threading
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import cache
 from math import prod
 from pathlib import Path
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
 from stencil import _native
+from stencil._io import store
 from stencil._io.input import no_data
 from stencil._io.tiling import Tiling
+from stencil._io.variables import SHARD_BYTES, Variable
 from stencil.errors import BadInput
-from stencil.task import Array, Task
+from stencil.task import Array, List, Outbox, Task
 
-TIME_CHUNK = 1024
-STAMP_ITEMS = 3
-"""A staged record's number plus one, its iteration and its time; zeros before the first."""
-WITHDRAWAL = "withdrawal"
-"""The folder in the workspace with the metadata that withdraws an earlier job's later records."""
-_WAITING_MAX = 64
-"""Tiles beyond this many are not written in the background, but when the next record is taken."""
+_WAITING_MAX = 4
+"""More writers than this in one process do not write in the background, but at the next record."""
 
 Box: TypeAlias = tuple[slice, ...]
-_OnChange: TypeAlias = Callable[[], None] | None
-"""Called before a write that changes what the file holds."""
+
+
+class _Part(NamedTuple):
+    """The items that a tile has of a shard."""
+
+    shard: tuple[int, ...]
+    writer: int
+    in_tile: Box
+    in_shard: Box
 
 
 @dataclass(frozen=True, eq=False)
@@ -49,41 +52,107 @@ class Plan:
 
     path: str
     workspace: str
-    names: tuple[str, ...]
     tiling: Tiling
-    sea: Array
-    """Whether each tile is in the job."""
+    variables: list[Variable]
+    writers: list[Array]
+    """For each variable, the writer of each shard. One that is all land has none, and no file."""
+    first_tile: int
+    """It writes each record's time."""
+
+    def parts(self, tile: int, number: int) -> Iterator[_Part]:
+        """The parts of the variable with this number, in the order in which `tile` sends them."""
+        variable = self.variables[number]
+        own, lengths = variable.layout.index(self.tiling.index(tile)), variable.shard
+        spans = zip(own, lengths, strict=True)
+        for at in itertools.product(*(range(s.start // n, -(-s.stop // n)) for s, n in spans)):
+            shard = tuple(slice(i * n, i * n + n) for i, n in zip(at, lengths, strict=True))
+            yield _Part(at, int(self.writers[number][at]), _within(shard, own), _within(own, shard))
 
 
-def chunk_shape(tiling: Tiling) -> list[int]:
-    """The shape of the largest tile."""
-    return [-(-cells // tiles) for cells, tiles in zip(tiling.shape, tiling.tiles, strict=True)]
+def choose_writers(
+    tiling: Tiling, tiles: list[int], variables: list[Variable]
+) -> tuple[list[Array], set[tuple[int, int]]]:
+    """`Plan.writers` for a job with these `tiles`, and the pairs of a sender and its writer.
+
+    Variables share a writer until that has a shard's worth of bytes. Then the next tile takes over.
+    """
+    ids = np.full(tiling.tiles, -1)
+    ids.flat[tiles] = tiles
+    edges: set[tuple[int, int]] = set()
+    writers, assigned_bytes = [], 0
+    for variable in variables:
+        layout, turn = variable.layout, assigned_bytes // SHARD_BYTES
+        chosen = np.full(
+            [-(-a // n) for a, n in zip(layout.shape, variable.shard, strict=True)], -1
+        )
+        for at in np.ndindex(chosen.shape):
+            spans = (variable.cells(axis, at[axis]) for axis in layout.split)
+            nearby = ids[np.ix_(*itertools.starmap(tiling.covering, enumerate(spans)))]
+            if senders := nearby[nearby >= 0].tolist():
+                chosen[at] = writer = senders[(len(senders) // 2 + turn) % len(senders)]
+                edges.update((sender, writer) for sender in senders)
+        writers.append(chosen)
+        assigned_bytes += prod(variable.shard) * variable.dtype.itemsize
+    return writers, edges
 
 
-def records_shown(root: Path) -> int:
-    """How many records readers see."""
-    arrays = json.loads((root / "zarr.json").read_text())["consolidated_metadata"]["metadata"]
-    return int(arrays["time"]["shape"][0])
+def sample_output(plan: Plan, _: Task, weight: float, total: Array, *arrays: Array) -> None:
+    """Adds the fields to the sums of a mean. `arrays` are the sums, and then the fields."""
+    count = len(plan.variables)
+    total += weight
+    for variable, sums, field in zip(plan.variables, arrays[:count], arrays[count:], strict=True):
+        sums += np.multiply(variable.select(field), weight, dtype=np.float64)
+
+
+def send_mean(plan: Plan, task: Task, outbox: Outbox, total: Array, *sums: Array) -> None:
+    """Sends the means to their writers, and begins new ones."""
+    if total[0] == 0:
+        raise BadInput(
+            f"a record of {plan.path} is the mean of nothing; call sample() before write()"
+        )
+    _send(plan, task, outbox, (each / total[0] for each in sums))
+    for each in (total, *sums):
+        each[...] = 0
+
+
+def send_output(plan: Plan, task: Task, outbox: Outbox, *fields: Array) -> None:
+    """Sends the fields to their writers."""
+    _send(plan, task, outbox, map(Variable.select, plan.variables, fields))
+
+
+def _send(plan: Plan, task: Task, outbox: Outbox, tiles: Iterator[Array]) -> None:
+    # A partition of another grid has no readers.
+    for number, tile in enumerate(tiles if outbox.readers else ()):
+        variable = plan.variables[number]
+        with np.errstate(over="ignore"):
+            items = tile.astype(variable.dtype)
+        np.copyto(items, no_data(items.dtype), where=variable.land(task), casting="unsafe")
+        for part in plan.parts(task.partition, number):
+            outbox.send(part.writer, items[part.in_tile].ravel().view(np.uint8))
 
 
 def write_output(
-    plan: Plan, task: Task, record: int, time: float, stamp: Array, *tiles: Array
+    plan: Plan, task: Task, record: int, time: float, inbox: Mapping[int, Array], staged: List
 ) -> None:
-    """Settles the record before, then stages this one and starts to write it."""
-    staged, fields = tiles[: len(plan.names)], tiles[len(plan.names) :]
-    flush_output(plan, task, stamp, *staged)
-    stamp[:] = record + 1, task.iteration, time
-    for copy, field in zip(staged, fields, strict=True):
-        copy[...] = field
-        copy[~task.sea] = no_data(copy.dtype)
-    with suppress(queue.Full):
-        _background().put_nowait((plan, task.partition, stamp.copy(), [t.copy() for t in staged]))
+    """Settles the record before, then stages this one and starts to write it.
+
+    A staged record begins with doubles: its number, time and iteration, the count of senders, and
+    their ids. Their messages follow.
+    """
+    flush_output(plan, task, staged)
+    if inbox or task.partition == plan.first_tile:
+        header = np.array([record, time, task.iteration, len(inbox), *inbox], np.float64)
+        staged.items = np.concatenate([header.view(np.uint8), *inbox.values()])
+        with suppress(queue.Full):
+            _background().put_nowait((plan, task.partition, staged.items))
 
 
-def flush_output(plan: Plan, task: Task, stamp: Array, *staged: Array) -> None:
-    """Returns once the staged record is on disk."""
+def flush_output(plan: Plan, task: Task, staged: List) -> None:
+    """Returns once the staged record is on disk, and drops it."""
+    if not staged.items.size:
+        return
     try:
-        _save(plan, task.partition, stamp, staged)
+        _save(plan, task.partition, staged.items)
     except OSError as error:
         advice = (
             "; every machine must see that folder" if isinstance(error, FileNotFoundError) else ""
@@ -92,11 +161,12 @@ def flush_output(plan: Plan, task: Task, stamp: Array, *staged: Array) -> None:
         raise BadInput(
             f"cannot write the output folder {where}: {error.strerror}{advice}"
         ) from None
+    staged.items = staged.items[:0]
 
 
 @cache
-def _background() -> queue.Queue[tuple[Plan, int, Array, list[Array]]]:
-    waiting: queue.Queue[tuple[Plan, int, Array, list[Array]]] = queue.Queue(_WAITING_MAX)
+def _background() -> queue.Queue[tuple[Plan, int, Array]]:
+    waiting: queue.Queue[tuple[Plan, int, Array]] = queue.Queue(_WAITING_MAX)
 
     def save_all() -> None:
         while True:
@@ -108,82 +178,49 @@ def _background() -> queue.Queue[tuple[Plan, int, Array, list[Array]]]:
     return waiting
 
 
-def _save(plan: Plan, partition: int, stamp: Array, tiles: Sequence[Array]) -> None:
-    """Writes and syncs one tile of one record, unless the tile's note says that this was done.
+def _save(plan: Plan, writer: int, staged: Array) -> None:
+    """Writes and syncs a writer's shards of one record, unless its note says that this was done.
 
-    The note is on the shared disk since the next task may run in any process on any machine.
+    The note has a checksum for each record. It is on the shared disk since the next task may run in
+    any process on any machine.
     """
-    records = int(stamp[0])
-    if records == 0:
-        return
-    with ExitStack() as stack:
-        # Opened before the note, which is gone if another job has taken the folder.
-        names = (*plan.names, "time", "iteration")
-        folders = [_open(stack, f"{plan.path}/{name}/c", os.O_RDONLY) for name in names]
-        note = _open(stack, f"{plan.path}/{plan.workspace}/{partition}", os.O_RDWR | os.O_CREAT)
-        hashes = (_native.checksum(tile.tobytes(), partition) for tile in tiles)
-        checksum = 1 + int(sum(hashes))
-        if _read_note(note, 0) >= records:
-            if _read_note(note, records) not in (0, checksum):
-                raise BadInput(
-                    f"a replay gave other values for record {records - 1} of {plan.path} than were "
-                    f"written, so a kernel that writes {' or '.join(plan.names)} is not "
-                    "deterministic"
-                )
+    record, time, iteration, count = staged[:32].view(np.float64)
+    senders, messages = np.split(staged[32:], [8 * int(count)])
+    workspace, offset = Path(plan.path, plan.workspace), 8 * int(record)
+    checksum = (1 + int(_native.checksum(staged, writer))).to_bytes(8, "little")
+    with open(os.open(workspace / f"note-{writer}", os.O_RDWR | os.O_CREAT, 0o666), "rb") as note:
+        if (noted := os.pread(note.fileno(), 8, offset)) == checksum:
             return
-        root, on_change = Path(plan.path), None
-        if (root / plan.workspace / WITHDRAWAL).exists() and records <= records_shown(root):
-            on_change = cache(partial(_withdraw, root, plan.workspace, names))
-        for folder, tile in zip(folders, tiles, strict=False):
-            _write_tile(plan, folder, records - 1, partition, tile, on_change)
-        if partition == plan.sea.argmax():
-            chunk, at = divmod(records - 1, TIME_CHUNK)
-            for folder, item in zip(
-                folders[-2:], (stamp[2:], stamp[1:2].astype("int64")), strict=True
-            ):
-                _write_chunk(
-                    folder, [chunk], [TIME_CHUNK], [((slice(at, at + 1),), item)], on_change
-                )
-        os.pwrite(note, checksum.to_bytes(8, "little"), 8 * records)
-        os.pwrite(note, records.to_bytes(8, "little"), 0)
+        if any(noted):
+            names = " or ".join(variable.name for variable in plan.variables)
+            raise BadInput(
+                f"a replay gave other values for record {record:.0f} of {plan.path} than were "
+                f"written, so a kernel that writes {names} is not deterministic"
+            )
+        for (number, at), items in _assemble(plan, writer, senders.view(np.float64), messages):
+            array = store.ZarrArray(plan.variables[number].description)
+            key = f"{plan.variables[number].name}/{array.key([int(record), *at])}"
+            store.deposit(workspace, int(record), key, store.encode(array, items))
+        if writer == plan.first_tile:
+            store.deposit(
+                workspace, int(record), store.STAMP, np.array([time, iteration]).tobytes()
+            )
+        os.pwrite(note.fileno(), checksum, offset)
 
 
-def _withdraw(root: Path, workspace: str, arrays: Sequence[str]) -> None:
-    """Each file can be moved only once, so a worker that comes late takes nothing back."""
-    for name in (*arrays, ""):
-        with suppress(FileNotFoundError):
-            (root / workspace / WITHDRAWAL / name / "zarr.json").replace(root / name / "zarr.json")
-
-
-def _read_note(note: int, index: int) -> int:
-    """A note holds the number of records that are written, and then the checksum of each."""
-    return int.from_bytes(os.pread(note, 8, 8 * index), "little")
-
-
-def _write_tile(
-    plan: Plan, folder: int, record: int, partition: int, tile: Array, on_change: _OnChange
-) -> None:
-    own, sizes = plan.tiling.index(partition), chunk_shape(plan.tiling)
-    extra = tile.shape[len(own) :]
-    touched = [range(s.start // n, (s.stop - 1) // n + 1) for s, n in zip(own, sizes, strict=True)]
-    for at in itertools.product(*touched):
-        chunk = tuple(
-            slice(i * n, min(i * n + n, cells))
-            for i, n, cells in zip(at, sizes, plan.tiling.shape, strict=True)
-        )
-        parts = [(_within(own, chunk), tile[_within(chunk, own)])]
-        for land in _land_in(plan, chunk):
-            shape = [span.stop - span.start for span in land]
-            parts.append((land, np.full([*shape, *extra], no_data(tile.dtype), tile.dtype)))
-        _write_chunk(folder, [record, *at, *(0 for _ in extra)], [*sizes, *extra], parts, on_change)
-
-
-def _land_in(plan: Plan, chunk: Box) -> Iterator[Box]:
-    """The parts of `chunk` that no tile of the job holds."""
-    tiling = plan.tiling
-    for tile in itertools.product(*(tiling.covering(*each) for each in enumerate(chunk))):
-        if not plan.sea[tile]:
-            yield _within(tuple(tiling.span(*each) for each in enumerate(tile)), chunk)
+def _assemble(
+    plan: Plan, writer: int, senders: Array, messages: Array
+) -> Iterator[tuple[tuple[int, tuple[int, ...]], Array]]:
+    """The items of each of a writer's shards, by the variable's number and the shard's index."""
+    shards: dict[tuple[int, tuple[int, ...]], Array] = {}
+    for sender, (number, variable) in itertools.product(senders, enumerate(plan.variables)):
+        for part in (it for it in plan.parts(int(sender), number) if it.writer == writer):
+            if (key := (number, part.shard)) not in shards:
+                shards[key] = np.full(variable.shard, no_data(variable.dtype), variable.dtype)
+            box = shards[key][part.in_shard]
+            items, messages = messages[: box.nbytes], messages[box.nbytes :]
+            box[...] = items.view(variable.dtype).reshape(box.shape)
+    yield from shards.items()
 
 
 def _within(box: Box, frame: Box) -> Box:
@@ -192,45 +229,3 @@ def _within(box: Box, frame: Box) -> Box:
         slice(max(b.start, f.start) - f.start, min(b.stop, f.stop) - f.start)
         for b, f in zip(box, frame, strict=True)
     )
-
-
-def _write_chunk(
-    folder: int,
-    key: list[int],
-    shape: list[int],
-    parts: list[tuple[Box, Array]],
-    on_change: _OnChange,
-) -> None:
-    with ExitStack() as stack:
-        to_sync = [folder]
-        for name in map(str, key[:-1]):
-            with suppress(FileExistsError):
-                os.mkdir(name, dir_fd=to_sync[-1])
-            to_sync.append(_open(stack, name, os.O_RDONLY, to_sync[-1]))
-        file = _open(stack, str(key[-1]), os.O_RDWR | os.O_CREAT, to_sync[-1])
-        os.ftruncate(file, prod(shape) * parts[0][1].itemsize)
-        for box, items in parts:
-            _write_box(file, shape, box, items, on_change)
-        for descriptor in (file, *to_sync):
-            os.fsync(descriptor)
-
-
-def _write_box(file: int, shape: list[int], box: Box, items: Array, on_change: _OnChange) -> None:
-    strides = [prod(shape[axis + 1 :]) * items.itemsize for axis in range(len(shape))]
-    corner = sum(span.start * stride for span, stride in zip(box, strides, strict=False))
-    # The axes after the last that the box does not fill are one run of bytes.
-    outer = max((axis for axis, n in enumerate(items.shape) if n != shape[axis]), default=0)
-    for row in np.ndindex(items.shape[:outer]):
-        offset = corner + sum(at * stride for at, stride in zip(row, strides, strict=False))
-        run = np.ascontiguousarray(items[row]).data.cast("B")
-        if on_change and os.pread(file, len(run), offset) != run:
-            on_change()
-        while run:
-            written = os.pwrite(file, run, offset)
-            run, offset = run[written:], offset + written
-
-
-def _open(stack: ExitStack, path: str, flags: int, folder: int | None = None) -> int:
-    descriptor = os.open(path, flags, 0o666, dir_fd=folder)
-    stack.callback(os.close, descriptor)
-    return descriptor

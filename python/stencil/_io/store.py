@@ -1,88 +1,64 @@
-"""The driver's part of a Zarr store: its metadata, and how many records that shows."""
+"""The driver's part of a Zarr store: its metadata, and the records that it shows.
+
+Only the driver changes what readers can see. It moves a record's files from the job's *workspace*
+into place once the record is committed, and then lengthens the time axis.
+"""
 
 from __future__ import annotations
 
+import filecmp
+import itertools
 import json
 import os
 import secrets
 import shutil
 import threading
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import Any, TypeAlias
+from urllib.parse import quote, unquote
 
 import numpy as np
-from numpy.typing import ArrayLike
 
-from stencil._io.records import TIME_CHUNK, WITHDRAWAL, chunk_shape, records_shown
-from stencil._io.tiling import Tiling
+from stencil._io.input import no_data
+from stencil._native import ZarrArray as ZarrArray
+from stencil._native import zarr_group
 from stencil.errors import BadInput, Refused
+from stencil.task import Array
 
-if TYPE_CHECKING:
-    from stencil.fields import TiledField
+Attributes: TypeAlias = Mapping[str, Any]
 
-Json: TypeAlias = dict[str, Any]
-
+TIME_CHUNK = 1024
+STAMP = "stamp"
+"""The key of the file with a record's time and iteration."""
 _OWNER = "stencil_job"
+_PUBLISHED = "stencil_records"
+"""The last job to write, and how many records it has published. The rest are its predecessor's."""
 _WORKSPACE = "time/.job-"
+_LAYOUT = ("data_type", "chunk_grid", "codecs")
 
 
-def describe(
-    tiling: Tiling,
-    fields: Sequence[TiledField],
-    dims: Sequence[str],
-    coords: Mapping[str, ArrayLike],
-    attrs: Mapping[str, Mapping[str, Any]],
-) -> dict[str, Json]:
-    """The metadata of every array in an empty store, by name."""
-    axes = len(tiling.shape)
-    dims = list(dims)
-    if len(dims) != axes:
-        raise BadInput(f"the grid has {axes} axes, but dims is {dims}")
-    names = ["time", "iteration", *coords, *(field.name for field in fields)]
-    if len(set(names)) < len(names) or any("/" in name or name[:1] in "." for name in names):
-        raise BadInput(f"an output's arrays need distinct names that suit a folder, not {names}")
-    arrays = {
-        "time": _array([0], [TIME_CHUNK], np.dtype("float64"), ["time"]),
-        "iteration": _array([0], [TIME_CHUNK], np.dtype("int64"), ["time"]),
-    }
-    for name, given in coords.items():
-        values = np.asarray(given)
-        length = tiling.shape[dims.index(name)] if name in dims else None
-        if values.shape != (length,) or values.dtype.kind not in "iuf":
-            raise BadInput(
-                f"the coordinate `{name}` must be a number for each cell along one of {dims}"
-            )
-        arrays[name] = _array([values.size], [values.size], values.dtype, [name])
-    for field in fields:
-        extra = field.shape[axes:]
-        named = ["time", *dims, *(f"{field.name}_{axis}" for axis in range(len(extra)))]
-        chunk = [1, *chunk_shape(tiling), *extra]
-        arrays[field.name] = _array([0, *field.shape], chunk, field.dtype, named)
-        arrays[field.name]["attributes"]["coordinates"] = "iteration"
-    for name, attributes in attrs.items():
-        if name not in arrays:
-            raise BadInput(f"there are attrs for `{name}`, but the output holds {names}")
-        arrays[name]["attributes"].update(attributes)
-    return arrays
+def describe_array(
+    shape: Sequence[int], chunk: Sequence[int], dtype: str, subchunk: Sequence[int] | None = None
+) -> str:
+    """What a `ZarrArray` is made from. With `subchunk`, it is sharded and compressed."""
+    return json.dumps(
+        {"shape": shape, "chunk_shape": chunk, "subchunk_shape": subchunk, "dtype": dtype}
+    )
 
 
-def _array(
-    shape: Sequence[int], chunk: Sequence[int], dtype: np.dtype[Any], dims: list[str]
-) -> Json:
-    return {
-        "zarr_format": 3,
-        "node_type": "array",
-        "shape": list(shape),
-        "data_type": dtype.name,
-        "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": list(chunk)}},
-        "chunk_key_encoding": {"name": "default", "configuration": {"separator": "/"}},
-        "fill_value": {"f": "NaN", "b": False}.get(dtype.kind, 0),
-        "codecs": [{"name": "bytes", "configuration": {"endian": "little"}}],
-        "dimension_names": dims,
-        "attributes": {},
-    }
+def encode(array: ZarrArray, items: Array) -> bytes:
+    """The file of a chunk with these items."""
+    return array.encode(items.ravel().view(np.uint8))
+
+
+def deposit(workspace: Path, record: int, key: str, content: bytes) -> None:
+    """Leaves a file of a record in the workspace, for the driver to move to `key`."""
+    name = f"record-{record}-{quote(key, safe='')}"
+    _replace(workspace / name, content, workspace / f"draft-{secrets.token_hex(8)}")
 
 
 def owner(path: str) -> str:
@@ -107,86 +83,206 @@ def _read_owner(root: Path) -> str | None:
         return None
 
 
+class Contents:
+    """What a store holds besides its records."""
+
+    def __init__(self, mean_start: float | None) -> None:
+        self.mean_start = mean_start
+        """If its records are means, when the first begins."""
+        self.arrays: dict[str, ZarrArray] = {}
+        self.dims: dict[str, Sequence[str]] = {}
+        self.attrs: dict[str, dict[str, Any]] = {"/": {"Conventions": "CF-1.11"}}
+        """By the name of an array, or `/` for the store's own."""
+        self.coords: dict[str, Array] = {}
+        self.fields: list[str] = []
+        series = partial(describe_array, [0], [TIME_CHUNK])
+        self._add("time", series("float64"), ["time"], {"standard_name": "time", "axis": "T"})
+        self._add("iteration", series("int64"), ["time"], {"long_name": "iterations ended"})
+        if mean_start is not None:
+            self.attrs["time"]["bounds"] = "time_bounds"
+            bounds = describe_array([0, 2], [TIME_CHUNK, 2], "float64")
+            self._add("time_bounds", bounds, ["time", "bounds"], {})
+
+    def add(self, name: str, description: str, dims: Sequence[str], attrs: Attributes) -> None:
+        """Adds a field."""
+        method = "time: point" if self.mean_start is None else "time: mean"
+        own = {"coordinates": "iteration", "cell_methods": method}
+        self._add(name, description, ["time", *dims], {"long_name": name, **attrs, **own})
+        self.fields.append(name)
+
+    def add_coordinate(self, name: str, values: Array, attrs: Attributes) -> None:
+        """Adds the coordinates along an axis."""
+        self.coords[name] = np.array(values, values.dtype.name)
+        description = describe_array(values.shape, values.shape, values.dtype.name)
+        self._add(name, description, [name], attrs)
+
+    def annotate(self, attrs: Mapping[str, Attributes]) -> None:
+        """Adds the user's attributes."""
+        for name, attributes in attrs.items():
+            if name not in self.attrs:
+                raise BadInput(
+                    f"there are attrs for `{name}`, but the output holds {[*self.arrays]}"
+                )
+            self.attrs[name].update(attributes)
+
+    def _add(self, name: str, description: str, dims: Sequence[str], attrs: Attributes) -> None:
+        if name in self.arrays or "/" in name or name[:1] in ".":
+            names = [*self.arrays, name]
+            raise BadInput(
+                f"an output's arrays need distinct names that suit a folder, not {names}"
+            )
+        self.arrays[name] = ZarrArray(description)
+        self.dims[name], self.attrs[name] = dims, dict(attrs)
+
+
 class Store:
-    """Creates a store, or takes over the one that an earlier driver of the same job left."""
+    """Creates a store, or takes over one that an earlier driver or the exported job has left.
+
+    `identity` stays the same when a job is resumed from an export, and `job` does not.
+    """
 
     def __init__(
-        self,
-        path: str,
-        identity: str,
-        arrays: dict[str, Json],
-        coords: Mapping[str, ArrayLike],
-        overwrite: bool,
+        self, path: str, identity: str, job: str, contents: Contents, overwrite: bool
     ) -> None:
-        self._root, self._identity, self._arrays = Path(path), identity, arrays
+        self._root, self._identity, self._job, self._contents = Path(path), identity, job, contents
         self.workspace = _WORKSPACE + identity
-        """Where the job keeps its notes. Inside an array, where readers do not look."""
+        """Where the job keeps its files. Inside an array, where readers do not look."""
         self._drafts = self._root / self.workspace / f"driver-{secrets.token_hex(8)}"
         self._lock = threading.Lock()
-        self._withdrawal = self._root / self.workspace / WITHDRAWAL
-        self._records = self._committed = 0
+        self._shown = self._published = 0
+        self._arrays = contents.arrays
+        self._growing = [name for name in contents.arrays if name not in contents.coords]
+        self._metadata = {
+            name: json.loads(array.metadata(contents.dims[name], _json(contents.attrs[name])))
+            for name, array in self._arrays.items()
+        }
         with self._explained():
             if _read_owner(self._root) == identity:
-                self._take_over(coords)
+                self._take_over()
             else:
                 self._clear(overwrite)
-                self._create(coords)
+            self._drafts.mkdir(parents=True)
+            for name in self._arrays:
+                (self._root / name / "c").mkdir(parents=True, exist_ok=True)
+            for name, values in contents.coords.items():
+                self._write(
+                    f"{name}/{self._arrays[name].key([0])}", encode(self._arrays[name], values)
+                )
+                self._write(f"{name}/zarr.json", _json(self._metadata[name]).encode())
+            self._show(self._shown)
+            _sync(self._root.parent)
 
     def publish(self, records: int) -> None:
-        """Shows this many records, unless more are shown already."""
+        """Shows this job's first records, which are committed and in the workspace."""
         with self._lock, self._explained():
-            records = max(records, self._committed)
-            if self._withdrawal.exists():
-                is_used = not (self._withdrawal / "zarr.json").exists()
-                self._records = records_shown(self._root)
-                if is_used or records >= self._records:
-                    shutil.rmtree(self._withdrawal, ignore_errors=True)
-            if records > self._records:
-                self._write_metadata(records)
-            self._committed = records
-
-    def prepare_withdrawal(self, job: str, records: int) -> None:
-        """Writes metadata that shows only `records`, for a resumed `job` that will write the rest
-        again. The first worker to find that it would change a shown record puts that in place.
-        """
-        done, draft = self._root / self.workspace / f"resumed-by-{job}", self._drafts / WITHDRAWAL
-        with self._lock, self._explained():
-            if not done.exists():
-                shutil.rmtree(self._withdrawal, ignore_errors=True)
-                for name, content in self._metadata(min(records, self._records)):
-                    (draft / name).parent.mkdir(parents=True, exist_ok=True)
-                    self._replace(draft / name, content)
-                draft.rename(self._withdrawal)
-                done.touch()
+            if records <= self._published:
+                return
+            deposited: dict[int, dict[str, Path]] = defaultdict(dict)
+            for file in (self._root / self.workspace).glob("record-*"):
+                _, record, key = file.name.split("-", 2)
+                deposited[int(record)][unquote(key)] = file
+            for number in sorted(deposited):
+                if self._published <= number < records:
+                    self._adopt(number, deposited[number])
+            self._published = records
+            self._show(max(records, self._shown))
+            # What is left of those records are stamps, and files that a replay has written again.
+            for number in (it for it in deposited if it < records):
+                for file in deposited[number].values():
+                    file.unlink(missing_ok=True)
 
     def finish(self, records: int) -> None:
-        """Shows no more than the finished job's `records`, and removes the notes."""
+        """Shows no more than the finished job's `records`, and removes the workspace."""
         with self._lock, self._explained():
             # The job that this one was resumed from may have gone further.
-            if records < self._records:
-                self._write_metadata(records)
+            if records < self._shown:
+                self._withdraw(records)
         shutil.rmtree(self._root / self.workspace, ignore_errors=True)
 
-    def _take_over(self, coords: Mapping[str, ArrayLike]) -> None:
+    def _adopt(self, record: int, files: dict[str, Path]) -> None:
+        """Moves a record's files into place. If this driver dies, the next moves the rest.
+
+        The record is shown already if the exported job wrote it. It stays so unless it has changed.
+        """
+        shards = {self._root / key: file for key, file in files.items() if key != STAMP}
+        times = self._stamped(record, *np.fromfile(files[STAMP])) if STAMP in files else {}
+        changes = {key: it for key, it in times.items() if _read(self._root / key) != it}
+        is_same = (to.exists() and filecmp.cmp(file, to, False) for to, file in shards.items())
+        if record < self._shown and (changes or not all(is_same)):
+            self._withdraw(record)
+        for key, content in changes.items():
+            self._write(key, content)
+        for to, file in shards.items():
+            to.parent.mkdir(parents=True, exist_ok=True)
+            file.replace(to)
+        for folder in {it for to in shards for it in to.parents if self._root in it.parents}:
+            _sync(folder)
+
+    def _stamped(self, record: int, time: float, iteration: float) -> dict[str, bytes]:
+        """The chunks of the time axis, by key, with a record's items set."""
+        items: dict[str, Any] = {"time": time, "iteration": iteration}
+        if (start := self._contents.mean_start) is not None:
+            before = (
+                self._chunk("time", record - 1)[1][(record - 1) % TIME_CHUNK] if record else start
+            )
+            items["time_bounds"] = before, time
+        chunks = {}
+        for name, item in items.items():
+            key, chunk = self._chunk(name, record)
+            chunk[record % TIME_CHUNK] = item
+            chunks[key] = encode(self._arrays[name], chunk)
+        return chunks
+
+    def _chunk(self, name: str, record: int) -> tuple[str, Array]:
+        """The key and the items of the chunk of a time axis that has this record."""
+        array, metadata = self._arrays[name], self._metadata[name]
+        dtype, shape = np.dtype(metadata["data_type"]), (TIME_CHUNK, *metadata["shape"][1:])
+        key = f"{name}/{array.key([record // TIME_CHUNK, 0][: len(shape)])}"
+        if (content := _read(self._root / key)) is None:
+            return key, np.full(shape, no_data(dtype), dtype)
+        return key, np.frombuffer(array.decode(content), dtype).reshape(shape).copy()
+
+    def _withdraw(self, records: int) -> None:
+        """Shows only this many records, and removes the shards of the others."""
+        shown = self._shown
+        self._show(records)
+        for name, record in itertools.product(self._contents.fields, range(records, shown)):
+            shutil.rmtree(self._root / name / "c" / str(record), ignore_errors=True)
+
+    def _take_over(self) -> None:
         # An earlier driver may only be paused. Without its drafts it can never rename one into
         # place, so it cannot shorten the store.
+        self._check_layout(self._read_root()["consolidated_metadata"]["metadata"])
         for drafts in (self._root / self.workspace).glob("driver-*"):
             shutil.rmtree(drafts.rename(drafts.with_name(f"old-{drafts.name}")), ignore_errors=True)
         # A job that is retried after a failure may give other records from its last commit on.
-        for note in (self._root / self.workspace).glob("[0-9]*"):
+        for note in (self._root / self.workspace).glob("note-*"):
             note.unlink(missing_ok=True)
-        self._drafts.mkdir(parents=True)
+        root = self._read_root()
+        arrays, published = (
+            root["consolidated_metadata"]["metadata"],
+            root["attributes"][_PUBLISHED],
+        )
         # Coordinates are not in the job's record, so this driver's may be other ones.
-        for name in _coordinates(self._root) - set(coords):
-            shutil.rmtree(self._root / name, ignore_errors=True)
-        self._write_coordinates(coords)
-        if self._withdrawal.exists():
-            # A worker may be replacing the metadata just now.
-            self._records = records_shown(self._root)
-            return
+        for name in (it for it in self._root.iterdir() if it.name in arrays.keys() - self._arrays):
+            shutil.rmtree(name, ignore_errors=True)
+        self._published = published.get(self._job, 0)
         # It may also have died between two of the files. Each of them tells the truth.
-        shown = [json.loads((self._root / name / "zarr.json").read_text()) for name in self._arrays]
-        self._write_metadata(max(each["shape"][0] for each in shown if _grows(each)))
+        shown = (json.loads((self._root / it / "zarr.json").read_text()) for it in self._growing)
+        self._shown = max(each["shape"][0] for each in shown)
+
+    def _check_layout(self, arrays: Mapping[str, Any]) -> None:
+        def layouts(arrays: Mapping[str, Any]) -> dict[str, Any]:
+            growing = {
+                name: it for name, it in arrays.items() if it["dimension_names"][0] == "time"
+            }
+            return {name: [it["shape"][1:], *map(it.get, _LAYOUT)] for name, it in growing.items()}
+
+        if layouts(arrays) != layouts(self._metadata):
+            raise BadInput(
+                f"{self._root} holds this job's earlier records with other fields, types or "
+                "levels, or from an earlier release; keep those as they were, or name a new folder"
+            )
 
     def _clear(self, overwrite: bool) -> None:
         self._root.mkdir(parents=True, exist_ok=True)
@@ -209,49 +305,27 @@ class Store:
             if is_array and entry.is_dir() and not entry.is_symlink():
                 shutil.rmtree(entry)
 
-    def _create(self, coords: Mapping[str, ArrayLike]) -> None:
-        self._drafts.mkdir(parents=True)
-        for name in self._arrays:
-            (self._root / name / "c").mkdir(parents=True)
-        self._write_coordinates(coords)
-        self._write_metadata(0)
-        _sync(self._root.parent)
-
-    def _write_coordinates(self, coords: Mapping[str, ArrayLike]) -> None:
-        for name, values in coords.items():
-            (self._root / name / "c").mkdir(parents=True, exist_ok=True)
-            self._replace(
-                f"{name}/c/0", np.asarray(values, self._arrays[name]["data_type"]).tobytes()
-            )
-            self._replace(f"{name}/zarr.json", json.dumps(self._arrays[name]).encode())
-
-    def _metadata(self, records: int) -> Iterator[tuple[str, bytes]]:
-        """The files that say that the store has this many records."""
-        for name, array in self._arrays.items():
-            if _grows(array):
-                array["shape"][0] = records
-                yield f"{name}/zarr.json", json.dumps(array).encode()
+    def _show(self, records: int) -> None:
+        for name in self._growing:
+            self._metadata[name]["shape"][0] = records
+            self._write(f"{name}/zarr.json", _json(self._metadata[name]).encode())
         # Readers take every array's length from this one file, so they all grow at once.
-        consolidated = {"kind": "inline", "must_understand": False, "metadata": self._arrays}
-        root = {"zarr_format": 3, "node_type": "group", "attributes": {_OWNER: self._identity}}
-        yield "zarr.json", json.dumps({**root, "consolidated_metadata": consolidated}).encode()
+        own = {_OWNER: self._identity, _PUBLISHED: {self._job: self._published}}
+        group = zarr_group(_json(self._contents.attrs["/"] | own), _json(self._metadata))
+        self._write("zarr.json", group.encode())
+        self._shown = records
 
-    def _write_metadata(self, records: int) -> None:
-        for name, content in self._metadata(records):
-            self._replace(name, content)
-        self._records = records
+    def _read_root(self) -> Any:
+        return json.loads((self._root / "zarr.json").read_text())
 
-    def _replace(self, name: str | Path, content: bytes) -> None:
-        draft = self._drafts / "draft"
+    def _write(self, key: str, content: bytes) -> None:
         try:
-            draft.write_bytes(content)
-            _sync(draft)
-            draft.replace(self._root / name)
+            (self._root / key).parent.mkdir(exist_ok=True)
+            _replace(self._root / key, content, self._drafts / "draft")
         except FileNotFoundError:
             raise Refused(
                 f"{self._root} was removed, or another driver has taken it over"
             ) from None
-        _sync((self._root / name).parent)
 
     @contextmanager
     def _explained(self) -> Iterator[None]:
@@ -263,16 +337,22 @@ class Store:
             ) from None
 
 
-def _coordinates(root: Path) -> set[str]:
-    """The names of those that the store at `root` shows, other than time."""
-    listing = json.loads((root / "zarr.json").read_text()).get("consolidated_metadata", {})
-    arrays = listing.get("metadata", {})
-    folders = (entry.name for entry in root.iterdir() if entry.name != "time")
-    return {name for name in folders if arrays.get(name, {}).get("dimension_names") == [name]}
+def _json(item: Any) -> str:
+    """Attributes may hold NumPy's numbers and arrays. JSON has no NaN, so that becomes a word."""
+    text = json.dumps(item, default=lambda other: np.asarray(other).tolist())
+    return json.dumps(json.loads(text, parse_constant=str))
 
 
-def _grows(array: Json) -> bool:
-    return bool(array["dimension_names"][0] == "time")
+def _read(path: Path) -> bytes | None:
+    return path.read_bytes() if path.exists() else None
+
+
+def _replace(path: Path, content: bytes, draft: Path) -> None:
+    """Writes a file that appears whole or not at all, and outlives a power cut."""
+    draft.write_bytes(content)
+    _sync(draft)
+    draft.replace(path)
+    _sync(path.parent)
 
 
 def _sync(path: Path) -> None:

@@ -7,14 +7,20 @@
 //! A tiled field keeps its global shape. An array gains a leading axis of partitions. The lists of
 //! all partitions are joined end to end, and a second array has their lengths.
 
+use std::borrow::Cow;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use stencil_model::PartitionId;
 use stencil_protocol::export::{AxisDescription, Description, FieldDescription, LayoutDescription};
+use stencil_zarr::{self as zarr, Region};
 
-use super::blocks::{Blocks, Region, cells, copy, index_in, intersection, points};
-use super::files::{check_length, data_length, read_checked, sync_folder, write_checked};
-use super::{Result, damaged, metadata, unusable};
+use super::blocks::Blocks;
+use super::files::{
+    check_length, data_length, read, read_checked, sync_folder, write_checked, write_whole,
+};
+use super::names::{array_name, counts_name};
+use super::{Result, damaged, unusable};
 
 /// How many items of joined lists make a chunk.
 const LIST_CHUNK_ITEMS: u64 = 1 << 20;
@@ -24,7 +30,7 @@ const ITEMS_MAX: u64 = 1 << 56;
 
 pub(super) struct Array<'a> {
     pub field: &'a FieldDescription,
-    partitions: &'a [u32],
+    pub partitions: &'a [u32],
     pub folder: PathBuf,
     /// Where the lengths of its lists are.
     pub counts_folder: PathBuf,
@@ -33,20 +39,16 @@ pub(super) struct Array<'a> {
 /// How an [`Array`] is divided.
 pub(super) struct Geometry {
     pieces: Blocks,
-    chunks: Blocks,
-    /// Of the whole Zarr array.
-    pub shape: Vec<u64>,
-    pub chunk_shape: Vec<u64>,
-    cell_bytes: usize,
+    pub zarr: zarr::Array,
 }
 
 impl<'a> Array<'a> {
     pub fn new(export: &Path, description: &'a Description, index: usize) -> Self {
-        let name = metadata::array_name(description, index);
+        let name = array_name(description, index);
         Self {
             field: &description.fields[index],
             partitions: &description.graph.partitions,
-            counts_folder: export.join(metadata::counts_name(description, &name)),
+            counts_folder: export.join(counts_name(description, &name)),
             folder: export.join(name),
         }
     }
@@ -84,21 +86,21 @@ impl<'a> Array<'a> {
     /// Its geometry in a whole export.
     pub fn geometry(&self) -> Result<Geometry> {
         if !(Self::is_list(self.field) && self.field.is_stored) || self.partitions.is_empty() {
-            return Ok(self.geometry_with(&vec![0; self.partitions.len()]));
+            return self.geometry_with(&vec![0; self.partitions.len()]);
         }
-        let path = self.counts_folder.join("c.0");
-        let bytes = read_checked(&path)?;
+        let (zarr, path) = by_partition(&self.counts_folder, self.partitions.len());
+        let bytes = read_chunk(&zarr, &path)?;
         let counts: Vec<_> = bytes.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)).collect();
-        match counts.len() == self.partitions.len() && counts.iter().all(|&n| n < 1 << 36) {
-            true => Ok(self.geometry_with(&counts)),
-            false => Err(damaged(&path, "it does not have a length for each partition")),
+        match counts.iter().all(|&count| count < 1 << 36) {
+            true => self.geometry_with(&counts),
+            false => Err(damaged(&path, "it has an impossible length")),
         }
     }
 
     /// The length of each partition's list, from the staged pieces.
     pub fn staged_counts(&self) -> Result<Vec<u64>> {
         let count = |index: usize| match Self::is_list(self.field) && self.field.is_stored {
-            true => data_length(&self.piece_path(&[index as i64]))
+            true => data_length(&self.piece_path(&[index as u64]))
                 .map(|bytes| bytes / self.field.item_bytes() as u64),
             false => Ok(0),
         };
@@ -106,9 +108,9 @@ impl<'a> Array<'a> {
     }
 
     /// `counts` matters only for lists.
-    pub fn geometry_with(&self, counts: &[u64]) -> Geometry {
+    pub fn geometry_with(&self, counts: &[u64]) -> Result<Geometry> {
         let FieldDescription { layout, shape, .. } = self.field;
-        let (pieces, shape, split): (Vec<Vec<u64>>, _, Vec<u64>) = match layout {
+        let (mut pieces, shape, mut chunk_shape): (Vec<Vec<u64>>, _, Vec<u64>) = match layout {
             LayoutDescription::Tiled => {
                 let axes = || self.field.split_axes().into_iter().zip(shape);
                 // A shared face goes with the later tile, and ghost cells with the first and last.
@@ -133,18 +135,14 @@ impl<'a> Array<'a> {
                 (vec![bounds], vec![total], vec![total.clamp(1, LIST_CHUNK_ITEMS)])
             }
         };
-        let signed = |bounds: Vec<u64>| bounds.into_iter().map(|bound| bound as i64).collect();
-        let regular = |(&len, cells): (&u64, &u64)| {
-            signed((0..=cells.div_ceil(len)).map(|chunk| chunk * len).collect())
-        };
-        let cell = &shape[split.len()..];
-        Geometry {
-            chunks: Blocks(split.iter().zip(&shape).map(regular).collect()),
-            pieces: Blocks(pieces.into_iter().map(signed).collect()),
-            cell_bytes: cell.iter().product::<u64>() as usize * self.field.item_bytes(),
-            chunk_shape: split.iter().chain(cell).map(|&len| len.max(1)).collect(),
-            shape,
+        for &len in &shape[pieces.len()..] {
+            pieces.push(vec![0, len]);
+            chunk_shape.push(len.max(1));
         }
+        let (dtype, fills_with_zero) = (self.field.dtype.clone(), !self.field.is_stored);
+        let described = zarr::Description { shape, chunk_shape, dtype, fills_with_zero, ..flat() };
+        let zarr = zarr::Array::new(described).map_err(|why| damaged(&self.folder, why))?;
+        Ok(Geometry { pieces: Blocks(pieces), zarr })
     }
 
     /// Writes a partition's piece, which comes with its margins.
@@ -155,28 +153,25 @@ impl<'a> Array<'a> {
         stored: &[u8],
     ) -> Result<()> {
         let Some(piece) = self.piece_of(geometry, partition) else { return Ok(()) };
-        let path = match Self::needs_assembly(self.field) {
-            true => self.piece_path(&piece),
-            false => self.chunk_path(geometry, &piece),
-        };
-        if self.field.layout != LayoutDescription::Tiled {
-            return write_checked(&path, stored);
+        let mut items = Cow::Borrowed(stored);
+        if self.field.layout == LayoutDescription::Tiled {
+            let (region, axes) = (geometry.pieces.region(&piece), self.axes());
+            let interiors =
+                axes.zip(&piece).map(|((axis, len), &nth)| axis.interior(len, nth as u32));
+            let margins = self.margins(self.field.halo);
+            let padded = Padded::new(interiors, &margins);
+            if stored.len() != self.bytes_in(&padded.covered) {
+                return Err(unusable(&self.folder, "the checkpoint has a tile of another size"));
+            }
+            let (mut interior, region) = (vec![0; self.bytes_in(&region)], padded.shifted(&region));
+            geometry.zarr.copy(&region, (stored, &padded.covered), (&mut interior, &region));
+            items = interior.into();
         }
-        let region = geometry.pieces.region(&piece);
-        let stored_span = |((axis, &len), &nth): ((&AxisDescription, &u64), &i64)| {
-            let margin = if axis.tiles > 0 { self.field.halo.into() } else { 0 };
-            let interior = axis.interior(len, nth as u32);
-            interior.start as i64 - margin..interior.end as i64 + margin
-        };
-        let axes = self.field.split_axes();
-        let with_margins =
-            axes.iter().zip(&self.field.shape).zip(&piece).map(stored_span).collect();
-        if stored.len() != cells(&with_margins) * geometry.cell_bytes {
-            return Err(unusable(&path, "the checkpoint has a tile of another size"));
+        match Self::needs_assembly(self.field) {
+            true => write_checked(&self.piece_path(&piece), &items),
+            false if items.is_empty() => Ok(()),
+            false => self.write_chunk(geometry, &piece, &items),
         }
-        let mut interior = vec![0; cells(&region) * geometry.cell_bytes];
-        copy(&region, (stored, &with_margins), (&mut interior, &region), geometry.cell_bytes);
-        write_checked(&path, &interior)
     }
 
     /// Makes the names of the pieces that were written durable.
@@ -187,16 +182,19 @@ impl<'a> Array<'a> {
 
     /// Makes every `shares`th chunk from the staged pieces, beginning with number `share`.
     pub fn assemble(&self, share: usize, shares: usize) -> Result<()> {
-        let geometry = self.geometry_with(&self.staged_counts()?);
-        let fill = metadata::fill_item(self.field);
-        for chunk in self.stored_chunks(&geometry).skip(share).step_by(shares.max(1)) {
-            let region = geometry.chunks.region(&chunk);
-            let mut data = fill.repeat(cells(&region) * geometry.cell_bytes / fill.len());
+        let geometry = self.geometry_with(&self.staged_counts()?)?;
+        for (chunk, region) in self.stored_chunks(&geometry).skip(share).step_by(shares.max(1)) {
+            let mut items = geometry.zarr.fill_item().repeat(region.num_elements_usize());
             for piece in self.pieces_in(&geometry, &region) {
-                let from = (&*self.piece_path(&piece), &geometry.pieces.region(&piece));
-                read_into(from, &region, (&mut data, &region), geometry.cell_bytes)?;
+                let (path, covered) = (self.piece_path(&piece), geometry.pieces.region(&piece));
+                check_length(&path, self.bytes_in(&covered) as u64)?;
+                geometry.zarr.copy(
+                    &region,
+                    (&read_checked(&path)?, &covered),
+                    (&mut items, &region),
+                );
             }
-            write_checked(&self.chunk_path(&geometry, &chunk), &data)?;
+            self.write_chunk(&geometry, &chunk, &items)?;
         }
         sync_folder(&self.folder)
     }
@@ -204,107 +202,132 @@ impl<'a> Array<'a> {
     /// Checks that every chunk with data is there, at its full length.
     pub fn check(&self) -> Result<()> {
         let geometry = self.geometry()?;
-        self.stored_chunks(&geometry).try_for_each(|chunk| {
-            let bytes = cells(&geometry.chunks.region(&chunk)) * geometry.cell_bytes;
-            check_length(&self.chunk_path(&geometry, &chunk), bytes as u64)
+        self.stored_chunks(&geometry).try_for_each(|(chunk, region)| {
+            check_length(
+                &self.folder.join(geometry.zarr.key(&chunk)),
+                self.bytes_in(&region) as u64,
+            )
         })
     }
 
-    /// Reads the cells of `wanted` into a buffer that covers `region`. Cells that lay in no
+    /// Reads the items of `wanted` into a buffer that has the layout `padded`. Items that lay in no
     /// partition of the exported job are left as they are.
     pub fn read(
         &self,
         geometry: &Geometry,
         wanted: &Region,
-        (out, region): (&mut [u8], &Region),
+        out: &mut [u8],
+        padded: &Padded,
     ) -> Result<()> {
-        for chunk in geometry.chunks.covering(wanted) {
-            let covered = geometry.chunks.region(&chunk);
-            let overlap = intersection(wanted, &covered);
+        for (chunk, covered) in geometry.zarr.chunks_in(wanted) {
+            let overlap = zarr::overlap(wanted, &covered);
             let mut pieces = self.pieces_in(geometry, &overlap).peekable();
             if pieces.peek().is_none() {
                 continue;
             }
-            let data =
-                read_block(&self.chunk_path(geometry, &chunk), &covered, geometry.cell_bytes)?;
+            let items = read_chunk(&geometry.zarr, &self.folder.join(geometry.zarr.key(&chunk)))?;
             for piece in pieces {
-                let part = intersection(&overlap, &geometry.pieces.region(&piece));
-                copy(&part, (&data, &covered), (out, region), geometry.cell_bytes);
+                let part =
+                    padded.shifted(&zarr::overlap(&overlap, &geometry.pieces.region(&piece)));
+                geometry.zarr.copy(
+                    &part,
+                    (&items, &padded.shifted(&covered)),
+                    (out, &padded.covered),
+                );
             }
         }
         Ok(())
     }
 
-    /// The cells that a partition had, and their size in bytes, if it was in the exported job.
-    pub fn region_of(
+    /// The items that a partition had, if it was in the exported job.
+    pub fn region_of(&self, geometry: &Geometry, partition: PartitionId) -> Option<Region> {
+        Some(geometry.pieces.region(&self.piece_of(geometry, partition)?))
+    }
+
+    pub fn bytes_in(&self, region: &Region) -> usize {
+        region.num_elements_usize() * self.field.item_bytes()
+    }
+
+    /// How each axis of a tiled field was split, and its length.
+    pub fn axes(&self) -> impl Iterator<Item = (AxisDescription, u64)> {
+        let axes = self.field.split_axes().into_iter().chain(std::iter::repeat(Default::default()));
+        axes.zip(self.field.shape.iter().copied())
+    }
+
+    /// The margin on each axis of a tile whose halos have this depth.
+    pub fn margins(&self, halo: u32) -> Vec<u64> {
+        self.axes().map(|(axis, _)| if axis.tiles > 0 { halo.into() } else { 0 }).collect()
+    }
+
+    fn piece_of(&self, geometry: &Geometry, partition: PartitionId) -> Option<Vec<u64>> {
+        let rank = self.partitions.binary_search(&partition.0).ok()?;
+        let is_tiled = self.field.layout == LayoutDescription::Tiled;
+        let number = if is_tiled { partition.0.into() } else { rank as u64 };
+        zarr::unravel_index(number, &geometry.pieces.counts()).map(|piece| piece.to_vec())
+    }
+
+    /// The pieces with items in `region`. Land has none.
+    fn pieces_in(
         &self,
         geometry: &Geometry,
-        partition: PartitionId,
-    ) -> Option<(Region, usize)> {
-        let region = geometry.pieces.region(&self.piece_of(geometry, partition)?);
-        let bytes = cells(&region) * geometry.cell_bytes;
-        Some((region, bytes))
-    }
-
-    fn piece_of(&self, geometry: &Geometry, partition: PartitionId) -> Option<Vec<i64>> {
-        let rank = self.partitions.binary_search(&partition.0).ok()?;
-        if self.field.layout != LayoutDescription::Tiled {
-            return Some(vec![rank as i64]);
-        }
-        let (grid, mut index) = (geometry.pieces.grid(), i64::from(partition.0));
-        let mut tile = vec![0; grid.len()];
-        for (coordinate, range) in tile.iter_mut().zip(&grid).rev() {
-            (*coordinate, index) = (index % range.end, index / range.end);
-        }
-        (index == 0).then_some(tile)
-    }
-
-    /// The pieces with cells in `region`. Land has none.
-    fn pieces_in(&self, geometry: &Geometry, region: &Region) -> impl Iterator<Item = Vec<i64>> {
-        let grid = geometry.pieces.grid();
+        region: &Region,
+    ) -> impl Iterator<Item = Vec<u64>> + use<'_> {
+        let counts = geometry.pieces.counts();
         geometry.pieces.covering(region).filter(move |piece| {
+            let tile = zarr::ravel_indices(piece, &counts).unwrap_or(u64::MAX) as u32;
             self.field.layout != LayoutDescription::Tiled
-                || self.partitions.binary_search(&(index_in(&grid, piece) as u32)).is_ok()
+                || self.partitions.binary_search(&tile).is_ok()
         })
     }
 
-    fn stored_chunks(&self, geometry: &Geometry) -> impl Iterator<Item = Vec<i64>> {
-        let has_data = self.field.is_stored && geometry.cell_bytes > 0;
-        points(geometry.chunks.grid()).filter(move |chunk| {
-            has_data && self.pieces_in(geometry, &geometry.chunks.region(chunk)).next().is_some()
+    fn stored_chunks(&self, geometry: &Geometry) -> impl Iterator<Item = (Vec<u64>, Region)> {
+        let all = Region::new_with_shape(geometry.zarr.shape().to_vec());
+        geometry.zarr.chunks_in(&all).filter(|(_, region)| {
+            self.field.is_stored && self.pieces_in(geometry, region).next().is_some()
         })
     }
 
-    fn piece_path(&self, piece: &[i64]) -> PathBuf {
-        self.staging_folder().join(key(piece, piece.len()))
+    fn piece_path(&self, piece: &[u64]) -> PathBuf {
+        self.staging_folder().join(Vec::from_iter(piece.iter().map(u64::to_string)).join("."))
     }
 
-    fn chunk_path(&self, geometry: &Geometry, chunk: &[i64]) -> PathBuf {
-        self.folder.join(key(chunk, geometry.shape.len()))
-    }
-}
-
-/// Zarr's name for a chunk. Its coordinate is zero along the axes that are not split.
-fn key(block: &[i64], axes: usize) -> String {
-    let coordinates = block.iter().chain(std::iter::repeat(&0)).take(axes);
-    coordinates.fold("c".to_owned(), |key, coordinate| format!("{key}.{coordinate}"))
-}
-
-fn read_block(path: &Path, region: &Region, cell_bytes: usize) -> Result<Vec<u8>> {
-    let data = read_checked(path)?;
-    match data.len() == cells(region) * cell_bytes {
-        true => Ok(data),
-        false => Err(damaged(path, "it has the wrong length")),
+    fn write_chunk(&self, geometry: &Geometry, chunk: &[u64], items: &[u8]) -> Result<()> {
+        let path = self.folder.join(geometry.zarr.key(chunk));
+        write_whole(&path, &[&geometry.zarr.encode(items).map_err(|why| unusable(&path, why))?])
     }
 }
 
-fn read_into(
-    (path, covered): (&Path, &Region),
-    wanted: &Region,
-    to: (&mut [u8], &Region),
-    cell_bytes: usize,
-) -> Result<()> {
-    let data = read_block(path, covered, cell_bytes)?;
-    copy(&intersection(wanted, covered), (&data, covered), to, cell_bytes);
-    Ok(())
+/// Where a buffer with margins lies in its array. A margin may begin below zero, so all indices are
+/// shifted by its depth.
+pub(super) struct Padded<'a> {
+    margins: &'a [u64],
+    covered: Region,
+}
+
+impl<'a> Padded<'a> {
+    pub fn new(interior: impl Iterator<Item = Range<u64>>, margins: &'a [u64]) -> Self {
+        let spans = interior.zip(margins).map(|(span, margin)| span.start..span.end + 2 * margin);
+        Self { margins, covered: spans.into() }
+    }
+
+    fn shifted(&self, region: &Region) -> Region {
+        region.offset(self.margins).expect("it has a margin for each axis")
+    }
+}
+
+fn flat() -> zarr::Description {
+    zarr::Description { is_flat: true, ..zarr::Description::default() }
+}
+
+/// The array in `folder` that has an integer for each of so many partitions, and its only file.
+pub(super) fn by_partition(folder: &Path, count: usize) -> (zarr::Array, PathBuf) {
+    let (shape, chunk_shape) = (vec![count as u64], vec![count.max(1) as u64]);
+    let described = zarr::Description { shape, chunk_shape, dtype: "int64".into(), ..flat() };
+    let zarr = zarr::Array::new(described).expect("Zarr can hold any row of integers");
+    let path = folder.join(zarr.key(&[0]));
+    (zarr, path)
+}
+
+fn read_chunk(zarr: &zarr::Array, path: &Path) -> Result<Vec<u8>> {
+    zarr.decode(read(path)?).map_err(|_| damaged(path, "it does not match its checksum"))
 }

@@ -6,10 +6,11 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use stencil_model::{Buffer, Kernel, KernelError, Registry, Task};
 use stencil_protocol::export::{Description, LOAD_KERNEL};
+use stencil_zarr::Region;
 
-use super::arrays::{Array, Geometry};
-use super::blocks::Region;
-use super::files::{DESCRIPTION, read_description};
+use super::arrays::{Array, Geometry, Padded};
+use super::files::DESCRIPTION;
+use super::folders::read_description;
 use super::{Result, damaged};
 
 /// Fills each field that it writes from the array of the same name in an export.
@@ -60,22 +61,24 @@ impl Loader {
             if let Some((tiled, _)) = task.schema.tiled(field)
                 && let Some(tile) = task.schema.tile(field, task.partition)
             {
-                let axes = array.field.split_axes().into_iter().zip(&tiled.shape);
-                let spans = axes.zip(tiled.spans(&tile)).map(|((axis, &len), span)| {
-                    let margin = if axis.tiles > 0 { tile.width as i64 } else { 0 };
-                    let ghosts = i64::from(axis.ghosts);
-                    let [start, end] = [span.start, span.end].map(|at| at as i64 + ghosts);
-                    let [before, after] =
-                        [span.start == 0, span.end == len as usize].map(i64::from);
-                    (start - before * ghosts..end + after * ghosts, start - margin..end + margin)
+                // The export's indices count the ghost cells beyond a wall, which are state too.
+                let spans = array.axes().zip(tiled.spans(&tile)).map(|((axis, len), span)| {
+                    let ghosts = u64::from(axis.ghosts);
+                    let [start, end] = [span.start, span.end].map(|at| at as u64 + ghosts);
+                    let first = if start == ghosts { 0 } else { start };
+                    (first..if end + ghosts == len { len } else { end }, start..end)
                 });
-                let (state, stored): (Region, Region) = spans.unzip();
-                array.read(geometry, &state, (buffer, &stored))?;
+                let ((state, interior), margins): ((Vec<_>, Vec<_>), _) =
+                    (spans.unzip(), array.margins(tile.width as u32));
+                let padded = Padded::new(interior.into_iter(), &margins);
+                array.read(geometry, &Region::new_with_ranges(&state), buffer, &padded)?;
             } else if array.field.tiles.is_empty()
-                && let Some((region, bytes)) = array.region_of(geometry, task.partition)
+                && let Some(region) = array.region_of(geometry, task.partition)
             {
-                *buffer = Buffer::zeroed(bytes);
-                array.read(geometry, &region, (buffer, &region))?;
+                *buffer = Buffer::zeroed(array.bytes_in(&region));
+                let margins = vec![0; region.dimensionality()];
+                let padded = Padded::new(region.to_ranges().into_iter(), &margins);
+                array.read(geometry, &region, buffer, &padded)?;
             }
         }
         Ok(())

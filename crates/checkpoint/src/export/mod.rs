@@ -11,15 +11,18 @@
 mod arrays;
 mod blocks;
 mod files;
+mod folders;
 mod loader;
 mod metadata;
+mod names;
 mod plans;
 mod store_requests;
 mod writing;
 
 use std::path::{Path, PathBuf};
 
-pub use self::files::{FORMAT, find};
+pub use self::files::FORMAT;
+pub use self::folders::find;
 pub use self::loader::Loader;
 pub use self::plans::{Export, Import, Step};
 

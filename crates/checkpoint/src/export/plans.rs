@@ -12,7 +12,7 @@ use stencil_protocol::node::{StoreRequest, StoreRequestId, StoreRequestTarget, T
 use stencil_protocol::{MachineName, PackId};
 
 use super::arrays::Array;
-use super::files::FolderName;
+use super::folders::FolderName;
 use super::store_requests::StoreRequests;
 use crate::{COPIES, Inventory, Manifest};
 

@@ -11,7 +11,7 @@ use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
 
 use super::arrays::Array;
 use super::files::{self, DESCRIPTION, DRAFT, page_path, sync_folder, write_checked, write_whole};
-use super::{Result, metadata, unusable};
+use super::{Result, folders, metadata, unusable};
 use crate::{Disk, Store, pages};
 
 impl<D: Disk> Store<D> {
@@ -40,7 +40,7 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
         _ if is_sealed(folder) => Ok(()),
         StoreRequest::Draft(contents) => draft(folder, contents),
         StoreRequest::ExportPieces(pack, partitions) => with_array(folder, pack.field, |array| {
-            let geometry = array.geometry_with(&[]);
+            let geometry = array.geometry_with(&vec![0; array.partitions.len()])?;
             for &partition in partitions {
                 array.write_piece(&geometry, partition, &pages::get(store, *pack, partition)?)?;
             }
@@ -65,7 +65,7 @@ fn is_sealed(folder: &Path) -> bool {
 }
 
 fn with_array(folder: &Path, field: FieldId, work: impl FnOnce(Array) -> Result<()>) -> Result<()> {
-    let description = files::read_description(&folder.join(DRAFT))?;
+    let description = folders::read_description(&folder.join(DRAFT))?;
     if field.index() >= description.fields.len() {
         return Err(unusable(folder, format!("its draft has no field {field}")));
     }
@@ -83,16 +83,17 @@ fn draft(folder: &Path, contents: &Contents) -> Result<()> {
     write_checked(&folder.join(files::DRIVER_SCALARS), &contents.driver_scalars)?;
     write_whole(
         &folder.join(DRAFT),
-        &[files::encode_description(&contents.description).as_bytes()],
+        &[folders::encode_description(&contents.description).as_bytes()],
     )?;
     sync_folder(&folder.join("stencil"))
 }
 
 fn seal(folder: &Path) -> Result<()> {
-    let description = files::read_description(&folder.join(DRAFT))?;
+    let description = folders::read_description(&folder.join(DRAFT))?;
     metadata::write(folder, &description)?;
     // This is the check that a resume makes. It also finds a folder that the machines do not share.
-    let text = files::encode_description(&files::read_contents(folder, description)?.description);
+    let text =
+        folders::encode_description(&folders::read_contents(folder, description)?.description);
     sync_folder(folder)?;
     write_whole(&folder.join(DESCRIPTION), &[text.as_bytes()])?;
     tidy(folder)
@@ -100,11 +101,11 @@ fn seal(folder: &Path) -> Result<()> {
 
 /// Makes a sealed export durable, and removes what it no longer needs and the exports before it.
 fn tidy(folder: &Path) -> Result<()> {
-    let description = files::read_description(&folder.join(DESCRIPTION))?;
+    let description = folders::read_description(&folder.join(DESCRIPTION))?;
     folder.ancestors().take(2).try_for_each(sync_folder)?;
     arrays(folder, &description).for_each(|array| drop(fs::remove_dir_all(array.staging_folder())));
     let _ = fs::remove_file(folder.join(DRAFT));
-    if let Err(error) = files::remove_superseded(folder) {
+    if let Err(error) = folders::remove_superseded(folder) {
         tracing::warn!(%error, "cannot remove an earlier export");
     }
     Ok(())

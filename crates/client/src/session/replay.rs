@@ -4,7 +4,7 @@
 //! answers to its fetches come from there, so it never takes another program's answer for its own.
 //!
 //! A job that was resumed from an export may begin with that export's record. The script may have
-//! been edited since, so that part is compared *leniently*: declarations and uploads are passed over,
+//! been edited since, so that part is compared *leniently*: declarations, edits and uploads are passed over,
 //! and a block must only make as many values as before. Differences are reported, not refused.
 //!
 //! Blocks are compared by their [fingerprints](stencil_model::Fingerprint), and declarations of code,
@@ -160,7 +160,7 @@ impl Replay {
         let (kind, is_lenient) = (Kind::of(statement), self.imported.is_some());
         match kind {
             Kind::RestartPoint | Kind::OnDemand => return Ok(()),
-            Kind::Declaration if is_lenient => return Ok(()),
+            Kind::Declaration | Kind::Edit if is_lenient => return Ok(()),
             Kind::Upload if is_lenient => {
                 self.lenient.uploads = self.lenient.uploads.wrapping_sub(Entry::word_of(statement));
                 return Ok(());
@@ -187,7 +187,7 @@ impl Replay {
             return Err(self.diverged(&how));
         } else if !is_same_code && !is_lenient && !self.has_skipped {
             return Err(self.diverged("its kernels have other code or settings"));
-        } else if !is_same && kind != Kind::Edit {
+        } else if !is_same {
             self.lenient.first_other_launch.get_or_insert(self.iteration);
         }
         values.extend(self.value, entry.scalars());
@@ -274,7 +274,7 @@ impl Replay {
             Kind::RestartPoint => return Ok(Some(entry)),
             _ if is_lenient && lenient.foreign_entries > 0 => lenient.foreign_entries -= 1,
             Kind::Import if is_lenient => lenient.foreign_entries = entry.word,
-            Kind::Declaration if is_lenient => {}
+            Kind::Declaration | Kind::Edit if is_lenient => {}
             Kind::OnDemand => {}
             Kind::Upload if is_lenient => {
                 lenient.uploads = lenient.uploads.wrapping_add(entry.word)

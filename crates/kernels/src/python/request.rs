@@ -86,6 +86,6 @@ fn array(view: &View, buffer: &Buffer, padded: bool) -> Result<Array, KernelErro
 fn neighbour(task: &Task<'_>, topology: TopologyId, (side, id): (Side, PartitionId)) -> Neighbour {
     match task.schema.topology(topology) {
         Topology::Grid(grid) => Neighbour::Offsets(grid.offsets(side)[..grid.tiles.len()].to_vec()),
-        Topology::Graph => Neighbour::Partition(id),
+        Topology::Graph | Topology::Gather => Neighbour::Partition(id),
     }
 }

@@ -95,7 +95,7 @@ fn scatter(structure: &Structure, graph: &Graph, ranks: usize) -> Vec<Vec<usize>
 fn tiles(structure: &Structure, graph: &Graph) -> Option<Tiles> {
     structure.schema().topologies.iter().find_map(|topology| match topology {
         Topology::Grid(grid) => Some(Tiles::new(grid, &graph.partitions)),
-        Topology::Graph => None,
+        Topology::Graph | Topology::Gather => None,
     })
 }
 

@@ -304,7 +304,8 @@ impl Driver {
                 let text = format!(
                     "the checkpoint of iteration {iteration} is kept: to go on from it, run \
                      `stencil retry {name}` and then the driver; `stencil export {name} DIR` writes it \
-                     to a folder, and `stencil cancel {name}` frees it"
+                     to a folder, Python's `stencil.open_checkpoint(\"{name}\")` opens it in xarray, and \
+                     `stencil cancel {name}` frees it"
                 );
                 out.tell_driver(session.conn, ToDriver::Notice(text));
             }

@@ -1,0 +1,118 @@
+"""How an output holds a field: its levels, its type, its shards and its CF metadata."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from math import prod
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+import numpy as np
+
+from stencil._io.layout import Layout
+from stencil._io.store import describe_array
+from stencil.errors import BadInput
+from stencil.task import Array, Task
+
+if TYPE_CHECKING:
+    from stencil.fields import TiledField
+
+SHARD_BYTES = 64 << 20
+"""A shard holds about this much at most before it is compressed. One task gathers it."""
+_CHUNK_BYTES = 1 << 20
+"""And so does a chunk, which is the least that a reader must decompress."""
+
+Levels: TypeAlias = Sequence[int] | slice
+
+
+@dataclass(frozen=True, eq=False)
+class Variable:
+    """A field in an output."""
+
+    name: str
+    layout: Layout
+    """With only the chosen levels."""
+    levels: dict[int, Array]
+    """Their indices, by axis."""
+    dtype: np.dtype[Any]
+    shard: list[int]
+    face_land: Array | None
+    """If it is staggered and has land, whether each face is. A task knows only its cells."""
+    description: str
+    """For `ZarrArray`."""
+
+    @staticmethod
+    def of(
+        field: TiledField, dims: Sequence[str], levels: Mapping[str, Levels], dtype: np.dtype[Any]
+    ) -> Variable:
+        """`dims` names all the field's axes."""
+        layout, land = field._layout, field.grid._land
+        chosen = {}
+        for axis, dim in enumerate(dims):
+            if dim in levels and axis not in layout.split:
+                chosen[axis] = _indices(dim, field.shape[axis], levels[dim])
+        shape = tuple(len(chosen.get(axis, range(n))) for axis, n in enumerate(field.shape))
+        layout = replace(layout, shape=shape, halo=0, has_ghosts=False)
+        shard, chunk = _shard_and_chunk(layout, dtype.itemsize)
+        face_land = None
+        if land is not None and "faces" in layout.kinds:
+            flat = tuple(n if axis in layout.split else 1 for axis, n in enumerate(shape))
+            face_land = replace(layout, shape=flat).land(land).copy()
+        description = describe_array([0, *shape], [1, *shard], dtype.name, [1, *chunk])
+        return Variable(field.name, layout, chosen, dtype, shard, face_land, description)
+
+    def select(self, tile: Array) -> Array:
+        """The chosen levels of a tile of the field."""
+        for axis, indices in self.levels.items():
+            tile = tile.take(indices, axis)
+        return tile
+
+    def land(self, task: Task) -> Array:
+        """Whether each item of the task's tile is land."""
+        if self.face_land is not None:
+            return np.broadcast_to(self.face_land, self.layout.shape)[self.layout.index(task.index)]
+        if "faces" in self.layout.kinds:
+            return np.array(False)
+        unsplit = [axis for axis, kind in enumerate(self.layout.kinds) if kind == "whole"]
+        return np.expand_dims(~task.sea, unsplit)
+
+    def cells(self, axis: int, nth: int) -> slice:
+        """The grid's cells that have items of the nth shard along one of the variable's axes."""
+        has_faces, length = self.layout.kinds[axis] == "faces", self.shard[axis]
+        end = min((nth + 1) * length, self.layout.shape[axis] - has_faces)
+        return slice(max(nth * length - has_faces, 0), end)
+
+
+def _indices(dim: str, length: int, levels: Levels) -> Array:
+    try:
+        indices = np.arange(length)[levels if isinstance(levels, slice) else list(levels)]
+    except (IndexError, TypeError):
+        indices = np.arange(0)
+    if not indices.size:
+        raise BadInput(f"`{dim}` takes a slice or a list of its {length} indices, not {levels}")
+    return indices
+
+
+def _shard_and_chunk(layout: Layout, item_bytes: int) -> tuple[list[int], list[int]]:
+    """A shard has whole columns. A chunk is one level of it, unless levels are the last axes."""
+    shard = [max(length, 1) for length in layout.shape]
+    while prod(shard) * item_bytes > SHARD_BYTES and max(shard[it] for it in layout.split) > 1:
+        longest = max(layout.split, key=shard.__getitem__)
+        shard[longest] = -(-shard[longest] // 2)
+    if prod(shard) * item_bytes <= _CHUNK_BYTES:
+        return shard, shard
+    for axis in layout.split:
+        # Chunks must divide a shard, so it grows by up to an eighth to a length that can be halved.
+        unit = 1 << max(shard[axis].bit_length() - 4, 0)
+        shard[axis] = -(-shard[axis] // unit) * unit
+    chunk = list(shard)
+    while prod(chunk) * item_bytes > _CHUNK_BYTES:
+        levels = (it for it in range(layout.split[-1]) if it not in layout.split and chunk[it] > 1)
+        even = [axis for axis in layout.split if chunk[axis] % 2 == 0]
+        if (axis := next(levels, -1)) >= 0:
+            chunk[axis] = 1
+        elif even:
+            chunk[max(even, key=chunk.__getitem__)] //= 2
+        else:
+            break
+    return shard, chunk
