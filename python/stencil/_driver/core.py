@@ -73,6 +73,8 @@ class JobCore(Described):
         for output in outputs:
             output._settle()
         self._native.edit(gone, remove, add, new)
+        for output in outputs:
+            output._choose_writers()
 
 
 class TopologyCore:

@@ -35,7 +35,7 @@ TIME_CHUNK = 1024
 STAMP = "stamp"
 """The key of the file with a record's time and iteration."""
 _OWNER = "stencil_job"
-_PUBLISHED = "stencil_records"
+_WRITER, _PUBLISHED = "stencil_writer", "stencil_records"
 """The last job to write, and how many records it has published. The rest are its predecessor's."""
 _WORKSPACE = "time/.job-"
 _LAYOUT = ("data_type", "chunk_grid", "codecs")
@@ -259,14 +259,11 @@ class Store:
         for note in (self._root / self.workspace).glob("note-*"):
             note.unlink(missing_ok=True)
         root = self._read_root()
-        arrays, published = (
-            root["consolidated_metadata"]["metadata"],
-            root["attributes"][_PUBLISHED],
-        )
+        arrays, attrs = root["consolidated_metadata"]["metadata"], root["attributes"]
         # Coordinates are not in the job's record, so this driver's may be other ones.
         for name in (it for it in self._root.iterdir() if it.name in arrays.keys() - self._arrays):
             shutil.rmtree(name, ignore_errors=True)
-        self._published = published.get(self._job, 0)
+        self._published = attrs[_PUBLISHED] if attrs[_WRITER] == self._job else 0
         # It may also have died between two of the files. Each of them tells the truth.
         shown = (json.loads((self._root / it / "zarr.json").read_text()) for it in self._growing)
         self._shown = max(each["shape"][0] for each in shown)
@@ -310,7 +307,7 @@ class Store:
             self._metadata[name]["shape"][0] = records
             self._write(f"{name}/zarr.json", _json(self._metadata[name]).encode())
         # Readers take every array's length from this one file, so they all grow at once.
-        own = {_OWNER: self._identity, _PUBLISHED: {self._job: self._published}}
+        own = {_OWNER: self._identity, _WRITER: self._job, _PUBLISHED: self._published}
         group = zarr_group(_json(self._contents.attrs["/"] | own), _json(self._metadata))
         self._write("zarr.json", group.encode())
         self._shown = records

@@ -44,7 +44,9 @@ impl Job {
 
     /// Adds and removes partitions and edges, at any point of the job.
     pub fn edit(&mut self, edit: Edit) -> Result<()> {
-        if self.structure.schema().auto_tiles().is_some() {
+        // With automatic tiles, the only edges are those that gather output.
+        let has_partitions = !(edit.add.is_empty() && edit.remove.is_empty());
+        if has_partitions && self.structure.schema().auto_tiles().is_some() {
             return Err(ModelError::NeedsFixedTiles("an edit names partitions".into()).into());
         }
         self.change(Change::Edit(edit), "edit the graph")
