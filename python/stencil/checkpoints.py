@@ -29,7 +29,9 @@ def open_checkpoint(
     if cluster or not (_exports_in(folder) or (folder / "stencil.json").exists()):
         folder = Path(f"{source}.restart")
         done = venue.export(cluster, str(source), str(folder))
-        if done.returncode:
+        # A job's own cluster exports it as they both end.
+        is_left = not (cluster or os.environ.get("STENCIL_CLUSTER")) and _exports_in(folder)
+        if done.returncode and not is_left:
             why = done.stderr.strip().removeprefix("error: ")
             raise BadInput(f"`{source}` is no export, nor a job that can be exported: {why}")
     fields: xarray.Dataset = xarray.open_zarr(

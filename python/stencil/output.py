@@ -92,6 +92,7 @@ class Output:
             self._declare_stages()
         self._choose_writers()
         self._written = self._settled = 0
+        self._has_sample = False
         # Once more iterations than the first number are committed, the second is safe to publish.
         self._due: deque[tuple[int, int]] = deque()
         self._trouble: Error | None = None
@@ -108,6 +109,7 @@ class Output:
             raise BadInput(f"only an output with mean=True is sampled, and {self.path} has not")
         sums = map(write, self._sums)
         self._launch(records.sample_output, weight, *sums, *self._fields)
+        self._has_sample = True
 
     def write(self, time: Value | float | None = None) -> None:
         """Adds a record, at `time` or else at the iteration.
@@ -128,6 +130,9 @@ class Output:
         if self._is_resumed and self._job._native.is_before_restart_point():
             # This is the script's set-up, whose records the exported job has written.
             return
+        if self._is_mean and not self._has_sample:
+            raise BadInput(f"a record of {self.path} would be the mean of nothing; call sample()")
+        self._has_sample = False
         for field in self._sums[1:] or self._fields:
             self._job._native.checksum(field._handle, None)
         if self._is_mean:
@@ -190,6 +195,7 @@ class Output:
         """Goes on from a restart point. Without counts, this store is new since the export."""
         if counts is not None:
             self._written, self._settled = counts
+            self._has_sample = True  # As far as this driver can tell.
             self._due.append((self._job.iteration, self._settled))
         self._choose_writers()
 

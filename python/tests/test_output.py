@@ -1,6 +1,7 @@
 """Compact output, and fields and checkpoints in xarray. `test_files.py` has output's guarantees."""
 
 import os
+import queue
 import signal
 
 import numpy as np
@@ -187,7 +188,7 @@ def test_mistakes_in_what_is_asked(tmp_path):
                 job.output(tmp_path / "out", *fields, **options)
         with pytest.raises(stencil.BadInput, match="mean=True"):
             job.output(tmp_path / "out", t).sample()
-    with pytest.raises(stencil.JobFailed, match="call sample"), stencil.Job(reference=True) as job:
+    with pytest.raises(stencil.BadInput, match="call sample"), stencil.Job(reference=True) as job:
         job.output(tmp_path / "mean", job.grid((2,), (1,)).field("u"), mean=True).write()
 
 
@@ -303,6 +304,22 @@ pathlib.Path.replace = replace
     assert opened(tmp_path / "out").drop_attrs().identical(means)
 
 
+@pytest.mark.parametrize("lost", ["stamp", "v%2F*"])
+def test_a_record_that_lacks_a_file_is_not_shown(tmp_path, monkeypatch, lost):
+    monkeypatch.setattr(records, "_background", queue.Queue)
+    refusal = pytest.raises(stencil.BadInput, match=r"record 0 of .* lacks a file")
+    with refusal, stencil.Job(reference=True) as job:
+        output = job.output(tmp_path / "out", *ocean(job))
+        output.write()
+        with output._store._lock:
+            output._settle()
+            job.wait()
+            [file] = tmp_path.glob(f"out/time/.job-*/record-0-{lost}")
+            file.unlink()
+        output.flush()
+    assert len(opened(tmp_path / "out").time) == 0
+
+
 def test_the_checkpoint_of_a_failed_job_opens_with_one_call(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "model.py").write_text(MODEL)
@@ -322,5 +339,7 @@ def test_the_checkpoint_of_a_failed_job_opens_with_one_call(cluster, tmp_path, m
         expected = np.sin(expected + iteration)
     np.testing.assert_allclose(state.t[:, :7], expected[:, :7], rtol=1e-9)
     assert stencil.open_checkpoint("blown.restart").identical(state)
+    monkeypatch.delenv("STENCIL_CLUSTER", raising=False)
+    assert stencil.open_checkpoint("blown").identical(state)
     with pytest.raises(stencil.BadInput, match="no export, nor a job"):
         stencil.open_checkpoint("unknown", cluster.folder)

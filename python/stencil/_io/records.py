@@ -10,10 +10,11 @@ file.
 """
 
 import itertools
+import json
 import os
 import queue
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
@@ -57,7 +58,7 @@ class Plan:
     writers: list[Array]
     """For each variable, the writer of each shard. One that is all land has none, and no file."""
     first_tile: int
-    """It writes each record's time."""
+    """It writes each record's stamp."""
 
     def parts(self, tile: int, number: int) -> Iterator[_Part]:
         """The parts of the variable with this number, in the order in which `tile` sends them."""
@@ -67,6 +68,16 @@ class Plan:
         for at in itertools.product(*(range(s.start // n, -(-s.stop // n)) for s, n in spans)):
             shard = tuple(slice(i * n, i * n + n) for i, n in zip(at, lengths, strict=True))
             yield _Part(at, int(self.writers[number][at]), _within(shard, own), _within(own, shard))
+
+    def key(self, record: int, number: int, shard: Sequence[int]) -> str:
+        """The path in the store of a shard of the variable with this number."""
+        variable = self.variables[number]
+        return f"{variable.name}/{store.ZarrArray(variable.description).key([record, *shard])}"
+
+    def keys(self, record: int) -> list[str]:
+        """The same for all the shards of a record."""
+        written = enumerate(np.argwhere(writers >= 0).tolist() for writers in self.writers)
+        return [self.key(record, number, shard) for number, shards in written for shard in shards]
 
 
 def choose_writers(
@@ -106,11 +117,8 @@ def sample_output(plan: Plan, _: Task, weight: float, total: Array, *arrays: Arr
 
 def send_mean(plan: Plan, task: Task, outbox: Outbox, total: Array, *sums: Array) -> None:
     """Sends the means to their writers, and begins new ones."""
-    if total[0] == 0:
-        raise BadInput(
-            f"a record of {plan.path} is the mean of nothing; call sample() before write()"
-        )
-    _send(plan, task, outbox, (each / total[0] for each in sums))
+    # A tile that was added after the last sample has no mean.
+    _send(plan, task, outbox, (each / (total[0] or np.nan) for each in sums))
     for each in (total, *sums):
         each[...] = 0
 
@@ -199,12 +207,11 @@ def _save(plan: Plan, writer: int, staged: Array) -> None:
             )
         for (number, at), items in _assemble(plan, writer, senders.view(np.float64), messages):
             array = store.ZarrArray(plan.variables[number].description)
-            key = f"{plan.variables[number].name}/{array.key([int(record), *at])}"
+            key = plan.key(int(record), number, at)
             store.deposit(workspace, int(record), key, store.encode(array, items))
         if writer == plan.first_tile:
-            store.deposit(
-                workspace, int(record), store.STAMP, np.array([time, iteration]).tobytes()
-            )
+            stamp = json.dumps([time, iteration, plan.keys(int(record))])
+            store.deposit(workspace, int(record), store.STAMP, stamp.encode())
         os.pwrite(note.fileno(), checksum, offset)
 
 

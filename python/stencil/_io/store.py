@@ -6,20 +6,18 @@ into place once the record is committed, and then lengthens the time axis.
 
 from __future__ import annotations
 
-import filecmp
 import itertools
 import json
 import os
 import secrets
 import shutil
 import threading
-from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeAlias
-from urllib.parse import quote, unquote
+from urllib.parse import quote
 
 import numpy as np
 
@@ -33,7 +31,7 @@ Attributes: TypeAlias = Mapping[str, Any]
 
 TIME_CHUNK = 1024
 STAMP = "stamp"
-"""The key of the file with a record's time and iteration."""
+"""The key of the file with a record's time and iteration, and the keys of its shards."""
 _OWNER = "stencil_job"
 _WRITER, _PUBLISHED = "stencil_writer", "stencil_records"
 """The last job to write, and how many records it has published. The rest are its predecessor's."""
@@ -57,8 +55,12 @@ def encode(array: ZarrArray, items: Array) -> bytes:
 
 def deposit(workspace: Path, record: int, key: str, content: bytes) -> None:
     """Leaves a file of a record in the workspace, for the driver to move to `key`."""
-    name = f"record-{record}-{quote(key, safe='')}"
-    _replace(workspace / name, content, workspace / f"draft-{secrets.token_hex(8)}")
+    draft = workspace / f"draft-{secrets.token_hex(8)}"
+    _replace(_deposited(workspace, record, key), content, draft)
+
+
+def _deposited(workspace: Path, record: int, key: str) -> Path:
+    return workspace / f"record-{record}-{quote(key, safe='')}"
 
 
 def owner(path: str) -> str:
@@ -147,7 +149,8 @@ class Store:
         self._root, self._identity, self._job, self._contents = Path(path), identity, job, contents
         self.workspace = _WORKSPACE + identity
         """Where the job keeps its files. Inside an array, where readers do not look."""
-        self._drafts = self._root / self.workspace / f"driver-{secrets.token_hex(8)}"
+        self._workspace = self._root / self.workspace
+        self._drafts = self._workspace / f"driver-{secrets.token_hex(8)}"
         self._lock = threading.Lock()
         self._shown = self._published = 0
         self._arrays = contents.arrays
@@ -177,18 +180,13 @@ class Store:
         with self._lock, self._explained():
             if records <= self._published:
                 return
-            deposited: dict[int, dict[str, Path]] = defaultdict(dict)
-            for file in (self._root / self.workspace).glob("record-*"):
-                _, record, key = file.name.split("-", 2)
-                deposited[int(record)][unquote(key)] = file
-            for number in sorted(deposited):
-                if self._published <= number < records:
-                    self._adopt(number, deposited[number])
+            for record in range(self._published, records):
+                self._adopt(record)
             self._published = records
             self._show(max(records, self._shown))
             # What is left of those records are stamps, and files that a replay has written again.
-            for number in (it for it in deposited if it < records):
-                for file in deposited[number].values():
+            for file in self._workspace.glob("record-*"):
+                if int(file.name.split("-")[1]) < records:
                     file.unlink(missing_ok=True)
 
     def finish(self, records: int) -> None:
@@ -197,24 +195,37 @@ class Store:
             # The job that this one was resumed from may have gone further.
             if records < self._shown:
                 self._withdraw(records)
-        shutil.rmtree(self._root / self.workspace, ignore_errors=True)
+        shutil.rmtree(self._workspace, ignore_errors=True)
 
-    def _adopt(self, record: int, files: dict[str, Path]) -> None:
+    def _adopt(self, record: int) -> None:
         """Moves a record's files into place. If this driver dies, the next moves the rest.
 
         The record is shown already if the exported job wrote it. It stays so unless it has changed.
+        Files are opened by name, since a listing of a shared folder may be out of date.
         """
-        shards = {self._root / key: file for key, file in files.items() if key != STAMP}
-        times = self._stamped(record, *np.fromfile(files[STAMP])) if STAMP in files else {}
+        lost = (
+            f"record {record} of {self._root} lacks a file that a worker wrote to {self.workspace}"
+        )
+        if (stamp := _read(_deposited(self._workspace, record, STAMP))) is None:
+            if record < self._shown:
+                return
+            raise BadInput(lost)
+        time, iteration, keys = json.loads(stamp)
+        shards = {self._root / key: _deposited(self._workspace, record, key) for key in keys}
+        times = self._stamped(record, time, iteration)
         changes = {key: it for key, it in times.items() if _read(self._root / key) != it}
-        is_same = (to.exists() and filecmp.cmp(file, to, False) for to, file in shards.items())
+        is_same = (_read(file) in (None, _read(to)) for to, file in shards.items())
         if record < self._shown and (changes or not all(is_same)):
             self._withdraw(record)
         for key, content in changes.items():
             self._write(key, content)
         for to, file in shards.items():
             to.parent.mkdir(parents=True, exist_ok=True)
-            file.replace(to)
+            # An earlier driver may have moved it.
+            with suppress(FileNotFoundError):
+                file.replace(to)
+            if not to.exists():
+                raise BadInput(lost)
         for folder in {it for to in shards for it in to.parents if self._root in it.parents}:
             _sync(folder)
 
@@ -253,10 +264,10 @@ class Store:
         # An earlier driver may only be paused. Without its drafts it can never rename one into
         # place, so it cannot shorten the store.
         self._check_layout(self._read_root()["consolidated_metadata"]["metadata"])
-        for drafts in (self._root / self.workspace).glob("driver-*"):
+        for drafts in self._workspace.glob("driver-*"):
             shutil.rmtree(drafts.rename(drafts.with_name(f"old-{drafts.name}")), ignore_errors=True)
         # A job that is retried after a failure may give other records from its last commit on.
-        for note in (self._root / self.workspace).glob("note-*"):
+        for note in self._workspace.glob("note-*"):
             note.unlink(missing_ok=True)
         root = self._read_root()
         arrays, attrs = root["consolidated_metadata"]["metadata"], root["attributes"]
@@ -341,7 +352,9 @@ def _json(item: Any) -> str:
 
 
 def _read(path: Path) -> bytes | None:
-    return path.read_bytes() if path.exists() else None
+    with suppress(FileNotFoundError):
+        return path.read_bytes()
+    return None
 
 
 def _replace(path: Path, content: bytes, draft: Path) -> None:
