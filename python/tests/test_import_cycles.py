@@ -17,8 +17,6 @@ ROOT = Path(__file__).parents[2]
 CRATES = ROOT / "crates"
 PACKAGE = ROOT / "python/stencil"
 NOT_PRODUCT = {"tests", "testing", "fuzzing"}
-# The parts that still have cycles. Take one out when it has none, and never add one.
-KNOWN = {"checkpoint"}
 
 Graph = dict[Path, set[Path]]
 Name = tuple[str, ...]
@@ -126,8 +124,6 @@ def python_graph() -> Graph:
 @pytest.mark.parametrize("part", [*sorted(it.name for it in CRATES.iterdir()), "the package"])
 def test_files_have_no_cycle(part):
     found = cycles(python_graph() if part == "the package" else rust_graph(CRATES / part / "src"))
-    if found and part in KNOWN:
-        pytest.xfail("\n".join(found))
     assert found == []
 
 
