@@ -85,7 +85,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [numpy-answers.md](numpy-answers.md): corners, land, named axes, integers, messages, loops and random numbers; which to make right, and which to refuse.
 - [kernel-contract.md](kernel-contract.md): guessing whether a kernel's change matters corrupted files and erred both ways; refuse every undeclared change instead.
 - [snapshots.md](snapshots.md): what a Python kernel sees; guards from the pickler, written pages against comparing, and changed words as parameters.
-- [zarr-output.md](zarr-output.md): stage, settle, then publish; writes that need only be repeatable.
+- [zarr-output.md](zarr-output.md): gather shards by messages, stage, settle, then publish; one Zarr library for output and exports.
 - [arrays-and-vectors.md](arrays-and-vectors.md): a vector is many scalars; bins instead of axes; constant arrays go in the template.
 - [north-fold.md](north-fold.md): three links that each supply what they hold, so tiles need not be symmetric; points on the fold are left alone.
 - [global-ocean.md](global-ocean.md): a whole model against MPI; the compiler flag that halved its speed, and where the rest of the time goes.

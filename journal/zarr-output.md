@@ -1,28 +1,44 @@
-# Output that shows only whole, committed records
+# Output that is compact, and shows only whole, committed records
 
 **The problem.** Zarr has no transactions, and reads a missing chunk as fill without a word. Workers die with
-writes half done, replays write again, and a replaced driver may only have been paused.
+writes half done, replays write again, and a replaced driver may only have been paused. Besides, tiles differ by
+a cell, so their edges drift away from any regular grid of chunks.
 
-**The design** needs nothing from the engine. None of the alternatives below was built or timed.
+The first design had each tile write its own bytes in place, in uncompressed chunks of about a tile. That gave a
+file for each tile, field and record, and we kept two Zarr writers of our own, in Python and in Rust.
 
-1. One launch copies each tile to a staging field, and hands it to a background thread.
-2. The next launch returns only once that tile is synced, writing it from the staging field if need be. The
-   staging field is in checkpoints, so this works after any rollback or move.
-3. Once that launch is committed, the driver lengthens the time axis. Readers take every length from the root's
-   consolidated metadata, which is replaced by one rename.
+**The design.**
 
-So a record appears one `write` late, and output fields are held twice. Writing inside the launch would cost
-neither, but would put a sync on every tile's critical path.
+1. One launch sends each tile's part of a *shard* to that shard's *writer*, which is one of the tiles it overlaps.
+   A shard is one file of up to about 64 MiB, whose shape follows from the array alone.
+2. The next copies the parts to a staging field, and hands that to a background thread. It compresses whole
+   shards into the job's workspace, where readers do not look.
+3. The next record's launch returns only once those are synced, writing them from the staging field if need be.
+   The staging field is in checkpoints, so this works after any rollback or move.
+4. Once that launch is committed, the driver renames the files into place and lengthens the time axis. Readers
+   take every length from the root's consolidated metadata, which is replaced by one rename.
 
-**Has this tile been written?** The first plan kept that in the process that wrote it. But any core takes any
-task, so the next launch would mostly run elsewhere, and write everything twice. Each tile has a note on the
-shared disk instead, written after the sync. Losing a note costs only a rewrite.
+So a record appears one `write` late, and is held a second time. Writing inside the launch would cost neither, but
+would put a sync on the critical path. A mean is a sum in one more field, so checkpoints and exports carry it.
 
-**Uneven tiles, regular chunks.** Tiles differ by a cell, so their edges drift away from any regular grid. Chunks
-of the common divisor can be one cell wide, and gathering chunks needs more than a halo. But a record is
-invisible until it is whole, so its writes need not be atomic, only repeatable. Chunks are uncompressed, and each
-tile writes its own bytes in place, with the fill for any land in the chunks that it touches. That gives up
-compression. It has been tested only on a local file system.
+**Who gathers a shard?** None of the others was built or timed.
+
+| Option | Why not |
+|---|---|
+| An order that nodes carry out from packs, as for exports | Every record would need a checkpoint of its own, on three disks. Means, levels and casts would be written again in Rust, and the reference run has no nodes |
+| The driver fetches and writes | All output would pass through one process, and be stored as its answers |
+| Tiles stage files on the shared disk, and one merges them | The files for each tile remain, if briefly, and every byte is written twice |
+| **Messages to a writer** | Chosen. The engine needs only a topology whose links placement ignores |
+
+So output and exports stay two mechanisms. They share `crates/zarr`, a thin layer over `zarrs`, which writes all
+metadata and encodes all chunks. It has zstd but not Blosc, which would bring C++ into the wheel, so there is no
+byte shuffle. Exports stay uncompressed, since a resumed job reads parts of chunks in place.
+
+**Has this shard been written?** Any core takes any task, so the process that wrote it cannot remember. Each
+writer has a note on the shared disk instead, written after the sync. Losing a note costs only a rewrite.
+
+**Is this record whole?** The driver first moved whatever a listing of the workspace showed. A reviewer saw that a
+stale listing would then publish a record with holes. A record's stamp now names its shards.
 
 **An old driver** could rename shorter metadata over longer. A lock would let a paused driver stall its successor.
 Instead each driver drafts in a folder of its own, and the next removes that folder, so the old rename fails.
@@ -36,3 +52,5 @@ Instead each driver drafts in a folder of its own, and the next removes that fol
 - A store never shrank. So a job that was resumed from an export, and ended sooner than the job that made the export,
   left that job's later records after its own. A job that finishes now sets the length to what it wrote. Doing so
   at take-over would hide records from readers in the usual case, in which they are only written again.
+
+It has been tested only on a local file system.
