@@ -85,6 +85,20 @@ def test_a_partition_larger_than_any_frame_is_fetched(cluster):
         assert np.array_equal(u.fetch(), np.arange(35_000_000))
 
 
+def test_pieces_of_many_slices_are_uploaded(job):
+    random = np.random.default_rng(0)
+    values = random.random((3, 1501, 2401))
+    grid = job.grid(values.shape[1:], (1, 2), halo=2, dims=("y", "x"))
+    u = grid.field("u", values, dims=("z", "y", "x"))
+    items, array = job.list("items"), job.array("array", 2**21)
+    pieces = [random.random(2**21), random.random(2**21)]
+    for field in (items, array):
+        field.upload([np.ones(2**21)] * 2)
+        field.upload(pieces)
+        np.testing.assert_array_equal([*field.fetch().values()], pieces)
+    assert np.array_equal(u.fetch(), values)
+
+
 FETCHER = """
 import hashlib, os, sys, numpy as np, stencil
 def stir(u, amount):

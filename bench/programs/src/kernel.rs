@@ -115,7 +115,7 @@ impl Inputs<'_> {
         if launch.padded.contains(&field) {
             let mut wanted =
                 vec![if launch.outputs.contains(&field) { 0 } else { u8::MAX }; stored.len()];
-            tile.write_interior(&mut wanted, &schema.piece(field, partition, stored));
+            tile.write_interior_from(0, &mut wanted, &schema.piece(field, partition, stored));
             self.checked += 1;
             return (wanted == stored).then_some(()).ok_or("a padded view is not blank".into());
         }
@@ -182,7 +182,7 @@ fn write_outputs(task: &mut Task<'_>, inputs: u64) {
                     // No later task may find this in the margins.
                     stored.fill(0x5A);
                 }
-                tile.write_interior(stored, &value);
+                tile.write_interior_from(0, stored, &value);
             }
             None => stored.assign(&value),
         }

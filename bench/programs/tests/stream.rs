@@ -75,7 +75,7 @@ fn a_large_upload_goes_in_chunks() {
         job.upload(field, (0..10).rev().map(|id| (PartitionId(id), vec![id as u8; 300_000])))
     });
     let chunk = |statement: &Statement| match statement {
-        Statement::Upload(_, pieces) => Some(pieces.iter().map(|(id, _)| id.0).collect()),
+        Statement::Upload(_, pieces) => Some(pieces.iter().map(|it| it.partition.0).collect()),
         _ => None,
     };
     let chunks: Vec<Vec<_>> = statements.iter().filter_map(chunk).collect();

@@ -23,7 +23,7 @@ impl Structure {
     pub fn check(&self, statement: &Statement, next_value: ValueId) -> Checked {
         match statement {
             Statement::Change(change) => self.check_change(change),
-            Statement::Upload(field, pieces) => self.check_upload(*field, pieces),
+            Statement::Upload(field, slices) => self.check_upload(*field, slices, Slice::BYTES_MAX),
             Statement::Block(block) => self.check_block(block, next_value),
             Statement::RestartPoint(point) => {
                 let is_made = |arg: &Arg| !matches!(*arg, Arg::Value(id) if id >= next_value);
@@ -201,16 +201,18 @@ impl Structure {
         }
     }
 
-    /// Checks that each piece fits `field`.
-    pub fn check_upload(&self, field: FieldId, pieces: &Pieces) -> Checked {
+    /// Checks an upload whose pieces are cut into slices of this size.
+    pub fn check_upload(&self, field: FieldId, slices: &[Slice], slice_bytes: usize) -> Checked {
         self.check_field(field)?;
-        let sorted = pieces.is_sorted_by(|a, b| a.0 < b.0);
+        let sorted = slices.is_sorted_by(|a, b| a.partition < b.partition);
         require(sorted, || ModelError::Malformed("pieces are not in ascending order"))?;
         let Field { name, layout, .. } = self.schema().field(field);
-        for (partition, piece) in pieces {
-            self.check_partition(*partition)?;
-            let (partition, given) = (*partition, piece.len());
-            let expected = match (self.schema().piece_bytes(field, partition), layout) {
+        for &Slice { partition, offset, ref bytes } in slices {
+            self.check_partition(partition)?;
+            let rest =
+                self.schema().piece_bytes(field, partition).map(|it| it.saturating_sub(offset));
+            let (due, given) = (rest.map(|rest| rest.min(slice_bytes)), bytes.len());
+            let expected = match (due, layout) {
                 (Some(bytes), _) if bytes != given => format!("{bytes} bytes"),
                 (_, Layout::List(dtype)) if given % dtype.bytes() != 0 => {
                     format!("whole {dtype:?}s")

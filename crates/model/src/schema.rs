@@ -257,14 +257,6 @@ impl Schema {
         Buffer::zeroed(self.stored_bytes(field, partition).unwrap_or(0))
     }
 
-    /// The stored form of an uploaded piece, whose size has been checked.
-    pub fn stored(&self, field: FieldId, partition: PartitionId, piece: &[u8]) -> Buffer {
-        let Some(tile) = self.tile(field, partition) else { return piece.into() };
-        let mut stored = Buffer::zeroed(tile.stored_bytes());
-        tile.write_interior(&mut stored, piece);
-        stored
-    }
-
     /// A stored field as the driver fetches it: without margins, and with zeros for land.
     pub fn piece(&self, field: FieldId, partition: PartitionId, stored: &[u8]) -> Bytes {
         let Some(tile) = self.tile(field, partition) else { return Bytes::copy_from_slice(stored) };

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Arithmetic, Change, Channel, FieldId, Iteration, KernelId, Pieces, Reduce, Register, Scalar,
-    Selection, SetId, ValueId,
+    Arithmetic, Change, Channel, FieldId, Iteration, KernelId, Reduce, Register, Scalar, Selection,
+    SetId, Slice, ValueId,
 };
 
 /// One entry in a job's stream.
@@ -13,8 +13,9 @@ use crate::{
 pub enum Statement {
     /// Declares something, or edits the graph.
     Change(Change),
-    /// Overwrites a field in some partitions.
-    Upload(FieldId, Pieces),
+    /// Overwrites a field in some partitions, in ascending order. A large piece takes a statement for
+    /// each of its slices, of which the first clears it.
+    Upload(FieldId, Vec<Slice>),
     /// Runs launches.
     Block(Block),
     /// Records what the driver fetched here, for a driver that is run again. It changes nothing.

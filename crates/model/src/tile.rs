@@ -104,9 +104,14 @@ impl Tile {
         self.read(&self.around(&self.cells(), 0), stored, out);
     }
 
-    /// Overwrites the interior of `stored`.
-    pub fn write_interior(&self, stored: &mut [u8], interior: &[u8]) {
-        self.write(&self.around(&self.cells(), 0), stored, interior);
+    /// Overwrites the interior of `stored`, leaving out its first `skipped` bytes and any beyond `source`.
+    pub fn write_interior_from(&self, mut skipped: usize, stored: &mut [u8], mut source: &[u8]) {
+        self.visit(&self.around(&self.cells(), 0), |run| {
+            let start = skipped.min(run.len());
+            let (bytes, rest) = source.split_at(source.len().min(run.len() - start));
+            stored[run.start + start..][..bytes.len()].copy_from_slice(bytes);
+            (skipped, source) = (skipped - start, rest);
+        });
     }
 
     /// Appends to `out` the strip of state that the neighbour on `side` reads. It has its own copy

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{FieldId, PartitionId, Schema};
+use crate::{Buffer, FieldId, PartitionId, Schema};
 
 /// One field's value in some partitions, in ascending order. Tiles come without their margins.
 pub type Pieces = Vec<(PartitionId, Bytes)>;
@@ -81,6 +81,24 @@ pub struct Slice {
 impl Slice {
     /// The size of every slice but the last of a piece.
     pub const BYTES_MAX: usize = 8 << 20;
+
+    /// All of a piece, however large.
+    pub fn whole((partition, bytes): (PartitionId, Bytes)) -> Self {
+        Self { partition, offset: 0, bytes }
+    }
+
+    /// Writes a slice that has been checked into `field`, as its partition stores that.
+    pub fn upload(&self, schema: &Schema, field: FieldId, stored: &mut Buffer) {
+        let Self { partition, offset, ref bytes } = *self;
+        if offset == 0 {
+            *stored = schema.initial(field, partition);
+        }
+        match (schema.tile(field, partition), schema.stored_bytes(field, partition)) {
+            (Some(tile), _) => tile.write_interior_from(offset, stored, bytes),
+            (None, Some(len)) => stored[offset.min(len)..][..bytes.len()].copy_from_slice(bytes),
+            (None, None) => stored.append(bytes),
+        }
+    }
 
     /// Cuts up a piece without copying it. An empty piece gives one empty slice.
     pub fn split((partition, piece): (PartitionId, Bytes)) -> impl Iterator<Item = Self> {

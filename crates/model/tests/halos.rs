@@ -139,7 +139,10 @@ proptest! {
         let schema = structure.schema();
         let interiors: Vec<_> = (0..world.grid.count() as u32).map(|id| world.interior(PartitionId(id))).collect();
         for partition in world.partitions() {
-            let store = |id: PartitionId| schema.stored(CHANNEL.field, id, &interiors[id.index()]);
+            let store = |id: PartitionId| {
+ let (slice, mut stored) = (Slice::whole((id, interiors[id.index()].to_vec().into())), Buffer::default());
+ slice.upload(schema, CHANNEL.field, &mut stored);
+ stored };
             let mut stored = store(partition);
             let items = stored.as_mut_slice::<u32>().iter_mut();
             items.filter(|item| **item == 0).for_each(|item| *item = STALE);

@@ -146,7 +146,7 @@ fn scalars_and_loops() {
 fn uploads() {
     let upload = |field, pieces: &[(u32, usize)]| {
         let piece = |&(id, len)| (PartitionId(id), Bytes::from(vec![0; len]));
-        Statement::Upload(field, pieces.iter().map(piece).collect())
+        Statement::Upload(field, pieces.iter().map(piece).map(Slice::whole).collect())
     };
     expect(upload(TILED, &[(0, 48), (1, 48)]), None);
     expect(upload(LIST, &[(0, 0), (1, 12)]), None);

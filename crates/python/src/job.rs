@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
 use stencil_kernels::Loader;
@@ -352,10 +353,9 @@ impl Job {
         self.call(client::Job::end_iteration)
     }
 
-    fn upload(&self, field: Field, pieces: Pieces<'_>) -> PyResult<()> {
-        let copy =
-            |(id, piece): (u32, Bound<'_, PyBytes>)| (PartitionId(id), piece.as_bytes().to_vec());
-        let pieces: Vec<_> = pieces.into_iter().map(copy).collect();
+    fn upload(&self, field: Field, pieces: Vec<(u32, PyBackedBytes)>) -> PyResult<()> {
+        let pieces =
+            pieces.into_iter().map(|(id, piece)| (PartitionId(id), Bytes::from_owner(piece)));
         self.call(|job| job.upload(field.0, pieces))
     }
 

@@ -58,7 +58,7 @@ impl Reference {
         self.structure.check(statement, next_value).map_err(invalid)?;
         match statement {
             Statement::Change(change) => self.change(change)?,
-            Statement::Upload(field, pieces) => self.upload(*field, pieces),
+            Statement::Upload(field, slices) => self.upload(*field, slices),
             Statement::Block(block) => self.run_block(block)?,
             Statement::Import { iteration, .. } => self.iteration = *iteration,
             Statement::Fetched(_) | Statement::RestartPoint(_) | Statement::Finish => {}
@@ -124,11 +124,11 @@ impl Reference {
         Ok(())
     }
 
-    fn upload(&mut self, field: FieldId, pieces: &Pieces) {
-        for (id, piece) in pieces {
-            let partition = self.partitions.get_mut(id).expect("the upload was checked");
-            let stored = self.structure.schema().stored(field, *id, piece);
-            partition.fields[field.index()] = Arc::new(stored);
+    fn upload(&mut self, field: FieldId, slices: &[Slice]) {
+        for slice in slices {
+            let partition = self.partitions.get_mut(&slice.partition).expect("it was checked");
+            let stored = Arc::make_mut(&mut partition.fields[field.index()]);
+            slice.upload(self.structure.schema(), field, stored);
         }
     }
 

@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use stencil_model::{Indices, ModelError, PartitionId, Pieces, Selection, Statement};
+use stencil_model::{Indices, ModelError, PartitionId, Pieces, Selection, Slice, Statement};
 
-use super::check_size;
 use crate::{Error, FieldRef, Job, Result};
 
 /// An upload is split into statements of about this size, so that the log never stalls on one.
@@ -27,22 +26,19 @@ impl Job {
         if let Some(twice) = pieces.windows(2).find(|pair| pair[0].0 == pair[1].0) {
             return Err(ModelError::DuplicatePartition(twice[0].0).into());
         }
-        self.structure.check_upload(field, &pieces)?;
-        for (id, piece) in &pieces {
-            let name = &self.structure.schema().field(field).name;
-            check_size(piece.len() as u64, || format!("`{name}` in partition {id}"))?;
-        }
+        let whole = Vec::from_iter(pieces.iter().cloned().map(Slice::whole));
+        self.structure.check_upload(field, &whole, usize::MAX)?;
         let is_everywhere = pieces.len() == self.structure.partitions().len();
         if !is_everywhere {
             self.scratch.check_read(self.structure.schema(), field, None)?;
         }
         self.cut("upload")?;
-        let mut pieces = pieces.into_iter().peekable();
-        while let Some(first) = pieces.next() {
-            let mut bytes = first.1.len();
+        let mut slices = pieces.into_iter().flat_map(Slice::split).peekable();
+        while let Some(first) = slices.next() {
+            let mut bytes = first.bytes.len();
             let mut chunk = vec![first];
-            while let Some(next) = pieces.next_if(|next| bytes + next.1.len() <= UPLOAD_BYTES) {
-                bytes += next.1.len();
+            while let Some(next) = slices.next_if(|next| bytes + next.bytes.len() <= UPLOAD_BYTES) {
+                bytes += next.bytes.len();
                 chunk.push(next);
             }
             self.make_room()?;

@@ -185,7 +185,10 @@ fn run_ahead_is_bounded_in_statements_and_in_bytes() {
     assert!(session.has_room());
 
     let mut session = opened(0);
-    let upload = Statement::Upload(FIELD, vec![piece(0, vec![0; RUN_AHEAD_BYTES_MAX / 2])]);
+    let upload = Statement::Upload(
+        FIELD,
+        vec![stencil_model::Slice::whole(piece(0, vec![0; RUN_AHEAD_BYTES_MAX / 2]))],
+    );
     [upload.clone(), upload].into_iter().for_each(|upload| session.issue(upload));
     assert_eq!(sent(&mut session).len(), 3, "each is a batch of its own");
     assert!(!session.has_room());

@@ -147,7 +147,10 @@ mod seeded {
         let edit = |edit| Statement::Change(Change::Edit(edit));
         let edge = Edge { topology: TopologyId(1), from: PartitionId(1), to: PartitionId(9) };
         let grow = Edit { add: vec![PartitionId(9)], add_edges: vec![edge], ..Edit::default() };
-        let upload = Statement::Upload(FieldId(1), vec![(PartitionId(1), vec![0; 4].into())]);
+        let upload = Statement::Upload(
+            FieldId(1),
+            vec![stencil_model::Slice::whole((PartitionId(1), vec![0; 4].into()))],
+        );
         let tiled =
             Layout::Tiled(Tiled::new(Dtype::U8, (TopologyId(0), &Grid::new(&[2, 2])), &[4, 8]));
         let mut looping = fixtures::iteration(0);

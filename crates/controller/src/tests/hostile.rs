@@ -54,7 +54,10 @@ fn meddle(world: &mut World, driver: &mut Driver, dice: u64) {
             let statements = vec![
                 Statement::Change(Change::Edit(edit)),
                 Statement::Change(Change::Set([PartitionId(1)].into())),
-                Statement::Upload(FieldId(0), vec![(PartitionId(1), Bytes::new())]),
+                Statement::Upload(
+                    FieldId(0),
+                    vec![stencil_model::Slice::whole((PartitionId(1), Bytes::new()))],
+                ),
                 fixtures::preamble(3, 3).swap_remove(0),
                 fixtures::iteration(5),
             ];

@@ -79,7 +79,13 @@ fn a_leader_that_saw_the_job_begin_has_nothing_to_doubt() {
     let mut driver = Driver::open(&mut world, spec("job"), 6);
     // This is committed before any block, and with a horizon.
     let pieces = vec![(PartitionId(0), vec![0; 8].into())];
-    driver.issue(&mut world, vec![Statement::Upload(FieldId(0), pieces)]);
+    driver.issue(
+        &mut world,
+        vec![Statement::Upload(
+            FieldId(0),
+            Vec::into_iter(pieces).map(stencil_model::Slice::whole).collect(),
+        )],
+    );
     world.run(100);
     world.slow_down();
     world.machines.iter_mut().for_each(|machine| machine.worker.is_stuck = true);

@@ -104,10 +104,16 @@ fn an_upload_too_large_for_one_entry_reaches_its_owner_alone() {
     let (mut world, mut driver) = running(3, |_| ());
     world.sent.clear();
     let piece = (PartitionId(5), Bytes::from(vec![7; 20 << 20]));
-    driver.issue(&mut world, vec![Statement::Upload(FieldId(0), vec![piece.clone()])]);
+    driver.issue(
+        &mut world,
+        vec![Statement::Upload(FieldId(0), vec![stencil_model::Slice::whole(piece.clone())])],
+    );
     let [(machine, ToWorker::Grant(grant))] = &world.sent[..] else { panic!("not one grant") };
     assert!(world.machines[*machine].worker.logic.partitions.contains(&piece.0));
-    assert!(grant.entries[0].order == Order::Upload(FieldId(0), vec![piece]));
+    assert!(
+        grant.entries[0].order
+            == Order::Upload(FieldId(0), vec![stencil_model::Slice::whole(piece)])
+    );
     driver.finish(&mut world);
 }
 
@@ -190,7 +196,10 @@ fn two_machines_with_full_disks_do_not_hold_a_driver_back_for_ever() {
     world.machines.iter_mut().for_each(|machine| machine.is_full = true);
     let piece = (PartitionId(5), Bytes::from(vec![7; 8 << 20]));
     for _ in 0..130 {
-        driver.issue(&mut world, vec![Statement::Upload(FieldId(0), vec![piece.clone()])]);
+        driver.issue(
+            &mut world,
+            vec![Statement::Upload(FieldId(0), vec![stencil_model::Slice::whole(piece.clone())])],
+        );
         world.run(100);
     }
     world.run(10_000);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Arg, Declaration, FieldId, Iteration, PartitionId, Pieces, Schema, Selection, ValueId,
+    Arg, Declaration, FieldId, Iteration, PartitionId, Schema, Selection, Slice, ValueId,
 };
 use stencil_placement::SharePatch;
 use stencil_template::{Fixup, Halos, Template, TemplateId};
@@ -120,7 +120,7 @@ pub enum Order {
     /// Run a block.
     Instantiate(Instance),
     /// Overwrite a field in these of the worker's partitions.
-    Upload(FieldId, Pieces),
+    Upload(FieldId, Vec<Slice>),
     /// Answer with [`super::FromWorker::Offer`]. The selection names only the worker's partitions.
     Fetch(Box<Selection>),
     /// Change the share.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use stencil_model::{
-    Buffer, Channel, FieldId, Iteration, Launch, PartitionId, Pieces, Selection, SetId, ValueId,
+    Buffer, Channel, FieldId, Iteration, Launch, PartitionId, Selection, SetId, Slice, ValueId,
     id_type,
 };
 use stencil_placement::{Reroute, Routes};
@@ -63,7 +63,7 @@ pub enum Work {
     Launch(Arc<Launch>, SmallVec<[Cell; 4]>),
     /// A partition does nothing here. The worker acts once every earlier step is retired.
     Mark(Mark),
-    Upload(FieldId, Pieces),
+    Upload(FieldId, Vec<Slice>),
     Fetch(Box<Fetch>),
     Checkpoint(Box<(ShardWrite, ShardData)>),
     Patch(BTreeMap<PartitionId, Amendment>),

@@ -85,7 +85,8 @@ fn halos_and_kernels_from_before_a_rollback_change_nothing() {
     // The new attempt reaches the stale frames' position with other data.
     harness.begin_attempt();
     let sevens = (0..2).map(|id| (PartitionId(id), 7u64.to_le_bytes().to_vec().into())).collect();
-    let mut orders = vec![Order::Upload(harness::FIELD, sevens)];
+    let mut orders =
+        vec![Order::Upload(harness::FIELD, Vec::into_iter(sevens).map(Slice::whole).collect())];
     orders.extend(Harness::iterations(2));
     harness.grant(orders);
     stale.iter().for_each(|(to, frame)| harness.workers[*to].engine.on_peer(frame, None));

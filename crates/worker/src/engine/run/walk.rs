@@ -1,6 +1,6 @@
 //! Moves one partition along the tape until it has to wait.
 
-use stencil_model::{Halo, PartitionId, Selection};
+use stencil_model::{Buffer, Halo, PartitionId, Selection};
 
 use super::Run;
 use super::slot::State;
@@ -150,9 +150,14 @@ impl Run {
                     kept.ok_or(Stop::Inconsistent("was about to keep stale messages"))?;
                 }
             }
-            Work::Upload(field, pieces) => {
-                if let Ok(index) = pieces.binary_search_by_key(&id, |&(partition, _)| partition) {
-                    partition.set_field(*field, schema.stored(*field, id, &pieces[index].1));
+            Work::Upload(field, slices) => {
+                if let Ok(index) = slices.binary_search_by_key(&id, |slice| slice.partition) {
+                    let (slice, mut stored) = (&slices[index], Buffer::default());
+                    if slice.offset > 0 {
+                        stored = std::mem::take(partition.field_mut(*field, schema));
+                    }
+                    slice.upload(schema, *field, &mut stored);
+                    partition.set_field(*field, stored);
                 }
             }
             Work::Fetch(fetch) => {

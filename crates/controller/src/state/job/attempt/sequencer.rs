@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stencil_checkpoint::binding_cap_ms;
 use stencil_model::{
-    Arg, Block, Change, FieldId, PartitionId, Pieces, Selection, Statement, ValueId,
+    Arg, Block, Change, FieldId, PartitionId, Selection, Slice, Statement, ValueId,
 };
 use stencil_protocol::RankId;
 use stencil_protocol::worker::{Instance, Order, Plan};
@@ -173,10 +173,10 @@ impl Job {
         batch.push_common(epoch, Order::Instantiate(instance));
     }
 
-    fn order_upload(&mut self, field: FieldId, pieces: Pieces, batch: &mut Batch) {
+    fn order_upload(&mut self, field: FieldId, pieces: Vec<Slice>, batch: &mut Batch) {
         self.run.halos.spoil(field);
         self.checkpoints.manifest_mut().mark_written(field);
-        let shares = self.by_owner(pieces, |piece| piece.0).into_iter();
+        let shares = self.by_owner(pieces, |piece| piece.partition).into_iter();
         let orders = shares.map(|(rank, pieces)| (rank, Order::Upload(field, pieces)));
         batch.push_private(self.placement.epoch(), orders);
     }
