@@ -6,7 +6,7 @@ import signal
 import numpy as np
 import pytest
 import xarray
-from layout_model import PYTHON, Model, Whole, continent
+from layout_model import PYTHON, STATE, Model, Whole, continent
 from support import HERE, finish, run, start, wait_for
 
 import stencil
@@ -76,6 +76,21 @@ def test_it_survives_moves_a_killed_worker_and_an_export_to_other_tiles(
     for name, wanted in (("u", whole.interior("u")), ("t", whole.arrays["t"][..., 2:-2])):
         is_sea = ~np.isnan(whole.at_sea("u")) if name == "u" else ~whole.land("t")[..., 2:-2]
         np.testing.assert_array_equal(exported[name].values[is_sea], wanted[is_sea])
+
+
+@pytest.mark.parametrize("tiles", [(4, 5), "auto"], ids=str)
+def test_output_has_every_layout_without_its_ghost_cells(job, tmp_path, tiles):
+    model, whole = Model(job, tiles, False, continent()), Whole(False, continent())
+    output, wanted = job.output(tmp_path / "out.zarr", *map(model.fields.get, STATE)), []
+    for _ in job.steps(3):
+        model.step(), whole.step()
+        output.write()
+        wanted.append(whole.fetch())
+    output.flush()
+    written = xarray.open_zarr(tmp_path / "out.zarr")
+    assert written["v"].dims == ("time", "y_face", "z", "x")
+    for name in STATE:
+        np.testing.assert_array_equal(written[name], [record[name] for record in wanted])
 
 
 def test_the_check_finds_no_breach_in_it(tmp_path):
