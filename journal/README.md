@@ -30,7 +30,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [quiet-control.md](quiet-control.md): commits are spaced by time while grants stay sized by count; why a driver's read still takes two trips through the log.
 - [restart.md](restart.md): the driver's record moves to the stores, restart points are checked for undeclared variables, and a resumed job is a new one that loads Zarr.
 - [reruns.md](reruns.md): what a rerun forgot or left unchecked; fingerprints of launches, a record repaired from its driver, and the export of a failed job.
-- [fetches.md](fetches.md): workers offer parts and the leader pulls them, so a slow driver cannot fill its memory.
+- [fetches.md](fetches.md): workers offer parts and the leader pulls them, so a slow driver cannot fill its memory; large answers stay out of the log.
 - [replicated-log.md](replicated-log.md): a term of our own, one sync a commit, and elections that stalled on slow disks.
 - [finding-the-leader.md](finding-the-leader.md): 1,200 nodes that ask who leads stop the election; let followers tell them.
 

@@ -1,4 +1,4 @@
-# Fetches go no faster than the driver takes them
+# Fetches go as fast as the driver takes them, and no faster
 
 ## The problem
 
@@ -21,7 +21,7 @@ None of the others was built.
 
 A worker keeps the buffers as a checkpoint does, and offers the size of its next part, about 1 MiB. The
 leader pulls parts while those on their way, and those that the driver has yet to acknowledge, come to at most
-32 MiB. A partition that is larger travels alone. The job commits past the fetch meanwhile, so a worker can now
+32 MiB. A large piece travels in slices of 8 MiB, as it does in an upload. The job commits past the fetch meanwhile, so a worker can now
 leave with parts unsent, and the fetch is then ordered again.
 
 In the simulator, a driver that is stopped during a fetch of 96 MiB leaves at most 32 MiB in the leader
@@ -31,8 +31,32 @@ Real, development build, a host at load 160 to 300: four fetches of 1 GiB from f
 leader's peak memory from 28 to 88 MB. They took 5.2 to 6.0 s, and 10.6 s with the driver stopped for 5 s.
 The earlier design was not measured.
 
+## Keeping answers out of the log
+
+A driver that is run again is fed its old answers ([restart.md](restart.md)), so each answer went through the log, and
+then to three stores. Fetches became five to seven times slower than in 80b0278, which kept only small answers.
+
+| Option | Why not |
+|---|---|
+| The leader writes each answer to the stores before the driver sees it | Every fetch still waits for three synced copies |
+| Workers keep the fetched data, or write it as packs | It dies with a worker unless it is on three disks, and the reference run and exports would need a second kind of record |
+| Keep nothing, and rewind to a checkpoint for every new driver | Without declared state the script starts from its first line, and needs every old answer |
+| **The driver keeps it, and stores it in the background** | Chosen |
+
+None of the others was built. An answer of 1 MiB or more is *withheld*: the log has its place in the record and its
+digest. The driver sends its pages to the stores once it has not fetched for 250 ms, or has a fifth of its memory waiting.
+No checkpoint beyond the answer is acknowledged until it is stored. So if the driver dies first, the job can still roll back to before
+the fetch, and the next driver fetches it again and compares the digest.
+
+Two things that the first version got wrong:
+
+- It sent pages at once, and their syncs then slowed the log's, which the next fetch waits for. Hence the 250 ms.
+- A job on fewer than three machines stores nothing, so a lost driver could have cost it an answer. The simulator found that. Such a job's pages go to the controllers.
+
 ## What is left
 
+- Uploads pass through the log, as they did in 80b0278. A replay needs them when the driver may be gone.
+- A worker copies a whole tile before it picks the items that an index names.
 - A fetch that is answered from the record, for a driver that is run again, is sent whole. The record is at most 64 MiB.
 - A client that acknowledges what it has not read meets only the 4 GiB limit.
 - A worker keeps the rest of an abandoned fetch until the next fetch, or until its seat goes.

@@ -81,5 +81,4 @@ So uneven tiles are staged as files and assembled in a second pass, which double
 
 ## What is left
 
-- Fetched data passes through the log on its way to the stores, even under declared state, where it is deleted a checkpoint later. The leader could write it straight to the stores.
 - A job with fewer than three machines saves no checkpoint, so its controllers keep every statement, up to 512 MiB. It then takes a [provisional checkpoint](suspicion.md).
