@@ -307,7 +307,7 @@ pathlib.Path.replace = replace
 @pytest.mark.parametrize("lost", ["stamp", "v%2F*"])
 def test_a_record_that_lacks_a_file_is_not_shown(tmp_path, monkeypatch, lost):
     monkeypatch.setattr(records, "_background", queue.Queue)
-    refusal = pytest.raises(stencil.BadInput, match=r"record 0 of .* lacks a file")
+    refusal = pytest.raises(stencil.BadInput, match="record 0 lacks a file")
     with refusal, stencil.Job(reference=True) as job:
         output = job.output(tmp_path / "out", *ocean(job))
         output.write()

@@ -24,7 +24,7 @@ import numpy as np
 from stencil._io.input import no_data
 from stencil._native import ZarrArray as ZarrArray
 from stencil._native import zarr_group
-from stencil.errors import BadInput, Refused
+from stencil.errors import BadInput, Error, Refused
 from stencil.task import Array
 
 Attributes: TypeAlias = Mapping[str, Any]
@@ -203,13 +203,10 @@ class Store:
         The record is shown already if the exported job wrote it. It stays so unless it has changed.
         Files are opened by name, since a listing of a shared folder may be out of date.
         """
-        lost = (
-            f"record {record} of {self._root} lacks a file that a worker wrote to {self.workspace}"
-        )
         if (stamp := _read(_deposited(self._workspace, record, STAMP))) is None:
             if record < self._shown:
                 return
-            raise BadInput(lost)
+            raise self._missing(record)
         time, iteration, keys = json.loads(stamp)
         shards = {self._root / key: _deposited(self._workspace, record, key) for key in keys}
         times = self._stamped(record, time, iteration)
@@ -225,9 +222,17 @@ class Store:
             with suppress(FileNotFoundError):
                 file.replace(to)
             if not to.exists():
-                raise BadInput(lost)
+                raise self._missing(record)
         for folder in {it for to in shards for it in to.parents if self._root in it.parents}:
             _sync(folder)
+
+    def _missing(self, record: int) -> Error:
+        if not self._drafts.exists():
+            return self._taken_over()
+        return BadInput(f"record {record} lacks a file that a worker wrote to {self._workspace}")
+
+    def _taken_over(self) -> Refused:
+        return Refused(f"{self._root} was removed, or another driver has taken it over")
 
     def _stamped(self, record: int, time: float, iteration: float) -> dict[str, bytes]:
         """The chunks of the time axis, by key, with a record's items set."""
@@ -331,9 +336,7 @@ class Store:
             (self._root / key).parent.mkdir(exist_ok=True)
             _replace(self._root / key, content, self._drafts / "draft")
         except FileNotFoundError:
-            raise Refused(
-                f"{self._root} was removed, or another driver has taken it over"
-            ) from None
+            raise self._taken_over() from None
 
     @contextmanager
     def _explained(self) -> Iterator[None]:
