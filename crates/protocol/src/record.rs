@@ -125,6 +125,11 @@ impl Entry {
                 u64::from(block.fingerprint.code) << 32 | u64::from(block.fingerprint.data)
             }
             Statement::Change(change) if change.is_on_demand() => 0,
+            // Exports hold this word, so it is as it was before slices had offsets.
+            Statement::Upload(field, slices) => {
+                let pieces = Vec::from_iter(slices.iter().map(|it| (it.partition, &it.bytes)));
+                xxh3_64(&postcard::to_stdvec(&(1_u32, field, pieces)).expect("it can be encoded"))
+            }
             _ => xxh3_64(&postcard::to_stdvec(statement).expect("every statement can be encoded")),
         }
     }
