@@ -53,4 +53,5 @@ Instead each driver drafts in a folder of its own, and the next removes that fol
   left that job's later records after its own. A job that finishes now sets the length to what it wrote. Doing so
   at take-over would hide records from readers in the usual case, in which they are only written again.
 
-It has been tested only on a local file system.
+**What is left.** A new driver with declared state shows no record until the workers reach its predecessor's newest restart point,
+which may be as far as that one had run ahead. Output has been tested only on a local file system.

@@ -225,6 +225,8 @@ with stencil.Job(checkpoint_every=0.3) as job:
     output = job.output("out", t, mean=True, dtype=sys.argv[1], levels=[0, 2])
     for step in job.steps(300, stencil.State()):
         job.launch(stir, stencil.write(t), stencil.TASK, reduce="max")
+        # A new driver waits for the newest restart point, which must not be the job's last.
+        time.sleep(0.1 * max(job.iteration - job.committed - 30, 0))
         output.sample()
         if step == 100:
             job.edit(remove=[0, 7], add=[4])
