@@ -30,10 +30,11 @@ Other tiles did not help. These are single runs, in milliseconds a step:
 | A quarter of a degree | 233, with 102 tiles | 257 with 63; 251 with 70; 275 with 162 |
 | Half a degree | 96, with 45 tiles | 75 with 32; 74 with 48; 74 with 63 |
 
-So the cost is in the latency of each stage, and not in the number of tasks. We suspect the waking of idle cores, and have not shown it. Automatic tiles also come out too few for a small grid with a deep halo, since they are kept 24 halos wide.
+Our first guess was the waking of idle cores, and it was wrong. In single runs at one degree, a step took 43.6 ms as usual, and 41.5 with cores that never sleep, where MPI took 8.8. On 8 cores it took 27.5, against MPI's 16.8.
+So more cores make it slower. That points at the worker's one lock, at about 14 µs a task, but we have no profile of 32 cores to show it. Automatic tiles also come out too few for a small grid with a deep halo, since they are kept 24 halos wide.
 Within tasks, on tiles of 48 x 48 x 40, cutting and filling strips took 11% of all time, and finding that land was already zero took 6% ([since reduced](layouts.md)).
 
 ## The model itself
 
 Two instabilities showed only in long runs. With steps of two hours the Arctic blew up within 160 steps, so no step is now over an hour. And at half a degree a jet in the Makassar Strait passed 3 m/s, and blew up on day 59.
-Viscosity now grows with speed. The job failed there with "a loop had not converged", which was right but no help; the output's last record showed the place.
+Viscosity now grows with speed, and that run then reached day 90, with its salt changed by 2e-16 of itself. We have run nothing longer at that size. The job had failed with "a loop had not converged", which was right but no help; the output's last record showed the place.
