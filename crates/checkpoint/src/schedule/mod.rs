@@ -212,6 +212,11 @@ impl Schedule {
         self.is_held
     }
 
+    /// The progress that a rollback would undo.
+    pub fn unsaved_ms(&self) -> u64 {
+        self.unsaved_ms
+    }
+
     /// Whether finished work must wait for a checkpoint.
     pub fn is_held(&self) -> bool {
         self.is_held

@@ -15,7 +15,7 @@ use super::job::{Committer, Driver, Hosting, Notices, Ranks, Topic};
 use super::observe::ledger::Ledger;
 use super::observe::load_cache::LoadCache;
 use super::observe::printing::Transcript;
-use super::recovery::Recovery;
+use super::recovery::{Recovery, SlowEviction};
 use crate::state::Job;
 use crate::{ConnId, State};
 
@@ -34,6 +34,7 @@ pub struct JobCoordinator {
     pub checkpoints: Checkpointer,
     pub record: RecordKeeper,
     pub recovery: Recovery,
+    pub slow_eviction: SlowEviction,
     pub ledger: Ledger,
     pub load_cache: LoadCache,
     pub transcript: Transcript,

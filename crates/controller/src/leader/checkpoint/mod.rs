@@ -57,7 +57,8 @@ impl Checkpointer {
             Some(schedule) if !job.run.is_for_patch => schedule.on_rollback(now.ms),
             _ => {
                 let since = |began_ms| now.wall_ms.saturating_sub(began_ms);
-                let age_ms = since(job.unsaved_since_ms());
+                let saved = job.checkpoints.saved.as_ref();
+                let age_ms = since(saved.map_or(job.started_ms, |it| it.began_ms));
                 let schedule = self.schedule.insert(Schedule::new(&job.spec, now.ms, age_ms));
                 let has_unsaved = is_inherited && job.run.sequenced != job.history.base;
                 let pending_ms = job.checkpoints.pending.as_ref().map(|it| since(it.began_ms));
@@ -90,6 +91,11 @@ impl Checkpointer {
         let could_hold =
             until.is_some() && can_save && run.sequenced != job.history.base && !ends_job;
         self.schedule.as_mut().is_some_and(|schedule| schedule.review_hold(could_hold))
+    }
+
+    /// The progress that a rollback would undo.
+    pub fn unsaved_ms(&self) -> u64 {
+        self.schedule.as_ref().map_or(0, Schedule::unsaved_ms)
     }
 
     /// Whether finished work waits for a checkpoint.

@@ -59,6 +59,7 @@ impl Leader {
             }
             let was_futile = !std::mem::take(&mut led.committer).has_advanced();
             led.recovery.on_new_attempt(before.is_some() && was_futile);
+            led.slow_eviction = Default::default();
             led.ranks.on_new_attempt(attempt);
             led.driver.fetching().into_iter().for_each(|fetching| fetching.restart());
             led.checkpoints.on_new_attempt(job, led.is_inherited && before.is_none(), now);
@@ -187,10 +188,18 @@ impl Leader {
     /// Looks for faults in a running job, and rolls it back once they have all shown themselves.
     fn review_recovery(&mut self, state: &State, job: &Job) {
         let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        let JobCoordinator { recovery, ranks, notices, driver, .. } = led;
+        let unsaved_ms = led.checkpoints.unsaved_ms();
+        let JobCoordinator { recovery, slow_eviction, ranks, notices, driver, .. } = led;
         let (inventory, fetch) = (&self.inventory, driver.fetching().and_then(|it| it.awaited()));
         recovery.probe_if_stalled(job, ranks, fetch, inventory, now, out);
-        recovery.review_eviction(state, job, ranks, &self.health, inventory, now);
+        if let Some(machine) =
+            slow_eviction.review(state, job, ranks, &self.health, unsaved_ms, now)
+            && inventory.can_restore(&job.checkpoints.manifest)
+        {
+            ranks.raise(format!(
+                "{machine} keeps stalling, and was too slow to hand over its partitions"
+            ));
+        }
         if job.lost_fetch().is_some_and(|after| after < job.run.sequenced.statement) {
             ranks
                 .raise("its new driver must fetch again what the last one had yet to store".into());

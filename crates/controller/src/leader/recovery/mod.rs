@@ -21,13 +21,12 @@ use stencil_protocol::{MachineName, Position, RankId, WorkerName};
 
 use self::overruns::Overruns;
 pub(super) use self::plan::{plan_rollback, wait_for_workers};
-use self::slow_eviction::SlowEviction;
+pub(super) use self::slow_eviction::SlowEviction;
 use self::watchdog::Watchdog;
-use super::health::{Health, Incident};
+use super::health::Incident;
 use super::job::{Notices, Ranks, Topic};
 use super::tolerances::Tolerances;
 use super::{Clock, Output, Proposal, Registry};
-use crate::State;
 use crate::state::{AttemptOp, Job, JobOp};
 
 /// How long a node is given to replace a worker that ended. The new one has the data at hand.
@@ -42,7 +41,6 @@ pub(super) struct Recovery {
     /// How many attempts in a row have committed nothing.
     futile_attempts: u32,
     watchdog: Watchdog,
-    slow_eviction: SlowEviction,
     /// Since when a rollback has been called for.
     since_ms: Option<u64>,
     /// When to look again, after a look at the checkpoint's packs.
@@ -195,25 +193,6 @@ impl Recovery {
         }
         for (rank, _) in job.allocation.iter() {
             ranks.tell(rank, ToWorker::Probe(job.assignment(rank)), out);
-        }
-    }
-
-    /// Calls for a rollback if a stuttering machine is too slow to leave the job.
-    pub fn review_eviction(
-        &mut self,
-        state: &State,
-        job: &Job,
-        ranks: &mut Ranks,
-        health: &Health,
-        inventory: &Inventory,
-        now: Clock,
-    ) {
-        if let Some(machine) = self.slow_eviction.review(state, job, ranks, health, now)
-            && inventory.can_restore(&job.checkpoints.manifest)
-        {
-            ranks.raise(format!(
-                "{machine} keeps stalling, and was too slow to hand over its partitions"
-            ));
         }
     }
 

@@ -35,13 +35,14 @@ struct Wait {
 }
 
 impl SlowEviction {
-    /// Returns the machine to give up on, once there is one.
+    /// Returns the machine to give up on, once there is one. `unsaved_ms` is what a rollback would undo.
     pub fn review<'a>(
         &mut self,
         state: &'a State,
         job: &Job,
         ranks: &Ranks,
         health: &Health,
+        unsaved_ms: u64,
         now: Clock,
     ) -> Option<&'a MachineName> {
         let quarantined = state.excluded.keys().filter(|name| !state.is_drained(name));
@@ -53,11 +54,9 @@ impl SlowEviction {
             return None;
         };
         let committed = job.run.committed_mark.iteration;
-        let wait = self.0.get_or_insert_with(|| {
-            let saved_ms = job.unsaved_since_ms();
-            let unsaved_ms = now.wall_ms.saturating_sub(saved_ms);
-            Wait { unsaved_ms, lost_ms: 0.0, committed, stalled_ms: 0.0, reviewed_ms: now.ms }
-        });
+        let first =
+            Wait { unsaved_ms, lost_ms: 0.0, committed, stalled_ms: 0.0, reviewed_ms: now.ms };
+        let wait = self.0.get_or_insert(first);
         let lost_ms = share * (now.ms - std::mem::replace(&mut wait.reviewed_ms, now.ms)) as f64;
         let has_committed = std::mem::replace(&mut wait.committed, committed) != committed;
         wait.lost_ms += lost_ms;

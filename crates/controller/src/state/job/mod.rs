@@ -97,11 +97,6 @@ impl Job {
         if let Phase::Ended(outcome) = &self.phase { Some(outcome) } else { None }
     }
 
-    /// When the work that a rollback would undo began, by the wall clock.
-    pub fn unsaved_since_ms(&self) -> u64 {
-        self.checkpoints.saved.as_ref().map_or(self.started_ms, |saved| saved.began_ms)
-    }
-
     /// What the driver has declared, unless the job has been given room for all of that. Nothing is
     /// sequenced until it has, so no worker ever tries to allocate it.
     pub fn unadmitted(&self) -> Option<Footprint> {
