@@ -8,6 +8,7 @@ mod faults;
 pub mod fuzzing;
 mod hostile;
 mod jobs;
+mod lifecycle;
 mod machine;
 mod new_leader;
 mod patches;

@@ -129,3 +129,20 @@ fn a_rollback_crosses_a_change_of_graph() {
     assert_eq!(patches(&mut world), 2);
     driver.finish(&mut world);
 }
+
+#[test]
+fn a_block_waits_for_the_log_if_it_names_a_value_that_a_new_rank_never_saw() {
+    let (mut world, mut driver) = running(3, |_| ());
+    world.run(500);
+    world.stall_worker(0);
+    driver.iterate(&mut world, 1);
+    world.add_machine();
+    world.run(1500);
+    assert_eq!(world.job("job").workers.len(), 4);
+    // Each block names the value of the fourth before it.
+    driver.iterate(&mut world, 4);
+    world.run(100);
+    let state = world.controller.snapshot();
+    let job = state.named("job").unwrap();
+    assert_eq!(job.run.sequenced.blocks + 1, job.history.head.blocks);
+}

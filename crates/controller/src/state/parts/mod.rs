@@ -13,3 +13,5 @@ pub(super) mod footprint;
 pub(super) mod history;
 pub(super) mod record;
 mod rope;
+#[cfg(test)]
+mod tests;

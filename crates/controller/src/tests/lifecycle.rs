@@ -1,0 +1,122 @@
+//! A job leaves its workers and comes back: suspended, exported, shelved or recovered.
+
+use stencil_model::{Iteration, RestartPoint, Statement};
+use stencil_protocol::client::{Exporting, FromDriver, Origin, Request};
+use stencil_protocol::export::Contents;
+use stencil_protocol::status::{EventKind, JobState};
+
+use super::*;
+use crate::Command;
+use crate::state::{JobOp, Op};
+
+fn restart_point() -> Statement {
+    let (args, handles) = Default::default();
+    Statement::RestartPoint(RestartPoint { data: "state".into(), args, handles })
+}
+
+fn apply(world: &mut World, op: Op) {
+    world.apply_unproposed(Command { time_ms: world.now_ms, op });
+}
+
+fn contents(world: &World) -> Contents {
+    world.controller.snapshot().named("job").unwrap().export_contents().unwrap()
+}
+
+fn resume(world: &mut World, name: &str, contents: Contents) -> Result<(), String> {
+    let origin = Box::new(Origin { folder: "/x/1".into(), contents });
+    world.order(|key| Request::Resume { key, spec: spec(name), origin })
+}
+
+#[test]
+fn an_export_is_cut_at_the_next_restart_point_although_more_is_logged() {
+    let (mut world, mut driver) = running(3, |spec| spec.checkpoint_every_ms = Some(600_000));
+    for _ in 0..2 {
+        driver.issue(&mut world, vec![restart_point()]);
+        driver.iterate(&mut world, 1);
+    }
+    world.run(500);
+    let before = world.job("job").iteration.0;
+    let (name, folder, how) = ("job".into(), "/x".into(), Exporting::Once);
+    world.order(|key| Request::Export { key, name, folder, how }).unwrap();
+    world.stall_worker(0);
+    driver.iterate(&mut world, 3);
+    driver.issue(&mut world, vec![restart_point()]);
+    driver.iterate(&mut world, 3);
+    world.machines[0].worker.is_instant = true;
+    driver.iterate(&mut world, 100);
+    for _ in 0..20 {
+        driver.run(&mut world, 300);
+        world.run_store_requests();
+    }
+    let is_export = |kind: &EventKind| matches!(kind, EventKind::Exported { .. });
+    let export = world.events("job").into_iter().find(|event| is_export(&event.kind));
+    assert_eq!(export.unwrap().iteration, Iteration(before + 3));
+    assert!(contents(&world).description.record.is_none(), "a restart point needs no record");
+}
+
+#[test]
+fn an_export_is_resumed_only_if_its_record_adds_up() {
+    let (mut world, _driver) = running(3, |_| ());
+    let mut sound = contents(&world);
+    let record = sound.description.record.clone().unwrap();
+    sound.record_tail = vec![0; (record.bytes % u64::from(record.page_bytes)) as usize].into();
+    let forgeries: [fn(&mut Contents); 4] = [
+        |it| it.record_tail.truncate(1),
+        |it| it.description.iteration = u64::MAX / 2,
+        |it| it.description.record.as_mut().unwrap().skipped_pages = 0..1,
+        |it| it.description.record = None,
+    ];
+    for forge in forgeries {
+        let mut forged = sound.clone();
+        forge(&mut forged);
+        assert!(resume(&mut world, "again", forged).unwrap_err().contains("cannot resume"));
+    }
+    assert!(resume(&mut world, "job", sound.clone()).is_err(), "that name is taken");
+    (0..2).for_each(|_| resume(&mut world, "again", sound.clone()).unwrap());
+    assert_eq!(world.job("again").iteration.0, sound.description.iteration);
+}
+
+#[test]
+fn a_suspended_job_holds_no_workers_and_goes_on_from_its_checkpoint() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let before = world.job("job");
+    let suspend = || Op::Job(before.id, JobOp::Suspend { reason: "a test".into() });
+    apply(&mut world, Op::Job(before.id, JobOp::Wake));
+    (0..2).for_each(|_| apply(&mut world, suspend()));
+    let status = world.controller.snapshot().job(before.id).unwrap().status();
+    assert_eq!((status.state, status.workers.len()), (JobState::Suspended, 0));
+    assert_eq!(status.attempt, before.attempt.next());
+
+    world.fail_over();
+    driver.run(&mut world, 5000);
+    driver.finish(&mut world);
+    let is_suspension = |kind: &EventKind| matches!(kind, EventKind::Suspended { .. });
+    assert_eq!(world.events("job").iter().filter(|it| is_suspension(&it.kind)).count(), 1);
+    assert_eq!(world.rollbacks("job")[0].0, before.checkpoint.unwrap().0);
+}
+
+#[test]
+fn a_recovered_log_gives_no_id_that_a_lost_part_of_it_could_have_given() {
+    let (world, _driver) = running(3, |_| ());
+    let (mut state, time_ms) = (world.controller.snapshot(), 1 << 41);
+    state.apply(Command { time_ms, op: Op::Recovered });
+    let job = state.named("job").unwrap();
+    assert_eq!((state.next_job.0, u64::from(job.attempt.0)), (time_ms, time_ms / 1000 + 1));
+    let (mut manifest, machine) = (job.checkpoints.manifest.clone(), fixtures::machine_name(0));
+    let stores = (0..3).map(|it| (fixtures::machine_name(it), fixtures::address(it, 1)));
+    let copysets = stencil_checkpoint::Copysets::new(stores).unwrap();
+    assert_eq!(manifest.begin(&copysets, [(&machine, [])], 0).0.0, time_ms);
+}
+
+#[test]
+fn only_the_last_two_failed_jobs_keep_their_checkpoints() {
+    let mut world = World::new(3);
+    for name in ["a", "b", "c"] {
+        let spec = JobSpec { checkpoint_every_ms: Some(500), ..spec(name) };
+        let mut driver = Driver::open(&mut world, spec, 6);
+        driver.run(&mut world, 1500);
+        driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+    }
+    let mut retry = |name: &str| world.order(|key| Request::Retry(key, name.into())).is_ok();
+    assert_eq!(["a", "b", "c"].map(&mut retry), [false, true, true]);
+}
