@@ -27,12 +27,15 @@ with its whole history, and the usual limit of 1 GiB on that is lifted: the cont
 | Detector | What a mistake could cost | What it costs now |
 |---|---|---|
 | A silent worker or machine, a frozen kernel process, a broken link | The job, once its history was dropped | A rollback |
-| A stuck task | The same. Also an endless wait, if every copy of the checkpoint had been lost meanwhile | A rollback, and nothing while the checkpoint is out of reach |
+| A stuck task | The same. Also an endless wait, if every copy of the checkpoint had been lost meanwhile | A rollback. While the checkpoint is out of reach the task runs on, and the job names the machines that it needs |
 | A machine that is slow to hand over its partitions | That endless wait | The same |
 | A hang | The job, at the third. A message in the buffers of a very slow link looks just like one that was lost | A rollback. The wait doubles with each hang in a row |
 | No machine is like the driver's | The job, if its only suitable machine was down during a change of leader | It waits for that machine |
 | Stutter, quarantine, the count of rollbacks | Time. A quarantine ends when a job needs the machine | The same |
 | An absent driver | A suspension, never while the checkpoint is out of reach | The same |
+
+At first a job said nothing while a stuck task could not be restarted, which broke promise 2. Seed 52980610 found that, by destroying
+every copy of a pack just before a task stuck.
 
 The stuck-task rule also made needless mistakes, each of which the simulator now shows.
 

@@ -114,7 +114,12 @@ impl Leader {
         led.hosting.review(state, job, &led.driver, &mut self.registry, now.ms, out);
         let can_save =
             led.checkpoints.can_save(state, job) && !led.is_stalled() && job.waiting.is_empty();
-        led.driver.review_absence(state, job, can_save, &self.inventory, now, out);
+        // Workers that hold the only copy of a partition are never released. A job whose ranks are
+        // sound may wait for machines only because one of its tasks seems stuck.
+        let has_lost_state = !job.waiting.is_empty() && !led.ranks.is_sound();
+        let may_release =
+            || has_lost_state || self.inventory.can_restore(&job.checkpoints.manifest);
+        led.driver.review_absence(state, job, can_save, may_release, now, out);
         led.memory_admission.review(state, job, &self.registry, now, out);
         if led.ranks.attempt().is_some() {
             self.review_checkpoints(state, job);
@@ -213,7 +218,7 @@ impl Leader {
             Need::Time => {}
             Need::Nothing => {
                 notices.set(Topic::Workers, None);
-                if !ranks.are_held_back() && job.waiting.is_empty() {
+                if !ranks.are_held_back() && job.waiting.is_empty() && !recovery.is_thwarted() {
                     notices.set(Topic::Machines, None);
                 } else if recovery.has_checkpoint(job, inventory, notices, now, out) {
                     ranks.admit_held_back(job, inventory, out);

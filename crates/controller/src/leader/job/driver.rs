@@ -241,13 +241,12 @@ impl Driver {
         state: &State,
         job: &Job,
         can_save: bool,
-        inventory: &Inventory,
+        may_release: impl FnOnce() -> bool,
         now: Clock,
         out: &mut Output,
     ) {
         if let Some(silence_ms) = self.absence.review(job, self.session.is_some(), now, out) {
-            let can_restore = inventory.can_restore(&job.checkpoints.manifest);
-            self.absence.suspend(state, job, silence_ms, can_save, can_restore, out);
+            self.absence.suspend(state, job, silence_ms, can_save, may_release(), out);
         }
     }
 

@@ -74,10 +74,10 @@ impl DriverAbsence {
         job: &Job,
         silence_ms: u64,
         can_save: bool,
-        can_restore: bool,
+        may_release: bool,
         out: &mut Output,
     ) {
-        if let Some(fate) = self.fate_of_work(state, job, can_save, can_restore) {
+        if let Some(fate) = self.fate_of_work(state, job, can_save, may_release) {
             let reason = format!("its driver has been gone for {} s; {fate}", silence_ms / 1000);
             self.proposal = out.propose_for_job(job, JobOp::Suspend { reason });
         }
@@ -89,14 +89,13 @@ impl DriverAbsence {
         state: &State,
         job: &Job,
         can_save: bool,
-        can_restore: bool,
+        may_release: bool,
     ) -> Option<String> {
         let iteration = job.history.base.iteration;
         if !job.is_running() || !job.run.placed {
             return Some("it had nothing on workers".into());
         }
-        // Workers that hold the only copy of a partition are never released.
-        if !can_restore && job.waiting.is_empty() {
+        if !may_release {
             return None;
         }
         if !self.wants_checkpoint(job)

@@ -41,6 +41,8 @@ pub(super) struct Recovery {
     /// How many attempts in a row have committed nothing.
     futile_attempts: u32,
     watchdog: Watchdog,
+    /// Whether a hang or a stuck task would be ended by a rollback, if the checkpoint were in reach.
+    is_thwarted: bool,
     /// Since when a rollback has been called for.
     since_ms: Option<u64>,
     /// When to look again, after a look at the checkpoint's packs.
@@ -158,7 +160,10 @@ impl Recovery {
     ) -> Option<(MachineName, ToNode)> {
         self.overruns.on_probe_reply(rank, &reply, now.ms);
         self.watchdog.on_reply(rank, reply);
-        let may_restart = || inventory.can_restore(&job.checkpoints.manifest);
+        let may_restart = || {
+            self.is_thwarted = !inventory.can_restore(&job.checkpoints.manifest);
+            !self.is_thwarted
+        };
         let reason = self.overruns.judge(rank, Tolerances::new(now.timeouts), may_restart)?;
         let WorkerInfo { name, incarnation, .. } = job.allocation.get(rank)?.info.clone();
         self.restarted.insert(rank);
@@ -179,21 +184,27 @@ impl Recovery {
         // While the leader knows of a reason for delay, there is nothing to find out.
         let awaited = if ranks.is_sound() { [ranks.watermark(), fetch] } else { [None; 2] };
         if self.watchdog.note_awaited(awaited, now.ms + round_ms) {
+            self.is_thwarted = false;
             return self.overruns.on_progress();
         } else if !self.watchdog.end_round(job.allocation.iter().len(), now.ms, round_ms) {
             return;
         }
-        let hang = self
-            .watchdog
-            .hang(job, round_ms)
-            .filter(|_| inventory.can_restore(&job.checkpoints.manifest));
-        if let Some((iteration, reason)) = hang {
+        let hang = self.watchdog.hang(job, round_ms);
+        if hang.is_some() {
+            self.is_thwarted = !inventory.can_restore(&job.checkpoints.manifest);
+        }
+        if let Some((iteration, reason)) = hang.filter(|_| !self.is_thwarted) {
             out.propose_for_attempt(job, AttemptOp::Hung(iteration, reason));
             return ranks.raise(format!("the job hung in iteration {iteration}"));
         }
         for (rank, _) in job.allocation.iter() {
             ranks.tell(rank, ToWorker::Probe(job.assignment(rank)), out);
         }
+    }
+
+    /// Whether the job should say which machines it needs, although its workers are left to run.
+    pub fn is_thwarted(&self) -> bool {
+        self.is_thwarted
     }
 
     /// Nothing is decided until the rollback is proposed: a rank that returns by then is kept.
