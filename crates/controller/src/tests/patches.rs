@@ -146,3 +146,13 @@ fn a_block_waits_for_the_log_if_it_names_a_value_that_a_new_rank_never_saw() {
     let job = state.named("job").unwrap();
     assert_eq!(job.run.sequenced.blocks + 1, job.history.head.blocks);
 }
+
+#[test]
+fn a_drain_does_not_count_on_a_machine_that_has_fallen_silent() {
+    let (mut world, _driver) = running(2, |_| ());
+    world.machines[1].is_up = false;
+    world.run(1000);
+    let machine = fixtures::machine_name(0);
+    let refusal = world.order(|key| Request::Drain { key, machine, drained: true }).unwrap_err();
+    assert!(refusal.contains("0 machines would be left"), "{refusal}");
+}

@@ -151,7 +151,7 @@ fn a_seed_replays_exactly() {
 /// differently, so `regressions.rs` also has each cause as a scenario.
 #[test]
 fn the_seeds_that_once_stalled_keep_every_promise() {
-    for seed in [41_001_469, 40_983_691, 40_983_789, 40_006_630, 52_980_610] {
+    for seed in [41_001_469, 40_983_691, 40_983_789, 40_006_630, 52_980_610, 53_000_380] {
         check_seeds(seed..seed + 1, &[]);
     }
 }

@@ -361,3 +361,19 @@ fn a_network_partition_among_drained_machines_is_resolved() {
     };
     assert_eq!(Vec::from_iter((0..60).filter_map(is_resolved).take(6)), [true; 6]);
 }
+
+/// Seed 52980610.
+#[test]
+fn a_job_names_the_machines_that_it_needs_to_restart_a_stuck_task() {
+    let mut world = running(0, 0);
+    wait_for_task(&mut world, 100);
+    world.afflict_tasks(Mishap::Stuck);
+    world.run_for(3 * SECOND);
+    for (pack, hosts) in world.holders(JOB) {
+        let name = stencil_checkpoint::pack::file_name(pack);
+        hosts.into_iter().for_each(|host| world.corrupt(host, &name));
+    }
+    wait_for_event(&mut world, |kind| matches!(kind, EventKind::Waiting { .. }));
+    assert_eq!(rollbacks(&world), 0);
+    assert_eq!(conclude(world)["a job waits for good, since every copy was destroyed"], 1);
+}

@@ -4,7 +4,7 @@ use stencil_protocol::MachineName;
 use stencil_protocol::client::{Moves, Refusal, Request};
 
 use crate::State;
-use crate::leader::{Jobs, Registry};
+use crate::leader::{Clock, Jobs, Registry};
 use crate::state::{Ask, PlannedPatch};
 
 /// What to log for a request that has a key.
@@ -13,11 +13,12 @@ pub fn judge(
     registry: &Registry,
     jobs: &Jobs,
     request: Request,
+    now: Clock,
 ) -> Result<Ask, Refusal> {
     match request {
         Request::Move { name, moves, .. } => return plan_move(state, jobs, &name, moves),
         Request::Drain { ref machine, drained, .. } => {
-            check_drain(state, registry, jobs, machine, drained)?;
+            check_drain(state, registry, jobs, machine, drained, now)?;
         }
         _ => {}
     }
@@ -62,6 +63,7 @@ fn check_drain(
     jobs: &Jobs,
     machine: &MachineName,
     drained: bool,
+    now: Clock,
 ) -> Result<(), Refusal> {
     let refuse = |why: String| Err(Refusal::Invalid(format!("cannot drain {machine}: {why}")));
     if registry.node(machine).is_none() && !state.excluded.contains_key(machine) {
@@ -72,7 +74,10 @@ fn check_drain(
         return Ok(());
     }
     let stays = |name: &MachineName| name != machine && !state.is_drained(name);
-    let left = registry.connected_nodes().filter(|(name, _)| stays(name)).count();
+    let others = || registry.connected_nodes().map(|(name, _)| name).filter(|name| stays(name));
+    // A machine that has died stays connected for a while, and a job must not be left with only those.
+    let any_answers = others().any(|it| registry.quiet_ms(it, now.ms) < now.timeouts.overdue_ms());
+    let left = if any_answers { others().count() } else { 0 };
     if left == 0 || (left == 2 && registry.node_conn(machine).is_some()) {
         let need = if left == 0 { "jobs need one" } else { "checkpoints need three" };
         return refuse(format!("{left} machines would be left, and {need}; add a machine first"));

@@ -142,7 +142,7 @@ impl Leader {
     ) -> Served {
         match (state.answer(key), request) {
             (None, request) => {
-                let judge = |request| judge(state, &self.registry, &self.jobs, request);
+                let judge = |request| judge(state, &self.registry, &self.jobs, request, self.now);
                 self.requests.propose(conn, key, request, judge, self.now, &mut self.out);
                 Ok(None)
             }
