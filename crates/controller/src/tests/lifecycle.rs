@@ -1,8 +1,9 @@
 //! A job leaves its workers and comes back: suspended, exported, shelved or recovered.
 
-use stencil_model::{Iteration, RestartPoint, Statement};
+use stencil_model::{Block, Iteration, RestartPoint, Statement};
 use stencil_protocol::client::{Exporting, FromDriver, Origin, Request};
 use stencil_protocol::export::Contents;
+use stencil_protocol::node::Driver as Submitted;
 use stencil_protocol::status::{EventKind, JobState};
 
 use super::*;
@@ -74,6 +75,31 @@ fn an_export_is_resumed_only_if_its_record_adds_up() {
     assert!(resume(&mut world, "job", sound.clone()).is_err(), "that name is taken");
     (0..2).for_each(|_| resume(&mut world, "again", sound.clone()).unwrap());
     assert_eq!(world.job("again").iteration.0, sound.description.iteration);
+
+    let id = world.job("again").id;
+    (0..2).for_each(|_| apply(&mut world, Op::Job(id, JobOp::Imported)));
+    let events = world.events("again");
+    assert!(matches!(&events[..], [it] if matches!(it.kind, EventKind::Imported { .. })));
+    let driver = || Submitted { files: Vec::new(), command: vec!["true".into()] };
+    let mut submit =
+        || world.order(|key| Request::Submit { key, spec: spec("again"), driver: driver() });
+    assert!(submit().is_ok() && submit().is_err(), "it takes one driver");
+}
+
+#[test]
+fn an_export_is_cut_inside_an_iteration_whose_end_does_not_come() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let Statement::Block(block) = fixtures::iteration(0) else { unreachable!() };
+    driver.issue(&mut world, vec![Statement::Block(Block { ends_iteration: false, ..block })]);
+    world.run(3000);
+    let (name, folder, how) = ("job".into(), "/x".into(), Exporting::Once);
+    world.order(|key| Request::Export { key, name, folder, how }).unwrap();
+    for _ in 0..45 {
+        world.run(1000);
+        world.run_store_requests();
+    }
+    let is_inside = |kind| matches!(kind, EventKind::Exported { inside_iteration: true, .. });
+    assert!(world.events("job").into_iter().any(|event| is_inside(event.kind)));
 }
 
 #[test]
