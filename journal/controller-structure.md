@@ -25,6 +25,20 @@ Each step was checked by the simulator: the same fingerprints over 600 seeds, or
 `python/tests/test_import_cycles.py` follows each name to the file that defines it. Its first version also counted a file's use of its own
 `mod.rs`. That is how Rust spreads one type over several files, so it no longer counts.
 
+## Mutation tests
+
+`cargo-mutants` ran on a crowded machine, so both runs are samples. Each used only its own crate's tests, and not the simulator.
+
+| Code | Tried, of all | Did not compile | Caught, or timed out | Missed |
+|---|---|---|---|---|
+| Copysets, the manifest, and the inventory's `mod.rs` | 209 of the 376 in these and the rest of the inventory | 30 | 137 | 42 |
+| The replicated state | 26 of 918, at random | 3 | 15 | 8 |
+
+The misses showed that the checkpoint crate's own tests had nothing on confirmations, provisional checkpoints, dead fields or ended jobs, and
+that the controller's had almost nothing on exports. We added 26 tests. The state's sample suggests that a third of its mutants were missed, so a whole run is worth doing:
+
+    cargo mutants -p stencil-controller -f 'crates/controller/src/state/**' -C --lib
+
 ## What we weighed deleting, and kept
 
 | Mechanism | Lines | Why it stays |
