@@ -114,9 +114,10 @@ impl Leader {
         led.hosting.review(state, job, &led.driver, &mut self.registry, now.ms, out);
         let can_save =
             led.checkpoints.can_save(state, job) && !led.is_stalled() && job.waiting.is_empty();
-        // Workers that hold the only copy of a partition are never released. A job whose ranks are
-        // sound may wait for machines only because one of its tasks seems stuck.
-        let has_lost_state = !job.waiting.is_empty() && !led.ranks.is_sound();
+        // Workers that hold the only copy of a partition are never released. A job may wait for
+        // machines only because one of its tasks seems stuck, and then its workers have lost nothing.
+        let has_lost_state =
+            !job.waiting.is_empty() && (led.recovery.needs_rollback() || led.ranks.are_held_back());
         let may_release =
             || has_lost_state || self.inventory.can_restore(&job.checkpoints.manifest);
         led.driver.review_absence(state, job, can_save, may_release, now, out);

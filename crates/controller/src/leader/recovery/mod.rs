@@ -207,6 +207,11 @@ impl Recovery {
         self.is_thwarted
     }
 
+    /// Whether a rank is lost or has failed, so that only a rollback can help.
+    pub fn needs_rollback(&self) -> bool {
+        self.since_ms.is_some()
+    }
+
     /// Nothing is decided until the rollback is proposed: a rank that returns by then is kept.
     pub fn poll(
         &mut self,
