@@ -11,6 +11,7 @@ use stencil_protocol::record::{decode_scalars, encode_scalars};
 use stencil_protocol::status::EventKind;
 
 use super::attempt::Run;
+use crate::state::parts::checkpoints::CheckpointPosition;
 use crate::state::parts::exports::Exports;
 use crate::state::parts::history::{History, Mark};
 use crate::state::parts::record::Record;
@@ -92,14 +93,12 @@ impl Job {
 
     /// Whether an export waits for a checkpoint newer than the saved one.
     pub fn export_needs_checkpoint(&self) -> bool {
-        self.exports.wanted_from().is_some()
-            && self.checkpoints.saved.as_ref().is_none_or(|saved| !self.suits_export(saved.mark))
-    }
-
-    /// Whether an export waits for a checkpoint, and one at `mark` would do.
-    fn suits_export(&self, mark: Mark) -> bool {
-        self.exports.wanted_from().is_some_and(|from| from <= mark.statement)
-            && !self.has_export_boundary_after(mark)
+        let Some(from) = self.exports.wanted_from() else {
+            return false;
+        };
+        self.checkpoints.saved.as_ref().is_none_or(|CheckpointPosition { mark, .. }| {
+            mark.statement < from || self.has_export_boundary_after(*mark)
+        })
     }
 
     /// Whether an export should still wait for the job's driver to get to a place to cut it.
@@ -117,12 +116,15 @@ impl Job {
     }
 
     /// Whether the sequencer waits where an export should be cut, for the leader to order a checkpoint.
-    /// It also waits out one that was cut elsewhere, since the next might begin the moment that ends.
     pub(super) fn is_paused_for_export(&self) -> bool {
         let from = self.exports.wanted_from();
+        // Where checkpoints follow each other with no gap, one that is of no use must be waited out.
+        let has_cut_in = |mark: Mark| {
+            from.is_some_and(|from| from <= mark.statement) && self.has_export_boundary_after(mark)
+        };
         from.is_some_and(|from| from <= self.run.sequenced.statement)
             && self.run.placed
-            && self.checkpoints.pending.as_ref().is_none_or(|it| !self.suits_export(it.mark))
+            && self.checkpoints.pending.as_ref().is_none_or(|it| has_cut_in(it.mark))
             && self.run.sequenced != self.history.base
             && self.is_export_boundary(self.run.sequenced)
             && self.export_needs_checkpoint()
