@@ -48,6 +48,18 @@ digest. The driver sends its pages to the stores once it has not fetched for 250
 No checkpoint beyond the answer is acknowledged until it is stored. So if the driver dies first, the job can still roll back to before
 the fetch, and the next driver fetches it again and compares the digest.
 
+Real, release builds in turn, three stand-in machines on one host of 24 cores at load 50 to 220 (`bench/results/transfers.jsonl`). Each cell
+is the range of three runs' medians, in ms. The two series disagree, so this shows no more than that fetches are about level with 80b0278. Uploads are still slower. A quiet host has yet to be tried.
+
+| | Series | 80b0278 | Through the log | Withheld |
+|---|---|---|---|---|
+| Fetch 12 MiB | 1 | 65-70 | | 77-100 |
+| | 2 | 40-51 | 110-141 | 37-40 |
+| Fetch 48 MiB | 1 | 271-289 | | 337-499 |
+| | 2 | 235-337 | 718-1083 | 174-229 |
+| Upload 12 MiB | 1 | 149-177 | | 287-356 |
+| | 2 | 93-112 | 187-218 | 123-148 |
+
 Two things that the first version got wrong:
 
 - It sent pages at once, and their syncs then slowed the log's, which the next fetch waits for. Hence the 250 ms.

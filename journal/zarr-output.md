@@ -34,6 +34,9 @@ So output and exports stay two mechanisms. They share `crates/zarr`, a thin laye
 metadata and encodes all chunks. It has zstd but not Blosc, which would bring C++ into the wheel, so there is no
 byte shuffle. Exports stay uncompressed, since a resumed job reads parts of chunks in place.
 
+Four records of a smooth field of 360 x 720 x 10 doubles with land, on 12 x 20 tiles, took 838 files and 76 MiB in the first design.
+They now take 10 files and 55 MiB, or 27 MiB in single precision (reference run, by `du`).
+
 **Has this shard been written?** Any core takes any task, so the process that wrote it cannot remember. Each
 writer has a note on the shared disk instead, written after the sync. Losing a note costs only a rewrite.
 
