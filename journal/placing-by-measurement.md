@@ -69,3 +69,15 @@ at least its halos' bytes over an assumed rate, 384 KiB for each round trip. Tha
 
 Planning was cut into slices of bounded effort, but a whole layout could not be. It now runs on another thread, and the slicing is gone. The simulator runs it at once, so it stays deterministic.
 The turn that applies a patch still takes time in proportion to its moves.
+
+## What else failed
+
+- **Scattering only once an imbalance has come back.** It would spare a load that stands, such as the emulated ocean on shared CPUs. But the model's ocean then fell below 0.95, and three other requirements failed.
+- **Counting noise against a scattering.** A moving load makes the workers' loads waver, which discounted the very patch that ends it. Moving regions gave 0.68 to 0.75 on a noisy host, and were never scattered.
+- **A hash map for the owners of partitions** saved 25 lines. A patch in a job of 240,000 partitions then took longer than with pages in seven pairs of seven, so the pages are back.
+
+## Misses
+
+- **No gain was shown for the tracer kernel at full size.** On those 16 machines a prototype patched in one run of four, and then took 72.6 ms a step against 76.6 with no balancer. In that run loads wavered by 15% within a second.
+- Speeds that waver by 25% still settle at 1.26 to 1.43 times the best step.
+- Whether the tracer kernel now stays within 2% of no balancer has not been run on separate machines.

@@ -5,7 +5,7 @@ subtracted stolen time and took a machine that was slow from the start for one w
 whose machines differed threefold it moved nothing. Its annealer took a whole core of the leader on an even job. Its first patch
 took effect at iteration 39 to 54. It had 1,900 lines of code and 70 constants.
 
-**Result.** [The replacement](../docs/balancing.md) has 802 lines, against an aim of under 800. Every figure below is **real**, from 16 separate 8-core
+**Result.** The replacement had 802 lines, against an aim of under 800. [A later entry](placing-by-measurement.md) takes up its misses, and changes how it judges a patch. Every figure below is **real**, from 16 separate 8-core
 machines and `bench/scoreboard.py`, with variants in turn and one run for each seed. All digests agreed. The rivals are in the commit
 "Try a refining balancer on separate machines, with its rivals behind variables". Runs on these machines differ by 2 points of goodput
 in calm minutes and by 25 in bad ones, so only differences that hold in every seed are called wins.
@@ -107,7 +107,7 @@ its test allows 6%. On real machines, before the prediction allowed for noise, a
 
 On emulated machines that differ 2.5-fold, steps settle at 1.4 to 1.6 times the best, against an aim of 1.25, and at 1.5 even when speeds hold still. That is two of the slow machines' tasks in a row, so
 we suspect that those machines keep nine to eleven long partitions for eight cores. Reserving a whole core for a partition that takes over half of a step is the next thing to try.
-[The performance page](../docs/performance.md#the-balancer) lists the moving loads that are worse than before. Tripling the halo cost that scattering may add did not help them.
+Moving hot regions gave a goodput of 0.72 to 0.76, where the second balancer gave 0.85 to 0.90. Tripling the halo cost that scattering may add did not help them.
 We suspect that steep hot regions are taken for slow machines, which makes scattering look useless.
 
 `placement="auto"` does not choose from the round trip before the first launch. Whether scattering is cheap depends on how long tasks take, which is not known then, and
