@@ -90,7 +90,8 @@ def test_a_graph_that_is_edited_all_the_time_is_balanced(cluster):
         u += 1 + sum(int(other[0]) for other in others.values()) % 7
 
     edges, expected = {(p, (p + 1) % 18) for p in range(18)}, np.zeros(18, np.int64)
-    with stencil.Job(cluster=cluster.folder) as job:
+    # Scattered, as it would be by default, it is even from the start.
+    with stencil.Job(cluster=cluster.folder, placement="compact") as job:
         graph, u = job.graph(18, sorted(edges)), job.array("u", 1, np.int64)
 
         def is_balanced():
