@@ -74,6 +74,7 @@ The turn that applies a patch still takes time in proportion to its moves.
 
 - **Scattering only once an imbalance has come back.** It would spare a load that stands, such as the emulated ocean on shared CPUs. But the model's ocean then fell below 0.95, and three other requirements failed.
 - **Counting noise against a scattering.** A moving load makes the workers' loads waver, which discounted the very patch that ends it. Moving regions gave 0.68 to 0.75 on a noisy host, and were never scattered.
+- **Scattering a job that had declared no kernel yet.** An upload places a job, so C jobs with a mask began scattered, and ran up to 1.7 times as long. They now begin compact.
 - **A hash map for the owners of partitions** saved 25 lines. A patch in a job of 240,000 partitions then took longer than with pages in seven pairs of seven, so the pages are back.
 
 ## Misses
