@@ -1,6 +1,5 @@
 //! Bytes that can be viewed as numbers.
 
-use std::cell::Cell;
 use std::sync::OnceLock;
 
 use bytemuck::{Pod, Zeroable};
@@ -13,24 +12,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 struct Line([u8; 64]);
 
 const LINE: usize = size_of::<Line>();
-
-/// How many bytes a new buffer of this length leaves unused at its start.
-///
-/// The allocator begins every large block on a page. The same cell of all a kernel's fields would
-/// then compete for one set of the cache, which has made kernels take 1.3 times as long
-/// (`journal/real-kernels.md`). So a thread's successive buffers begin at different lines of a page.
-fn stagger(len: usize) -> usize {
-    const STAGGERED_BYTES_MIN: usize = 32 << 10;
-    // The period is prime, so buffers that are made at regular intervals also begin at different
-    // lines. A restore makes one partition's fields in that way.
-    const PERIOD: usize = 61;
-    const STRIDE: usize = 5;
-    thread_local!(static LINES: Cell<usize> = const { Cell::new(0) });
-    match len {
-        ..STAGGERED_BYTES_MIN => 0,
-        _ => LINES.replace((LINES.get() + STRIDE) % PERIOD) * LINE,
-    }
-}
 
 /// Memory, aligned to 64 bytes, that another process can see too.
 pub trait SharedMemory: Send + Sync {
@@ -46,9 +27,8 @@ pub trait SharedMemory: Send + Sync {
 /// A growable run of bytes, aligned to 64 bytes. It holds one partition's field, or one halo.
 #[derive(Default)]
 pub struct Buffer {
-    /// The contents are `len` bytes from `start`. Never shortened, so that refilling does not allocate or zero.
+    /// At least `len` bytes. Never shortened, so that refilling does not allocate or zero.
     lines: Vec<Line>,
-    start: usize,
     len: usize,
     /// Once set, this holds the contents, and `lines` is freed at the next change.
     shared: OnceLock<Box<dyn SharedMemory>>,
@@ -57,22 +37,17 @@ pub struct Buffer {
 impl Buffer {
     /// `len` zero bytes.
     pub fn zeroed(len: usize) -> Self {
-        let start = stagger(len);
-        let lines = bytemuck::zeroed_vec((start + len).div_ceil(LINE));
-        Self { lines, start, len, shared: OnceLock::new() }
+        Self { lines: bytemuck::zeroed_vec(len.div_ceil(LINE)), len, shared: OnceLock::new() }
     }
 
     /// No bytes, but memory for this many, which is not touched until it is filled.
     pub fn reserved(len: usize) -> Self {
-        let start = stagger(len);
-        let mut lines = Vec::with_capacity((start + len).div_ceil(LINE));
-        lines.resize(start / LINE, Line::zeroed());
-        Self { lines, start, ..Self::default() }
+        Self { lines: Vec::with_capacity(len.div_ceil(LINE)), ..Self::default() }
     }
 
     /// How long it can grow without allocating.
     pub fn capacity(&self) -> usize {
-        (self.lines.len() * LINE).saturating_sub(self.start)
+        self.lines.len() * LINE
     }
 
     /// Empties the buffer and keeps its memory.
@@ -124,8 +99,8 @@ impl Buffer {
 
     fn set_len(&mut self, len: usize) {
         match self.shared.get() {
-            None if len > self.capacity() => {
-                self.lines.resize((self.start + len).div_ceil(LINE), Line::zeroed())
+            None if len > self.lines.len() * LINE => {
+                self.lines.resize(len.div_ceil(LINE), Line::zeroed())
             }
             Some(memory) if len > memory.bytes().len() => {
                 let mut grown = Self::zeroed(len);
@@ -140,7 +115,7 @@ impl Buffer {
 
 impl Clone for Buffer {
     fn clone(&self) -> Self {
-        let mut copy = Self { start: self.start, len: self.len, ..Self::default() };
+        let mut copy = Self { len: self.len, ..Self::default() };
         match self.shared.get() {
             None => copy.lines.clone_from(&self.lines),
             Some(memory) => {
@@ -159,7 +134,7 @@ impl std::ops::Deref for Buffer {
     #[inline]
     fn deref(&self) -> &[u8] {
         match self.shared.get() {
-            None => &bytemuck::cast_slice(&self.lines)[self.start..][..self.len],
+            None => &bytemuck::cast_slice(&self.lines)[..self.len],
             Some(memory) => &memory.bytes()[..self.len],
         }
     }
@@ -169,7 +144,7 @@ impl std::ops::DerefMut for Buffer {
     #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
         match self.shared.get_mut() {
-            None => &mut bytemuck::cast_slice_mut(&mut self.lines)[self.start..][..self.len],
+            None => &mut bytemuck::cast_slice_mut(&mut self.lines)[..self.len],
             Some(memory) => {
                 self.lines = Vec::new();
                 &mut memory.bytes_mut()[..self.len]
@@ -215,18 +190,6 @@ impl<'de> Deserialize<'de> for Buffer {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn large_buffers_begin_at_different_lines_of_a_page() {
-        let made = [(); 10].map(|()| [Buffer::zeroed(1 << 20), Buffer::reserved(1 << 20)]);
-        let mut starts = std::collections::BTreeSet::new();
-        for mut buffer in made.into_iter().flatten() {
-            let address = buffer.as_ptr();
-            buffer.assign(&[7; 1 << 20]);
-            assert_eq!((buffer.as_ptr(), &buffer.clone()[..]), (address, &[7; 1 << 20][..]));
-            assert!(starts.insert(buffer.start));
-        }
-    }
 
     #[test]
     fn a_buffer_begins_on_a_cache_line_however_it_was_made() {
