@@ -9,6 +9,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [exact-sums.md](exact-sums.md): the integer accumulator, and an oracle that was wrong.
 - [small-tasks.md](small-tasks.md): tasks of microseconds: flat combining halved the lock's cost and gained nothing; when to send matters more.
 - [real-kernels.md](real-kernels.md): memory-bound kernels against MPI; keeping tiles on their cores, and where the rest of the time goes.
+- [core-affinity.md](core-affinity.md): each wake-up of a controller made a tile change cores; idle cores are now called by name. Staggered buffers and batch scheduling gained too little.
 - [cache-scheduling.md](cache-scheduling.md): stages between two exchanges share the cache, as fused bands in large tiles and depth first in small ones.
 - [land.md](land.md): land is hidden in place and found once; a rewritten field must still be scanned.
 - [layouts.md](layouts.md): one description of a field's axes, faces and ghost cells; why padded margins are blank; what levels first costs.

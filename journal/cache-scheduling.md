@@ -45,6 +45,18 @@ A prototype without any guard cost the ocean benchmark six points, because with 
 So it applies only where a worker has at least 17 partitions' worth of work for each core. A partition also stays within one iteration of the oldest, or a job
 without halos would finish all its grants at once and then wait for more. It does not go on after a reduction, whose other terms are needed first.
 
+## Could depth first replace fusion?
+
+No. Fields whose first axis is not the grid's cannot be fused, so we asked again whether fusion earns its 200 lines. These are medians of three turns within one job, on a quiet host.
+
+| Milliseconds a step | Fused | Not fused | MPI |
+|---|---|---|---|
+| 24 automatic tiles, one worker | 55 | 97 | 132 |
+| Automatic tiles, four workers | 104 | 184 | 155 |
+| 1,081 fixed tiles, which go depth first, one worker | | 84 | 91 |
+
+Automatic tiles are also chosen before any field is declared, so they cannot be sized for the cache.
+
 ## What they cost elsewhere
 
 | | Before | After |

@@ -17,6 +17,8 @@ ratios for commit 46e52b2, and those after these changes:
   other kernels, so that its audit finds what those left behind.
 - [Remote halos are copied four times](four-copies.md).
 
+[A later trace](core-affinity.md) found that much of what follows was due to tiles changing cores.
+
 **Where the rest goes,** with one worker and one tile for each core. The cores are idle for about 40% of the time, since every step waits for the slowest of eight
 tasks, and the controllers and driver take 0.1-0.4 of a core from among them. A round of one sum with empty tasks takes 48 us on a busy host, in which the cores take the
 engine's lock about 16 times in turn. That is most of the solver's gap, which is unchanged. The `0.4ms` ratio on one worker seemed to have grown when the versions ran on different guests. [Alternately on one guest](../bench/results/mpi.jsonl),

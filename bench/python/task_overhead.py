@@ -36,8 +36,6 @@ def cpu_seconds(pids):
 
 
 def measure(folder, kernel, cores, busy_us):
-    processes = json.loads(support.command("status", "--cluster", folder, "--json"))["processes"]
-    workers = [each["pid"] for each in processes if each["role"] == "worker"]
     tiles, steps = TILES_PER_CORE * cores, int(1e6 / TILES_PER_CORE / (busy_us + 10))
     with stencil.Job(cluster=folder) as job:
         grid = job.grid((64 * tiles, 64), (tiles, 1))
@@ -48,6 +46,9 @@ def measure(folder, kernel, cores, busy_us):
                 job.launch(kernel, write(out), u, busy_us / 1e6)
 
         support.seconds(job, run)
+        # A worker is replaced after a job with native code, so only now is its process known.
+        status = json.loads(support.command("status", "--cluster", folder, "--json"))
+        workers = [each["pid"] for each in status["processes"] if each["role"] == "worker"]
         before = cpu_seconds(workers)
         core_seconds = {"wall_us": support.seconds(job, run) * cores}
         core_seconds["cpu_us"] = cpu_seconds(workers) - before

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// About how much a core can keep in its caches.
 const CACHED_BYTES_MAX: u64 = 16 << 20;
 /// A core reads another's cache at about 12 bytes a nanosecond. But a partition that changes cores
-/// displaces another, and both pay (`journal/real-kernels.md`).
+/// displaces another, and both pay (`journal/core-affinity.md`).
 const BYTES_PER_NS: u64 = 4;
 
 /// A partition with less [slack](WorkerLoad::slack) than this is *tight*: it sets the worker's pace.
