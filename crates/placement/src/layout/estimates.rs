@@ -24,7 +24,8 @@ const SCATTER_HALO_BYTES_MAX: usize = 16 << 10;
 /// Whether cutting every link is likely to cost less than an uneven load would.
 ///
 /// Any field may come to be exchanged, so the one with the largest halos counts. A job with a compiled
-/// kernel never qualifies, since its tasks may take less time than even a small halo does.
+/// kernel never qualifies, since its tasks may take less time than even a small halo does. Nor does one
+/// that is placed for an upload before its first launch, since its kernels and fields are still unknown.
 pub fn is_worth_scattering(structure: &Structure, ranks: usize, round_trip_us: u32) -> bool {
     let (schema, partitions) = (structure.schema(), structure.partitions());
     let halo_bytes = |field| {
@@ -38,6 +39,7 @@ pub fn is_worth_scattering(structure: &Structure, ranks: usize, round_trip_us: u
     round_trip_us <= SCATTER_ROUND_TRIP_US_MAX
         && largest.unwrap_or(0) <= SCATTER_HALO_BYTES_MAX
         && partitions.len() >= SCATTER_PARTITIONS_MIN * ranks
+        && kernels.clone().next().is_some()
         && kernels.all(|kernel| matches!(kernel.source, KernelSource::Python(_)))
 }
 
