@@ -35,7 +35,9 @@ Each step was checked by the simulator: the same fingerprints over 600 seeds, or
 | The replicated state | 26 of 918, at random | 3 | 15 | 8 |
 
 The misses showed that the checkpoint crate's own tests had nothing on confirmations, provisional checkpoints, dead fields or ended jobs, and
-that the controller's had almost nothing on exports. We added 26 tests. The state's sample suggests that a third of its mutants were missed, so a whole run is worth doing:
+that the controller's had almost nothing on exports. We added 26 tests, which catch all 8 of the state's misses. Of the other 42,
+they catch 24; 4 only move a threshold or a shortcut, and 14 in the manifest's own check were not tried again.
+The state's sample suggests that a third of its mutants were missed, so a whole run is worth doing:
 
     cargo mutants -p stencil-controller -f 'crates/controller/src/state/**' -C --lib
 

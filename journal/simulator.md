@@ -131,3 +131,9 @@ Its scenario in `regressions.rs` destroys a holder-to-be just as a checkpoint is
 The seeds of 83dcb75 were run again on b902a38, and those of b902a38 on 8dc1902. None failed.
 
 The last 550,500 new seeds found three bugs in the system, after about one in 10,000 before. Expect more.
+
+## Seeds that outlast the simulator's patience
+
+Seeds 55000580 and 56000373 fail with "never came to rest". In each, a job with two partitions has about 2,000 core-seconds of tasks, and
+is still committing when the fixed time for coming to rest runs out. No stall breaks promise 9. The limit should probably grow with a
+job's work, but we have not changed it.
