@@ -437,3 +437,47 @@ assumption: 10 Gbit/s, and 0.1 ms for the median halo. For an ocean on 8 workers
 For the ocean on 1,200 x 8 cores with 3 TB, that gives a goodput of **about 0.79 on dedicated machines**, and 0.5 or less on
 machines like ours, against an aim of 0.90. Fed the long run's own median step, checkpoints, spare and outage, the formula gives 0.57,
 where 0.545 was measured.
+
+## The scoreboard before cores could rest
+
+These **real** runs are of builds between 46e52b2 and a979f36, which holds their raw results. "Now" in the tables means the build that each names.
+
+Goodput of the ocean, with 20 partitions of 16 MiB a worker, 1,200 steps and a checkpoint every 20 s. On 56 workers, every digest matches the reference run's.
+
+| | 80b0278 | Now | Ratio of each pair | Target |
+|---|---|---|---|---|
+| Fixed tiles, 56 workers (e51909f) | 0.432, 0.415, 0.447 | 0.491, 0.348 | 1.14, 0.84 | 0.60, and 1.15 times: **missed** |
+| Automatic tiles, against 80b0278's fixed ones | | 0.476, 0.496 | 1.10, 1.20 | 0.72, and 1.4 times: **missed** |
+| Fixed tiles, 16 calm machines (while the balancer was written) | 0.606, 0.563, 0.590 | 0.625, 0.597, 0.618 | 1.03, 1.06, 1.05 | |
+| Fixed tiles, 16 noisy machines (656e8f6) | 0.439, 0.512, 0.519 | 0.384, 0.453, 0.338 | 0.87, 0.88, 0.65 | |
+
+Our time on the 56 machines ran out during the third pair, so the new version has two runs there. **On 16 noisy machines it lost all three pairs.** In the last two the balancer undid a good patch.
+Commit e51909f is meant to prevent that, but that row has not been run again, and the first loss has no such cause.
+[The journal](refining-balancer.md#on-56-machines) has two earlier pairs on 56, with ratios of 1.6 and 0.88.
+
+On 56 workers with fixed tiles, 28 to 30% of core time went in waiting for halos, 7 to 21% in imbalance, and 10 to 12% in saves and moves. The account of 80b0278 gives that last share as 3 to 6%.
+So saves and moves may have become dearer at this size. The two versions keep their accounts differently, and we have not told the two explanations apart.
+
+A ring of about 24,000 partitions with 65 µs tasks ran **4.3 million tasks a second** on 56 workers, with the leader at 0.11 cores. The target is 4.8 million.
+That is one run of an earlier build, on other machines. Its digest was not checked, and it came before cores took short tasks in batches.
+
+The ocean on 24 workers, with 56.5 GiB of state, 7,500 steps, and at most 60 s of work unsaved. Every run saved four checkpoints. "Now" is commit 57e63b4.
+
+| | Goodput | Share of time lost to saves and moves | Target |
+|---|---|---|---|
+| 46e52b2, one run | 0.375 | 0.34 | |
+| Now | 0.442, 0.457, 0.412 | 0.24, 0.24, 0.25 | 0.52: **missed** |
+
+The job pauses for each save. The longest pause of each run was 22, 22 and 29 s, where it was 36.5 ([why](striped-checkpoints.md)). The two runs of the first seed gave the same digest, and the other two match the reference run.
+
+Milliseconds a step on 16 workers, after the warm-up, at commit 57e63b4. Each set ran on its own cluster, and all runs of one workload gave the same digest.
+
+| | 80b0278 | Now | Now, with no balancer | Target |
+|---|---|---|---|---|
+| Fixed tiles, first set | 22.2, 20.1, 23.2 | 20.1, 22.0, 20.2 | 19.9, 21.4, 18.9 | 0.85 of 80b0278: **missed**, at 0.83 to 1.10 |
+| Fixed tiles, second set | 21.5, 23.5, 22.9 | 19.4, 19.4, 19.1 | 18.8, 19.6, 19.9 | Within 2% of no balancer: **missed**, by up to 7% |
+| Automatic tiles | | 18.2, 16.4, 18.3 | 19.0, 18.2, 19.1 | |
+| 2.4 GiB a worker | | 85.6, 76.1, 76.4 | 97.2, 86.9, 91.3 | 1.4 times as fast as no balancer: **missed**, at 1.14 to 1.20 |
+
+On fixed tiles the gain over 80b0278 does not come from the balancer's moves. At full size those moves stall the job for 8 to 17 s, which these runs of 1,200 steps, 800 of them warm-up, did not always win back:
+with the warm-up, steps took 93, 85 and 90 ms, against 100, 84 and 89 with no balancer.

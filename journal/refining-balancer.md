@@ -81,7 +81,7 @@ The fixed tiles' digests agreed between the versions, and the automatic ones wer
 The first patch was logged within a second every time. Later ones were for single machines with 9 to 84% too much to do, probably from stolen CPU time.
 A ring of 24,000 partitions ran 4.3 million tasks a second with the balancer on, and its leader used 0.11 cores.
 
-The finished balancer (e51909f) did no better on another 56 machines: 0.49 and 0.35 against 0.43 and 0.41 for 80b0278, and 0.48 and 0.50 on automatic tiles ([every run](../docs/performance.md#the-headline-no-faster-on-fixed-tiles)).
+The finished balancer (e51909f) did no better on another 56 machines: 0.49 and 0.35 against 0.43 and 0.41 for 80b0278, and 0.48 and 0.50 on automatic tiles ([every run](earlier-results.md#the-scoreboard-before-cores-could-rest)).
 **Our guess that imbalance was what held the headline back was wrong.** The first version also corrects the hot spots within a second, and both then lose about 30% in waiting for halos. What we would try next:
 
 - Find why saves and moves take 10 to 12% there, where 80b0278 reports 3 to 6%. Run the pair with no checkpoints first, since the two accounts differ.

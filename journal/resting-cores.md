@@ -62,3 +62,8 @@ Giving the costly tiles to the calmest machines might gain a few percent, but a 
 Among 56 machines some host is always crowded, and that is the main reason why the headline stays below its aim.
 
 The earlier suspicion that saves had become dearer than in 80b0278 was wrong. Counted in steps lost, a save on 56 workers cost 2.2 s then and 2.3 s before this change. Only the two accounts differed.
+
+## Afterwards
+
+With this and [the new first patch](placing-by-measurement.md), the headline on 56 machines gave 1.14, 0.99 and 1.16 times the goodput of 80b0278 ([every run](../docs/performance.md#the-headline)).
+Those runs cannot say how much is due to which. A save there still cost 2 to 3 s, against 1.4 s on the calm machines above, so resting did nothing for saves at that size.
