@@ -211,7 +211,8 @@ class Grid(Topology, GridCore):
         for axis in faces if names else ():
             names[split[axis]] += "_face"
         if labels := Labels.of(initial):
-            alignment = self._axes.align(labels, tuple(names), f"the array for `{name}`")
+            own = tuple(names) or self._axes.staggered_dims(labels, faces)
+            alignment = self._axes.align(labels, own, f"the array for `{name}`")
             initial, names = alignment.take(np.asarray(initial)), list(alignment.dims)
         if initial is not None and np.ndim(initial) > 0:
             initial = unmasked(initial, f"`{name}`")

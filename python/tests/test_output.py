@@ -345,3 +345,15 @@ def test_the_checkpoint_of_a_failed_job_opens_with_one_call(cluster, tmp_path, m
     assert stencil.open_checkpoint("blown").identical(state)
     with pytest.raises(stencil.BadInput, match="no export, nor a job"):
         stencil.open_checkpoint("unknown", cluster.folder)
+
+
+@pytest.mark.parametrize("face", ["lon_face", "lon_u"])
+def test_a_staggered_field_with_levels_names_its_faces_when_it_begins_with_xarray(tmp_path, face):
+    given = xarray.DataArray(np.arange(84.0).reshape(3, 4, 7), dims=("depth", "lat", face))
+    with stencil.Job(reference=True) as job:
+        grid = job.grid((4, 6), (2, 2), dims=("lat", "lon"))
+        u = grid.field("u", given, staggered="lon")
+        job.output(tmp_path / "u.zarr", u, grid.field("ssh")).write(0.0)
+    written = opened(tmp_path / "u.zarr").u[0]
+    assert written.dims == ("lat", "lon_face", "depth")
+    assert np.array_equal(written, given.transpose("lat", face, "depth"))

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -116,6 +116,16 @@ class Axes:
                 self.coords.setdefault(ours, labels.coords[ours])
                 self.attrs.setdefault(ours, labels.attrs.get(ours, {}))
         return Alignment(dims, order, picks)
+
+    def staggered_dims(self, labels: Labels, faces: Collection[int]) -> tuple[str, ...]:
+        """Names the axes of a field with `faces` after its first labelled array, if that can be."""
+        if not (faces and self.dims):
+            return ()
+        split = [dim + "_face" * (axis in faces) for axis, dim in enumerate(self.dims)]
+        rest = [it for it in labels.dims if not any(_is_variant(dim, it) for dim in self.dims)]
+        if len(split) + len(rest) != len(labels.dims):
+            rest = list(self._first_dims(labels)[self.count :])
+        return (*split, *rest)
 
     def add_dims(self, dims: Sequence[str]) -> None:
         """Notes the names of a field's axes."""
