@@ -1,6 +1,7 @@
 # Journal
 
 One file for each key design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+An entry describes the code as it was then, so it may name files that have since gone, and [words that have been replaced](names.md).
 
 ## Running tasks
 
@@ -117,3 +118,4 @@ One file for each key design decision: the problem, the options with their numbe
 - [names.md](names.md): standard terms replaced our own, by a script that open branches could apply too. It lists the old words, which earlier entries use.
 - [controller-structure.md](controller-structure.md): components in place of one shared context, a job in parts, and the mechanisms that we weighed deleting and kept.
 - [hosts-size.md](hosts-size.md): libraries and removed copies saved 700 lines of the client, the command and the hosts, not 1,500; what stayed, and why.
+- [strangers-review.md](strangers-review.md): a newcomer followed a launch, a halo, a checkpoint and a patch through the code; where the map misled, and the names that still do.

@@ -1,5 +1,7 @@
 # A balancer that measures by iteration, and distrusts its own plans
 
+This describes the second balancer, which has been removed, so the files that it names are no longer in the tree. [Another](refining-balancer.md) has replaced it.
+
 **Problem.** Other people's workloads broke [the first balancer](wary-balancer.md). It read load from wall-clock windows, so
 run-ahead looked like noise. It forgot everything at each graph edit, knew nothing of stages, and told users that machines with
 costly partitions were slow. With 119 MiB partitions it took checkpoints for slow machines and moved 244 partitions of an even job.

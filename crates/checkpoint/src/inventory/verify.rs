@@ -1,4 +1,4 @@
-//! Has the copies that a checkpoint inherits read again before it is called saved.
+//! Asks holders to read their copies of inherited packs again, before a checkpoint is called saved.
 //!
 //! A new pack is checked as it is written. An inherited one may have lain on disk for days, so its
 //! holders' old reports say nothing about it now (`journal/inherited-copies.md`).

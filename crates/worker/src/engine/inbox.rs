@@ -6,7 +6,8 @@ use stencil_protocol::Position;
 use super::tape::Stamp;
 
 /// Halos are filed by stamp and not by link, so one can arrive before its partition or its link does.
-/// A neighbour is at most one exchange ahead on each channel, so there are few batches.
+/// The halos with one stamp are a batch. A neighbour is at most one exchange ahead on each channel,
+/// so there are few batches.
 #[derive(Default)]
 pub struct Inbox {
     batches: Vec<(Stamp, Vec<Halo>)>,

@@ -1,4 +1,6 @@
-//! A partition on its way from one worker to another.
+//! Sends a moving partition to another worker as frames, and puts it together again there.
+//!
+//! Its fields travel in pieces, and a closing frame follows with their lengths and its other state.
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{Buffer, FieldId};
@@ -25,7 +27,8 @@ pub fn send(partition: Partition, mut send: impl FnMut(Content, &[u8])) {
     for (field, buffer) in (0..).map(FieldId).zip(fields) {
         let Some(buffer) = buffer else { continue };
         if buffer.len() > PIECE_BYTES {
-            // An empty piece at the end tells the receiver how much room to make.
+            // An empty piece goes first. Its offset is the field's length, which tells the receiver
+            // how much room to make.
             send(Content::Piece { partition: id, field, offset: buffer.len() as u64 }, &[]);
         }
         for (index, piece) in buffer.chunks(PIECE_BYTES).enumerate() {

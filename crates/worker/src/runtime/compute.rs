@@ -18,11 +18,12 @@ use super::spin_policy::SpinPolicy;
 use crate::Core;
 use crate::engine::Affinity;
 
-/// A core leaves a ready task for the idle core that ran its partition last for this long, and for as
-/// long again as the change of cores would cost. That core may have lost its CPU, so it then takes the task.
+/// A ready task is left for the idle core that last ran its partition. Another core takes it after
+/// this long plus the cost of a change of cores, since the first may have lost its CPU.
 const HEAD_START: Duration = Duration::from_micros(8);
 
-/// A core with more than this queued on a link waits, so a moving partition is never held twice.
+/// A core waits while more than this is queued on a link, so that the queue never holds a whole
+/// second copy of a large partition that is moving.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
 
 /// Why a core has stopped spinning.

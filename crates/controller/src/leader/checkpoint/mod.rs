@@ -1,9 +1,12 @@
 //! Begins a job's checkpoints, and has each acknowledged or given up.
 //!
-//! It also keeps the cap on lost work, by holding back commits (`journal/lost-work-cap.md`). Workers
-//! stop by themselves once commits do, since the horizon stays where it is. A checkpoint is an order
-//! that they already have, so it is written all the same, and its acknowledgement commits the orders
-//! before it.
+//! `review_checkpoints`, in `dispatch/jobs.rs`, calls these steps in order, and `proof` gathers the
+//! evidence that an acknowledgement needs.
+//!
+//! This module also keeps the cap on lost work, by holding back commits
+//! (`journal/lost-work-cap.md`). Workers stop by themselves once commits do, since the horizon
+//! stays where it is. The horizon does not limit a checkpoint's order, so the checkpoint is written
+//! all the same, and its acknowledgement commits the orders before it.
 //!
 //! `record` and `exports` save the rest of what a job needs to start again.
 
@@ -162,8 +165,11 @@ impl Checkpointer {
         }
     }
 
-    /// Whether all ranks have passed the pending checkpoint's order, and the orders before it are
-    /// committed or can be with its acknowledgement, and no answer before it is withheld.
+    /// Whether the job has come far enough for the pending checkpoint to be acknowledged.
+    ///
+    /// All ranks must have passed its order. The orders before it must be committed, unless the cap
+    /// holds them back for the acknowledgement to commit. The driver must also have handed over the
+    /// answers to all earlier fetches, which it withholds for a while if they are large.
     pub fn is_reached(
         &mut self,
         job: &Job,
@@ -206,8 +212,9 @@ impl Checkpointer {
                  writes every field afresh",
             );
         }
-        // One that could not be reported must not replace the last that was. It may if the job needs
-        // it to shorten its history, or if its export would need no record.
+        // A checkpoint that needs lost pages of the record cannot be reported as saved, so it must
+        // not replace one that was. The exceptions are a job that needs it to shorten its history,
+        // and an export that would need no record.
         let is_for_export = job.exports.request.is_some() && job.history.is_at_point(pending.mark);
         let is_history_short = job.history.bytes() <= Demand::HISTORY_BYTES_EARLY;
         let is_unreportable = job.checkpoints.needs_lost_pages(&job.history, pending.mark);
@@ -225,7 +232,8 @@ impl Checkpointer {
         Ok(safety)
     }
 
-    /// Has the pending checkpoint called saved. `advance` commits the orders before it, if need be.
+    /// Proposes the acknowledgement, which makes the pending checkpoint the saved one. `advance`
+    /// commits the orders before it, if need be.
     pub fn acknowledge(
         &mut self,
         job: &Job,
@@ -284,6 +292,7 @@ impl Checkpointer {
         })
     }
 
+    /// Proposes a new checkpoint if the schedule calls for one, and chooses its copysets.
     pub fn begin_if_due(
         &mut self,
         job: &Job,

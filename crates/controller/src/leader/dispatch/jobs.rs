@@ -75,7 +75,8 @@ impl Leader {
         }
     }
 
-    /// Does what lies on the driver's round trip, and so waits for no timer.
+    /// Does what a driver may be waiting for, such as logging statements, committing and sending
+    /// values. It runs after every event that concerns the job, and waits for no timer.
     pub(in crate::leader) fn settle_job(&mut self, state: &State, job: &Job) {
         let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
         if led.ranks.attempt().is_some() {
@@ -108,7 +109,7 @@ impl Leader {
         led.driver.report(state, job, &mut led.notices, &self.registry, now, out);
     }
 
-    /// Does what may wait for the next tick.
+    /// Does what may wait for the leader's timer, such as checkpoints, recovery and balancing.
     pub(in crate::leader) fn review_job(&mut self, state: &State, job: &Job) {
         let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
         led.hosting.review(state, job, &led.driver, &mut self.registry, now.ms, out);

@@ -9,6 +9,8 @@ use crate::leader::coordinator::JobCoordinator;
 use crate::leader::{Clock, Output};
 use crate::state::{AttemptOp, Job, PlannedPatch};
 
+/// Polls the job's balancer once. It may ask for the partitions' costs, for a plan to be made on
+/// another thread, or for a patch to be logged.
 pub fn review(led: &mut JobCoordinator, job: &Job, now: Clock, out: &mut Output) {
     let (run, iterations) = (&job.run, job.run.committed_mark.iteration.0);
     // More loops may follow the driver's present one, unless it has declared the job's length.

@@ -10,7 +10,8 @@ use super::pace::Pacer;
 use crate::leader::{Clock, Output, Proposal};
 use crate::state::{Advance, AttemptOp, Job};
 
-/// More would only make the log's writes smaller.
+/// At most this many commits are proposed and not yet applied. More would only divide the same
+/// progress among smaller writes to the log.
 const COMMITS_IN_FLIGHT_MAX: usize = 8;
 
 /// Proposes one attempt's commits.

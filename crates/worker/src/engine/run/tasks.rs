@@ -87,7 +87,8 @@ impl Run {
         let id = partition.id;
         let slot = self.slots.get_mut(&id).expect("a running partition has a slot");
         (slot.state, slot.partition) = (State::Woken, Some(partition));
-        // After a reduction the other partitions' terms come first, so that later work hides its delay.
+        // A partition that has just added to a reduction does not go depth first. The other
+        // partitions then add their terms sooner, and later work hides the wait for the total.
         self.walk(id, core.launches().any(|launch| launch.reductions.is_empty()));
     }
 

@@ -129,7 +129,8 @@ impl Batch {
         self.until = self.until.next();
     }
 
-    /// Takes one position for all of them, or none if there are none.
+    /// Appends an order for each of some ranks. The orders share one position, and no position is
+    /// used if there are no orders.
     fn push_private(&mut self, epoch: Epoch, orders: impl IntoIterator<Item = (RankId, Order)>) {
         let position = self.until;
         for (rank, order) in orders {

@@ -9,7 +9,8 @@ use super::Batch;
 use crate::state::{Applying, Job, PlannedPatch};
 
 impl Job {
-    /// Returns false, having changed nothing, if the plan is stale.
+    /// Changes the placement, and appends the ranks' patches as one order. Returns false, having
+    /// changed nothing, if the plan is stale.
     pub fn apply_patch(&mut self, patch: PlannedPatch, cx: &Applying) -> bool {
         let PlannedPatch { base, mut plan, new_workers, reason } = patch;
         if plan.measured {
