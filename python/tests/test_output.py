@@ -3,6 +3,7 @@
 import os
 import queue
 import signal
+import sys
 
 import numpy as np
 import pytest
@@ -307,11 +308,19 @@ pathlib.Path.replace = replace
 
 
 @pytest.mark.parametrize("lost", ["stamp", "v%2F*"])
-def test_a_record_that_lacks_a_file_is_not_shown(tmp_path, monkeypatch, lost):
-    monkeypatch.setattr(records, "_background", queue.Queue)
+def test_a_record_that_lacks_a_file_is_not_shown(tmp_path, lost):
+    def write_only_when_settling():
+        # The background thread of the kernels' process could put the deleted file back.
+        sys.modules["stencil._io.records"]._background = queue.Queue
+
+    def has_no_background():
+        return int(sys.modules["stencil._io.records"]._background is queue.Queue)
+
     refusal = pytest.raises(stencil.BadInput, match="record 0 lacks a file")
     with refusal, stencil.Job(reference=True) as job:
+        job.setup(write_only_when_settling)
         output = job.output(tmp_path / "out", *ocean(job))
+        assert job.launch(has_no_background, reduce="min") == 1
         output.write()
         with output._store._lock:
             output._settle()
