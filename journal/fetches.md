@@ -49,7 +49,7 @@ No checkpoint beyond the answer is acknowledged until it is stored. So if the dr
 the fetch, and the next driver fetches it again and compares the digest.
 
 Real, release builds in turn, three stand-in machines on one host of 24 cores at load 50 to 220 (`bench/results/transfers.jsonl`). Each cell
-is the range of three runs' medians, in ms. The two series disagree, so this shows no more than that fetches are about level with 80b0278. Uploads are still slower. A quiet host has yet to be tried.
+is the range of three runs' medians, in ms. The two series disagree, so this shows no more than that fetches are about level with 80b0278.
 
 | | Series | 80b0278 | Through the log | Withheld |
 |---|---|---|---|---|
@@ -59,6 +59,14 @@ is the range of three runs' medians, in ms. The two series disagree, so this sho
 | | 2 | 235-337 | 718-1083 | 174-229 |
 | Upload 12 MiB | 1 | 149-177 | | 287-356 |
 | | 2 | 93-112 | 187-218 | 123-148 |
+
+On a host that ran nothing else, three runs in turn of commit 8e4b38d gave these means, with medians in brackets. Large fetches are now faster than in 80b0278, and smaller ones and uploads about level.
+
+| | 80b0278 | Now |
+|---|---|---|
+| Fetch 96 MiB | 639, 495, 472 (663, 488, 463) | 353, 292, 401 (368, 299, 401) |
+| Fetch 12 MiB | 115, 66, 68 (83, 43, 42) | 45, 49, 59 (47, 50, 60) |
+| Upload 12 MiB | 241, 117, 138 (205, 111, 127) | 177, 147, 134 (128, 142, 129) |
 
 Two things that the first version got wrong:
 
