@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
+import xarray
 from support import HERE, finish, run, start, state, wait_for
 
 import stencil
@@ -144,7 +145,8 @@ def test_ctrl_c_ends_a_reference_run_whose_kernel_hangs(script, kernel):
 def test_submit_writes_output_where_it_was_submitted(script, cluster, tmp_path):
     driver = script("job.output('out.zarr', u).write()", "print('all', sys.argv[1])")
     cluster.run("submit", driver, "--name", "sent", "--wait", "--", "done", cwd=tmp_path)
-    assert (tmp_path / "out.zarr/u/c/0/1").exists()
+    assert (tmp_path / "out.zarr/u/c/0/0").exists()
+    assert xarray.open_zarr(tmp_path / "out.zarr", chunks=None).u.values.tolist() == [[0] * 4]
     wait_for(lambda: "all done" in cluster.run("logs", "sent")[0])
 
 
