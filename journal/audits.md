@@ -4,6 +4,34 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../docs/promises.md#the-last-audit), where the latest counts are. Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The eighth audit
+
+It follows the restructured leader, jobs that start again, sleeping partitions, the new layouts and the fold, withheld answers, and output in shards. The last pass was of commit f7a49e0, installed as a user
+would, on 12 CPUs of one busy host. **No answer was wrong, nothing saved was lost, and no job on real processes waited for an operator. Two simulator seeds miss the bound of promise 9, and are open.**
+
+| Last pass | Faults | Result |
+|---|---|---|
+| Storms among jobs with both folds, `Bins`, array parameters, every layout, moving subsets and large fetches, judged by plain NumPy; and the ocean example, judged by its MPI version's digest | 153 | 34 jobs, 3,784 values, 13 exports and 1,243 records of output were right, and so were 389 records that xarray read meanwhile. 7 jobs were resumed from exports |
+| The seventh audit's storm, with another seed | 62 | 16 jobs, 3,379 values, 15 exports and 90 records were right |
+| Uneven jobs of 3.3 GiB, struck at their first commit or patch | 25 | 20 jobs were right, and no iteration or value was announced twice. They started again 20 times, and 13 jobs were struck just after that |
+| A driver that cannot reach the stores is killed or replaced, alone or with the leader, two disks or everything | 25 | 12 jobs were right, and every driver got the same bytes |
+| Records of 71 MiB, struck as one of their files appears, mostly in a job's first records | 102 | 40 jobs and their 320 records were right |
+| Three soaks with layouts, dead fields and branches | 360 | Passed |
+| The simulator, in six ranges from 50,000,000 | 9,000 new seeds | Passed |
+
+An earlier pass, half an hour's commits before, had some 450 faults and 15,000 other seeds. Its two failed seeds fail on f7a49e0 too, and [are listed](../docs/promises.md#9-jobs-progress-with-no-operator):
+
+- *51020574:* a machine whose link is mostly down passes its first probation between two outages. Nothing is committed for 89 s.
+- *51981434:* the only machine left has a lasting delay of 232 ms, and nothing is saved. Replaying three iterations of loops on it keeps the job from committing for 89 s. The bound allows for computing, but not for round trips.
+
+**One check was wrong.** It opened a running job's output with `consolidated=False`, and once found arrays of different lengths. The documented call reads the consolidated metadata, which is replaced at once. The check now
+makes that call, and the guide warns of the other. **One message is wrong:** resuming an unchanged script with two outputs once said that `write_output` had other code. The answers were right.
+
+The repair of `test_a_record_that_lacks_a_file_is_not_shown` was read, and is as strict as before. Both of its cases fail once the store's two checks for a missing file are removed.
+
+It had no separate machines, real power losses, full disks, wrong clocks, pinned cores, submitted drivers, notebooks or Slurm, and only Python 3.11. It did not run the directed scenarios or `--check`, and did not measure promises 5 and 6.
+The NumPy model of the layouts is the one in `python/tests`, and the ocean's output was compared with the reference run's. Exports of those two were opened but not compared. The reviewer's own scripts are not in the repository.
+
 ## The seventh audit
 
 It follows the new records for halos, fused launches, the refining balancer, striped checkpoints, branches on the workers and the kernel contract. The last pass was of commit 656e8f6, installed as a user
