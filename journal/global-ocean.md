@@ -31,7 +31,8 @@ Other tiles did not help. These are single runs, in milliseconds a step:
 | Half a degree | 96, with 45 tiles | 75 with 32; 74 with 48; 74 with 63 |
 
 Our first guess was the waking of idle cores, and it was wrong. In single runs at one degree, a step took 43.6 ms as usual, and 41.5 with cores that never sleep, where MPI took 8.8. On 8 cores it took 27.5, against MPI's 16.8.
-So more cores make it slower. That points at the worker's one lock, at about 14 µs a task, but we have no profile of 32 cores to show it. Automatic tiles also come out too few for a small grid with a deep halo, since they are kept 24 halos wide.
+So more cores make it slower. That points at the worker's one lock, at about 14 µs a task, and splitting the host's cores among workers agrees: in single runs a step took 44 ms on one worker, 25 on two and 21 on four.
+In a profile without symbols, one address took 21%, 9% and 5% of all time in those runs, as a spin on that lock would. Automatic tiles also come out too few for a small grid with a deep halo, since they are kept 24 halos wide.
 Within tasks, on tiles of 48 x 48 x 40, cutting and filling strips took 11% of all time, and finding that land was already zero took 6% ([since reduced](layouts.md)).
 
 ## The model itself
