@@ -51,7 +51,7 @@ The lock-free look, `SCHED_IDLE` and pacing each gained about 1% once cores coul
 
 ## What this cannot cure
 
-On those 20 machines five or six lost 5-35% of their time, in spells of 10 to 60 s. The step followed the worst of them, half a second at a time:
+On those 20 machines five or six lost 5-35% of their time, for 10 to 60 s at a time. The step followed the worst of them, half a second at a time:
 
 | Stolen from the worst machine, % | Under 8 | 8-12 | 12-18 | 18-25 | 25-35 | More |
 |---|---|---|---|---|---|---|
