@@ -12,9 +12,6 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use crate::{Access, CONNECT_TIMEOUT, Connection, Error, Role, handshake, socket};
 
-/// This is more than the largest cluster. A handshake is dropped once so many have begun after it,
-/// so that strangers who connect and say nothing cannot lock anyone out.
-const HANDSHAKES_MAX: usize = 16_384;
 const ADMITTED_MAX: usize = 1024;
 const BIND_RETRIES: usize = 100;
 /// The pause after a failed bind or accept. The latter usually means that the process is out of
@@ -97,7 +94,7 @@ async fn serve(listener: TcpListener, access: Access, queue: mpsc::Sender<Connec
             accepted = listener.accept() => accepted,
         };
         while by_age.pop_front_if(|oldest| oldest.is_finished()).is_some() {}
-        if accepted.is_err() || by_age.len() >= HANDSHAKES_MAX {
+        if accepted.is_err() || by_age.len() >= socket::handshakes_max() {
             tracing::debug!("dropping the oldest unfinished handshake to make room");
             by_age.pop_front().inspect(AbortHandle::abort);
         }

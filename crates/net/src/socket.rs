@@ -20,6 +20,14 @@ pub fn raise_file_limit() -> io::Result<u64> {
     Ok(maximum.unwrap_or(u64::MAX))
 }
 
+/// How many recent handshakes a port keeps. The oldest then makes way, so that strangers who
+/// connect and say nothing can neither lock anyone out nor use up the process's files.
+pub(crate) fn handshakes_max() -> usize {
+    /// This is more than the largest cluster.
+    const MOST: u64 = 16_384;
+    getrlimit(Resource::Nofile).current.map_or(MOST, |files| MOST.min(files / 4)) as usize
+}
+
 /// Opens a non-blocking listener that a restarted process can reopen at once.
 pub(crate) fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(addr), Type::STREAM.nonblocking(), None)?;

@@ -1,8 +1,9 @@
 //! Strangers on every port of a cluster at work.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use stencil_net::{Access, Role, Service, connect};
 use stencil_protocol::client::{Refusal, Reply, Request};
 
@@ -56,5 +57,28 @@ async fn hostile_peers_are_dropped_and_logged_while_a_job_goes_on() {
     for log in ["c0/logs/controller.log", "m0/logs/node.log", "m0/logs/worker-0.log"] {
         let text = std::fs::read_to_string(lab.0.join(log)).unwrap();
         assert!(text.contains("authentication failed"), "{log}: {text}");
+    }
+}
+
+/// A port lets the oldest silent connections go long before its process runs out of files.
+#[test]
+fn silent_connections_leave_a_process_most_of_its_files() {
+    const FILES: u64 = 512;
+    stencil_net::raise_file_limit().unwrap();
+    let cluster = small_cluster();
+    let processes = Lab(cluster.folder()).settled();
+    for role in ["node", "worker"] {
+        let process = processes.iter().find(|it| it["role"] == role).unwrap();
+        let pid = process["pid"].as_i64().unwrap() as i32;
+        let limit = Rlimit { current: Some(FILES), maximum: Some(FILES) };
+        prlimit(Pid::from_raw(pid), Resource::Nofile, limit).unwrap();
+        let dial = |_| TcpStream::connect(process["address"].as_str().unwrap()).unwrap();
+        let _silent: Vec<_> = (0..FILES * 3 / 4).map(dial).collect();
+        // Once this one has been dropped, the port has taken all that it is going to.
+        let mut last = dial(0);
+        last.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        let _ = last.read_to_end(&mut Vec::new());
+        let files = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64;
+        assert!(files < FILES * 3 / 4, "a {role} has {files} files open");
     }
 }

@@ -15,9 +15,6 @@ use super::notices::Notice;
 
 /// The most sockets served, and the most accepted, in one poll.
 const BATCH_MAX: usize = 64;
-/// At this many recent handshakes the oldest makes way, so that strangers who connect and say
-/// nothing cannot lock anyone out.
-const HANDSHAKES_MAX: usize = 16_384;
 /// The pause after a failed accept, which usually means that the process is out of files.
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 
@@ -104,9 +101,7 @@ impl Sockets {
         for _ in 0..BATCH_MAX {
             match self.listener.accept() {
                 Ok((socket, peer)) => {
-                    if self.deadlines.len() >= HANDSHAKES_MAX {
-                        self.expire_oldest(true, on_event);
-                    }
+                    self.make_room(on_event);
                     let token = self.state.new_token();
                     self.connections.accept(token, socket, peer);
                     self.start_deadline(token);
@@ -122,6 +117,20 @@ impl Sockets {
             }
         }
         self.accept_at = Some(Instant::now());
+    }
+
+    /// Drops the oldest handshake if there are too many. Our own dials are passed over.
+    fn make_room(&mut self, on_event: &mut impl FnMut(Event<'_>)) {
+        let count = self.deadlines.len();
+        if count < crate::socket::handshakes_max() {
+            return;
+        }
+        for _ in 0..count {
+            self.expire_oldest(true, on_event);
+            if self.deadlines.len() < count {
+                return;
+            }
+        }
     }
 
     fn start_deadline(&mut self, token: Token) {

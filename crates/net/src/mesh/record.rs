@@ -207,6 +207,8 @@ pub(crate) struct RecordReader {
     read_ahead: Box<[u8]>,
     /// The part of `read_ahead` that has yet to be moved to a piece.
     unread: Range<usize>,
+    /// Whether a record was refused, which leaves the fields above in the middle of a step.
+    has_failed: bool,
 }
 
 /// What one read brought.
@@ -219,16 +221,28 @@ pub(crate) struct Reading {
 impl RecordReader {
     pub fn new(opener: Opener) -> Self {
         let (record, read_ahead) = (Record::default(), vec![0; READ_AHEAD_BYTES].into());
-        Self { opener, record, piece: LENGTH, filled: 0, read_ahead, unread: 0..0 }
+        Self {
+            opener,
+            record,
+            piece: LENGTH,
+            filled: 0,
+            read_ahead,
+            unread: 0..0,
+            has_failed: false,
+        }
     }
 
     /// Has `source` fill some buffers, and gives `deliver` each record that this completes. No
-    /// part of a record is delivered until all of it has been authenticated. An error is final.
+    /// part of a record is delivered until all of it has been authenticated. After any error but the
+    /// source's, nothing more is read.
     pub fn read(
         &mut self,
         source: impl FnOnce(&mut [IoSliceMut<'_>]) -> Result<usize, Error>,
-        mut deliver: impl FnMut(&mut Record) -> Result<(), Error>,
+        deliver: impl FnMut(&mut Record) -> Result<(), Error>,
     ) -> Result<Reading, Error> {
+        if self.has_failed {
+            return Err(Error::Closed);
+        }
         // Only attachments have lengths that are known before the piece ahead of them is whole.
         let end = if self.piece == LENGTH { INLINE } else { self.record.count };
         let known = &mut self.record.pieces[self.piece..end];
@@ -241,6 +255,14 @@ impl RecordReader {
         };
         self.filled += bytes.min(missing);
         self.unread = 0..bytes.saturating_sub(missing);
+        self.deliver_whole_records(deliver).inspect_err(|_| self.has_failed = true)?;
+        Ok(Reading { bytes, was_short: bytes < missing + READ_AHEAD_BYTES })
+    }
+
+    fn deliver_whole_records(
+        &mut self,
+        mut deliver: impl FnMut(&mut Record) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         while self.fill_piece() {
             self.on_piece_filled()?;
             self.piece += 1;
@@ -249,7 +271,7 @@ impl RecordReader {
                 (self.piece, self.record.count) = (LENGTH, FIRST_ATTACHMENT);
             }
         }
-        Ok(Reading { bytes, was_short: bytes < missing + READ_AHEAD_BYTES })
+        Ok(())
     }
 
     /// Moves what was read ahead to the current piece. Returns whether that piece is whole.

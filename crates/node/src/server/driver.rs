@@ -1,12 +1,13 @@
 //! One run of a submitted driver.
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::io::Errno;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use stencil_net::{Access, Role};
 use stencil_protocol::JobId;
@@ -30,13 +31,10 @@ pub(super) async fn run(shared: Arc<Shared>, job: JobId, name: String, driver: D
     let end = live(&shared, job, &name, driver).await.unwrap_or_else(|error| {
         tracing::error!(job = name, %error, "cannot run a driver");
         let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
-        match error.kind() {
-            // A shortage on this machine is not the job's fault.
-            ErrorKind::StorageFull
-            | ErrorKind::QuotaExceeded
-            | ErrorKind::OutOfMemory
-            | ErrorKind::WouldBlock => DriverEnd::NoRoom,
-            _ => DriverEnd::Exited(BAD_INPUT, why),
+        if is_machines_fault(&error) {
+            DriverEnd::NoRoom
+        } else {
+            DriverEnd::Exited(BAD_INPUT, why)
         }
     });
     if !matches!(end, DriverEnd::Exited(..)) {
@@ -47,6 +45,14 @@ pub(super) async fn run(shared: Arc<Shared>, job: JobId, name: String, driver: D
         server.node.on_driver_ended(job, end);
     };
     shared.tell(report).await;
+}
+
+/// A shortage on this machine, or a failing disk, is not the job's fault.
+fn is_machines_fault(error: &io::Error) -> bool {
+    let shortages =
+        [Errno::NOSPC, Errno::DQUOT, Errno::NOMEM, Errno::AGAIN, Errno::MFILE, Errno::NFILE];
+    let failures = [Errno::ROFS, Errno::IO, Errno::STALE, Errno::UCLEAN];
+    Errno::from_io_error(error).is_some_and(|it| shortages.contains(&it) || failures.contains(&it))
 }
 
 async fn live(
@@ -140,6 +146,14 @@ fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shortage_or_a_failing_disk_does_not_fail_the_job() {
+        for error in [Errno::NOSPC, Errno::MFILE, Errno::ROFS, Errno::IO] {
+            assert!(is_machines_fault(&error.into()), "{error}");
+        }
+        assert!(!is_machines_fault(&Errno::NOENT.into()));
+    }
 
     #[test]
     fn files_cannot_leave_the_folder() {
