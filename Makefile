@@ -1,7 +1,7 @@
 STENCIL := target/release/stencil
 PYTHON_SOURCES := python testing/faults/src crates/dashboard/tests examples bench docs/site
 
-.PHONY: g++ gdb docs wheel test-wheel audit clean demo formats test test-quick debug-build lint test-rust test-planted test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools mpi
+.PHONY: g++ gdb docs wheel test-wheel audit clean demo formats test test-quick debug-build lint test-rust test-planted test-root test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools mpi
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
@@ -123,6 +123,10 @@ fuzz: toolchain
 # Plants bugs in a copy of the tree, and shows that the simulator finds each.
 test-planted: toolchain
 	MAKEFLAGS= testing/sim/planted-bugs.sh
+
+# Acts as a second account, so it needs root.
+test-root: python
+	.venv/bin/pytest -q --numprocesses auto --maxprocesses 4 python/root_tests
 
 # Needs root, and installs Debian's Slurm. So it is not part of `test`.
 test-slurm: python

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::folder::{FORMAT, create, read_record, unwritable, write_record};
-use crate::{Error, Result, host};
+use crate::folder::{FORMAT, read_record, unwritable, write_record};
+use crate::{Error, Result, host, private, private_folder};
 
 const IDENTITY_FILE: &str = "identity.json";
 
@@ -30,9 +30,14 @@ impl DataFolder {
         path.join(IDENTITY_FILE).exists()
     }
 
-    /// Takes the folder for `role` in the cluster with this id. If it refuses, nothing has changed.
+    /// Takes the folder for `role` in the cluster with this id. If it refuses, no file has changed.
     pub fn claim(path: &Path, role: &str, cluster: &str) -> Result<Self> {
-        let path = create(path)?;
+        let path = private::create(path)?;
+        if Self::is_claimed(&path) {
+            // Earlier releases left a folder's mode as they found it.
+            private::close(&path);
+        }
+        let path = private_folder(&path)?;
         let refuse = |why: &str| {
             let path = path.display();
             Error::bad_input(format!("{path} {why}; give this {role} a --data folder of its own"))

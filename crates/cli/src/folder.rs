@@ -2,8 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -29,12 +28,6 @@ pub(crate) fn read_controllers(cluster: &Path) -> Result<Vec<String>> {
 
 pub(crate) fn write_controllers(cluster: &Path, addresses: &[String]) -> Result<()> {
     replace(&cluster.join(CONTROLLERS_FILE), &addresses.join("\n"))
-}
-
-/// Makes a folder that only its owner can enter, unless it exists, and returns its real path.
-pub(crate) fn create(path: &Path) -> Result<PathBuf> {
-    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
-    made.and_then(|()| path.canonicalize()).map_err(|error| unwritable(path, &error))
 }
 
 pub(crate) fn unwritable(path: &Path, error: &io::Error) -> Error {

@@ -8,7 +8,7 @@ use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder};
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{EnvFilter, fmt};
 
-use crate::{Result, folder};
+use crate::{Result, folder, private};
 
 /// A log file that grows beyond this is renamed to `.old`, and a new one is begun.
 const FILE_BYTES_MAX: u64 = 32 << 20;
@@ -22,7 +22,7 @@ pub(crate) fn to_terminal() {
 
 /// Writes JSON lines to `logs/NAME.log` in a data folder, and with `echo` text to standard error.
 pub(crate) fn to_folder(data: &Path, name: &str, echo: bool) -> Result<()> {
-    let path = folder::create(&data.join("logs"))?.join(format!("{name}.log"));
+    let path = private::create(&data.join("logs"))?.join(format!("{name}.log"));
     let file = Rotating::open(path).map_err(|error| folder::unwritable(data, &error))?;
     let json = fmt::layer().json().flatten_event(true).with_span_list(false);
     let text = echo.then(|| fmt::layer().with_ansi(false).with_writer(in_background(io::stderr())));

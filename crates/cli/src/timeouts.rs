@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stencil_protocol::Timeouts;
 
-use crate::{Error, Result, folder};
+use crate::{Error, Result, folder, private};
 
 const FILE: &str = "timeouts.toml";
 const HEADING: &str = "Failure detection";
@@ -37,7 +37,7 @@ impl Options {
         let (old, new) = (read(cluster)?, self.resolve(cluster)?);
         if new != old {
             let text = toml::to_string(&new).expect("two numbers make a table");
-            folder::replace(&folder::create(cluster)?.join(FILE), text.trim_end())?;
+            folder::replace(&private::create(cluster)?.join(FILE), text.trim_end())?;
         }
         Ok(new != old)
     }

@@ -1,9 +1,12 @@
 //! The `stencil` command, run by a Python interpreter.
 
 use std::ffi::OsString;
+use std::path::PathBuf;
 
 use pyo3::prelude::*;
 use stencil_cli::{Program, Registry};
+
+use crate::convert::BadInput;
 
 /// How `python` starts another copy of the command.
 pub fn program(python: OsString) -> Program {
@@ -14,4 +17,10 @@ pub fn program(python: OsString) -> Program {
 #[pyfunction]
 pub fn main(py: Python<'_>, python: OsString, args: Vec<OsString>) -> u8 {
     py.detach(|| stencil_cli::main_as(program(python), args, Registry::default()))
+}
+
+/// Makes or accepts a folder that no other account can enter or replace.
+#[pyfunction]
+pub fn private_folder(path: PathBuf) -> PyResult<()> {
+    stencil_cli::private_folder(&path).map(drop).map_err(|why| BadInput::new_err(why.to_string()))
 }

@@ -16,6 +16,7 @@ from typing import Any
 
 import numpy as np
 
+from stencil import _native
 from stencil._check import folder, trace
 from stencil._check.trace import Event, only
 from stencil._check.verdict import Difference, first_difference
@@ -249,6 +250,7 @@ def main() -> int:
             resource.RLIMIT_STACK, (_STACK_BYTES if 0 <= soft < _STACK_BYTES else soft, hard)
         )
     with suppress(KeyboardInterrupt), tempfile.TemporaryDirectory(prefix="stencil-check-") as path:
+        _native.private_folder(path)
         return Check(sys.argv[2:], sys.argv[1] == "json", Path(path).resolve()).verdict()
     return 130
 

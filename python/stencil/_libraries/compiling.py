@@ -21,6 +21,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from stencil import _native
 from stencil._capture.platform import processor_flags
 from stencil.errors import BadInput
 
@@ -39,6 +40,7 @@ _KEPT_S = 30 * 86400
 
 def build(sources: list[Path], flags: Sequence[str], folder: Path) -> Path:
     """Builds a library in the empty `folder`, and returns its path."""
+    _native.private_folder(folder)
     languages = {_language(source) for source in sources}
     if "FC" in languages:
         sources = [INCLUDE_FOLDER / "stencil.F90", *sources]
@@ -110,9 +112,12 @@ def _contents(path: Path) -> bytes:
 
 @functools.cache
 def _cache() -> Path:
-    """The folder of cached object files, from which old ones have been deleted."""
+    """The folder of cached object files, from which old ones have been deleted.
+
+    One that another account could change is refused, and everything is then compiled afresh.
+    """
     folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "stencil", "objects")
-    folder.mkdir(0o700, parents=True, exist_ok=True)
+    _native.private_folder(folder)
     for cached in folder.iterdir():
         if cached.stat().st_mtime < time.time() - _KEPT_S:
             cached.unlink()

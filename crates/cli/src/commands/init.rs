@@ -7,7 +7,7 @@ use serde_json::json;
 use stencil_net::Access;
 
 use crate::local::{CONTROLLER_COUNTS, Reservation};
-use crate::{ClusterArg, Context, Error, Result, address, folder, timeouts};
+use crate::{ClusterArg, Context, Error, Result, address, folder, private, timeouts};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -26,7 +26,7 @@ pub(crate) fn run(Args { cluster, controllers, timeouts }: Args, context: &Conte
     if distinct != controllers.len() || !CONTROLLER_COUNTS.contains(&(distinct as u32)) {
         return Err(Error::bad_input("give 1, 3 or 5 different addresses for the controllers"));
     }
-    let path = folder::create(&cluster.folder)?;
+    let path = private::create(&cluster.folder)?;
     timeouts.resolve(&path)?;
     let (access, _) = Access::create(&path)?;
     timeouts.save(&path)?;

@@ -23,6 +23,7 @@ pub(crate) fn run(Args { cluster, data }: Args, context: &Context) -> Result<()>
     if !DataFolder::is_claimed(&data) {
         return Err(Error::bad_input(format!("no controller has run in {}", data.display())));
     }
+    crate::private::check(&data)?;
     let marked = runtime()?.block_on(stencil_controller::recover(&data, &access));
     let address = marked.map_err(Error::bad_input)?;
     context.emit(&json!({ "data": data.display().to_string(), "controller": address }), || {

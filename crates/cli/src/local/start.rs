@@ -15,7 +15,7 @@ use stencil_client::words::count;
 
 use super::layout::Part;
 use super::{Census, Layout, Shape};
-use crate::{Error, Exit, Program, Result, folder, host};
+use crate::{Error, Exit, Program, Result, folder, host, private};
 
 /// How long `up` waits with no process becoming ready.
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -47,7 +47,7 @@ pub(crate) fn up(
     shape: &Shape,
     lifetime: Lifetime,
 ) -> Result<Up> {
-    let cluster = folder::create(cluster)?;
+    let cluster = private::create(cluster)?;
     // Without this lock, two `up` commands at once would each start the missing processes.
     let lock = File::open(&cluster).map_err(|error| folder::unwritable(&cluster, &error))?;
     let _ = lock.lock();
@@ -113,7 +113,7 @@ impl Startup<'_> {
             return Ok(());
         }
         let data = self.cluster.join(&part.name);
-        folder::create(&data.join("logs"))?;
+        private::create(&data.join("logs"))?;
         let stderr = File::options().create(true).append(true).open(data.join(STDERR_FILE));
         let stderr = stderr.map_err(|error| folder::unwritable(&data, &error))?;
         let _ = writeln!(&stderr, "{BANNER}");

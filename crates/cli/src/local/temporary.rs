@@ -64,9 +64,7 @@ pub(crate) fn keep(program: &Program, shape: &Shape) -> Result<()> {
     let catch = |kind| signal(kind).map_err(Error::failed);
     let (mut terminate, mut hang_up) =
         (catch(SignalKind::terminate())?, catch(SignalKind::hangup())?);
-    let folder = tempfile::Builder::new().prefix("stencil-").tempdir();
-    let folder =
-        folder.map_err(|error| crate::folder::unwritable(&std::env::temp_dir(), &error))?;
+    let folder = crate::private::temporary()?;
     // Orphaned workers come to this process, which reaps them sooner than the system might.
     let _ = rustix::process::set_child_subreaper(Some(rustix::process::getpid()));
     let started = up(program, folder.path(), shape, Lifetime::ThisThread);

@@ -49,6 +49,7 @@ impl Common {
     fn cluster(&self) -> Result<ClusterSettings> {
         let folder = std::path::absolute(&self.cluster.folder).map_err(Error::bad_input)?;
         let access = Access::load_from(&folder, Role::Cluster)?;
+        crate::private::check(&folder)?;
         if access.role() != Role::Cluster {
             return Err(Error::bad_input(stencil_net::Error::Forbidden));
         }

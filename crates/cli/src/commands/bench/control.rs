@@ -55,7 +55,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         let wait = || _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
         return bench::peers(machines, total_workers, leader, &access, wait).map_err(Error::failed);
     }
-    let folder = tempfile::tempdir().map_err(Error::failed)?;
+    let folder = crate::private::temporary()?;
     let (access, _) = Access::create(folder.path())?;
     let (dir, duration) = (folder.path().into(), Duration::from_secs_f64(seconds));
     let bench = ControlBench { dir, controllers, workers: total_workers, duration, rate };
