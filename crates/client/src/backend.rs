@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
-use stencil_protocol::JobId;
 use stencil_protocol::client::Past;
 use stencil_protocol::client::Resources;
 use stencil_protocol::status::Traffic;
+use stencil_protocol::{Incarnation, JobId};
 
 use crate::{Error, Monitor, Result, TilingBasis};
 
@@ -57,6 +57,11 @@ pub trait Backend: Send {
 
     /// The job's id in its cluster, where there is a cluster.
     fn job_id(&self) -> Option<JobId> {
+        None
+    }
+
+    /// The job's incarnation, where there is a cluster.
+    fn incarnation(&self) -> Option<Incarnation> {
         None
     }
 

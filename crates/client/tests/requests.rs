@@ -159,6 +159,7 @@ fn events_are_followed_across_leaders_without_gaps_or_repeats() {
 async fn lead(is_silent: bool, mut connection: Connection) -> Result<(), stencil_net::Error> {
     let opened = Opened {
         job: JobId(1),
+        incarnation: Default::default(),
         past: Default::default(),
         builtins: None,
         auto_tiles: None,

@@ -6,7 +6,7 @@ use stencil_protocol::client::{FromDriver, Refusal, Reply, Request};
 use stencil_protocol::node::{FromNode, ToNode};
 use stencil_protocol::status::{Event, Process};
 use stencil_protocol::worker::{FromWorker, ToWorker};
-use stencil_protocol::{JobId, Term, Timeouts};
+use stencil_protocol::{Incarnation, JobId, Term, Timeouts};
 
 use crate::decisions::DecisionLog;
 use crate::leader::{self, Leader};
@@ -85,10 +85,12 @@ impl Controller {
 
     /// Begins to lead, at most once for each term. Every command of earlier terms is applied, and
     /// until [`on_following`](Self::on_following) only this term's proposals are.
-    pub fn on_leading(&mut self, term: Term) {
+    ///
+    /// `incarnation` must be drawn at random for this call, since an older log repeats terms.
+    pub fn on_leading(&mut self, term: Term, incarnation: Incarnation) {
         self.on_following(None);
-        self.leader =
-            Some(Leader::new(term, self.process.clone(), self.timeouts, self.now, &self.state));
+        let (process, state) = (self.process.clone(), &self.state);
+        self.leader = Some(Leader::new(term, incarnation, process, self.timeouts, self.now, state));
         self.announce(&self.process.address.clone());
     }
 

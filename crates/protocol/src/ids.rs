@@ -22,7 +22,8 @@ id_type! {
     Attempt(u32)
 }
 id_type! {
-    /// Tells one run of a worker or node process from another. Random, so a lost disk cannot repeat one.
+    /// Tells one run of a process, one leadership or one job from any other. Random, so neither a
+    /// lost disk nor a wrong clock can repeat one.
     Incarnation(u64)
 }
 id_type! {

@@ -92,6 +92,10 @@ impl Job {
         Ok(self.driver()?.job.id().map(|id| id.0))
     }
 
+    fn incarnation(&self) -> PyResult<Option<u64>> {
+        Ok(self.driver()?.job.incarnation().map(|it| it.0))
+    }
+
     fn partitions(&self) -> PyResult<Vec<u32>> {
         Ok(self.driver()?.job.structure().partitions().iter().map(|id| id.0).collect())
     }

@@ -10,10 +10,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stencil_controller::{Action, ConnId, Controller, Now, Outgoing, TICK_MS};
 use stencil_model::{Iteration, Statement, StatementId, ValueId};
-use stencil_protocol::Term;
 use stencil_protocol::client::{FromDriver, JobSpec, Moves, Reply, Request, RetryKey, ToDriver};
 use stencil_protocol::node::FromNode;
 use stencil_protocol::worker::{FromWorker, WorkerFault};
+use stencil_protocol::{Incarnation, Term};
 use stencil_worker::{Core, Engine};
 
 use super::cast::{WORKERS_PER_MACHINE, index, node, worker};
@@ -74,7 +74,7 @@ impl Rig {
             requests: 0,
             cost: Cost::default(),
         };
-        rig.leader.on_leading(Term(1));
+        rig.leader.on_leading(Term(1), Incarnation(1));
         for first in (0..workers).step_by(WORKERS_PER_MACHINE as usize) {
             let hello = node(first..workers.min(first + WORKERS_PER_MACHINE));
             rig.leader.on_node(ConnId(FIRST_NODE + u64::from(first)), hello);

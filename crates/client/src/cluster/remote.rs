@@ -6,9 +6,9 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_net::Connection;
-use stencil_protocol::JobId;
 use stencil_protocol::client::{Opened, Outcome, Past, Refusal, Request};
 use stencil_protocol::status::Traffic;
+use stencil_protocol::{Incarnation, JobId};
 
 use super::Cluster;
 use super::background::Running;
@@ -26,6 +26,7 @@ const FAREWELL: Duration = Duration::from_secs(5);
 pub(super) struct Remote {
     name: String,
     job: JobId,
+    incarnation: Incarnation,
     link: Arc<Link>,
     builtins: Option<Vec<String>>,
     auto_tiles: Option<Vec<u32>>,
@@ -51,6 +52,7 @@ impl Remote {
         Self {
             name,
             job: opened.job,
+            incarnation: opened.incarnation,
             link,
             builtins: opened.builtins,
             auto_tiles: opened.auto_tiles,
@@ -163,6 +165,10 @@ impl Backend for Remote {
     fn traffic(&mut self) -> Result<Traffic> {
         self.link.session.lock().count();
         self.wait_for(|session| session.traffic())
+    }
+
+    fn incarnation(&self) -> Option<Incarnation> {
+        Some(self.incarnation)
     }
 
     fn job_id(&self) -> Option<JobId> {

@@ -21,8 +21,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stencil_model::{CodeHash, Iteration, KernelLoader, Statement, Structure};
-use stencil_protocol::JobId;
 use stencil_protocol::status::Traffic;
+use stencil_protocol::{Incarnation, JobId};
 
 use self::block::OpenBlock;
 use self::fingerprint::Fingerprinter;
@@ -115,6 +115,12 @@ impl Job {
     /// run, and once the driver has left.
     pub fn id(&self) -> Option<JobId> {
         self.backend.as_ref()?.job_id()
+    }
+
+    /// A random number that tells the job from any other, even where a cluster's folders were
+    /// emptied and its ids began again. It lasts as long as the [id](Self::id) does.
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.backend.as_ref()?.incarnation()
     }
 
     /// What has been declared, and the partitions and edges as of the last call.

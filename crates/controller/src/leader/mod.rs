@@ -37,7 +37,7 @@ use stencil_checkpoint::Inventory;
 use stencil_protocol::node::ToNode;
 use stencil_protocol::status::Process;
 use stencil_protocol::worker::ToWorker;
-use stencil_protocol::{JobId, Term, Timeouts};
+use stencil_protocol::{Incarnation, JobId, Term, Timeouts};
 
 use self::clock::Clock;
 use self::cluster::registry::Registry;
@@ -66,13 +66,20 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(term: Term, process: Process, timeouts: Timeouts, now: Now, state: &State) -> Self {
+    pub fn new(
+        term: Term,
+        incarnation: Incarnation,
+        process: Process,
+        timeouts: Timeouts,
+        now: Now,
+        state: &State,
+    ) -> Self {
         let mut leader = Self {
             process: Process { leader: true, ..process },
             now: Clock::new(now, timeouts, state.next_job > JobId(0)),
             next_review_ms: 0,
             next_heartbeat_ms: 0,
-            out: Output::new(term, now.wall_ms),
+            out: Output::new(term, incarnation, now.wall_ms),
             registry: Registry::new(timeouts),
             inventory: Inventory::new(0, timeouts),
             health: health::Health::new(timeouts),

@@ -3,14 +3,13 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use stencil_protocol::Term;
 use stencil_protocol::client::{Reply, ToDriver};
 use stencil_protocol::node::ToNode;
 use stencil_protocol::worker::ToWorker;
 
 use crate::state::{AttemptOp, Job, JobOp, Op};
 use crate::{Action, Command, ConnId, Outgoing};
-use stencil_protocol::encoded_len;
+use stencil_protocol::{Incarnation, Term, encoded_len};
 
 /// A larger op is logged in parts.
 const ENTRY_BYTES_MAX: usize = 16 << 20;
@@ -24,6 +23,7 @@ pub(super) struct Output {
     term: Term,
     /// What proposals are stamped with.
     wall_ms: u64,
+    incarnation: Incarnation,
     actions: VecDeque<Action>,
     proposed: u64,
     applied: u64,
@@ -32,8 +32,8 @@ pub(super) struct Output {
 }
 
 impl Output {
-    pub fn new(term: Term, wall_ms: u64) -> Self {
-        Self { term, wall_ms, ..Self::default() }
+    pub fn new(term: Term, incarnation: Incarnation, wall_ms: u64) -> Self {
+        Self { term, incarnation, wall_ms, ..Self::default() }
     }
 
     pub fn term(&self) -> Term {
@@ -113,6 +113,7 @@ impl Output {
             self.progress_wall_ms = self.wall_ms;
         }
         self.proposed += 1;
-        self.push(Action::Propose(self.term, Command { time_ms: self.wall_ms, op }));
+        let command = Command { time_ms: self.wall_ms, incarnation: self.incarnation, op };
+        self.push(Action::Propose(self.term, command));
     }
 }

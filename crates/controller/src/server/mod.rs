@@ -15,7 +15,7 @@ use connections::{Connections, Input};
 use stencil_consensus::{Log, Update};
 use stencil_net::{Access, Connection, Listener, Service};
 use stencil_protocol::status::Process;
-use stencil_protocol::{MachineName, Timeouts};
+use stencil_protocol::{Incarnation, MachineName, Timeouts};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use turn::Turns;
@@ -81,7 +81,8 @@ pub async fn serve(config: Config) -> Result<(), ServeError> {
 /// Marks the stopped controller in `dir` as the one from whose log the cluster is founded anew,
 /// and returns its address.
 pub async fn recover(dir: &Path, access: &Access) -> Result<String, ServeError> {
-    let command = Command { time_ms: now(Instant::now()).wall_ms, op: Op::Recovered };
+    let (time_ms, incarnation) = (now(Instant::now()).wall_ms, Incarnation(rand::random()));
+    let command = Command { time_ms, incarnation, op: Op::Recovered };
     let (log, command) = (dir.join(LOG_FOLDER), postcard::to_stdvec(&command)?);
     Ok(stencil_consensus::recover(&log, access.cluster_id(), &command).await?)
 }

@@ -3,7 +3,7 @@
 use stencil_consensus::{Callers, Log, ReplaceError, Update};
 use stencil_protocol::client::{Refusal, Reply, ToDriver};
 use stencil_protocol::node::FromNode;
-use stencil_protocol::{MachineName, Term};
+use stencil_protocol::{Incarnation, MachineName, Term};
 use tokio::sync::mpsc;
 
 use super::ServeError;
@@ -119,7 +119,7 @@ impl Turns {
             Update::Leading { term } => {
                 tracing::info!(term, "this controller leads");
                 self.cut_off.on_following(None);
-                controller.on_leading(Term(term));
+                controller.on_leading(Term(term), Incarnation(rand::random()));
             }
             Update::Following { leader } => {
                 tracing::info!(?leader, "this controller follows");

@@ -16,6 +16,9 @@ use stencil_protocol::*;
 pub struct Command {
     /// The leader's wall clock, in milliseconds since 1970.
     pub time_ms: u64,
+    /// Drawn at random for each leadership. New ids take it in, so that a log which was put back
+    /// to an older state does not give out the same ones again.
+    pub incarnation: Incarnation,
     /// What to do.
     pub op: Op,
 }
@@ -242,6 +245,7 @@ pub(crate) enum Effect {
 #[derive(Debug)]
 pub(crate) struct Applying {
     pub time_ms: u64,
+    pub incarnation: Incarnation,
     pub effects: Vec<Effect>,
     /// The job that it concerns.
     pub job: Option<JobId>,

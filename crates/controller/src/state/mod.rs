@@ -53,8 +53,8 @@ pub(crate) enum Exclusion {
 }
 
 impl State {
-    pub(crate) fn apply(&mut self, Command { time_ms, op }: Command) -> Applying {
-        let mut applying = Applying { time_ms, effects: Vec::new(), job: None };
+    pub(crate) fn apply(&mut self, Command { time_ms, incarnation, op }: Command) -> Applying {
+        let mut applying = Applying { time_ms, incarnation, effects: Vec::new(), job: None };
         let cx = &mut applying;
         match op {
             Op::Lead(term) => {
@@ -79,7 +79,7 @@ impl State {
             Op::Readmit { .. } => {}
             Op::Part { size: total, offset, bytes } => {
                 if let Some(op) = self.assemble(total, offset, bytes) {
-                    return self.apply(Command { time_ms, op });
+                    return self.apply(Command { time_ms, incarnation, op });
                 }
             }
             Op::Job(id, JobOp::Exported(exported)) if self.shelved(id).is_some() => {

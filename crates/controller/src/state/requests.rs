@@ -61,7 +61,7 @@ impl State {
                 self.check_submission(&spec)?;
                 let id = match self.live_job(&spec.name) {
                     Ok(job) => job.id,
-                    Err(_) => self.create(Job::new(self.next_job, spec.clone(), cx.time_ms))?,
+                    Err(_) => self.create(Job::new(self.next_job, spec.clone(), cx))?,
                 };
                 self.change_job(id, cx, |job, _| job.open(key, spec));
                 return Ok(Some(Answer::Opened(id)));
@@ -71,7 +71,7 @@ impl State {
                 let id = match self.live_job(&spec.name) {
                     Ok(job) if job.awaits_first_driver() => job.id,
                     Ok(_) => return Err(Refusal::NameTaken(spec.name)),
-                    Err(_) => self.create(Job::new(self.next_job, spec.clone(), cx.time_ms))?,
+                    Err(_) => self.create(Job::new(self.next_job, spec.clone(), cx))?,
                 };
                 self.change_job(id, cx, |job, _| job.submit(spec, driver));
             }
@@ -114,7 +114,7 @@ impl State {
             let is_resumed = job.exports.origin.as_ref().is_some_and(beside);
             return if is_resumed { Ok(()) } else { Err(Refusal::NameTaken(spec.name)) };
         }
-        let job = Job::resumed(self.next_job, spec, origin, cx.time_ms)?;
+        let job = Job::resumed(self.next_job, spec, origin, cx)?;
         cx.job = Some(self.create(job)?);
         Ok(())
     }

@@ -75,7 +75,11 @@ impl World {
         let state = self.controller.snapshot();
         for job in state.live.values().filter(|job| job.exports.is_importing) {
             let op = crate::state::Op::Job(job.id, crate::state::JobOp::Imported);
-            self.apply_unproposed(Command { time_ms: self.now_ms, op });
+            self.apply_unproposed(Command {
+                time_ms: self.now_ms,
+                incarnation: <_>::default(),
+                op,
+            });
         }
     }
 }
@@ -213,7 +217,11 @@ mod seeded {
             first: StatementId(0),
             statements: statements().concat(),
         };
-        let command = Command { time_ms: 1, op: crate::state::Op::Job(<_>::default(), op) };
+        let command = Command {
+            time_ms: 1,
+            incarnation: <_>::default(),
+            op: crate::state::Op::Job(<_>::default(), op),
+        };
         let seeds = [postcard::to_stdvec(&saved_state()), postcard::to_stdvec(&command)];
         stencil_mangle::check("log", log, &seeds.map(Result::unwrap), 3000);
     }

@@ -16,7 +16,7 @@ fn restart_point() -> Statement {
 }
 
 fn apply(world: &mut World, op: Op) {
-    world.apply_unproposed(Command { time_ms: world.now_ms, op });
+    world.apply_unproposed(Command { time_ms: world.now_ms, incarnation: <_>::default(), op });
 }
 
 fn contents(world: &World) -> Contents {
@@ -125,7 +125,7 @@ fn a_suspended_job_holds_no_workers_and_goes_on_from_its_checkpoint() {
 fn a_recovered_log_gives_no_id_that_a_lost_part_of_it_could_have_given() {
     let (world, _driver) = running(3, |_| ());
     let (mut state, time_ms) = (world.controller.snapshot(), 1 << 41);
-    state.apply(Command { time_ms, op: Op::Recovered });
+    state.apply(Command { time_ms, incarnation: <_>::default(), op: Op::Recovered });
     let job = state.named("job").unwrap();
     assert_eq!((state.next_job.0, u64::from(job.attempt.0)), (time_ms, time_ms / 1000 + 1));
     let (mut manifest, machine) = (job.checkpoints.manifest.clone(), fixtures::machine_name(0));
@@ -145,4 +145,25 @@ fn only_the_last_two_failed_jobs_keep_their_checkpoints() {
     }
     let mut retry = |name: &str| world.order(|key| Request::Retry(key, name.into())).is_ok();
     assert_eq!(["a", "b", "c"].map(&mut retry), [false, true, true]);
+}
+
+#[test]
+fn a_job_keeps_its_incarnation_and_shares_it_with_no_other_of_its_id() {
+    let known_as = |world: &World| {
+        let state = world.controller.snapshot();
+        state.named("job").map(|job| (job.id, job.incarnation)).unwrap()
+    };
+    let (mut world, mut driver) = running(3, |_| ());
+    let first = known_as(&world);
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+    world.fail_over();
+    assert_eq!(known_as(&world), first);
+    world.order(|key| Request::Retry(key, "job".into())).unwrap();
+    assert_eq!(known_as(&world), first);
+
+    let mut emptied = World::new(3);
+    emptied.fail_over();
+    Driver::open(&mut emptied, spec("job"), 6);
+    let second = known_as(&emptied);
+    assert!(second.0 == first.0 && second.1 != first.1);
 }

@@ -6,7 +6,7 @@ use stencil_protocol::client::{Refusal, Reply, Request, RetryKey};
 use stencil_protocol::node::{FromNode, StoreOrder, ToNode};
 use stencil_protocol::status::{Event, EventKind, JobStatus};
 use stencil_protocol::worker::{FromWorker, Order, ShardWrite, ToWorker};
-use stencil_protocol::{JobId, PackId, Term};
+use stencil_protocol::{Incarnation, JobId, PackId, Term};
 
 use super::machine::{Machine, Worker};
 use crate::{Action, Command, ConnId, Controller, Now, Outgoing, TICK_MS};
@@ -75,7 +75,8 @@ impl World {
         (self.controller, self.term) = (Controller::default(), self.term.next());
         self.controller.on_restore(postcard::from_bytes(&snapshot).unwrap());
         self.tick();
-        self.controller.on_leading(self.term);
+        let incarnation = Incarnation(self.term.0);
+        self.controller.on_leading(self.term, incarnation);
         self.unapplied.clear();
         self.clients.values_mut().for_each(|(_, closed)| *closed = true);
         self.machines.iter_mut().for_each(|m| (m.conn, m.worker.conn) = (None, None));

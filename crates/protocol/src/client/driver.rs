@@ -46,6 +46,8 @@ pub struct WithheldAnswer {
 pub struct Opened {
     /// The job.
     pub job: JobId,
+    /// What tells it from any other job, even one that was given the same id.
+    pub incarnation: Incarnation,
     /// What came before this driver. It is left empty once the driver has issued a statement.
     pub past: Arc<Past>,
     /// The kernels compiled into the cluster's workers, unless none has connected yet.

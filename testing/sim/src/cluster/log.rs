@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use stencil_checker::Fact;
 use stencil_controller::{Command, Ticket};
-use stencil_protocol::Term;
+use stencil_protocol::{Incarnation, Term};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::kind_of;
@@ -131,7 +131,7 @@ impl World {
         self.renew_lease(pid);
         self.trace(pid, format_args!("leads term {term}"));
         self.count("an election");
-        self.tell_controller(pid, |logic| logic.on_leading(term));
+        self.tell_controller(pid, |logic| logic.on_leading(term, Incarnation(term.0)));
         self.tick_while_leading(pid, term);
     }
 

@@ -54,13 +54,13 @@ impl Job {
         id: JobId,
         spec: JobSpec,
         mut origin: Origin,
-        time_ms: u64,
+        cx: &Applying,
     ) -> Result<Self, Refusal> {
         let history = history_from(&origin.contents, spec.record_page_bytes).map_err(|why| {
             Refusal::Invalid(format!("cannot resume from {}: {why}", origin.folder))
         })?;
         origin.contents.record_tail = Bytes::new();
-        let (mut job, start) = (Self::new(id, spec, time_ms), history.base);
+        let (mut job, start) = (Self::new(id, spec, cx), history.base);
         job.run = Run::starting_at(start, history.base_structure.clone());
         job.checkpoints.manifest_mut().skip_pages(history.skipped_pages());
         (job.history, job.committed, job.sequenced_max) = (history, start, start);

@@ -15,6 +15,7 @@ use stencil_placement::Placement;
 use stencil_protocol::client::{JobSpec, Outcome};
 use stencil_protocol::status::{EventKind, JobState, JobStatus, Traffic};
 use stencil_protocol::*;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::attempt::Batch;
 use self::attempt::Run;
@@ -43,6 +44,8 @@ pub(crate) enum Phase {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Job {
     pub id: JobId,
+    /// Tells it from any other job, even one that an emptied or older log gave the same id.
+    pub incarnation: Incarnation,
     pub spec: JobSpec,
     pub phase: Phase,
     pub drivers: Drivers,
@@ -78,11 +81,20 @@ pub(crate) struct Job {
 }
 
 impl Job {
-    pub(super) fn new(id: JobId, spec: JobSpec, time_ms: u64) -> Self {
+    pub(super) fn new(id: JobId, spec: JobSpec, cx: &Applying) -> Self {
+        let incarnation = Incarnation(xxh3_64_with_seed(&id.0.to_le_bytes(), cx.incarnation.0));
         let record = Record::new(spec.record_page_bytes, 0, &[]);
         let history = History::starting_at(Default::default(), record);
-        let checkpoints = Checkpoints::new(id, time_ms);
-        Self { id, spec, history, checkpoints, started_ms: time_ms, ..Self::default() }
+        let checkpoints = Checkpoints::new(id, cx.time_ms);
+        Self {
+            id,
+            incarnation,
+            spec,
+            history,
+            checkpoints,
+            started_ms: cx.time_ms,
+            ..Self::default()
+        }
     }
 
     pub fn assignment(&self, rank: RankId) -> Assignment {
@@ -271,6 +283,7 @@ impl Job {
     /// over. It counts as a new run, so that its exports do not replace those from before the failure.
     pub(super) fn for_retry(&self, cx: &Applying) -> Self {
         let mut job = Self {
+            incarnation: self.incarnation,
             drivers: self.drivers.closed(),
             history: self.history.clone(),
             committed: self.committed,
@@ -281,7 +294,7 @@ impl Job {
             attempt: self.attempt,
             checkpoints: self.checkpoints.for_retry(),
             exports: self.exports.clone(),
-            ..Self::new(self.id, self.spec.clone(), cx.time_ms)
+            ..Self::new(self.id, self.spec.clone(), cx)
         };
         job.history.truncate(self.committed);
         job.rewind();
@@ -295,6 +308,8 @@ impl Job {
         let keeps_record =
             self.outcome() == Some(&Outcome::Finished) && self.is_driver_catching_up();
         Self {
+            incarnation: self.incarnation,
+            started_ms: self.started_ms,
             phase: self.phase,
             drivers: self.drivers.retire(),
             history: self.history.retire(keeps_record),
@@ -304,7 +319,7 @@ impl Job {
             checkpoints: self.checkpoints.retire(),
             traffic: self.traffic,
             last_status,
-            ..Self::new(self.id, self.spec, self.started_ms)
+            ..Self::new(self.id, self.spec, cx)
         }
     }
 }
