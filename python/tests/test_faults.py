@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -229,3 +230,42 @@ def test_a_failed_job_goes_on_from_its_checkpoint_once_it_is_mended(victim):
     victim.drive()
     victim.check()
     assert victim.events("resumed")[-1]["iteration"] == saved > 0
+
+
+def cluster_whose_python_first_runs(commands, folder, monkeypatch):
+    """One worker with one core. Each start of its Python adds a line to the file `starts`."""
+    python = folder / "python"
+    python.write_text(
+        f'#!/bin/sh\ncd {folder}\necho $$ >> starts\n{commands}\nexec {sys.executable} "$@"\n'
+    )
+    python.chmod(0o755)
+    (folder / "starts").touch()
+    monkeypatch.setenv("STENCIL_PYTHON", str(python))
+    return Cluster(folder / "cluster", machines=1, cores=1)
+
+
+def count_partitions(cluster, name):
+    with stencil.Job(name, cluster=cluster.folder) as job:
+        job.graph(4)
+        return int(job.launch(lambda: 1, reduce="sum"))
+
+
+def test_a_job_that_ends_while_python_starts_leaves_its_worker_to_the_next(tmp_path, monkeypatch):
+    gate = "until [ -e go ]; do sleep 0.05; done"
+    with cluster_whose_python_first_runs(gate, tmp_path, monkeypatch) as cluster:
+        workers = cluster.pids("worker")
+        with ThreadPoolExecutor() as pool:
+            first = pool.submit(count_partitions, cluster, "first")
+            wait_for((tmp_path / "starts").read_text)
+            cluster.run("cancel", "first")
+            assert first.exception()
+        (tmp_path / "go").touch()
+        assert count_partitions(cluster, "second") == 4
+        assert len((tmp_path / "starts").read_text().split()) == 2
+        assert cluster.pids("worker") == workers
+
+
+def test_killing_python_three_times_as_it_starts_fails_no_job(tmp_path, monkeypatch):
+    reaper = "[ $(wc -l < starts) -gt 3 ] || kill -KILL $$"
+    with cluster_whose_python_first_runs(reaper, tmp_path, monkeypatch) as cluster:
+        assert count_partitions(cluster, "reaped") == 4

@@ -21,6 +21,9 @@ const STARTS_MAX: usize = 3;
 /// How often a host is started again with other variables, before its machine counts as unlike.
 const ADJUSTMENTS_MAX: usize = 3;
 
+/// Why a task fails once its worker has left its job. Nobody is told, since its result is dropped.
+pub(crate) const JOB_LEFT: &str = "its worker has left the job";
+
 type Variables = Vec<(String, String)>;
 
 /// Answers one request in the calling thread. It is given the paths of a mailbox and of the arena.
@@ -71,7 +74,7 @@ impl Hosts {
         accept(mailbox.read().map_err(broken)?)
     }
 
-    /// Has this thread's host answer `request`.
+    /// Has this thread's host answer `request`. It fails once the hosts are closed.
     pub fn ask<T>(
         &self,
         request: &Request<'_>,
@@ -81,7 +84,7 @@ impl Hosts {
         let thread = std::thread::current().id();
         let own = self.idle.lock().extract_if(.., |(owner, _)| *owner == thread).next();
         let mut slot = own.map(|(_, host)| host);
-        let answer = ask(&mut slot, request, role, accept);
+        let answer = ask(&mut slot, request, role, &self.is_closed, accept);
         self.idle.lock().extend(slot.map(|host| (thread, host)));
         if self.is_closed.load(SeqCst) {
             self.close();
@@ -89,7 +92,7 @@ impl Hosts {
         answer
     }
 
-    /// Ends the idle hosts now, and each busy one when its task returns.
+    /// Ends the idle hosts now, and each busy one as soon as its thread notices.
     pub fn close(&self) {
         self.is_closed.store(true, SeqCst);
         let idle = std::mem::take(&mut *self.idle.lock());
@@ -102,17 +105,18 @@ fn ask<T>(
     slot: &mut Option<Host>,
     request: &Request<'_>,
     role: Role,
+    is_closed: &AtomicBool,
     accept: impl FnOnce(Reply<'_>) -> Result<T, KernelError>,
 ) -> Result<T, KernelError> {
     let (mut starts, mut adjustments) = (0, Vec::new());
-    while starts < STARTS_MAX {
+    while !is_closed.load(SeqCst) {
         let is_new = slot.is_none();
         let host = match slot {
             Some(host) => host,
             None => slot.insert(Host::start(std::mem::take(&mut adjustments), role)?),
         };
         host.mailbox.post(request).map_err(broken)?;
-        let Err(status) = host.wait() else {
+        let Err(status) = host.wait(is_closed) else {
             match host.mailbox.read().map_err(broken)? {
                 Reply::Unlike { variables, .. }
                     if !variables.is_empty() && host.adjustments.len() < ADJUSTMENTS_MAX =>
@@ -127,14 +131,26 @@ fn ask<T>(
         starts += 1;
         let (had_begun, memory_ran_out) = (host.mailbox.was_read(), oom::kills() > host.oom_kills);
         *slot = None;
+        if is_closed.load(SeqCst) {
+            break;
+        }
         if had_begun {
             return Err(died_in_task(status, memory_ran_out, role));
         }
         if is_new && let Some(status) = status.filter(|status| status.code().is_some()) {
             return Err(cannot_start(status));
         }
+        if starts == STARTS_MAX {
+            // A crash at each start is the installation's fault, but a kill is the machine's.
+            let is_kill =
+                status.and_then(|it| it.signal()).is_some_and(|it| faults::name(it).is_none());
+            return Err(match is_kill && role == Role::Worker {
+                true => died_in_task(status, memory_ran_out, role),
+                false => cannot_start("it keeps being killed"),
+            });
+        }
     }
-    Err(cannot_start("it keeps being killed"))
+    Err(JOB_LEFT.into())
 }
 
 fn died_in_task(status: Option<ExitStatus>, memory_ran_out: bool, role: Role) -> KernelError {
@@ -201,8 +217,12 @@ impl Host {
     }
 
     /// Waits for the reply, or else says how the process ended, if that can be known.
-    fn wait(&mut self) -> Result<(), Option<ExitStatus>> {
+    /// It gives up once `is_closed` is set.
+    fn wait(&mut self, is_closed: &AtomicBool) -> Result<(), Option<ExitStatus>> {
         while !self.mailbox.wait() {
+            if is_closed.load(SeqCst) {
+                return Err(None);
+            }
             let Some(ended) = self.process.try_wait().transpose() else { continue };
             if !self.mailbox.is_my_turn() {
                 return Err(ended.ok());

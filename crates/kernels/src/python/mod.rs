@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use stencil_model::{Coast, CodeHash, Kernel, KernelError, KernelSpec, Task, messages};
 
-pub(crate) use host::Hosts;
+pub(crate) use host::{Hosts, JOB_LEFT};
 pub use host::{Serve, interpreter};
 pub use mailbox::Mailbox;
 pub use wire::*;
