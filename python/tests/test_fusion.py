@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 
 import stencil
-from stencil import halo, write
+from stencil import halo, padded, write
 
 SOURCE = r"""
+#include <math.h>
 #include <stdio.h>
 #include <stencil.h>
 #define AT(a, i, j) STENCIL_AT3(double, a, i, j, k)
@@ -38,6 +39,21 @@ int spoil(stencil_task *t) {
     snprintf(why, sizeof why, "it had %d rows", (int)u.shape[0]);
     stencil_fail(t, why);
   }
+  return STENCIL_OK;
+}
+
+int drift(stencil_task *t) {
+  stencil_array v = stencil_write(t, 0, STENCIL_F64, 2), u = stencil_read(t, 1, STENCIL_F64, 2);
+  int reach = stencil_integer(t, 2);
+  for (int64_t i = 0; i < v.shape[0]; i++)
+    for (int64_t k = 0; k < v.shape[1]; k++)
+      STENCIL_AT2(double, v, i, k) = STENCIL_AT2(double, u, i - reach, k) + 1;
+  return STENCIL_OK;
+}
+
+int add_blanks(stencil_task *t) {
+  stencil_array sum = stencil_write(t, 0, STENCIL_F64, 3), u = stencil_read(t, 1, STENCIL_F64, 3);
+  EACH(sum) AT(sum, i, j) += u.origin[0] + i > 0 || isnan(AT(u, -1, j));
   return STENCIL_OK;
 }
 
@@ -95,6 +111,28 @@ def test_launches_that_overwrite_what_earlier_ones_read_match_numpy(own_cluster,
     logs = "".join(log.read_text() for log in own_cluster.folder.rglob("worker-*.out"))
     heights = [int(line.split()[-2]) for line in logs.splitlines() if "relaxed" in line]
     assert min(heights) < rows // 2
+
+
+def test_land_that_spans_several_bands_of_one_axis_is_hidden(cluster, kernels):
+    sea, wanted = np.arange(12_000) % 500 >= 400, np.zeros(12_000)
+    with stencil.Job(cluster=cluster.folder, workers=1) as job:
+        grid = job.grid(sea.shape, "auto", periodic=True, mask=sea)
+        u, v = (grid.field(name, extra=(200,)) for name in "uv")
+        for _ in job.steps(8):
+            job.launch(kernels.drift, write(v), halo(u), 1)
+            job.launch(kernels.drift, write(u), v, 0)
+            wanted = np.roll(wanted * sea, 1) + 2
+        np.testing.assert_array_equal(u[:, 0][sea], wanted[sea])
+
+
+def test_padded_margins_are_blank_after_a_launch_that_filled_them(cluster, kernels):
+    with stencil.Job(cluster=cluster.folder, workers=1) as job:
+        grid = job.grid(SHAPE, "auto", halo=2)
+        u, v, blanks = (grid.field(name, extra=(LEVELS,)) for name in ("u", "v", "blanks"))
+        for _ in job.steps(8):
+            job.launch(kernels.gather, write(v), halo(u))
+            job.launch(kernels.add_blanks, write(blanks), padded(u))
+        assert float(blanks.min()) == 8
 
 
 def test_a_band_that_fails_names_the_cell_of_its_nan(own_cluster, kernels):

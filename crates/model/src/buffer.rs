@@ -12,6 +12,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 struct Line([u8; 64]);
 
 const LINE: usize = size_of::<Line>();
+/// Any buffer may keep this much memory that it does not use.
+const SLACK_BYTES: usize = 64 << 10;
 
 /// Memory, aligned to 64 bytes, that another process can see too.
 pub trait SharedMemory: Send + Sync {
@@ -27,7 +29,7 @@ pub trait SharedMemory: Send + Sync {
 /// A growable run of bytes, aligned to 64 bytes. It holds one partition's field, or one halo.
 #[derive(Default)]
 pub struct Buffer {
-    /// At least `len` bytes. Never shortened, so that refilling does not allocate or zero.
+    /// At least `len` bytes. Only [`Self::trim`] shortens it, so that refilling does not allocate or zero.
     lines: Vec<Line>,
     len: usize,
     /// Once set, this holds the contents, and `lines` is freed at the next change.
@@ -45,9 +47,29 @@ impl Buffer {
         Self { lines: Vec::with_capacity(len.div_ceil(LINE)), ..Self::default() }
     }
 
+    /// `len` bytes with any contents, in shared memory if this buffer is and there is room.
+    pub fn alike(&self, len: usize) -> Self {
+        match self.shared.get().and_then(|memory| memory.another(len)) {
+            Some(other) => Self { lines: Vec::new(), len, shared: other.into() },
+            None => Self::zeroed(len),
+        }
+    }
+
     /// How long it can grow without allocating.
     pub fn capacity(&self) -> usize {
-        self.lines.len() * LINE
+        self.shared.get().map_or(self.lines.len() * LINE, |memory| memory.bytes().len())
+    }
+
+    /// Whether it holds much more memory than its contents need.
+    pub fn is_oversized(&self) -> bool {
+        self.capacity() > 4 * self.len + SLACK_BYTES
+    }
+
+    /// Gives back its spare memory, if it [is oversized](Self::is_oversized).
+    pub fn trim(&mut self) {
+        if self.is_oversized() {
+            *self = Self::from(&self[..]);
+        }
     }
 
     /// Empties the buffer and keeps its memory.
@@ -91,7 +113,7 @@ impl Buffer {
     }
 
     /// Moves the contents into `memory`, which is large enough, unless they are shared already.
-    /// They stay there until they outgrow it.
+    /// If they outgrow it, they move to more of the same kind.
     pub fn share(&self, mut memory: Box<dyn SharedMemory>) {
         memory.bytes_mut()[..self.len].copy_from_slice(self);
         self.shared.get_or_init(|| memory);
@@ -103,7 +125,8 @@ impl Buffer {
                 self.lines.resize(len.div_ceil(LINE), Line::zeroed())
             }
             Some(memory) if len > memory.bytes().len() => {
-                let mut grown = Self::zeroed(len);
+                // Private memory would be copied again for the next task that shares it.
+                let mut grown = self.alike(len);
                 grown[..self.len].copy_from_slice(self);
                 *self = grown;
             }
@@ -115,15 +138,11 @@ impl Buffer {
 
 impl Clone for Buffer {
     fn clone(&self) -> Self {
-        let mut copy = Self { len: self.len, ..Self::default() };
-        match self.shared.get() {
-            None => copy.lines.clone_from(&self.lines),
-            Some(memory) => {
-                let Some(other) = memory.another(self.len) else { return Self::from(&self[..]) };
-                copy.shared = other.into();
-                copy.copy_from_slice(self);
-            }
+        if !self.is_shared() {
+            return Self { lines: self.lines.clone(), len: self.len, shared: OnceLock::new() };
         }
+        let mut copy = self.alike(self.len);
+        copy.copy_from_slice(self);
         copy
     }
 }

@@ -1,6 +1,6 @@
 //! What one partition sees of its neighbours' fields.
 
-use std::ops::{Range, RangeBounds};
+use std::ops::Range;
 
 use crate::fold::Image;
 use crate::land::all_zero;
@@ -106,13 +106,10 @@ impl StoredLand {
 
     /// Makes the land zero within `rows`, which are bytes of `stored`. Each run of bytes that is
     /// not zero yet is first given to `keep`, with its offset.
-    pub fn hide(
-        &self,
-        stored: &mut [u8],
-        rows: impl RangeBounds<usize>,
-        mut keep: impl FnMut(usize, &[u8]),
-    ) {
-        for run in self.runs.iter().filter(|run| rows.contains(&run.start)) {
+    pub fn hide(&self, stored: &mut [u8], rows: Range<usize>, mut keep: impl FnMut(usize, &[u8])) {
+        // On a grid with one axis, a run may reach across several bands of rows.
+        let within = |run: &Range<usize>| run.start.max(rows.start)..run.end.min(rows.end);
+        for run in self.runs.iter().map(within).filter(|run| !run.is_empty()) {
             let bytes = &mut stored[run.clone()];
             if !all_zero(bytes) {
                 keep(run.start, bytes);

@@ -112,4 +112,5 @@ fn retain(mailbox: &mut Buffer, keeps: impl Fn(Address) -> bool) {
         append(&mut kept, address, message);
     }
     mailbox.assign(&kept);
+    mailbox.trim();
 }

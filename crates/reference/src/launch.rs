@@ -122,10 +122,10 @@ fn run_task(
         let land = StoredLand::new(schema, field, partition);
         let position = |fields: &[FieldId]| fields.iter().position(|&other| other == field);
         if let Some(index) = position(&launch.writes) {
-            land.hide(&mut writes[index], .., |_, _| {});
+            land.hide(&mut writes[index], 0..usize::MAX, |_, _| {});
         } else if let Some(index) = position(&launch.reads).filter(|_| !land.is_empty()) {
             // This makes a copy, so the field keeps what it has on land.
-            land.hide(Arc::<Buffer>::make_mut(&mut reads[index]), .., |_, _| {});
+            land.hide(Arc::<Buffer>::make_mut(&mut reads[index]), 0..usize::MAX, |_, _| {});
         }
     }
     let mut reductions = accumulators(launch);

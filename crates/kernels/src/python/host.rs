@@ -123,7 +123,11 @@ fn ask<T>(
                 {
                     adjustments = [&host.adjustments[..], &[variables]].concat();
                 }
-                reply => return accept(reply),
+                reply => {
+                    let answer = accept(reply);
+                    host.mailbox.discard();
+                    return answer;
+                }
             }
             *slot = None;
             continue;

@@ -2,7 +2,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use rustix::thread::futex::{self, Flags, Timespec};
@@ -13,6 +13,8 @@ use super::mapping::Mapping;
 /// The most that a task can send as messages and replaced lists.
 const MAILBOX_BYTES: usize = 1 << 36;
 const HEADER_BYTES: usize = 64;
+/// The pages beyond this many bytes are given back once their message has been read.
+const KEPT_BYTES: usize = 1 << 20;
 /// Waking a sleeping process costs more than a small task, so a side first spins for this long.
 const SPIN: Duration = Duration::from_micros(100);
 /// How often a sleeping side wakes, so that its caller can check that the other process is alive.
@@ -26,6 +28,8 @@ struct Header {
     opened: AtomicU32,
     /// Whether the side that waits for an even, or an odd, count is asleep.
     sleeping: [AtomicU32; 2],
+    /// Where the latest message ends, counted from the start of the header.
+    end: AtomicUsize,
 }
 
 /// One side's end. The sides take turns: each may touch the message only between a
@@ -53,8 +57,10 @@ impl Mailbox {
 
     /// Leaves `message`, and passes the turn. It fails if the message is too large.
     pub fn post(&mut self, message: &impl Serialize) -> postcard::Result<()> {
-        postcard::to_slice(message, self.body())?;
+        self.discard();
+        let len = postcard::to_slice(message, self.body())?.len();
         let (header, posted) = (self.header(), self.turn.wrapping_add(1));
+        header.end.store(HEADER_BYTES + len, SeqCst);
         header.posted.store(posted, SeqCst);
         if header.sleeping[posted as usize % 2].load(SeqCst) != 0 {
             _ = futex::wake(&header.posted, Flags::empty(), 1);
@@ -85,6 +91,17 @@ impl Mailbox {
     pub fn read<'a, T: Deserialize<'a>>(&'a mut self) -> postcard::Result<T> {
         self.header().opened.store(self.turn, SeqCst);
         postcard::from_bytes(self.body())
+    }
+
+    /// Frees most of the memory of the message that the other side left, if it was large.
+    pub(super) fn discard(&mut self) {
+        assert!(self.is_my_turn(), "a mailbox was used out of turn");
+        let len = self.header().end.swap(0, SeqCst).saturating_sub(KEPT_BYTES);
+        if len > 0 {
+            let start = self.mapping.memory.as_mut_ptr().wrapping_add(KEPT_BYTES);
+            // SAFETY: the range is in the body, which nothing borrows, and it is this side's turn.
+            unsafe { libc::madvise(start.cast(), len, libc::MADV_REMOVE) };
+        }
     }
 
     /// For a host whose last reply was posted by another process. The next request may have come.

@@ -6,7 +6,7 @@ use stencil_model::{
 };
 
 /// Changes with anything in this file or in the mailbox. The host refuses to start on another.
-pub const WIRE_VERSION: u32 = 7;
+pub const WIRE_VERSION: u32 = 8;
 
 /// One task.
 #[derive(Debug, Serialize, Deserialize)]

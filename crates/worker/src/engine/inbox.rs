@@ -70,17 +70,15 @@ pub struct Pool {
 }
 
 impl Pool {
-    /// A buffer that is much larger than its contents is freed instead. Otherwise one huge halo,
-    /// recycled through every link in turn, would make them all huge.
-    const SLACK_BYTES: usize = 64 << 10;
-
     /// A buffer with any contents.
     pub fn buffer(&mut self) -> Buffer {
         self.buffers.pop().unwrap_or_default()
     }
 
+    /// A buffer that is much larger than its contents is freed instead. Otherwise one huge halo,
+    /// recycled through every link in turn, would make them all huge.
     pub fn recycle(&mut self, buffer: Buffer) {
-        if buffer.capacity() <= 4 * buffer.len() + Self::SLACK_BYTES {
+        if !buffer.is_oversized() {
             self.buffers.push(buffer);
         }
     }

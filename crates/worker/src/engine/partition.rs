@@ -69,6 +69,14 @@ pub struct Held {
     land: Option<StoredLand>,
 }
 
+impl Held {
+    /// Frees messages that have been delivered or kept, which no task reads again. Their memory
+    /// must not reach the [`Pool`], where each buffer in turn would grow to the size of a message.
+    pub fn free_messages(&mut self) {
+        self.halos.iter_mut().for_each(|halo| halo.data = Buffer::default());
+    }
+}
+
 /// How far a tiled field has been made ready for tasks that read its halos. Only a write can undo
 /// that, and after one the halos are stale.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -251,11 +259,9 @@ impl Partition {
         for &channel in launch.halos.iter().filter(|c| launch.receives.contains(&c.field)) {
             let index = self.current_halos(channel, attempt)?;
             let mailbox = grown(&mut self.fields, channel.field).get_or_insert_default();
-            messages::keep(
-                Arc::make_mut(mailbox),
-                channel.topology,
-                &self.carried_state.held[index].halos,
-            );
+            let held = &mut self.carried_state.held[index];
+            messages::keep(Arc::make_mut(mailbox), channel.topology, &held.halos);
+            held.free_messages();
         }
         Some(())
     }

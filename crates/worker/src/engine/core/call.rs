@@ -117,11 +117,16 @@ impl KernelCall {
         let outcome = run(&mut task, kernel, partition);
         self.reads.clear();
         self.hidden_land.restore(partition, schema);
-        for (&field, buffer) in launch.writes.iter().zip(self.writes.drain(..)) {
+        for (&field, mut buffer) in launch.writes.iter().zip(self.writes.drain(..)) {
+            buffer.trim();
             *partition.field_mut(field, schema) = buffer;
         }
         for (&index, halos) in self.held.iter().zip(self.halos.drain(..)) {
-            partition.carried_state.held[index].halos = halos;
+            let held = &mut partition.carried_state.held[index];
+            held.halos = halos;
+            if launch.receives.contains(&held.channel.field) {
+                held.free_messages();
+            }
         }
         outcome.map_err(failed)
     }
@@ -156,11 +161,7 @@ impl KernelCall {
             self.held.push(index);
             self.halos.push(halos);
         }
-        // The margins of a band are other bands' cells. Its kernel has promised not to use them.
-        launch
-            .blanked()
-            .filter(|_| band.is_none())
-            .for_each(|f| partition.blank_margins(f, schema));
+        launch.blanked().for_each(|field| partition.blank_margins(field, schema));
         partition.forget_blank_margins(&launch.writes);
         self.reads.extend(launch.reads.iter().map(|&field| partition.field(field, schema).clone()));
         // A field that a checkpoint still shares is copied here, which is all that a checkpoint

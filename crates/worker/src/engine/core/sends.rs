@@ -1,6 +1,6 @@
 //! Cuts the halos that a task sends, and posts those for other workers.
 
-use stencil_model::{Buffer, Failure, Halo, PartitionId, Schema, depends_on_tiles, halo};
+use stencil_model::{Buffer, Failure, Halo, Layout, PartitionId, Schema, depends_on_tiles, halo};
 use stencil_protocol::RankId;
 use stencil_protocol::peer::Content;
 use stencil_protocol::worker::WorkerFault;
@@ -81,6 +81,10 @@ impl Sends {
             let stored = partition.field(exchange.channel.field, schema).clone();
             let (links, _) = partition.links(exchange);
             let own = unused.split_off_mut(..links.len()).expect("each link has a place");
+            if stored.is_shared() && are_messages(schema, exchange) {
+                // Their readers will want them there, and would otherwise hold two copies.
+                own.iter_mut().for_each(|halo| halo.data = stored.alike(0));
+            }
             halo::cut(schema, exchange.channel, partition.id, &stored, &links, own);
         }
         self.bytes = halos.iter().map(|halo| halo.data.len() as u64).reduce(|a, b| a + b);
@@ -111,7 +115,7 @@ impl Sends {
         for outgoing in self.outgoing(partition).filter(|it| it.owner != context.assignment.rank) {
             outgoing.check_size(&context.schema)?;
             hash.add(outgoing.halo);
-            outgoing.post(&mut post);
+            outgoing.post(&context.schema, &mut post);
         }
         let (_, last) = self.steps.last().expect("edges are computed only for a send");
         partition.early_edges = EarlyEdges::Sent { until: last.tick, hash };
@@ -142,7 +146,7 @@ impl Sends {
             match outgoing.owner == context.assignment.rank {
                 true => {}
                 false if was_sent => repeated.add(outgoing.halo),
-                false => outgoing.post(&mut post),
+                false => outgoing.post(schema, &mut post),
             }
         }
         let Some((.., bound)) = early.filter(|&(_, sent, _)| sent != repeated) else {
@@ -153,8 +157,12 @@ impl Sends {
     }
 }
 
+fn are_messages(schema: &Schema, exchange: Exchange) -> bool {
+    schema.field(exchange.channel.field).layout == Layout::Messages
+}
+
 impl Outgoing<'_> {
-    fn post(self, post: &mut impl FnMut(RankId, Stamp, Content, &mut Buffer)) {
+    fn post(self, schema: &Schema, post: &mut impl FnMut(RankId, Stamp, Content, &mut Buffer)) {
         let Halo { side, from, data } = self.halo;
         post(
             self.owner,
@@ -162,6 +170,10 @@ impl Outgoing<'_> {
             Content::Halo { to: self.reader, from: *from, side: *side },
             data,
         );
+        // This buffer's next halo may stay on the worker, and would take a message's memory along.
+        if are_messages(schema, self.exchange) {
+            *data = Buffer::default();
+        }
     }
 
     fn check_size(&self, schema: &Schema) -> Result<(), WorkerFault> {
