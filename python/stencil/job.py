@@ -103,16 +103,21 @@ class Job(JobCore):
         self._subsets: dict[frozenset[int], Subset] = {}
         self._axes: dict[tuple[int, ...], Axes] = {}  # Grids of one shape share them.
         self._loop_copies: builtins.list[Any] = []
-        self._is_open = True
+        self._is_open, self._process = True, os.getpid()
         self._state, self._follower = "running", notebook.follower(self)
         unfinished.add(self)
         stalls.begin_job()
 
     def __enter__(self) -> Job:
+        unfinished.restore_exit()
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, frames: object) -> None:
-        if error is None or (isinstance(error, SystemExit) and not error.code):
+        if self._process != os.getpid():
+            return
+        if isinstance(error, unfinished.UnknownExit):
+            self._end_by_exit_code()
+        elif error is None or (isinstance(error, SystemExit) and not error.code):
             self.finish()
         else:
             self._leave(error)
@@ -424,8 +429,26 @@ class Job(JobCore):
             raise
         self._leave(None)
 
+    def _end_by_exit_code(self) -> None:
+        """Does all that finishing does but the last step, which the exit code must decide."""
+        if self._cluster is None:
+            return self.finish()
+        try:
+            for output in self._outputs:
+                output.flush()
+            self._native.wait()
+        except BaseException as error:
+            self._leave(error)
+            raise
+        self._is_open = False
+        unfinished.discard(self)
+        self._cluster.close_at_exit(self._native, venue.rescue_command(self._cluster, self.name))
+        self._log_records.drain()
+        for output in self._outputs:
+            output._close(finished=False)
+
     def _leave(self, error: BaseException | None) -> None:
-        if not self._is_open:
+        if not self._is_open or self._process != os.getpid():
             return
         self._is_open, interrupted = False, isinstance(error, KeyboardInterrupt)
         self._state = "finished" if error is None else "cancelled" if interrupted else "failed"
@@ -451,7 +474,7 @@ class Job(JobCore):
 
     def _cancel(self, cluster: _native.Cluster) -> None:
         try:
-            cluster.cancel(self.name)
+            cluster.cancel_own(self._native)
             print(f"cancelled the job `{self.name}`", file=sys.stderr)
         except Error as error:
             print(f"could not cancel the job `{self.name}`: {error}", file=sys.stderr)

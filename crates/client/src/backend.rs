@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
+use stencil_protocol::Incarnation;
+use stencil_protocol::client::Claim;
 use stencil_protocol::client::Past;
 use stencil_protocol::client::Resources;
 use stencil_protocol::status::Traffic;
-use stencil_protocol::{Incarnation, JobId};
 
 use crate::{Error, Monitor, Result, TilingBasis};
 
@@ -55,8 +56,8 @@ pub trait Backend: Send {
         Ok(Traffic::default())
     }
 
-    /// The job's id in its cluster, where there is a cluster.
-    fn job_id(&self) -> Option<JobId> {
+    /// The job's id and this driver's key, where there is a cluster.
+    fn claim(&self) -> Option<&Claim> {
         None
     }
 

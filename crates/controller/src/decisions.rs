@@ -120,7 +120,7 @@ fn log_command(state: &State, op: &Op) {
             let text = "a new leader has taken over the jobs";
             return tracing::info!(decision = "leadership", term = term.0, "{text}");
         }
-        Op::Ask(_, ask) => {
+        Op::Ask(.., ask) => {
             if let Ask::Refuse(refusal) = &**ask {
                 tracing::info!(decision = "refusal", "a request is refused: {refusal}");
             }

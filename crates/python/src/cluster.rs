@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::process::Command;
 
 use pyo3::prelude::*;
 use stencil_cli::{Shape, TemporaryCluster};
@@ -65,6 +66,21 @@ impl Cluster {
 
     fn cancel(&self, name: &str) -> PyResult<()> {
         blocking(|| self.cluster.cancel(name, Key::Fresh))
+    }
+
+    fn cancel_own(&self, job: &Job) -> PyResult<()> {
+        job.claim().map_or(Ok(()), |claim| blocking(|| self.cluster.cancel_own(claim)))
+    }
+
+    /// Ends `job` by this process's exit code, and then closes. `if_failed` is a command, or is empty.
+    fn close_at_exit(&mut self, job: &Job, if_failed: Vec<OsString>) -> PyResult<()> {
+        let temporary = self.temporary.take();
+        job.end_at_exit(move |has_finished| {
+            if let Some((program, words)) = if_failed.split_first().filter(|_| !has_finished) {
+                drop(Command::new(program).args(words).status());
+            }
+            drop(temporary);
+        })
     }
 
     fn close(&mut self, py: Python<'_>) {

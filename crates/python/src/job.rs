@@ -1,12 +1,14 @@
 //! The methods of the client's `Job`, for Python.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
+use stencil_client::protocol::client::Claim;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
 use stencil_kernels::Loader;
 use stencil_kernels::debug::DebugLoader;
@@ -17,6 +19,7 @@ use stencil_model::{
 
 use crate::convert::*;
 use crate::launch::Launch;
+use crate::process::{Unforked, exit_now, on_exit};
 
 type Object<'py> = Bound<'py, PyAny>;
 type Edges = Vec<(Topology, u32, u32)>;
@@ -26,10 +29,14 @@ type Mask<'py> = (Vec<bool>, Vec<u64>, Option<Bound<'py, PyBytes>>, Option<Bound
 type Named = (String, Vec<String>, bool);
 type Pieces<'py> = Vec<(u32, Bound<'py, PyBytes>)>;
 
+/// How long an exiting process waits to hear that its job has finished. It no longer hears Ctrl-C.
+const FINISH_AT_EXIT_MAX: Duration = Duration::from_secs(60);
+
 #[pyclass(frozen)]
 pub struct Job {
-    driver: Mutex<Driver>,
+    driver: Unforked<Arc<Mutex<Driver>>>,
     monitor: Monitor,
+    claim: Option<Claim>,
 }
 
 struct Driver {
@@ -46,12 +53,57 @@ impl Job {
         let pipe = std::env::var_os("STENCIL_LOG_PIPE");
         let records = pipe.and_then(|path| std::fs::File::options().write(true).open(path).ok());
         let bar = Some(deaf_to_interrupt(|| bar::follow(name, monitor.clone(), records)));
-        Self { driver: Mutex::new(Driver { job, checksum: None, bar }), monitor }
+        let claim = job.claim().cloned();
+        let driver = Unforked::new(Arc::new(Mutex::new(Driver { job, checksum: None, bar })));
+        Self { driver, monitor, claim }
+    }
+
+    /// What this driver had on its cluster, even if it has left the job since.
+    pub fn claim(&self) -> Option<Claim> {
+        self.claim.clone()
+    }
+
+    /// Finishes the job if this process exits with 0, and otherwise fails it. `afterwards` is told
+    /// whether it has finished. The job must have nothing left to do.
+    pub fn end_at_exit(&self, afterwards: impl FnOnce(bool) + Send + 'static) -> PyResult<()> {
+        let driver = self.own()?.clone();
+        on_exit(move |code| {
+            let Ok(mut driver) = driver.try_lock() else { return };
+            let Driver { job, bar, .. } = &mut *driver;
+            let began = Instant::now();
+            job.set_interrupt(Arc::new(move || began.elapsed() > FINISH_AT_EXIT_MAX));
+            let error = if code == 0 { job.finish().err() } else { None };
+            match &error {
+                None if code == 0 => job.detach(),
+                None => job.fail(format!("SystemExit: {code}")),
+                Some(client::Error::Interrupted) => job.detach(),
+                Some(error) => job.fail(error.to_string()),
+            }
+            *bar = None;
+            afterwards(code == 0 && error.is_none());
+            let (exit, text) = match error {
+                None => return,
+                Some(client::Error::Interrupted) => (
+                    client::Exit::Unknown,
+                    "no controller has said that the job has finished; see `stencil jobs`".into(),
+                ),
+                Some(error) => (error.exit(), error.to_string()),
+            };
+            eprintln!("error: {text}");
+            exit_now(exit as i32);
+        });
+        Ok(())
+    }
+
+    fn own(&self) -> PyResult<&Arc<Mutex<Driver>>> {
+        let why = "the job belongs to the process that opened it, and this is a forked child; fetch \
+                   in that process, and hand the arrays to the child";
+        self.driver.get().ok_or_else(|| BadInput::new_err(why))
     }
 
     fn driver(&self) -> PyResult<MutexGuard<'_, Driver>> {
         let busy = |_| BadInput::new_err("the job is in the middle of a call; use one thread");
-        self.driver.try_lock().map_err(busy)
+        self.own()?.try_lock().map_err(busy)
     }
 
     fn call<T: Send>(

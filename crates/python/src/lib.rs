@@ -11,6 +11,7 @@ mod job;
 mod launch;
 mod memory;
 mod platform;
+mod process;
 mod written_pages;
 mod zarr;
 

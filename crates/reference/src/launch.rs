@@ -38,6 +38,7 @@ impl Reference {
         // such tasks.
         let is_python = matches!(spec.source, KernelSource::Python(_));
         let grain = match self.schedule {
+            _ if !self.has_threads => usize::MAX,
             Schedule::Sampled if !is_python => TASKS_PER_THREAD_MIN,
             Schedule::Concurrent => 1,
             _ => usize::MAX,

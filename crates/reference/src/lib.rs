@@ -8,11 +8,14 @@ mod launch;
 mod observe;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use stencil_model::*;
 
 pub use self::observe::{Observer, Saved, Schedule};
+
+/// The process that made the first job. A child that it forks inherits its pool, but no threads.
+static POOL_OWNER: OnceLock<u32> = OnceLock::new();
 
 /// A job's whole state, in one process.
 pub struct Reference {
@@ -25,6 +28,7 @@ pub struct Reference {
     values: Vec<Scalar>,
     iteration: Iteration,
     schedule: Schedule,
+    has_threads: bool,
     observer: Option<Box<dyn Observer>>,
 }
 
@@ -48,6 +52,7 @@ impl Reference {
             values: Vec::new(),
             iteration: Iteration(0),
             schedule: Schedule::default(),
+            has_threads: *POOL_OWNER.get_or_init(std::process::id) == std::process::id(),
             observer: None,
         }
     }

@@ -1,10 +1,14 @@
 """Ends the jobs that a script leaves open, as the end of a `with` block would."""
 
 import atexit
+import dis
 import os
 import sys
+import threading
+import traceback
 from contextlib import AbstractContextManager
-from typing import Any
+from types import FrameType
+from typing import Any, NoReturn
 
 from stencil.errors import Error
 
@@ -12,16 +16,50 @@ Job = AbstractContextManager[Any]
 
 _opened_by: dict[Job, int] = {}
 """The id of the process that opened each job, since a forked child must not end it."""
+_script: FrameType | None = None
+"""The main thread's outermost frame, which shows afterwards whether the script ran to its end."""
+_plain_exit = sys.exit
+_last_exit: tuple[Any, list[tuple[FrameType, int]]] | None = None
+"""What `sys.exit` was last given, and the frames that led to it, each with its instruction."""
+
+
+class UnknownExit(BaseException):
+    """Stands for a `SystemExit` whose code is not known yet. Python tells exit handlers none."""
 
 
 def add(job: Job) -> None:
     """Notes that `job` is open."""
+    global _script
     _opened_by[job] = os.getpid()
+    frames = _stack(sys._current_frames().get(threading.main_thread().ident or 0))
+    _script = frames[-1] if frames else None
+    if sys.exit is _plain_exit:
+        sys.exit = _noted_exit
+
+
+def restore_exit() -> None:
+    """Stops noting the codes that `sys.exit` is given, which a `with` block sees for itself."""
+    global _last_exit
+    if sys.exit is _noted_exit:
+        sys.exit, _last_exit = _plain_exit, None
+
+
+def _noted_exit(status: Any = None, /) -> NoReturn:
+    global _last_exit
+    if threading.current_thread() is threading.main_thread():
+        _last_exit = status, [(frame, frame.f_lasti) for frame in _stack(sys._getframe(1))]
+    _plain_exit(status)
+
+
+def _stack(frame: FrameType | None) -> list[FrameType]:
+    return [each for each, _ in traceback.walk_stack(frame)] if frame else []
 
 
 def discard(job: Job) -> None:
     """Notes that `job` has ended."""
     _opened_by.pop(job, None)
+    if not _opened_by:
+        restore_exit()
 
 
 def end_all(error: BaseException | None) -> None:
@@ -34,10 +72,21 @@ def end_all(error: BaseException | None) -> None:
             raise
 
 
+def _what_ended_the_script() -> BaseException | None:
+    if (raised := getattr(sys, "last_value", None)) is not None or _script is None:
+        return raised
+    if dis.opname[_script.f_code.co_code[_script.f_lasti]].startswith("RETURN_"):
+        return None
+    # If a frame has moved on since, it may have caught that exit and raised another.
+    if _last_exit and all(frame.f_lasti == at for frame, at in _last_exit[1]):
+        return SystemExit(_last_exit[0])
+    return UnknownExit()
+
+
 @atexit.register
 def _end_at_exit() -> None:
     try:
-        end_all(getattr(sys, "last_value", None))
+        end_all(_what_ended_the_script())
     except (Error, KeyboardInterrupt) as error:
         print(f"error: {error}", file=sys.stderr, flush=True)
         sys.stdout.flush()

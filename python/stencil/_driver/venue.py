@@ -13,6 +13,8 @@ from typing import Any
 from stencil import _native
 from stencil.errors import Refused
 
+_NAMER = "STENCIL_JOB_NAMER"
+"""Holds the id of the process that has used the command line's name, and that name."""
 _named = itertools.count(1)
 recorder: Callable[[Any], Any] | None = None
 """Makes the recorder of each job, in a run of `stencil run --check`."""
@@ -21,10 +23,25 @@ recorder: Callable[[Any], Any] | None = None
 def job_name(asked: str | None) -> str:
     """The command line's name, else the script's, else one that no other job has."""
     if given := os.environ.get("STENCIL_JOB"):
+        if not _claim_name(given):
+            return f"{given}-{asked or secrets.token_hex(3)}"
         nth = next(_named)
         return given if nth == 1 else f"{given}-{nth}"
     script = re.sub(r"\W+", "-", Path(sys.argv[0]).stem, flags=re.ASCII).strip("-_")[:40]
     return asked or f"{script or 'python'}-{secrets.token_hex(3)}"
+
+
+def _claim_name(given: str) -> bool:
+    """Only one of a script's processes may count from `given`, or their jobs' names would clash."""
+    process, _, name = os.environ.get(_NAMER, "").partition(":")
+    if name == given:
+        return process == str(os.getpid())
+    # The members of a pool start together, so none of them sees what another has claimed.
+    pools = sys.modules.get("multiprocessing")
+    if pools and getattr(pools.current_process(), "_identity", ()) not in ((), (1,)):
+        return False
+    os.environ[_NAMER] = f"{os.getpid()}:{given}"
+    return True
 
 
 def cluster(folder: str | os.PathLike[str] | None, reference: bool) -> _native.Cluster | None:
@@ -49,8 +66,20 @@ def export(
 
 def export_if_temporary(cluster: _native.Cluster, name: str) -> None:
     """Exports a failed job's checkpoint, if it has one that would vanish with its cluster."""
+    if (folder := cluster.temporary_folder()) is not None:
+        rescue(folder, name)
+
+
+def rescue_command(cluster: _native.Cluster, name: str) -> list[str]:
+    """A command that does the same, or else no words."""
     if (folder := cluster.temporary_folder()) is None:
-        return
+        return []
+    code = f"import sys, {__name__} as venue; venue.rescue(*sys.argv[1:])"
+    return [sys.executable, "-P", "-c", code, os.fspath(folder), name]
+
+
+def rescue(folder: str | os.PathLike[str], name: str) -> None:
+    """Exports a failed job from the temporary cluster in `folder`, and says how to go on."""
     to = f"{name}.restart"
     done = export(folder, name, to)
     # A job that has no checkpoint is refused.

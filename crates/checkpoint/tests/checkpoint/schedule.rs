@@ -21,6 +21,7 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
         debug_folder: None,
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,
+        is_rerun: false,
     }
 }
 

@@ -12,8 +12,8 @@ use crate::{Context, Error, Exit, Result};
 
 #[derive(clap::Args)]
 pub(crate) struct KeyArg {
-    /// Any text. However often a request is repeated under one key, it is applied once
-    #[arg(long, value_name = "KEY")]
+    /// Any text that no other request has used. However often the request is repeated under it, it is applied once
+    #[arg(long, value_name = "KEY", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     key: Option<String>,
 }
 

@@ -64,7 +64,7 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
         false => python.args(["-P", "-m", "stencil._driver.run"]),
     };
     python.arg(&args.script).args(&args.args);
-    python.envs(args.name.map(|name| ("STENCIL_JOB", name)));
+    python.envs(args.name.map(|name| ("STENCIL_JOB", name))).env_remove("STENCIL_JOB_NAMER");
     python.envs(args.debug.prepare()?.map(|folder| ("STENCIL_DEBUG_FOLDER", folder)));
     python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));
     python

@@ -1,5 +1,8 @@
 //! The keys that make requests safe to repeat.
 
+use rand::RngExt;
+use rand::rand_core::UnwrapErr;
+use rand::rngs::SysRng;
 use stencil_protocol::client::RetryKey;
 
 /// The key under which a request is applied at most once.
@@ -18,7 +21,8 @@ pub enum Key {
 impl Key {
     pub(super) fn resolve(self) -> RetryKey {
         match self {
-            Self::Fresh => RetryKey(rand::random()),
+            // The thread's generator would give the same keys in every child that this process forks.
+            Self::Fresh => RetryKey(UnwrapErr(SysRng).random()),
             Self::First(key) | Self::Again(key) => key,
         }
     }

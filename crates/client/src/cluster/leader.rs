@@ -132,7 +132,7 @@ impl Controllers {
             }
         }
         drop(attempts);
-        Err(search.tally.into_inner().verdict(retry_key(&search.request), &dialled))
+        Err(search.tally.into_inner().verdict(search.request.key(), &dialled))
     }
 }
 
@@ -216,20 +216,5 @@ impl Tally {
                 Error::Unreachable(doubt.or(why).unwrap_or("time ran out".into()))
             }
         }
-    }
-}
-
-/// The key of a request that changes something.
-fn retry_key(request: &Request) -> Option<RetryKey> {
-    use Request::*;
-    match request {
-        Open(key, ..)
-        | Submit { key, .. }
-        | Cancel(key, ..)
-        | Move { key, .. }
-        | Drain { key, .. } => Some(*key),
-        Export { key, .. } | Resume { key, .. } | Retry(key, ..) => Some(*key),
-        Status | Events { .. } | Why(_) | Logs(..) | ReplaceController(..) => None,
-        StatusSnapshot(..) | Trace { .. } | CannotReach { .. } => None,
     }
 }

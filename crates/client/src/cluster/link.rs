@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use stencil_net::{Connection, Receiver, Sender};
-use stencil_protocol::client::{FromDriver, Refusal, Reply, Request, ToDriver};
-use stencil_protocol::{JobId, Timeouts};
+use stencil_protocol::Timeouts;
+use stencil_protocol::client::{Claim, FromDriver, Refusal, Reply, Request, ToDriver};
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 
@@ -52,12 +52,11 @@ impl Link {
         self.due.notify_one();
     }
 
-    /// Serves the session until it ends. Repeating `open` reconnects to `job`.
+    /// Serves the session until it ends.
     pub async fn run(
         self: Arc<Self>,
         controllers: Arc<Controllers>,
-        open: Request,
-        job: JobId,
+        claim: Claim,
         timeouts: Timeouts,
         mut connection: Connection,
     ) {
@@ -74,7 +73,7 @@ impl Link {
             if self.session.lock().end().is_some() {
                 return;
             }
-            match self.reconnect(&controllers, &open, job).await {
+            match self.reconnect(&controllers, &claim).await {
                 Ok((next, timeouts)) => {
                     (connection, overdue) = (next, Duration::from_millis(timeouts.overdue_ms()));
                 }
@@ -145,12 +144,11 @@ impl Link {
     async fn reconnect(
         &self,
         controllers: &Controllers,
-        open: &Request,
-        job: JobId,
+        claim: &Claim,
     ) -> Result<(Connection, Timeouts), End> {
-        let mut timeout = Some(LEADERLESS_NOTICE);
+        let (mut timeout, job) = (Some(LEADERLESS_NOTICE), claim.job);
         loop {
-            match controllers.ask(open.clone(), true, timeout).await {
+            match controllers.ask(Request::Reconnect(claim.clone()), false, timeout).await {
                 Ok((Reply::Opened(opened), connection)) if opened.job == job => {
                     if timeout.is_none() {
                         self.monitor.notify("a controller leads again".into());
@@ -159,7 +157,9 @@ impl Link {
                     return Ok((connection, opened.timeouts));
                 }
                 Ok((reply, _)) => return Err(End::Broken(format!("job {job} became {reply:?}"))),
-                Err(Error::Refused(refusal)) => return Err(End::Refused(refusal)),
+                Err(Error::Refused(refusal)) if !matches!(refusal, Refusal::NotLeader(_)) => {
+                    return Err(End::Refused(refusal));
+                }
                 Err(_) if timeout.take().is_some() => self.monitor.notify(
                     "no controller leads or can be reached; the job goes on when one does".into(),
                 ),

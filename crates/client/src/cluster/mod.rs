@@ -19,7 +19,7 @@ use stencil_model::Failure;
 use stencil_net::{Access, Role};
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{
-    Exporting, JobSpec, Moves, Origin, Outcome, Refusal, Reply, Request, RetryKey,
+    Claim, Exporting, JobSpec, Moves, Origin, Outcome, Refusal, Reply, Request, RetryKey,
 };
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{Event, EventKind, JobState, Printed};
@@ -96,11 +96,12 @@ impl Cluster {
 
     /// Becomes the driver of a new job, or takes over the live one of that name. See [`job_spec`].
     pub fn open(&self, spec: JobSpec) -> Result<Job> {
-        let expected = spec.iterations;
-        let request = Request::Open(Key::Fresh.resolve(), spec::with_environment(spec));
-        let (reply, connection) = self.ask_first(request.clone())?;
+        let (expected, driver, name) = (spec.iterations, Key::Fresh.resolve(), spec.name.clone());
+        let (reply, connection) =
+            self.ask_first(Request::Open(driver, spec::with_environment(spec)))?;
         let Reply::Opened(opened) = reply else { return Err(unexpected(&reply)) };
-        let job = Job::over(Box::new(Remote::start(self, request, opened, connection)));
+        let claim = Claim { job: opened.job, driver, name };
+        let job = Job::over(Box::new(Remote::start(self, claim, opened, connection)));
         job.monitor().expect(expected);
         Ok(job)
     }
@@ -113,6 +114,11 @@ impl Cluster {
     /// Ends the job `name`.
     pub fn cancel(&self, name: &str, key: Key) -> Result<()> {
         self.apply(key, |key| Request::Cancel(key, name.to_owned()))
+    }
+
+    /// Ends the job of [`Job::claim`], unless it has ended or another driver has taken it over.
+    pub fn cancel_own(&self, claim: Claim) -> Result<()> {
+        self.apply(Key::Fresh, |key| Request::CancelOwn(key, claim))
     }
 
     /// Takes up the failed job `name` again from its last checkpoint. Its driver must be run again.

@@ -6,9 +6,9 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_net::Connection;
-use stencil_protocol::client::{Opened, Outcome, Past, Refusal, Request};
+use stencil_protocol::Incarnation;
+use stencil_protocol::client::{Claim, Opened, Outcome, Past, Refusal};
 use stencil_protocol::status::Traffic;
-use stencil_protocol::{Incarnation, JobId};
 
 use super::Cluster;
 use super::background::Running;
@@ -24,8 +24,7 @@ const REFILL: u64 = 16 * BATCH;
 const FAREWELL: Duration = Duration::from_secs(5);
 
 pub(super) struct Remote {
-    name: String,
-    job: JobId,
+    claim: Claim,
     incarnation: Incarnation,
     link: Arc<Link>,
     builtins: Option<Vec<String>>,
@@ -36,22 +35,19 @@ pub(super) struct Remote {
 }
 
 impl Remote {
-    /// Drives the job that `open` has `opened` over `connection`.
-    pub fn start(cluster: &Cluster, open: Request, opened: Opened, connection: Connection) -> Self {
-        let Request::Open(_, spec) = &open else { unreachable!("only Open opens a job") };
-        let (name, link) = (spec.name.clone(), Arc::new(Link::default()));
+    /// Drives the job that has been `opened` over `connection`.
+    pub fn start(cluster: &Cluster, claim: Claim, opened: Opened, connection: Connection) -> Self {
+        let link = Arc::new(Link::default());
         link.session.lock().set_memory_limit(stencil_forensics::cgroup::memory_limit());
         link.session.lock().on_opened(opened.past);
         let run = link.clone().run(
             cluster.controllers.clone(),
-            open,
-            opened.job,
+            claim.clone(),
             opened.timeouts,
             connection,
         );
         Self {
-            name,
-            job: opened.job,
+            claim,
             incarnation: opened.incarnation,
             link,
             builtins: opened.builtins,
@@ -84,7 +80,7 @@ impl Remote {
 
     fn error(&self, end: &End) -> Error {
         match end.clone() {
-            End::Job(Outcome::Finished) => Refusal::Ended(self.name.clone()).into(),
+            End::Job(Outcome::Finished) => Refusal::Ended(self.claim.name.clone()).into(),
             End::Job(Outcome::Failed(failure)) => failure.into(),
             End::Job(Outcome::Cancelled) => Error::Cancelled,
             End::Refused(refusal) => refusal.into(),
@@ -171,8 +167,8 @@ impl Backend for Remote {
         Some(self.incarnation)
     }
 
-    fn job_id(&self) -> Option<JobId> {
-        Some(self.job)
+    fn claim(&self) -> Option<&Claim> {
+        Some(&self.claim)
     }
 
     fn past(&self) -> Arc<Past> {

@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stencil_model::{CodeHash, Iteration, KernelLoader, Statement, Structure};
+use stencil_protocol::client::Claim;
 use stencil_protocol::status::Traffic;
 use stencil_protocol::{Incarnation, JobId};
 
@@ -114,7 +115,12 @@ impl Job {
     /// The job's id in its cluster, the same for a driver that is run again. `None` in the reference
     /// run, and once the driver has left.
     pub fn id(&self) -> Option<JobId> {
-        self.backend.as_ref()?.job_id()
+        self.claim().map(|claim| claim.job)
+    }
+
+    /// What [`Cluster::cancel_own`](crate::Cluster::cancel_own) takes. `None` whenever [`Self::id`] is.
+    pub fn claim(&self) -> Option<&Claim> {
+        self.backend.as_ref()?.claim()
     }
 
     /// A random number that tells the job from any other, even where a cluster's folders were

@@ -14,6 +14,7 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
         Open(_, spec) | Submit { spec, .. } => (&spec.name, ""),
         Resume { spec, origin, .. } => (&spec.name, &origin.folder),
         Move { name, moves: Moves::Named(_, Some(to)), .. } => (name, &to.machine.0),
+        Reconnect(claim) | CancelOwn(_, claim) => (&claim.name, ""),
         Export { name, folder, .. } => (name, folder),
         Drain { machine, .. } => (&machine.0, ""),
         Cancel(_, name) | Retry(_, name) | Move { name, .. } => (name, ""),

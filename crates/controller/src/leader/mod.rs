@@ -152,6 +152,9 @@ impl Leader {
             self.registry.node_conns().for_each(|conn| self.out.tell_node(conn, ToNode::Heartbeat));
             self.reconcile_stores(state);
             self.jobs.forget_ended(state);
+            for job in state.ended.iter().filter(|job| job.drivers.is_held) {
+                self.jobs.touch(job.id).driver.review_hold(job, &self.registry, now, &mut self.out);
+            }
         }
         if now.ms >= self.next_review_ms {
             self.next_review_ms = now.ms + TICK_MS / 2;

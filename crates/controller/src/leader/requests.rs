@@ -77,7 +77,8 @@ impl Requests {
             {
                 return drop(self.deferred.insert(conn, request));
             }
-            let proposal = out.propose(Op::Ask(key, Box::new(ask.unwrap_or_else(Ask::Refuse))));
+            let ask = Box::new(ask.unwrap_or_else(Ask::Refuse));
+            let proposal = out.propose(Op::Ask(key, request.digest(), ask));
             if is_drain {
                 self.drain = proposal;
             }

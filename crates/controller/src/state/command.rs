@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Copysets;
 use stencil_model::{Failure, Iteration, Place, Scalar, Statement, StatementId, ValueId};
 use stencil_placement::Rearrangement;
-use stencil_protocol::client::{Fetch, Refusal, Request, RetryKey};
+use stencil_protocol::client::{Fetch, Refusal, Request, RequestDigest, RetryKey};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
 
@@ -32,7 +32,7 @@ pub enum Op {
     /// The cluster was founded anew from one log, which may lack the last commits.
     Recovered,
     /// A client's request, applied once for each key.
-    Ask(RetryKey, Box<Ask>),
+    Ask(RetryKey, RequestDigest, Box<Ask>),
     /// Keep work off a machine.
     Quarantine(MachineName, Quarantine),
     /// End a quarantine.
@@ -43,6 +43,8 @@ pub enum Op {
     Attempt { job: JobId, attempt: Attempt, op: AttemptOp },
     /// A submitted driver has exited after issuing its job's last statement. The job may have ended.
     ScriptEnded { job: JobId, end: status::ScriptState },
+    /// The driver of this finished job is gone, so its record can be deleted and the job forgotten.
+    Release(JobId),
     /// Of an encoded op of this size, too large for one entry: the bytes from this offset.
     Part { size: usize, offset: usize, bytes: Bytes },
 }
@@ -95,6 +97,8 @@ pub enum JobOp {
     Wake,
     /// End the job.
     Fail(Failure),
+    /// End the job because of its driver, unless another has opened it since the one with this key.
+    DriverFailed { key: Option<RetryKey>, why: String },
     /// A worker ended in this way while it ran these tasks.
     Crashed(Vec<Place>, String),
     /// Keep the job off this machine. It fails in this way if that leaves no machine.

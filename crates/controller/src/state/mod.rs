@@ -27,8 +27,10 @@ use stencil_checkpoint::Owner;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::{JobId, MachineName, WorkerName};
 
-/// How many ended jobs are remembered.
+/// How many ended jobs are remembered, besides those that are shelved or held for their drivers.
 const ENDED_MAX: usize = 128;
+/// How many are remembered with those. A job stays held for as long as its script's machine is away.
+const HELD_MAX: usize = 4096;
 
 /// Everything that the controllers agree on. Cloning it shares the bulky parts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,7 +63,7 @@ impl State {
                 self.live.values_mut().for_each(|j| j.note(EventKind::LeaderChanged { term }, cx));
             }
             Op::Recovered => self.recover(cx),
-            Op::Ask(key, ask) => self.ask(key, *ask, cx),
+            Op::Ask(key, digest, ask) => self.ask(key, digest, *ask, cx),
             Op::Quarantine(machine, quarantine) => {
                 self.excluded.entry(machine).or_insert(Exclusion::Quarantined(quarantine));
             }
@@ -75,6 +77,11 @@ impl State {
                     .or(ended)
                     .into_iter()
                     .for_each(|job| job.end_script(end.clone()));
+            }
+            Op::Release(id) => {
+                let ended = self.ended.iter_mut().find(|job| job.id == id);
+                ended.into_iter().for_each(|job| Arc::make_mut(job).release_driver());
+                self.forget_ended();
             }
             Op::Readmit { .. } => {}
             Op::Part { size: total, offset, bytes } => {
@@ -189,11 +196,19 @@ impl State {
         if job.outcome().is_some()
             && let Some(job) = self.live.remove(&id)
         {
-            if self.ended.len() == ENDED_MAX {
-                self.ended.pop_front();
-            }
             self.shelve(&job, cx);
             self.ended.push_back(Arc::new(job.retire(cx)));
+            self.forget_ended();
         }
+    }
+
+    /// Forgets the jobs that ended long ago, unless they are still needed.
+    fn forget_ended(&mut self) {
+        let mut newer = self.ended.len();
+        self.ended.retain(|job| {
+            newer -= 1;
+            newer < if job.drivers.is_held { HELD_MAX } else { ENDED_MAX }
+                || self.shelf.iter().any(|shelved| shelved.id == job.id)
+        });
     }
 }

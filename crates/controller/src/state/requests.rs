@@ -4,7 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use stencil_protocol::JobId;
-use stencil_protocol::client::{JobSpec, Origin, Outcome, Refusal, Request, RetryKey};
+use stencil_protocol::client::{
+    Claim, JobSpec, Origin, Outcome, Refusal, Request, RequestDigest, RetryKey,
+};
 
 use super::{Answer, Applying, Ask, Effect, Exclusion, Job, State};
 
@@ -13,10 +15,17 @@ const NAME_BYTES_MAX: usize = 200;
 
 impl State {
     /// How the request with this key was answered, if it was.
-    pub(crate) fn answer(&self, key: RetryKey) -> Option<Answer> {
-        // A driver may reconnect long after the table has forgotten its key.
-        let driven = || self.jobs().find(|job| job.is_driven_by(key));
-        self.keys.get(key).cloned().or_else(|| driven().map(|job| Answer::Opened(job.id)))
+    pub(crate) fn answer(&self, key: RetryKey, digest: RequestDigest) -> Option<Answer> {
+        self.keys.get(key, digest)
+    }
+
+    /// The job that a driver has opened, if it is still that driver's. It may have ended.
+    pub(crate) fn claimed(&self, claim: &Claim) -> Result<&Job, Refusal> {
+        match self.job(claim.job) {
+            Some(job) if job.is_driven_by(claim.driver) => Ok(job),
+            Some(_) => Err(Refusal::Replaced(claim.name.clone())),
+            None => Err(Refusal::Ended(claim.name.clone())),
+        }
     }
 
     /// The live job of this name.
@@ -28,11 +37,17 @@ impl State {
         }
     }
 
-    pub(super) fn ask(&mut self, key: RetryKey, ask: Ask, cx: &mut Applying) {
-        if self.answer(key).is_none()
+    pub(super) fn ask(
+        &mut self,
+        key: RetryKey,
+        digest: RequestDigest,
+        ask: Ask,
+        cx: &mut Applying,
+    ) {
+        if self.answer(key, digest).is_none()
             && let Some(answer) = self.judge(key, ask, cx).transpose()
         {
-            self.keys.insert(key, answer.unwrap_or_else(Answer::Refused));
+            self.keys.insert(key, digest, answer.unwrap_or_else(Answer::Refused));
         }
         cx.effects.push(Effect::Settled(key));
     }
@@ -80,6 +95,12 @@ impl State {
                 Err(_) if self.discard_shelved(&name, cx) => {}
                 Err(refusal) => return Err(refusal),
             },
+            Request::CancelOwn(_, claim) => {
+                if self.claimed(&claim)?.outcome().is_some() {
+                    return Err(Refusal::Ended(claim.name));
+                }
+                self.change_job(claim.job, cx, |job, cx| job.end(Outcome::Cancelled, cx));
+            }
             Request::Retry(_, name) => self.retry(name, cx)?,
             Request::Drain { machine, drained: true, .. } => {
                 drop(self.excluded.insert(machine, Exclusion::Drained))
@@ -134,6 +155,9 @@ impl State {
             let why =
                 format!("{LIVE_JOBS_MAX} jobs are live already; wait for some, or cancel them");
             return Err(Refusal::Invalid(why));
+        }
+        if job.spec.is_rerun && self.named(&job.spec.name).is_some() {
+            return Err(Refusal::Ended(job.spec.name.clone()));
         }
         let id = self.next_job;
         self.next_job = id.next();

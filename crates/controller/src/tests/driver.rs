@@ -11,6 +11,8 @@ pub struct Driver {
     pub conn: ConnId,
     key: RetryKey,
     spec: JobSpec,
+    /// Once it has opened its job.
+    pub claim: Option<Claim>,
     pub issued: Vec<Statement>,
     blocks: u64,
     pub progress: Progress,
@@ -36,6 +38,7 @@ impl Driver {
             conn: ConnId(0),
             key: RetryKey(world.fresh().into()),
             spec,
+            claim: None,
             issued: fixtures::preamble(rows, 4),
             blocks: 0,
             progress: Progress::default(),
@@ -53,10 +56,12 @@ impl Driver {
     }
 
     pub fn connect(&mut self, world: &mut World) {
-        self.conn = world.send(Request::Open(self.key, self.spec.clone()));
+        let open = || Request::Open(self.key, self.spec.clone());
+        self.conn = world.send(self.claim.clone().map_or_else(open, Request::Reconnect));
         match world.reply(self.conn) {
             // A real driver catches up by itself, and hears only of the values after those.
-            Some(Reply::Opened(Opened { past, .. })) => {
+            Some(Reply::Opened(Opened { job, past, .. })) => {
+                self.claim = Some(Claim { job, driver: self.key, name: self.spec.name.clone() });
                 self.progress.accepted = self.progress.accepted.max(past.logged);
                 self.values = self.values.max(past.end.value.0);
             }

@@ -5,22 +5,37 @@ mod commits;
 mod confirmation;
 mod driver;
 mod faults;
+mod forgetting;
 pub mod fuzzing;
 mod hostile;
 mod jobs;
 mod lifecycle;
 mod machine;
 mod new_leader;
+mod ownership;
 mod patches;
 mod stalls;
 mod statements;
 mod world;
 
 use driver::Driver;
-use stencil_protocol::client::JobSpec;
+use stencil_protocol::JobId;
+use stencil_protocol::client::{JobSpec, Request};
 use world::World;
 
 use stencil_fixtures::{self as fixtures, spec};
+
+/// Submits a job called `job`, and opens it as the driver that the cluster has started.
+fn submitted(machines: usize) -> (World, Driver) {
+    let mut world = World::new(machines);
+    let spec = JobSpec { driver_grace_ms: None, ..spec("job") };
+    let driver = Default::default();
+    world.order(|key| Request::Submit { key, spec: spec.clone(), driver }).unwrap();
+    world.run(1000);
+    let submission = Some((JobId(0), fixtures::machine_name(0)));
+    let driver = Driver::open(&mut world, JobSpec { submission, ..spec }, 6);
+    (world, driver)
+}
 
 /// A job of 24 partitions called `job`, which checkpoints every second and has run for a while.
 fn running(machines: usize, change: impl FnOnce(&mut JobSpec)) -> (World, Driver) {

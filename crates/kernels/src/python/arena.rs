@@ -3,7 +3,8 @@
 //! Blocks come in powers of two, which wastes addresses but no pages, and needs no merging.
 #![allow(unsafe_code)]
 
-use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Once, OnceLock};
 
 use parking_lot::Mutex;
 use stencil_model::{Buffer, KernelError, SharedMemory};
@@ -16,13 +17,11 @@ const BLOCK_BYTES_MIN: usize = 64;
 /// A block this large gives its pages back when it is freed.
 const RETURNED_BYTES_MIN: usize = 64 << 10;
 
-static ARENA: LazyLock<Result<Arena, KernelError>> = LazyLock::new(|| {
-    let mapping = Mapping::create("stencil-arena", ARENA_BYTES).map_err(|error| {
-        format!("cannot map memory to share with Python ({error}); is `ulimit -v` set?")
-    })?;
-    let free = vec![Vec::new(); usize::BITS as usize];
-    Ok(Arena { mapping, space: Mutex::new(Space { used: 0, free }) })
-});
+/// A forked child shares the pages of its parent's arena, but not the list of those that are free,
+/// so each generation of processes makes an arena of its own.
+static ARENAS: [OnceLock<Result<Arena, KernelError>>; 16] = [const { OnceLock::new() }; 16];
+/// How many forks lie between this process and the one that made the first arena.
+static GENERATION: AtomicUsize = AtomicUsize::new(0);
 
 struct Arena {
     mapping: Mapping,
@@ -42,7 +41,13 @@ struct Block {
 }
 
 fn arena() -> Result<&'static Arena, KernelError> {
-    ARENA.as_ref().map_err(Clone::clone)
+    let own =
+        ARENAS.get(GENERATION.load(Relaxed)).ok_or("too many forks have led to this process")?;
+    own.get_or_init(Arena::new).as_ref().map_err(Clone::clone)
+}
+
+extern "C" fn on_forked() {
+    GENERATION.fetch_add(1, Relaxed);
 }
 
 /// Where a host can open the arena.
@@ -60,6 +65,17 @@ pub fn share(buffer: &Buffer) -> Result<usize, KernelError> {
 }
 
 impl Arena {
+    fn new() -> Result<Self, KernelError> {
+        static WATCH_FORKS: Once = Once::new();
+        // SAFETY: the handler only counts, which is safe in a child that has just been forked.
+        WATCH_FORKS.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(on_forked)) });
+        let mapping = Mapping::create("stencil-arena", ARENA_BYTES).map_err(|error| {
+            format!("cannot map memory to share with Python ({error}); is `ulimit -v` set?")
+        })?;
+        let free = vec![Vec::new(); usize::BITS as usize];
+        Ok(Self { mapping, space: Mutex::new(Space { used: 0, free }) })
+    }
+
     fn allocate(&'static self, len: usize) -> Option<Box<dyn SharedMemory>> {
         let len = len.max(BLOCK_BYTES_MIN).next_power_of_two();
         let mut space = self.space.lock();

@@ -6,8 +6,11 @@
 mod driver;
 mod spec;
 
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 use stencil_model::PartitionId;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::node::Driver;
 use crate::status::{ClusterStatus, Event, Printed};
@@ -41,12 +44,28 @@ impl std::str::FromStr for RetryKey {
     }
 }
 
+/// Tells whether a request is the one that its key was first used for. See [`Request::digest`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestDigest(u64);
+
+/// What a driver shows to act on the job that it has opened. A name would not do, since the job may
+/// have another driver by now, and the name another job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The job.
+    pub job: JobId,
+    /// The key with which the driver opened it.
+    pub driver: RetryKey,
+    /// The job's name, for refusals to quote.
+    pub name: String,
+}
+
 /// What a client asks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Request {
     /// Become the driver of the live job of this name, or else of a new one. The key is the
-    /// driver's identity: repeating it reconnects, and another key takes the job over.
+    /// driver's identity, so another key takes the job over.
     Open(RetryKey, JobSpec),
     /// Start a job whose driver the cluster runs. Answered by `Accepted`.
     Submit { key: RetryKey, spec: JobSpec, driver: Driver },
@@ -83,6 +102,10 @@ pub enum Request {
     /// Record the named job's tasks, on these workers or else on all. Answered by `Tracing`, and
     /// then by a `Traced` for each worker that lives to the window's end.
     Trace { name: String, window: Window, workers: Vec<WorkerName> },
+    /// Go on driving this job. Answered by `Opened`. It never makes a job, or takes one over.
+    Reconnect(Claim),
+    /// End this job, if it is live and still this driver's. Answered by `Accepted`.
+    CancelOwn(RetryKey, Claim),
 }
 
 impl Request {
@@ -94,8 +117,21 @@ impl Request {
             Move { key, .. } | Drain { key, .. } | Export { key, .. } | Resume { key, .. } => {
                 Some(key)
             }
+            CancelOwn(key, _) => Some(key),
             _ => None,
         }
+    }
+
+    /// A hash of what is asked. It leaves out which of a folder's exports was chosen, since a newer
+    /// one may appear before the request is repeated.
+    pub fn digest(&self) -> RequestDigest {
+        let encoded = match self {
+            Self::Resume { key: _, spec, origin } => {
+                postcard::to_stdvec(&("resume", spec, Path::new(&origin.folder).parent()))
+            }
+            request => postcard::to_stdvec(request),
+        };
+        RequestDigest(xxh3_64(&encoded.expect("every request can be encoded")))
     }
 }
 
@@ -163,4 +199,9 @@ pub enum Refusal {
     Replaced(String),
     #[error("{0}")]
     Invalid(String),
+    #[error(
+        "that key was used for another request, or for a submission whose files or options \
+         differed; give each request a key of its own"
+    )]
+    KeyTaken,
 }

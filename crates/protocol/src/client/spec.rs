@@ -67,6 +67,9 @@ pub struct JobSpec {
     /// For a driver that the cluster runs, the job that it was started for, and where. It can open
     /// no other job, and that one only while its machine is the job's host.
     pub submission: Option<(JobId, MachineName)>,
+    /// Whether the driver is run again after a kill. If the job has ended meanwhile, the driver is
+    /// refused, and does not begin a new job over the results of that one.
+    pub is_rerun: bool,
 }
 
 /// How a job ended.

@@ -143,7 +143,7 @@ impl World {
             }
             _ => {}
         }
-        if let Op::Ask(key, _) = command.op {
+        if let Op::Ask(key, ..) = command.op {
             let before = self.status().jobs;
             self.audit.observer.on_apply(command);
             let after = self.status().jobs;

@@ -7,7 +7,9 @@ use stencil_client::{End, Session};
 use stencil_model::{Statement, StatementId, Structure, ValueId};
 use stencil_programs::Call;
 use stencil_protocol::JobId;
-use stencil_protocol::client::{FromDriver, JobSpec, Outcome, Refusal, Reply, Request, ToDriver};
+use stencil_protocol::client::{
+    Claim, FromDriver, JobSpec, Outcome, Refusal, Reply, Request, ToDriver,
+};
 use stencil_protocol::node::{self, DriverEnd};
 
 use super::USERS;
@@ -201,6 +203,10 @@ impl Driver {
             other => return self.session.close(End::Broken(format!("it was told {other:?}"))),
         };
         let label = job_label(&self.name, opened.job);
+        if let Request::Open(driver, _) = self.asker.request {
+            let claim = Claim { job: opened.job, driver, name: self.name.clone() };
+            self.asker.request = Request::Reconnect(claim);
+        }
         if self.label.is_none() {
             let declared = opened.past.on_demand.on_demand_since(&Structure::default()).len();
             let calls = &world.jobs[&self.name].script.calls;

@@ -46,7 +46,7 @@ pub(crate) fn new_controller(host: Host, pid: Pid) -> Controller {
 
 pub(crate) fn kind_of(command: &Command) -> Entry {
     match &command.op {
-        Op::Ask(_, ask) if matches!(**ask, Ask::Move { .. }) => Entry::Patch,
+        Op::Ask(.., ask) if matches!(**ask, Ask::Move { .. }) => Entry::Patch,
         Op::Ask(..) => Entry::Request,
         Op::Attempt { op: AttemptOp::Patch(_), .. } => Entry::Patch,
         Op::Attempt { op: AttemptOp::Checkpoint { .. }, .. } => Entry::Checkpoint,
@@ -146,7 +146,7 @@ impl World {
         let id = |conn: ConnId| ConnectionId(conn.0);
         match action {
             Action::Propose(term, mut command) => {
-                if let Op::Ask(_, ask) = &mut command.op
+                if let Op::Ask(.., ask) = &mut command.op
                     && let Ask::Request(Request::Drain { drained, .. }) = &mut **ask
                 {
                     *drained |= self.now < self.forced_drains_at;

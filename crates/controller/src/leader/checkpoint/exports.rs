@@ -77,8 +77,7 @@ impl Exports {
             _ => None,
         });
         // A job can finish while its driver is still reading the record.
-        let ended = jobs.drivers().filter(|(_, id)| !state.live.contains_key(id));
-        let read = ended.filter_map(|(_, id)| state.job(id)).flat_map(|job| {
+        let read = state.ended.iter().filter(|job| job.keeps_record()).flat_map(|job| {
             (0..job.history.record.stored_pages())
                 .map(|number| job.checkpoints.manifest.page(number))
         });

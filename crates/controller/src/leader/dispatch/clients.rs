@@ -1,6 +1,6 @@
 //! Serves clients' requests, and takes what drivers say.
 
-use stencil_protocol::client::{FromDriver, Refusal, Reply, Request, RetryKey, ToDriver};
+use stencil_protocol::client::{Claim, FromDriver, Refusal, Reply, Request, RetryKey, ToDriver};
 
 use crate::leader::cluster::judge::judge;
 use crate::leader::observe::why::own_reason;
@@ -124,6 +124,7 @@ impl Leader {
                 self.jobs.touch(job.id);
                 None
             }
+            Request::Reconnect(claim) => return self.attach_driver(state, conn, &claim),
             Request::ReplaceController(..) => {
                 let why = "replacing a controller takes the file cluster.access".into();
                 return Err(Refusal::Invalid(why));
@@ -140,30 +141,29 @@ impl Leader {
         key: RetryKey,
         request: Request,
     ) -> Served {
-        match (state.answer(key), request) {
+        match (state.answer(key, request.digest()), request) {
             (None, request) => {
                 let judge = |request| judge(state, &self.registry, &self.jobs, request, self.now);
                 self.requests.propose(conn, key, request, judge, self.now, &mut self.out);
                 Ok(None)
             }
             (Some(Answer::Refused(refusal)), _) => Err(refusal),
-            (Some(Answer::Opened(id)), Request::Open(_, spec)) => match state.job(id) {
-                Some(job) if job.is_driven_by(key) => {
-                    self.requests.forget(conn);
-                    self.jobs.add_driver(conn, id);
-                    let led = self.jobs.touch(id);
-                    led.notices.repeat_all();
-                    led.driver.attach(job, conn, key, &self.registry, self.now, &mut self.out);
-                    Ok(None)
-                }
-                Some(_) => Err(Refusal::Replaced(spec.name)),
-                None => Err(Refusal::Ended(spec.name)),
-            },
-            (Some(Answer::Opened(_)), _) | (Some(Answer::Accepted), Request::Open(..)) => Err(
-                Refusal::Invalid("that key was used for another request; use a fresh one".into()),
-            ),
-            (Some(Answer::Accepted), _) => Ok(Some(Reply::Accepted)),
+            (Some(Answer::Opened(job)), Request::Open(driver, spec)) => {
+                self.attach_driver(state, conn, &Claim { job, driver, name: spec.name })
+            }
+            (Some(_), _) => Ok(Some(Reply::Accepted)),
         }
+    }
+
+    /// Makes this connection the driver's, if the job is still its own.
+    fn attach_driver(&mut self, state: &State, conn: ConnId, claim: &Claim) -> Served {
+        let job = state.claimed(claim)?;
+        self.requests.forget(conn);
+        self.jobs.add_driver(conn, job.id);
+        let led = self.jobs.touch(job.id);
+        led.notices.repeat_all();
+        led.driver.attach(job, conn, claim.driver, &self.registry, self.now, &mut self.out);
+        Ok(None)
     }
 }
 

@@ -112,7 +112,7 @@ impl Leader {
     /// Does what may wait for the leader's timer, such as checkpoints, recovery and balancing.
     pub(in crate::leader) fn review_job(&mut self, state: &State, job: &Job) {
         let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        led.hosting.review(state, job, &led.driver, &mut self.registry, now.ms, out);
+        led.hosting.review(state, job, &led.driver, &mut self.registry, now, out);
         let can_save =
             led.checkpoints.can_save(state, job) && !led.is_stalled() && job.waiting.is_empty();
         // Workers that hold the only copy of a partition are never released. A job may wait for

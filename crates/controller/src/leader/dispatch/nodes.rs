@@ -1,5 +1,6 @@
 //! Nodes' sessions: takes what they say, and has their stores rebuild and delete packs.
 
+use stencil_checkpoint::Owner;
 use stencil_protocol::client::Outcome;
 use stencil_protocol::node::{self, FromNode, Printer, ToNode};
 use stencil_protocol::{JobId, MachineName, WorkerName};
@@ -119,7 +120,12 @@ impl Leader {
             let (inventory, out) = (&mut self.inventory, &mut self.out);
             self.exports.poll(state, &self.jobs, inventory, &self.registry, self.now, out);
         }
-        let orders = self.inventory.reconcile(self.now.ms, |id| state.owner(id));
+        // Until then the inventory has not been told which pages of ended jobs to keep, either.
+        let is_told = self.now.has_heard_all();
+        let orders = self.inventory.reconcile(self.now.ms, |id| match state.owner(id) {
+            Owner::Ended if !is_told => Owner::Unknown,
+            owner => owner,
+        });
         self.registry.tell_nodes(&mut self.out, orders);
         let mut repaired = self.inventory.take_repaired();
         repaired.sort();

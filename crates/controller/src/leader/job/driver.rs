@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use stencil_checkpoint::Inventory;
-use stencil_model::{Failure, Iteration, Statement, StatementId, ValueId};
+use stencil_model::{Iteration, Statement, StatementId, ValueId};
 use stencil_protocol::client::*;
-use stencil_protocol::{PackId, encoded_len};
+use stencil_protocol::status::ScriptState;
+use stencil_protocol::{MachineName, PackId, encoded_len};
 
 use super::driver_absence::DriverAbsence;
 use super::fetch::Fetching;
@@ -30,8 +31,6 @@ const VALUES_PER_MESSAGE: usize = 1 << 16;
 pub struct Driver {
     session: Option<Session>,
     absence: DriverAbsence,
-    /// How many sessions have ended because another driver took the job over.
-    takeovers: u64,
     /// As the driver last said. It is only shown, so it is not logged.
     expected_iterations: Option<Iteration>,
 }
@@ -68,10 +67,6 @@ impl Driver {
 
     pub fn conn(&self) -> Option<ConnId> {
         self.session.as_ref().map(|session| session.conn)
-    }
-
-    pub fn takeovers(&self) -> u64 {
-        self.takeovers
     }
 
     /// The value for which the driver last said that it waits.
@@ -160,7 +155,8 @@ impl Driver {
             }
             FromDriver::Fail(why) => {
                 session.log_statements(job, out);
-                out.propose_for_job(job, JobOp::Fail(Failure::Driver(limits::shorten(why))));
+                let (key, why) = (Some(session.key), limits::shorten(why));
+                out.propose_for_job(job, JobOp::DriverFailed { key, why });
             }
             FromDriver::Heartbeat { expected } => self.expected_iterations = expected,
             FromDriver::Page { .. } | FromDriver::AskTraffic => {}
@@ -209,14 +205,13 @@ impl Driver {
         out: &mut Output,
     ) -> Option<&'static str> {
         let Session { reading, key, .. } = self.session.as_mut()?;
-        reading.take_if(|reading| reading.poll(job, inventory, registry, now, out));
-        let key = reading.as_ref()?.is_stuck(now).then_some(*key)?;
-        if job.outcome().is_some() {
-            // The pages of a job that has ended are deleted as soon as its driver is not connected.
+        if reading.is_some() && job.outcome() == Some(&Outcome::Finished) && !job.keeps_record() {
+            let key = *key;
             self.turn_away(key, Refusal::Ended(job.spec.name.clone()), out);
             return None;
         }
-        Some(
+        reading.take_if(|reading| reading.poll(job, inventory, registry, now, out));
+        reading.as_ref()?.is_stuck(now).then_some(
             "the driver waits for a part of the job's record that no connected machine has; bring back \
              the machines that are away. If their disks are lost, this job cannot be continued: resume \
              from an export that was made before, or start again",
@@ -249,6 +244,16 @@ impl Driver {
         if let Some(silence_ms) = self.absence.review(job, self.session.is_some(), now, out) {
             self.absence.suspend(state, job, silence_ms, can_save, may_release(), out);
         }
+    }
+
+    /// Releases a job that is held for its driver, once that has been gone for its grace period.
+    pub fn review_hold(&mut self, job: &Job, registry: &Registry, now: Clock, out: &mut Output) {
+        let may_run_on = |host: &MachineName| {
+            registry.node(host).is_none_or(|it| it.conn.is_none() || it.drivers.contains(&job.id))
+        };
+        let has_script = job.drivers.script == Some(ScriptState::Running)
+            && job.drivers.host.as_ref().is_some_and(may_run_on);
+        self.absence.review_hold(job, has_script || self.session.is_some(), now, out);
     }
 
     /// Tells the driver what is new: notices, values, progress and the job's end.
@@ -317,7 +322,6 @@ impl Driver {
         if let Some(key) =
             self.session.as_ref().map(|it| it.key).filter(|&it| !job.is_driven_by(it))
         {
-            self.takeovers += 1;
             self.turn_away(key, Refusal::Replaced(job.spec.name.clone()), out);
         }
     }

@@ -5,7 +5,7 @@ use stencil_protocol::client::DRIVER_GRACE_DEFAULT_MS;
 
 use crate::State;
 use crate::leader::{Clock, Output, Proposal};
-use crate::state::{Job, JobOp, Phase};
+use crate::state::{Job, JobOp, Op, Phase};
 
 /// Watches one job's driver. A driver that is frozen counts as gone, like one that has hung up.
 #[derive(Default)]
@@ -48,10 +48,8 @@ impl DriverAbsence {
         if job.drivers.key.is_none() || !out.is_applied(self.proposal) {
             return None;
         }
-        // However short the grace period, it outlasts a failover.
-        let grace_ms = job.spec.driver_grace_ms.unwrap_or(DRIVER_GRACE_DEFAULT_MS);
         let silence_ms = now.ms - *self.heard_ms.get_or_insert(now.ms);
-        if silence_ms < grace_ms.max(now.timeouts.failure_ms()) || job.history.finished {
+        if silence_ms < grace_ms(job, now) || job.history.finished {
             self.goal = None;
             if job.phase == Phase::Suspended && (is_connected || job.history.finished) {
                 self.proposal = out.propose_for_job(job, JobOp::Wake);
@@ -64,6 +62,17 @@ impl DriverAbsence {
         self.next_look_ms = now.ms + now.timeouts.heartbeat_ms();
         self.goal.get_or_insert(job.committed.statement);
         Some(silence_ms)
+    }
+
+    /// Releases a finished job once its driver has been gone for the grace period.
+    pub fn review_hold(&mut self, job: &Job, is_present: bool, now: Clock, out: &mut Output) {
+        if is_present {
+            self.on_heard(now.ms);
+        }
+        let silence_ms = now.ms - *self.heard_ms.get_or_insert(now.ms);
+        if silence_ms >= grace_ms(job, now) && out.is_applied(self.proposal) {
+            self.proposal = out.propose(Op::Release(job.id));
+        }
     }
 
     /// Suspends the job, unless that would lose work for no gain. `can_save` says whether a checkpoint
@@ -118,4 +127,9 @@ impl DriverAbsence {
             )
         })
     }
+}
+
+/// However short the job asks its grace period to be, that outlasts a failover.
+fn grace_ms(job: &Job, now: Clock) -> u64 {
+    job.spec.driver_grace_ms.unwrap_or(DRIVER_GRACE_DEFAULT_MS).max(now.timeouts.failure_ms())
 }

@@ -2,16 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_model::Failure;
 use stencil_protocol::MachineName;
-use stencil_protocol::client::Outcome;
+use stencil_protocol::client::{Outcome, RetryKey};
 use stencil_protocol::node::{DriverEnd, ToNode};
 use stencil_protocol::record::DIVERGED;
 use stencil_protocol::status::ScriptState;
 
 use super::Driver;
 use crate::State;
-use crate::leader::{Output, Proposal, Registry};
+use crate::leader::{Clock, Output, Proposal, Registry};
 use crate::state::{Job, JobOp, Op};
 
 /// A driver that crashes this often without adding a statement will go on crashing. Kills from
@@ -24,8 +23,8 @@ const RESTART_MS: u64 = 100;
 
 #[derive(Default)]
 pub struct Hosting {
-    /// The job's count of takeovers when the driver was last started. After another, its exit is no verdict.
-    takeovers: u64,
+    /// The key of the job's driver when this leader last started the submitted one.
+    started_after: Option<RetryKey>,
     proposal: Proposal,
     not_before_ms: u64,
     futile_runs: u32,
@@ -59,10 +58,10 @@ impl Hosting {
         job: &Job,
         driver: &Driver,
         registry: &mut Registry,
-        now_ms: u64,
+        now: Clock,
         out: &mut Output,
     ) {
-        let Some(submitted) = &job.drivers.submitted else { return };
+        let (Some(submitted), now_ms) = (&job.drivers.submitted, now.ms) else { return };
         if job.history.finished || now_ms < self.not_before_ms || !out.is_applied(self.proposal) {
             return;
         }
@@ -78,19 +77,19 @@ impl Hosting {
                 )
             });
             if let Some((machine, _)) = best {
-                (self.takeovers, self.must_move) = (driver.takeovers(), false);
+                self.must_move = false;
                 self.proposal = out.propose_for_job(job, JobOp::HostDriver(machine.clone()));
             }
             return;
         };
         // Someone has taken the job over by hand. It is theirs while they stay.
-        if self.takeovers != driver.takeovers() && driver.conn().is_some() {
+        if job.drivers.is_by_hand() && (driver.conn().is_some() || !now.has_heard_all()) {
             return;
         }
         if let Some((conn, drivers)) = registry.drivers_on(host)
             && drivers.insert(job.id)
         {
-            self.takeovers = driver.takeovers();
+            self.started_after = job.drivers.key;
             let start = ToNode::StartDriver {
                 job: job.id,
                 name: job.spec.name.clone(),
@@ -134,11 +133,15 @@ impl Hosting {
                 return;
             }
         }
+        // The end of a driver that has been replaced by hand is no verdict on the job.
+        let key = job.drivers.key;
+        let is_replaced =
+            job.drivers.is_by_hand() && (key != self.started_after || driver.conn().is_some());
         let why = match end {
-            DriverEnd::Exited(code, output) if self.takeovers == driver.takeovers() => {
+            DriverEnd::Exited(code, output) if !is_replaced => {
                 format!("it exited with code {code} before finishing the job\n{output}")
             }
-            DriverEnd::Crashed(how) if self.futile_runs >= FUTILE_RUNS_MAX => {
+            DriverEnd::Crashed(how) if !is_replaced && self.futile_runs >= FUTILE_RUNS_MAX => {
                 format!("it crashed {FUTILE_RUNS_MAX} times without getting further ({how})")
             }
             DriverEnd::NoRoom => {
@@ -148,8 +151,8 @@ impl Hosting {
             }
             _ => return,
         };
-        let failure = Failure::Driver(why.trim_end().into());
-        self.proposal = out.propose_for_job(job, JobOp::Fail(failure));
+        let why = why.trim_end().into();
+        self.proposal = out.propose_for_job(job, JobOp::DriverFailed { key, why });
     }
 
     /// The driver of a job that has finished is left to write its results.

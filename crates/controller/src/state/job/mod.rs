@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{Debugging, Failure};
 use stencil_placement::Placement;
 use stencil_protocol::client::{JobSpec, Outcome};
-use stencil_protocol::status::{EventKind, JobState, JobStatus, Traffic};
+use stencil_protocol::status::{EventKind, JobState, JobStatus, ScriptState, Traffic};
 use stencil_protocol::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -173,6 +173,10 @@ impl Job {
             JobOp::Wake if self.phase == Phase::Suspended => self.phase = Phase::Queued,
             JobOp::Wake => {}
             JobOp::Fail(failure) => self.fail(failure, cx),
+            JobOp::DriverFailed { key, why } if key == self.drivers.key => {
+                self.fail(Failure::Driver(why), cx)
+            }
+            JobOp::DriverFailed { .. } => {}
             JobOp::Crashed(places, how) => {
                 let failure = self.blame.on_crash(places, how, self.committed.iteration);
                 failure.into_iter().for_each(|failure| self.fail(failure, cx));
@@ -305,13 +309,14 @@ impl Job {
     pub(super) fn retire(mut self, cx: &mut Applying) -> Self {
         let (last_status, allocation) = (Some(Box::new(self.status())), self.allocation.retire());
         self.release_all(cx);
-        let keeps_record =
-            self.outcome() == Some(&Outcome::Finished) && self.is_driver_catching_up();
+        let has_finished = self.outcome() == Some(&Outcome::Finished);
+        let keeps_record = has_finished && self.is_driver_catching_up();
+        let has_script = has_finished && self.drivers.script == Some(ScriptState::Running);
         Self {
             incarnation: self.incarnation,
             started_ms: self.started_ms,
             phase: self.phase,
-            drivers: self.drivers.retire(),
+            drivers: self.drivers.retire(keeps_record || has_script),
             history: self.history.retire(keeps_record),
             committed: self.committed,
             events: self.events,
@@ -321,5 +326,11 @@ impl Job {
             last_status,
             ..Self::new(self.id, self.spec, cx)
         }
+    }
+
+    /// Drops what a job that has ended has kept for its driver.
+    pub(super) fn release_driver(&mut self) {
+        self.drivers = std::mem::take(&mut self.drivers).retire(false);
+        self.history = std::mem::take(&mut self.history).retire(false);
     }
 }

@@ -18,6 +18,11 @@ impl Job {
         self.drivers.inherited == Some(self.history.head.statement)
     }
 
+    /// Whether it has ended, and keeps its record for a driver that is still reading that.
+    pub fn keeps_record(&self) -> bool {
+        self.drivers.is_held && self.is_driver_catching_up()
+    }
+
     /// The first fetch whose withheld answer went with an earlier driver. The job must be rolled back
     /// if it has passed that fetch, and waits there until the present driver has stored the answer.
     pub fn lost_fetch(&self) -> Option<StatementId> {
@@ -83,6 +88,7 @@ impl Job {
                     .and(asked.debug_folder.clone())),
                 name: spec.name,
                 submission: None,
+                is_rerun: false,
             };
         }
         self.drivers.open(key, self.history.head.statement, is_submitted);

@@ -19,6 +19,9 @@ pub(crate) struct Drivers {
     pub host: Option<MachineName>,
     /// `None` unless the job's latest driver is the submitted one.
     pub script: Option<ScriptState>,
+    /// Whether the job has finished, and its driver may still need it: to read the record, or to be
+    /// left running until it has written its results.
+    pub is_held: bool,
 }
 
 impl Drivers {
@@ -29,6 +32,11 @@ impl Drivers {
     pub fn open(&mut self, key: RetryKey, logged: StatementId, is_submitted: bool) {
         (self.key, self.inherited) = (Some(key), Some(logged));
         self.script = is_submitted.then_some(ScriptState::Running);
+    }
+
+    /// Whether the job's latest driver is one that a user runs, and not the cluster.
+    pub fn is_by_hand(&self) -> bool {
+        self.key.is_some() && self.script.is_none()
     }
 
     pub fn move_to(&mut self, machine: MachineName) {
@@ -49,7 +57,7 @@ impl Drivers {
     }
 
     /// Drops the submitted files.
-    pub fn retire(self) -> Self {
-        Self { submitted: self.submitted.map(|_| Driver::default()), ..self }
+    pub fn retire(self, is_held: bool) -> Self {
+        Self { submitted: self.submitted.map(|_| Driver::default()), is_held, ..self }
     }
 }

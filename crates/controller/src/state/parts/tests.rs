@@ -96,7 +96,7 @@ fn a_script_has_a_state_only_while_the_submitted_driver_has_the_job() {
     drivers.move_to(host.clone());
     drivers.open(RetryKey(1), StatementId(3), true);
     drivers.end_script(ScriptState::Succeeded);
-    assert_eq!(drivers.clone().retire().script, Some(ScriptState::Succeeded));
+    assert_eq!(drivers.clone().retire(false).script, Some(ScriptState::Succeeded));
     drivers.open(RetryKey(2), StatementId(4), false);
     drivers.end_script(ScriptState::Succeeded);
     assert_eq!(drivers.script, None);

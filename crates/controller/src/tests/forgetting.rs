@@ -1,0 +1,83 @@
+//! A job that has ended is forgotten only once nobody needs it.
+
+use stencil_model::Statement;
+use stencil_protocol::client::{Exporting, FromDriver, Outcome, Refusal, Reply};
+use stencil_protocol::node::{DriverEnd, FromNode};
+use stencil_protocol::status::{JobState, ScriptState};
+
+use super::*;
+
+fn end_many_others(world: &mut World) {
+    for name in (0..130).map(|number| format!("other-{number}")) {
+        let driver = Default::default();
+        world.order(|key| Request::Submit { key, spec: spec(&name), driver }).unwrap();
+        world.order(|key| Request::Cancel(key, name)).unwrap();
+    }
+}
+
+fn remembered(world: &mut World) -> usize {
+    let Reply::Status(status) = world.ask(Request::Status) else { panic!() };
+    status.jobs.len()
+}
+
+#[test]
+fn a_failed_job_can_be_exported_for_as_long_as_its_checkpoint_is_kept() {
+    let (mut world, mut driver) = running(3, |_| ());
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+    end_many_others(&mut world);
+    let (name, folder) = ("job".into(), "/x".into());
+    world.order(|key| Request::Export { key, name, folder, how: Exporting::Once }).unwrap();
+    assert_eq!(remembered(&mut world), 129);
+}
+
+#[test]
+fn the_script_of_a_finished_job_is_left_to_write_its_results() {
+    let (mut world, mut driver) = submitted(3);
+    driver.finish(&mut world);
+    end_many_others(&mut world);
+    world.fail_over();
+    world.machines[0].is_up = false;
+    world.run(100_000);
+    world.machines[0].is_up = true;
+    world.run(100_000);
+    assert!(world.machines[0].drivers.remove(&JobId(0)));
+
+    world.node_says(0, FromNode::DriverEnded(JobId(0), DriverEnd::Exited(0, String::new())));
+    world.run(5000);
+    assert_eq!(world.job("job").script, Some(ScriptState::Succeeded));
+    world.run(60_000);
+    assert_eq!(remembered(&mut world), 128);
+}
+
+#[test]
+fn the_record_of_a_finished_job_is_kept_until_its_reader_has_been_gone_for_its_grace() {
+    let spec = JobSpec { record_page_bytes: 256, driver_grace_ms: None, ..spec("job") };
+    let mut world = World::new(3);
+    let mut first = Driver::open(&mut world, spec.clone(), 6);
+    for _ in 0..10 {
+        first.run(&mut world, 200);
+        world.run_store_requests();
+    }
+    world.stall_worker(1);
+    first.iterate(&mut world, 1);
+    first.issue(&mut world, vec![Statement::Finish]);
+    let mut second = Driver::open(&mut world, spec, 6);
+    world.machines[1].worker.is_instant = true;
+    world.run(2000);
+    assert_eq!(world.job("job").state, JobState::Ended(Outcome::Finished));
+    let pages = world.machines[0].packs.clone();
+    assert!(!pages.is_empty());
+
+    end_many_others(&mut world);
+    world.fail_over();
+    world.run(30_000);
+    assert_eq!(world.machines[0].packs, pages);
+    second.connect(&mut world);
+    assert_eq!(second.refusal, None);
+
+    world.fail_over();
+    world.run(65_000);
+    assert!(world.machines[0].packs.is_empty());
+    second.connect(&mut world);
+    assert_eq!(second.refusal, Some(Refusal::Ended("job".into())));
+}

@@ -1,0 +1,158 @@
+"""A driver acts only on the job that is its own, and ends it as its script has ended."""
+
+import os
+import signal
+import subprocess
+import sys
+import textwrap
+
+import pytest
+from support import PATIENCE_S, finish, run, start, state, wait_for
+
+PRELUDE = """
+import multiprocessing, os, sys, time
+from sys import exit as early_exit
+import stencil
+
+def add(u, rate):
+    u += rate
+
+def field(job, rate=1.0):
+    u = job.grid((256, 256), tiles=(2, 2)).field("u")
+    job.launch(add, stencil.write(u), rate)
+    return u
+"""
+
+
+@pytest.fixture
+def script(tmp_path):
+    def write(text):
+        (path := tmp_path / "model.py").write_text(PRELUDE + textwrap.dedent(text))
+        return path
+
+    return write
+
+
+def plain_python(*words, cluster, **options):
+    there = {**os.environ, **({"STENCIL_CLUSTER": str(cluster.folder)} if cluster else {})}
+    options |= {"env": there, "capture_output": True, "text": True, "timeout": PATIENCE_S}
+    return subprocess.run([sys.executable, *words], **options)
+
+
+def test_ctrl_c_in_a_replaced_driver_spares_the_job(script, cluster):
+    driver = script("""
+        with stencil.Job() as job:
+            u = field(job)
+            job.wait()
+            print("waiting", flush=True)
+            input()
+            print(u.fetch().mean())
+    """)
+    words, drivers = ("run", driver, "--cluster", cluster.folder, "--name", "twice"), []
+    for _ in range(2):
+        drivers.append(start(*words, stdin=subprocess.PIPE))
+        assert drivers[-1].stdout.readline() == "waiting\n"
+    old, new = drivers
+    wait_for(lambda: state(old.pid) == "S")
+    old.send_signal(signal.SIGINT)
+    assert "another driver has taken over" in finish(old, 130)[1]
+    print(file=new.stdin, flush=True)
+    assert finish(new)[0] == "1.0\n"
+
+
+@pytest.mark.parametrize("name", [[], ["--name", "ensemble"]], ids=["unnamed", "named"])
+def test_forked_drivers_have_a_job_each(script, where, name):
+    driver = script("""
+        def member(rate):
+            with stencil.Job(workers=1) as job:
+                u = field(job, rate)
+                job.wait()
+                if rate > 1:
+                    both_have_data.wait(100)
+                return float(u.fetch().mean())
+
+        context = multiprocessing.get_context("fork")
+        both_have_data, spin_up = context.Barrier(2), member(1.0)
+        with context.Pool(2) as pool:
+            print(spin_up, pool.map(member, [2.0, 100.0]))
+    """)
+    assert run("run", driver, *where, *name)[0] == "1.0 [2.0, 100.0]\n"
+
+
+def test_a_forked_reference_run_does_not_wait_for_its_parents_threads(script, tmp_path):
+    (tmp_path / "idle.c").write_text(
+        "#include <stencil.h>\nint idle(stencil_task *t) { return STENCIL_OK; }"
+    )
+    driver = script(f"""
+        idle = stencil.build({str(tmp_path / "idle.c")!r}).idle
+
+        def member():
+            with stencil.Job() as job:
+                job.graph(64)
+                job.launch(idle, job.array("a", 1))
+
+        member()
+        child = multiprocessing.get_context("fork").Process(target=member, daemon=True)
+        child.start()
+        child.join(60)
+        print(child.exitcode)
+    """)
+    assert run("run", driver, "--reference")[0] == "0\n"
+
+
+def test_a_forked_child_is_refused_its_parents_job_and_does_not_harm_it(script, where):
+    driver = script("""
+        with stencil.Job() as job:
+            u = field(job)
+            job.wait()
+            if os.fork() == 0:
+                __import__("signal").alarm(60)
+                try:
+                    u.fetch()
+                except stencil.BadInput as error:
+                    print(error)
+                sys.exit()
+            print(os.wait()[1], u.fetch().mean())
+    """)
+    refusal, answer = run("run", driver, *where)[0].splitlines()
+    assert "forked child" in refusal and answer == "0 1.0"
+
+
+EXITS = {
+    "sys.exit('the file is missing')": 1,
+    "raise SystemExit(7)": 7,
+    "early_exit(7)": 7,
+    "try: sys.exit(0)\nexcept SystemExit: exit(7)": 7,
+    "sys.exit(0)": 0,
+    "raise SystemExit(0)": 0,
+    "try: sys.exit(7)\nexcept SystemExit: pass": 0,
+}
+
+
+@pytest.mark.parametrize(("ending", "code"), EXITS.items())
+def test_a_job_without_a_block_ends_as_the_script_exits(script, cluster, tmp_path, ending, code):
+    text = f"job = stencil.Job()\njob.output('out', field(job)).write()\nprint(job.name)\n{ending}"
+    done = plain_python(script(text), cluster=cluster, cwd=tmp_path)
+    assert done.returncode == code, done.stderr
+    assert cluster.job(done.stdout.strip())["state"] == ("failed" if code else "finished")
+    assert code or (tmp_path / "out/u/c/0").exists()
+
+
+def test_an_exit_with_an_error_exports_the_work_of_a_temporary_cluster(script, tmp_path):
+    driver = script("""
+        os.environ["STENCIL_SHAPE"] = "1,3,1,1"
+        job = stencil.Job("sea", checkpoint_every=0.1)
+        u = field(job)
+        folder = job._cluster.temporary_folder()
+        jobs = f"{sys.executable} -m stencil jobs --json --cluster {folder}"
+        for _ in job.steps():
+            job.launch(add, stencil.write(u), 1.0)
+            if '"checkpoint":null' not in os.popen(jobs).read():
+                raise SystemExit(7)
+    """)
+    done = plain_python(driver, cluster=None, cwd=tmp_path)
+    assert done.returncode == 7 and [*tmp_path.glob("sea.restart/export-*")], done.stderr
+
+
+def test_an_empty_key_is_refused(cluster):
+    assert "--key" in cluster.run("cancel", "sea", "--key=", code=2)[1]
