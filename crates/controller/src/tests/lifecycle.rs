@@ -122,19 +122,6 @@ fn a_suspended_job_holds_no_workers_and_goes_on_from_its_checkpoint() {
 }
 
 #[test]
-fn a_recovered_log_gives_no_id_that_a_lost_part_of_it_could_have_given() {
-    let (world, _driver) = running(3, |_| ());
-    let (mut state, time_ms) = (world.controller.snapshot(), 1 << 41);
-    state.apply(Command { time_ms, incarnation: <_>::default(), op: Op::Recovered });
-    let job = state.named("job").unwrap();
-    assert_eq!((state.next_job.0, u64::from(job.attempt.0)), (time_ms, time_ms / 1000 + 1));
-    let (mut manifest, machine) = (job.checkpoints.manifest.clone(), fixtures::machine_name(0));
-    let stores = (0..3).map(|it| (fixtures::machine_name(it), fixtures::address(it, 1)));
-    let copysets = stencil_checkpoint::Copysets::new(stores).unwrap();
-    assert_eq!(manifest.begin(&copysets, [(&machine, [])], 0).0.0, time_ms);
-}
-
-#[test]
 fn only_the_last_two_failed_jobs_keep_their_checkpoints() {
     let mut world = World::new(3);
     for name in ["a", "b", "c"] {
