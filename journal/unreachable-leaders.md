@@ -48,9 +48,8 @@ then forks the cluster at the next restart. The survivor acts on the note once e
 founding any cluster. It draws a new lineage, so that old disks and old witness records no longer count.
 
 The surviving log may lack the last commits, and the rest of the cluster has acted on those. Nodes have seen later terms, workers have run
-later orders, and stores hold packs under ids that the log would give out again. So terms, job ids, checkpoint ids and attempts all jump to
-the wall clock, and every running job rolls back (`State::recover`). A fixed jump would
-give the same ids twice if the same backup were used twice.
+later orders, and stores hold packs under ids that the log would give out again. So terms jump, and every running job rolls back (`State::recover`).
+Job ids, checkpoint ids and attempts jump by a fixed amount and a random one. A fixed jump alone would give the same ids twice if the same backup
+were used twice, and a jump to the wall clock [failed when that was slow](bugs/scale-1-recovery-with-a-slow-clock.md).
 
-Pages of a driver's record are named by their offset, and cannot jump. If the surviving log was behind, stores may still hold later pages from the lost history. A driver that
-is run again unchanged writes the same ones. Recovery from a log that lags has no test on real processes yet.
+Pages of a driver's record are named by their offset, so those that the surviving log has yet to fill [get a new id](bugs/log-7-stale-pages.md).

@@ -14,15 +14,25 @@ use crate::copysets::Holder;
 /// For each field that was ever written, the checkpoint whose packs hold it.
 type Sources = BTreeMap<FieldId, CheckpointId>;
 
+/// Set in the ids under which pages are stored, and in no checkpoint's.
+const PAGES: u64 = 1 << 63;
+
 /// A job's saved checkpoint and the one in progress. It is part of the replicated state.
 ///
 /// A checkpoint writes only the fields marked since the one before, and inherits the rest. Ids only
 /// rise, and nothing is inherited except from the saved checkpoint. So a pack that the manifest has
 /// let go is never needed again, and even a deposed leader can safely order it deleted.
+///
+/// The log may have been put back to an older state, unnoticed, while the stores kept the packs of
+/// the history that it has lost. So ids begin at random, and each leader makes them
+/// [jump](Self::renew_ids).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     job: JobId,
     next: CheckpointId,
+    /// The latest checkpoint to begin. A lost history's packs stay until one with a higher id has,
+    /// since a job that cannot go on from this log may yet be given back the right one.
+    begun: Option<CheckpointId>,
     saved: Option<CheckpointId>,
     sources: Sources,
     /// The pending checkpoint, and the fields that it writes.
@@ -34,10 +44,15 @@ pub struct Manifest {
     /// Those that the pending checkpoint neither writes nor inherits for that reason.
     left_out: BTreeSet<FieldId>,
     cuts: BTreeMap<CheckpointId, Sharding>,
-    /// The pages of the job's record are packs under this id, which no checkpoint ever reaches.
-    /// Each has its page's number as its field, so that it can be let go by itself.
-    record: CheckpointId,
+    /// The pages of the job's record are packs too. Each has its page's number as its field, so that
+    /// it can be let go by itself. This gives their id, from each page on.
+    page_ids: BTreeMap<u64, CheckpointId>,
     skipped_pages: Range<u64>,
+}
+
+/// The place of a checkpoint's or a page's id in the one sequence from which both are taken.
+pub(crate) fn without_page_bit(id: CheckpointId) -> CheckpointId {
+    CheckpointId(id.0 & !PAGES)
 }
 
 /// How one checkpoint divided the partitions into shards.
@@ -63,16 +78,18 @@ impl Sharding {
 }
 
 impl Manifest {
-    /// A manifest with nothing saved. Checkpoint ids start at the time of the job's creation, so
-    /// that packs which outlived an earlier, wiped log can never pass for this job's.
-    pub fn new(job: JobId, created_ms: u64) -> Self {
-        let (next, record) = (CheckpointId(created_ms), CheckpointId(created_ms | 1 << 63));
-        Self { job, next, record, ..Self::default() }
+    /// A manifest with nothing saved, whose ids start at `first`. That should be random, so that
+    /// packs which outlived an earlier job with the same id can never pass for this one's.
+    pub fn new(job: JobId, first: u64) -> Self {
+        let mut manifest = Self { job, ..Self::default() };
+        manifest.renew_ids(first, 0);
+        manifest
     }
 
     /// What remains once the job has ended: the names of its record's pages.
     pub fn retire(self) -> Self {
-        Self { record: self.record, skipped_pages: self.skipped_pages, ..Self::new(self.job, 0) }
+        let Self { job, page_ids, skipped_pages, .. } = self;
+        Self { job, page_ids, skipped_pages, ..Self::default() }
     }
 
     /// The job.
@@ -133,7 +150,7 @@ impl Manifest {
             self.abandon(pending);
         }
         let checkpoint = self.next;
-        self.next = checkpoint.next();
+        (self.next, self.begun) = (checkpoint.next(), Some(checkpoint));
         let has_contents = |id: &&FieldId| self.marked.contains(id) || self.stores(**id);
         self.left_out = self.dead.iter().filter(has_contents).copied().collect();
         let fields = &std::mem::replace(&mut self.marked, self.left_out.clone()) - &self.left_out;
@@ -200,6 +217,13 @@ impl Manifest {
         self.next = self.next.max(first);
     }
 
+    /// Passes over `jump` ids, and gives a new one to the pages from `open_page` on. That is the
+    /// first page whose bytes do not follow from the log so far.
+    pub fn renew_ids(&mut self, jump: u64, open_page: u64) {
+        self.next.0 += jump;
+        self.page_ids.insert(open_page, CheckpointId(self.next.0 | PAGES));
+    }
+
     /// Records where repairs put packs, so that a later leader can name the machines it needs.
     /// Packs that are not in use here are ignored.
     pub fn add_holders(&mut self, copies: &[(PackId, MachineName)]) {
@@ -227,7 +251,7 @@ impl Manifest {
     /// Whether the saved or the pending checkpoint uses this field's packs from that checkpoint,
     /// or they are a page of the record that is still needed.
     pub(crate) fn uses(&self, field: FieldId, checkpoint: CheckpointId) -> bool {
-        if checkpoint == self.record {
+        if self.is_own_page(field, checkpoint) {
             return !self.skipped_pages.contains(&field.0.into());
         }
         self.sources.get(&field) == Some(&checkpoint)
@@ -236,12 +260,18 @@ impl Manifest {
 
     /// Whether no later state of this manifest can use those packs.
     pub(crate) fn has_let_go(&self, field: FieldId, checkpoint: CheckpointId) -> bool {
-        (checkpoint < self.next || checkpoint == self.record) && !self.uses(field, checkpoint)
+        let is_past = Some(without_page_bit(checkpoint)) <= self.begun;
+        (is_past || self.is_own_page(field, checkpoint)) && !self.uses(field, checkpoint)
+    }
+
+    fn is_own_page(&self, field: FieldId, checkpoint: CheckpointId) -> bool {
+        checkpoint == self.page(field.0.into()).checkpoint
     }
 
     /// The pack that holds this page of the job's record.
     pub fn page(&self, number: u64) -> PackId {
-        let (job, checkpoint) = (self.job, self.record);
+        let id = self.page_ids.range(..=number).next_back();
+        let (job, checkpoint) = (self.job, id.map_or(CheckpointId(PAGES), |(_, &id)| id));
         PackId { job, checkpoint, shard: ShardId(0), field: FieldId(number as u32) }
     }
 

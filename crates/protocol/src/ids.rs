@@ -39,6 +39,13 @@ id_type! {
     ShardId(u32)
 }
 
+impl Incarnation {
+    /// A number from 1 to `2^bits`, by which a counter jumps so as not to repeat a lost history's ids.
+    pub fn jump(self, bits: u32) -> u64 {
+        1 + self.0 % (1 << bits)
+    }
+}
+
 /// A machine's name. Copies count as distinct only if their machines' names differ.
 #[derive(
     Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display,

@@ -54,6 +54,11 @@ impl Copies {
         self.groups.keys().copied()
     }
 
+    pub fn groups_of(&self, job: JobId) -> impl Iterator<Item = GroupId> {
+        let from_first = self.groups.range((job, CheckpointId(0), FieldId(0))..);
+        from_first.map(|(&group, _)| group).take_while(move |group| group.0 == job)
+    }
+
     /// The packs with too few copies, and when the grace of each ends.
     pub fn short(&self) -> impl Iterator<Item = (PackId, u64)> {
         self.short.iter().map(|(&pack, &at_ms)| (pack, at_ms))

@@ -11,13 +11,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use stencil_protocol::node::{FromNode, Hello};
-use stencil_protocol::{ASSUMED_BYTES_PER_MS, ConfirmationId, MachineName, PackId, Timeouts};
+use stencil_protocol::{
+    ASSUMED_BYTES_PER_MS, CheckpointId, ConfirmationId, JobId, MachineName, PackId, Timeouts,
+};
 
 pub use self::confirmation::{ConfirmationStatus, ReplicaConfirmation};
 use self::copies::{Copies, GroupId};
 pub use self::reconcile::Owner;
 use self::reconcile::Repair;
 use self::verify::Verification;
+use crate::manifest::without_page_bit;
 use crate::{COPIES, Copysets, Manifest};
 
 /// How long a machine that failed to store a pack is passed over.
@@ -135,6 +138,14 @@ impl Inventory {
         let willing = machines.partition_point(|(name, _)| self.reluctance(name, now_ms).is_none());
         let chosen = machines.into_iter().take(willing.max(COPIES));
         Copysets::new(chosen.map(|(name, machine)| (name.clone(), machine.store)))
+    }
+
+    /// The highest id under which a connected machine holds anything of this job, even from a
+    /// history that the log has lost. It costs O(fields + pages).
+    pub fn highest_id(&self, job: JobId) -> Option<CheckpointId> {
+        let ids = self.copies.groups_of(job).map(|(_, id, _)| without_page_bit(id));
+        // A stray file must not use up the job's ids.
+        ids.filter(|id| id.0 < 1 << 62).max()
     }
 
     /// The sets over all connected machines, however few.

@@ -141,8 +141,14 @@ pub enum AttemptOp {
     /// If a checkpoint has begun meanwhile, it is an ordinary patch.
     StartAgain(Box<PlannedPatch>),
     /// Order a checkpoint, written over about `deadline_ms`. A whole one has the fields that have
-    /// not changed, too.
-    Checkpoint { copysets: Box<Copysets>, deadline_ms: u32, is_whole: bool },
+    /// not changed, too. Its id is `above` any that the stores were seen to hold, so that what a lost
+    /// history left there is deleted.
+    Checkpoint {
+        copysets: Box<Copysets>,
+        deadline_ms: u32,
+        is_whole: bool,
+        above: Option<CheckpointId>,
+    },
     /// The pending checkpoint is saved.
     Acknowledge(Box<Acknowledgement>),
     /// Begin the next attempt.

@@ -25,7 +25,7 @@ pub(crate) use parts::footprint::Footprint;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Owner;
 use stencil_protocol::status::EventKind;
-use stencil_protocol::{JobId, MachineName, WorkerName};
+use stencil_protocol::{Incarnation, JobId, MachineName, WorkerName};
 
 /// How many ended jobs are remembered, besides those that are shelved or held for their drivers.
 const ENDED_MAX: usize = 128;
@@ -39,6 +39,8 @@ pub struct State {
     /// The oldest first.
     pub(crate) ended: VecDeque<Arc<Job>>,
     pub(crate) next_job: JobId,
+    /// That of the latest command.
+    incarnation: Incarnation,
     pub(crate) excluded: BTreeMap<MachineName, Exclusion>,
     keys: keys::Keys,
     /// Failed jobs that can be retried or exported, the oldest first.
@@ -58,6 +60,10 @@ impl State {
     pub(crate) fn apply(&mut self, Command { time_ms, incarnation, op }: Command) -> Applying {
         let mut applying = Applying { time_ms, incarnation, effects: Vec::new(), job: None };
         let cx = &mut applying;
+        // No leader can be sure that its log is the latest, so each takes ids of its own.
+        if std::mem::replace(&mut self.incarnation, incarnation) != incarnation {
+            self.live.values_mut().chain(&mut self.shelf).for_each(|job| job.renew_ids(cx));
+        }
         match op {
             Op::Lead(term) => {
                 self.live.values_mut().for_each(|j| j.note(EventKind::LeaderChanged { term }, cx));
@@ -154,10 +160,10 @@ impl State {
     /// Carries on from a log that may lack the cluster's last commits, after `stencil recover`.
     ///
     /// Workers may have run orders that this log never saw, and stores may hold packs under ids that
-    /// it would give out again. So every counter jumps to the wall clock, which is beyond any value
-    /// that an earlier history can have reached, and every running job rolls back.
+    /// it would give out again. So every running job rolls back, and every counter jumps: by a fixed
+    /// amount, to pass the lost history, and by a random one, in case this log was recovered before.
     fn recover(&mut self, cx: &mut Applying) {
-        self.next_job.0 = self.next_job.0.max(cx.time_ms);
+        self.next_job.0 += (1 << 32) + cx.incarnation.jump(32);
         self.shelf.iter_mut().for_each(|job| job.recover(cx));
         for id in self.live.keys().copied().collect::<Vec<_>>() {
             self.change_job(id, cx, Job::recover);

@@ -12,6 +12,7 @@ mod jobs;
 mod lifecycle;
 mod machine;
 mod new_leader;
+mod old_logs;
 mod ownership;
 mod patches;
 mod stalls;

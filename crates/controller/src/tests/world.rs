@@ -9,7 +9,7 @@ use stencil_protocol::worker::{FromWorker, Order, ShardWrite, ToWorker};
 use stencil_protocol::{Incarnation, JobId, PackId, Term};
 
 use super::machine::{Machine, Worker};
-use crate::{Action, Command, ConnId, Controller, Now, Outgoing, TICK_MS};
+use crate::{Action, Command, ConnId, Controller, Now, Outgoing, State, TICK_MS};
 use stencil_fixtures as fixtures;
 
 pub struct World {
@@ -75,11 +75,18 @@ impl World {
         (self.controller, self.term) = (Controller::default(), self.term.next());
         self.controller.on_restore(postcard::from_bytes(&snapshot).unwrap());
         self.tick();
-        let incarnation = Incarnation(self.term.0);
+        let incarnation = Incarnation(self.term.0.wrapping_mul(0x9e37_79b9_7f4a_7c15));
         self.controller.on_leading(self.term, incarnation);
         self.unapplied.clear();
         self.clients.values_mut().for_each(|(_, closed)| *closed = true);
         self.machines.iter_mut().for_each(|m| (m.conn, m.worker.conn) = (None, None));
+    }
+
+    /// Every controller comes back with this older state.
+    pub fn restore(&mut self, state: &State) {
+        self.follower.on_restore(state.clone());
+        self.controller.on_restore(state.clone());
+        self.fail_over();
     }
 
     pub fn run(&mut self, ms: u64) {

@@ -40,7 +40,8 @@ impl WaitingRoom {
     /// Stops keeping frames for `assignment` and its job's earlier assignments.
     fn retire(&mut self, assignment: Assignment) {
         self.frames.retain(|&(kept, _)| !is_at_most(kept, assignment));
-        self.retired.retain(|&retired| !is_at_most(retired, assignment));
+        // A higher one was given in a history that the controllers' log has lost.
+        self.retired.retain(|retired| retired.job != assignment.job);
         self.retired.truncate(RETIRED_MAX - 1);
         self.retired.push_front(assignment);
     }

@@ -319,7 +319,8 @@ impl Checkpointer {
             }
             // If part of the saved checkpoint is lost, this one inherits nothing.
             let (copysets, is_whole) = (Box::new(copysets), demand.is_saved_lost);
-            let begin = AttemptOp::Checkpoint { copysets, deadline_ms, is_whole };
+            let above = inventory.highest_id(job.id);
+            let begin = AttemptOp::Checkpoint { copysets, deadline_ms, is_whole, above };
             self.proposal = out.propose_for_attempt(job, begin);
         }
         self.check_machines(job, inventory.connected().count(), now, out);

@@ -60,9 +60,10 @@ impl Leader {
             let was_futile = !std::mem::take(&mut led.committer).has_advanced();
             led.recovery.on_new_attempt(before.is_some() && was_futile);
             led.slow_eviction = Default::default();
-            led.ranks.on_new_attempt(attempt);
+            let is_inherited = led.is_inherited && before.is_none();
+            led.ranks.on_new_attempt(attempt, is_inherited.then_some(job.run.next));
             led.driver.fetching().into_iter().for_each(|fetching| fetching.restart());
-            led.checkpoints.on_new_attempt(job, led.is_inherited && before.is_none(), now);
+            led.checkpoints.on_new_attempt(job, is_inherited, now);
         }
         if attempt != before || !job.is_running() {
             self.allocator.mark_dirty();

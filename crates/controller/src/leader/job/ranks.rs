@@ -17,6 +17,8 @@ struct RankView {
     conn: Option<ConnId>,
     /// The end of the grants that it has. `None` until it has joined, and while it is absent.
     granted: Option<Position>,
+    /// The end of the grants that it may have had from this leader or an earlier one, if any.
+    granted_max: Option<Position>,
     /// It has finished every order before this.
     done: Position,
     state_bytes: u64,
@@ -35,6 +37,8 @@ pub struct Absence {
 pub struct Ranks {
     /// `None` unless the job is running.
     attempt: Option<Attempt>,
+    /// Where its orders ended when this leader took over, if it had begun by then.
+    inherited_end: Option<Position>,
     views: BTreeMap<RankId, RankView>,
     /// Every rank below this has a view, or has left.
     next: RankId,
@@ -57,9 +61,9 @@ pub struct Ranks {
 }
 
 impl Ranks {
-    pub fn on_new_attempt(&mut self, attempt: Option<Attempt>) {
+    pub fn on_new_attempt(&mut self, attempt: Option<Attempt>, inherited_end: Option<Position>) {
         let Self { change, messages, bytes, .. } = *self;
-        *self = Self { attempt, change, messages, bytes, ..Self::default() };
+        *self = Self { attempt, inherited_end, change, messages, bytes, ..Self::default() };
     }
 
     pub fn attempt(&self) -> Option<Attempt> {
@@ -186,7 +190,10 @@ impl Ranks {
         let allocation = &job.allocation;
         for (id, rank) in allocation.iter_from(std::mem::replace(&mut self.next, allocation.next)) {
             let conn = registry.session(&rank.info);
-            self.views.insert(id, RankView { conn, ..RankView::default() });
+            self.views.insert(
+                id,
+                RankView { conn, granted_max: self.inherited_end, ..RankView::default() },
+            );
             if conn.is_none() {
                 self.absent.insert(id, Absence { since_ms: now_ms, hung_up: false });
             }
@@ -261,9 +268,14 @@ impl Ranks {
         out: &mut Output,
     ) {
         let Some(view) = self.views.get_mut(&rank) else { return };
-        (view.conn, view.granted) = (Some(conn), granted);
+        // Grants that no leader of this log gave come from a history that it has lost.
+        let is_astray = granted > view.granted_max;
+        (view.conn, view.granted) = (Some(conn), granted.filter(|_| !is_astray));
         self.absent.remove(&rank);
-        self.catch_up(job, rank, inventory, out);
+        match job.allocation.get(rank).filter(|_| is_astray) {
+            Some(rank) => self.raise(format!("{} lost its place", rank.info.name)),
+            None => self.catch_up(job, rank, inventory, out),
+        }
     }
 
     /// Lets the ranks join that were waiting for a copy of the checkpoint.
@@ -279,7 +291,7 @@ impl Ranks {
     fn catch_up(&mut self, job: &Job, id: RankId, inventory: &Inventory, out: &mut Output) {
         let Some((rank, view)) = job.allocation.get(id).zip(self.views.get(&id)) else { return };
         let (run, from) = (&job.run, view.granted.unwrap_or(rank.joined));
-        if from > run.next || (view.granted.is_none() && from < run.committed) {
+        if view.granted.is_none() && from < run.committed {
             return self.raise(format!("{} lost its place", rank.info.name));
         }
         if let Some(first) = run.batches_after(from).next().filter(|_| view.granted.is_none()) {
@@ -291,7 +303,10 @@ impl Ranks {
     }
 
     fn send_grant(&mut self, job: &Job, rank: RankId, batch: &Batch, out: &mut Output) {
-        if let Some(granted) = self.views.get_mut(&rank).and_then(|view| view.granted.as_mut()) {
+        if let Some(view) = self.views.get_mut(&rank)
+            && let Some(granted) = &mut view.granted
+        {
+            view.granted_max = view.granted_max.max(Some(batch.until));
             let grant = batch.grant(job.assignment(rank), std::mem::replace(granted, batch.until));
             self.tell(rank, ToWorker::Grant(grant), out);
         }
@@ -319,7 +334,10 @@ impl Ranks {
         let debugging = job.debugging();
         let join = Box::new(Join { assignment, position, schema, templates, restore, debugging });
         self.tell(id, ToWorker::Join(join), out);
-        self.views.entry(id).and_modify(|view| view.granted = view.conn.map(|_| position));
+        self.views.entry(id).and_modify(|view| {
+            view.granted = view.conn.map(|_| position);
+            view.granted_max = view.granted_max.max(view.granted);
+        });
     }
 }
 

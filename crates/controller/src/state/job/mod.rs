@@ -29,6 +29,10 @@ use super::parts::history::{History, Mark};
 use super::parts::record::Record;
 use super::{Applying, AttemptOp, Footprint, JobOp, Rollback};
 
+/// The size of the random jumps in the ids of packs. Their 62 bits have room for eight million
+/// elections, and a lost history's packs lie where a given id lands once in a million million.
+const PACK_ID_JUMP_BITS: u32 = 40;
+
 /// Where a job is in its life.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Phase {
@@ -85,7 +89,7 @@ impl Job {
         let incarnation = Incarnation(xxh3_64_with_seed(&id.0.to_le_bytes(), cx.incarnation.0));
         let record = Record::new(spec.record_page_bytes, 0, &[]);
         let history = History::starting_at(Default::default(), record);
-        let checkpoints = Checkpoints::new(id, cx.time_ms);
+        let checkpoints = Checkpoints::new(id, incarnation.jump(PACK_ID_JUMP_BITS));
         Self {
             id,
             incarnation,
@@ -218,7 +222,9 @@ impl Job {
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
             AttemptOp::Patch(patch) => drop(self.apply_patch(*patch, cx)),
             AttemptOp::StartAgain(patch) => self.start_again(*patch, cx),
-            AttemptOp::Checkpoint { copysets, deadline_ms, is_whole } => {
+            AttemptOp::Checkpoint { copysets, deadline_ms, is_whole, above } => {
+                let manifest = self.checkpoints.manifest_mut();
+                above.into_iter().for_each(|id| manifest.skip_ids_below(id.next()));
                 self.checkpoint(&copysets, deadline_ms, is_whole, cx)
             }
             AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, cx),
@@ -259,10 +265,20 @@ impl Job {
         self.phase = Phase::Ended(outcome);
     }
 
+    /// Gives later checkpoints and pages ids that no other continuation of the log so far gives.
+    pub(super) fn renew_ids(&mut self, cx: &Applying) {
+        self.skip_pack_ids(cx.incarnation.jump(PACK_ID_JUMP_BITS));
+    }
+
+    fn skip_pack_ids(&mut self, count: u64) {
+        let open_page = self.history.record.waiting_pages().end;
+        self.checkpoints.manifest_mut().renew_ids(count, open_page);
+    }
+
     /// Moves the counters beyond any that a lost part of the log gave out, and rolls back if it runs.
     pub(super) fn recover(&mut self, cx: &mut Applying) {
-        self.attempt.0 = self.attempt.0.max((cx.time_ms / 1000) as u32);
-        self.checkpoints.manifest_mut().skip_ids_below(CheckpointId(cx.time_ms));
+        self.attempt.0 += (1 << 20) + cx.incarnation.jump(22) as u32;
+        self.skip_pack_ids(1024 << PACK_ID_JUMP_BITS);
         if self.is_running() {
             let reason = "the cluster was recovered from one controller's log".into();
             self.roll_back(Rollback { lost: [].into(), new_workers: Vec::new(), reason }, cx);

@@ -44,8 +44,8 @@ pub(crate) struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(job: JobId, time_ms: u64) -> Self {
-        Self { manifest: Manifest::new(job, time_ms), ..Self::default() }
+    pub fn new(job: JobId, first_id: u64) -> Self {
+        Self { manifest: Manifest::new(job, first_id), ..Self::default() }
     }
 
     /// The saved checkpoint, unless it is provisional.

@@ -1,0 +1,127 @@
+//! The controllers come back with an older state, while stores and workers remember the rest.
+
+use std::collections::BTreeSet;
+
+use stencil_protocol::{Incarnation, PackId};
+
+use super::*;
+use crate::state::Op;
+use crate::{Command, State};
+
+fn paged() -> JobSpec {
+    JobSpec {
+        checkpoint_every_ms: Some(500),
+        balance: false,
+        record_page_bytes: 256,
+        ..spec("job")
+    }
+}
+
+fn recover(state: &mut State, incarnation: u64) {
+    let incarnation = Incarnation(incarnation);
+    state.apply(Command { time_ms: 0, incarnation, op: Op::Recovered });
+}
+
+fn run_and_store(world: &mut World, driver: &mut Driver, ms: u64) {
+    for _ in 0..ms / 100 {
+        driver.run(world, 100);
+        world.run_store_requests();
+    }
+}
+
+/// A job saves checkpoints and pages, and then its log goes back to the start. Returns what the
+/// stores hold. The lost history has had elections too, so its ids may well be the higher.
+fn forget(elections: usize, is_recovered: bool) -> (World, Driver, BTreeSet<PackId>) {
+    let mut world = World::new(3);
+    let mut driver = Driver::open(&mut world, paged(), 6);
+    world.run(100);
+    let mut backup = world.controller.snapshot();
+    (0..elections).for_each(|_| {
+        world.fail_over();
+        world.run(100);
+    });
+    run_and_store(&mut world, &mut driver, 3000);
+    assert!(world.job("job").checkpoint.is_some());
+    let stale = world.machines[0].packs.clone();
+    if is_recovered {
+        recover(&mut backup, 7);
+    }
+    world.restore(&backup);
+    world.machines.iter_mut().for_each(|machine| machine.unsynced = Some(Vec::new()));
+    let driver = Driver::open(&mut world, paged(), 6);
+    (world, driver, stale)
+}
+
+#[test]
+fn no_id_of_a_lost_history_is_given_again_even_while_its_holders_are_away() {
+    for is_recovered in [false, true] {
+        let (mut world, mut driver, stale) = forget(0, is_recovered);
+        for machine in &mut world.machines {
+            (machine.packs, machine.unsynced) = (BTreeSet::new(), None);
+        }
+        for _ in 0..50 {
+            run_and_store(&mut world, &mut driver, 100);
+            assert!(world.machines[0].packs.is_disjoint(&stale));
+        }
+        assert!(world.job("job").checkpoint.is_some());
+    }
+}
+
+#[test]
+fn the_pages_of_a_lost_history_never_pass_for_new_ones() {
+    for is_recovered in [false, true] {
+        let (mut world, mut driver, _) = forget(0, is_recovered);
+        run_and_store(&mut world, &mut driver, 3000);
+        let state = world.controller.snapshot();
+        let waiting = state.named("job").unwrap().history.record.waiting_pages();
+        assert!(waiting.end > 5 && waiting.start <= 1, "{waiting:?}");
+    }
+}
+
+#[test]
+fn what_a_lost_history_left_is_deleted_once_the_job_saves_again_and_no_sooner() {
+    for (elections, is_recovered) in [(0, false), (20, false), (20, true)] {
+        let (mut world, mut driver, stale) = forget(elections, is_recovered);
+        world.machines.iter_mut().for_each(|machine| machine.unsynced = None);
+        world.run(400);
+        assert!(world.machines[0].packs.is_superset(&stale));
+        run_and_store(&mut world, &mut driver, 5000);
+        assert!(world.job("job").checkpoint.is_some());
+        assert!(world.machines[0].packs.is_disjoint(&stale));
+    }
+}
+
+#[test]
+fn a_worker_that_ran_orders_of_a_lost_history_is_rolled_back() {
+    let mut world = World::new(3);
+    let mut driver = Driver::open(&mut world, spec("job"), 6);
+    world.run(100);
+    let backup = world.controller.snapshot();
+    driver.iterate(&mut world, 1);
+    world.restore(&backup);
+    // The new history gets as far before the workers find its leader.
+    let mut driver = Driver::open(&mut world, spec("job"), 6);
+    driver.iterate(&mut world, 1);
+    world.run(5000);
+    assert!(matches!(&world.rollbacks("job")[..], [(0, why)] if why.contains("lost its place")));
+}
+
+#[test]
+fn each_recovery_of_one_log_gives_ids_of_its_own_whatever_the_clock_says() {
+    let (world, _driver) = running(3, |_| ());
+    let ids = |incarnation: Option<u64>| {
+        let mut state = world.controller.snapshot();
+        incarnation.into_iter().for_each(|it| recover(&mut state, it));
+        let job = state.named("job").unwrap();
+        let (mut manifest, machine) = (job.checkpoints.manifest.clone(), fixtures::machine_name(0));
+        let stores = (0..3).map(|it| (fixtures::machine_name(it), fixtures::address(it, 1)));
+        let copysets = stencil_checkpoint::Copysets::new(stores).unwrap();
+        let (checkpoint, _) = manifest.begin(&copysets, [(&machine, [])], 0);
+        [state.next_job.0, job.attempt.0.into(), checkpoint.0, manifest.page(9).checkpoint.0]
+    };
+    let (lost, first, second) = (ids(None), ids(Some(0)), ids(Some(12_345)));
+    for index in 0..4 {
+        assert!(first[index].min(second[index]) > lost[index] + 1_000_000);
+        assert_ne!(first[index], second[index]);
+    }
+}
