@@ -68,7 +68,11 @@ class Field(Described):
         """The type of its items."""
         if self.dtype.name not in _DTYPES:
             raise BadInput(f"`{name}` cannot hold {self.dtype}; use one of {', '.join(_DTYPES)}")
-        job._fields.setdefault(name, self)
+
+    def _register(self, handle: _native.Field) -> None:
+        """Makes it one of the job's fields, once its declaration has been accepted."""
+        self._handle = handle
+        self._job._fields.setdefault(self.name, self)
 
     def _facts(self) -> dict[str, object]:
         return {"name": self.name, "dtype": self.dtype.name, "shape": getattr(self, "shape", None)}
@@ -86,22 +90,6 @@ class Field(Described):
             launch.field(self._handle, use.writes, use.is_padded, None)
         else:
             launch.halos(self._handle, use.through._neighbours, self.dtype.name)
-
-    def _converted(self, values: ArrayLike, shape: tuple[int, ...] | None) -> Array:
-        # A plain number has no dtype of its own.
-        is_number = type(values) is int or (type(values) is float and self.dtype.kind == "f")
-        array = np.asarray(values, self.dtype) if is_number else unmasked(values, f"`{self.name}`")
-        if type(values) is int:
-            input.check_digits(self.name, self.dtype, np.asarray(values))
-        if array.size:
-            input.check_dtype(self.name, self.dtype, "what it was given", array.dtype)
-            input.check_digits(self.name, self.dtype, array)
-        if shape is not None and array.ndim == 0:
-            array = np.broadcast_to(array, shape)
-        if array.shape != (shape if shape is not None else (array.size,)):
-            wanted = "one axis" if shape is None else f"shape {shape}"
-            raise BadInput(f"`{self.name}` has {wanted}, but was given shape {array.shape}")
-        return array.astype(self.dtype, copy=False)
 
 
 class TiledField(Field):
@@ -128,13 +116,14 @@ class TiledField(Field):
         self._layout, self._dims = layout, dims
         is_on_far_face = layout.point in "VF", layout.point in "UF"
         axes = list(zip(layout.shape, layout.kinds, strict=True))
-        self._handle = self._job._native.tiled(
-            (name, dims or (grid._axes.dims if layout.shape == grid.shape else ()), scratch),
+        handle = self._job._native.tiled(
+            (name, dims or (self._dims_among(grid._axes.dims) if grid._axes.dims else ()), scratch),
             self.dtype.name,
             grid._handle,
             axes,
             (layout.halo, layout.has_ghosts, is_on_far_face, layout.is_vector),
         )
+        self._register(handle)
         self._sources: dict[tuple[str, str, bool], input.Source] = {}
 
     def _facts(self) -> dict[str, object]:
@@ -158,12 +147,15 @@ class TiledField(Field):
         hundred megabytes. An xarray object is matched to the grid by its axes' names and their
         coordinates.
         """
-        if labels := Labels.of(values):
-            alignment = self.grid._axes.align(labels, self._dims, f"the array for `{self.name}`")
-            values, self._dims = alignment.take(np.asarray(values)), alignment.dims
-        array, grid = self._converted(values, self.shape), self.grid
-        pieces = [(each, array[self.index(each)].tobytes()) for each in grid.partitions]
-        self._job._native.upload(self._handle, pieces)
+        grid, dims = self.grid, self._dims
+        with grid._axes.undone_on_error():
+            if labels := Labels.of(values):
+                alignment = grid._axes.align(labels, dims, f"the array for `{self.name}`")
+                values, dims = alignment.take(np.asarray(values)), alignment.dims
+            array = contents(self.name, self.dtype, values, self.shape)
+            pieces = [(each, array[self.index(each)].tobytes()) for each in grid.partitions]
+            self._job._native.upload(self._handle, pieces)
+        self._dims = dims
 
     def fetch(self, land: float | None = None) -> Array:
         """Waits for it, and returns the global array.
@@ -266,14 +258,14 @@ class TiledField(Field):
         `align=False` they are taken as they are stored.
         """
         where = (venue.resolve(path), variable or self.name, align)
-        if where not in self._sources:
+        axes, job = self.grid._axes, self._job
+        if (source := self._sources.get(where)) is None:
             target = input.Target(self.name, self._layout, self.dtype.name, self._dims)
-            self._sources[where] = input.Source(
-                *where[:2], target, self.grid._axes if align else None
-            )
-        self._dims = self._sources[where].check_here(at) or self._dims
+            source = input.Source(*where[:2], target, axes if align else None)
+        with axes.undone_on_error():
+            self._dims = source.check_here(at) or self._dims
+        self._sources[where] = source
         record = -1 if at is None else at
-        source, job = self._sources[where], self._job
         checksum, _ = job.launch(
             source, Use(self, True, None), WHOLE_TASK, record, reduce=("sum", "sum")
         )
@@ -320,7 +312,7 @@ class LocalField(Field):
         super().__init__(job, name, dtype)
         self.shape = shape
         """Its shape in each partition; None for a list."""
-        self._handle = job._native.local((name, (), scratch), self.dtype.name, shape)
+        self._register(job._native.local((name, (), scratch), self.dtype.name, shape))
 
     def upload(self, pieces: Mapping[int, ArrayLike] | Sequence[ArrayLike] | Array) -> None:
         """Overwrites it: from a dict by partition, or from a piece for each one in order."""
@@ -330,7 +322,10 @@ class LocalField(Field):
                 count = f"{len(pieces)} pieces for {len(partitions)} partitions"
                 raise BadInput(f"`{self.name}` was given {count}")
             pieces = dict(zip(partitions, pieces, strict=True))
-        data = [(at, self._converted(pieces[at], self.shape).tobytes()) for at in sorted(pieces)]
+        data = [
+            (at, contents(self.name, self.dtype, pieces[at], self.shape).tobytes())
+            for at in sorted(pieces)
+        ]
         self._job._native.upload(self._handle, data)
 
     def fetch(self, partitions: Iterable[int] | None = None) -> dict[int, Array]:
@@ -350,7 +345,7 @@ class Messages(Field):
     def __init__(self, topology: TopologyCore, name: str, dtype: DTypeLike) -> None:
         super().__init__(topology._job, name, dtype)
         self._topology = topology
-        self._handle = self._job._native.messages(name)
+        self._register(self._job._native.messages(name))
 
     def _bind(self, launch: _native.Launch, use: Use) -> None:
         if use.writes:
@@ -359,6 +354,26 @@ class Messages(Field):
             raise BadInput(f"send `{self.name}` with write(), or receive it with halo()")
         else:
             super()._bind(launch, use)
+
+
+def contents(
+    name: str, dtype: np.dtype[Any], values: ArrayLike, shape: tuple[int, ...] | None
+) -> Array:
+    """`values` as the items of a field of this `shape`, or of a list."""
+    # A plain number has no dtype of its own.
+    is_number = type(values) is int or (type(values) is float and dtype.kind == "f")
+    array = np.asarray(values, dtype) if is_number else unmasked(values, f"`{name}`")
+    if type(values) is int:
+        input.check_digits(name, dtype, np.asarray(values))
+    if array.size:
+        input.check_dtype(name, dtype, "what it was given", array.dtype)
+        input.check_digits(name, dtype, array)
+    if shape is not None and array.ndim == 0:
+        array = np.broadcast_to(array, shape)
+    if array.shape != (shape if shape is not None else (array.size,)):
+        wanted = "one axis" if shape is None else f"shape {shape}"
+        raise BadInput(f"`{name}` has {wanted}, but was given shape {array.shape}")
+    return array.astype(dtype, copy=False)
 
 
 def _is_basic_index(key: object) -> bool:

@@ -194,13 +194,13 @@ class Job(JobCore):
         tiling = tiling.for_fold(thickness) if fold else tiling
         if self._recorder:
             tiling = self._recorder.on_grid(tiling, thickness, mask is not None)
-        axes = self._axes.setdefault(tiling.shape, Axes(len(tiling.shape)))
+        axes = shared = self._axes.setdefault(tiling.shape, Axes(len(tiling.shape)))
         if dims or coords:
-            shared = axes
             axes = Axes.declared(tiling.shape, dims or tuple(coords or ()), coords or {})
-            shared.dims = shared.dims or axes.dims
         is_first = not self.partitions
-        grid = Grid(self, tiling, halo, periodic, fold, corners, star, mask, ghosts, axes)
+        with axes.undone_on_error():
+            grid = Grid(self, tiling, halo, periodic, fold, corners, star, mask, ghosts, axes)
+        shared.dims = shared.dims or axes.dims
         if cost is not None:
             grid._hint_costs(cost)
         elif grid._land is not None and is_first:

@@ -17,7 +17,7 @@ from stencil._io.axes import Axes, Labels, attrs_of
 from stencil._io.layout import Layout, shifted
 from stencil._io.tiling import Tiling
 from stencil.errors import BadInput
-from stencil.fields import Messages, TiledField
+from stencil.fields import Messages, TiledField, contents
 from stencil.task import Array, unmasked
 
 Edges: TypeAlias = Iterable[tuple[int, int]]
@@ -73,6 +73,7 @@ class Grid(Topology, GridCore):
         self._periodic, self._fold, self._has_ghosts = tuple(wraps), fold, ghosts
         sea, self._land, inland = self._split_mask(mask)
         self._lacks_coast = not ghosts and (self._land is not None or not all(sea))
+        self._always_land = frozenset(tile for tile, kept in enumerate(sea) if ghosts and not kept)
         self._check_against_job(sea)
         # The corners of margins come from diagonal tiles, whether or not those are neighbours.
         self._has_spare_diagonals = not (corners or star) and halo > 0 and len(self.tiles) > 1
@@ -114,8 +115,8 @@ class Grid(Topology, GridCore):
             return [True] * prod(self.tiles), None, None
         if (labels := Labels.of(mask)) and np.size(mask) == prod(self.shape):
             mask = self._axes.align(labels, (), "the mask").take(np.asarray(mask))
-        elif labels and sorted(labels.dims) == sorted(self._axes.dims):
-            mask = np.asarray(mask).transpose([labels.dims.index(dim) for dim in self._axes.dims])
+        elif labels and len(labels.dims) == len(self._axes.dims):
+            mask = self._axes.align_tiles(labels, np.asarray(mask))
         given = unmasked(mask, "a grid's mask")
         if given.dtype.kind == "f" and np.isnan(given).any():
             raise BadInput("the mask holds NaN, which counts as true; give ~np.isnan(...) instead")
@@ -204,49 +205,57 @@ class Grid(Topology, GridCore):
             attrs: Its attributes, such as units, for `to_xarray` and output. They are added to
                 those of `initial`.
         """
-        attrs = {**attrs_of(initial), **(attrs or {})}
-        split, faces = self._positions(name, tuple(dims)), self._faces(name, staggered)
-        has_levels = initial is not None and np.ndim(initial) > len(split)
-        names = list(dims or (self._axes.dims if faces and not has_levels else ()))
-        for axis in faces if names else ():
-            names[split[axis]] += "_face"
-        if labels := Labels.of(initial):
-            own = tuple(names) or self._axes.staggered_dims(labels, faces)
-            alignment = self._axes.align(labels, own, f"the array for `{name}`")
-            initial, names = alignment.take(np.asarray(initial)), list(alignment.dims)
-        if initial is not None and np.ndim(initial) > 0:
-            initial = unmasked(initial, f"`{name}`")
-            dtype = dtype or initial.dtype
-            extra = extra or [n for axis, n in enumerate(initial.shape) if axis not in split]
-        if np.ndim(extra) != 1 or min(extra, default=0) < 0:
-            raise BadInput(f"`extra` lists lengths, as in extra=(40,); `{name}` has {extra!r}")
-        shape, kinds = list(extra), ["whole"] * len(extra)
-        for axis, position in enumerate(split):
-            shape.insert(position, self.shape[axis] + (axis in faces))
-            kinds.insert(position, "faces" if axis in faces else "cells")
-        if dims and len(dims) != len(shape):
-            unsplit = [dim for dim in dims if dim not in self._axes.dims]
-            raise BadInput(f"`{name}` needs a length for each of {unsplit}; give them in `extra`")
-        halo = self.halo if halo is None else halo
-        if np.ndim(halo) != 0 or not 0 <= halo <= self.halo:
-            raise BadInput(
-                f"the halo of `{name}` must be one depth from 0 to its grid's {self.halo}; give "
-                "job.grid the deepest of its fields'"
-            )
-        ghosts = self._has_ghosts if ghosts is None else ghosts
-        if self._lacks_coast and (ghosts or faces):
-            raise BadInput(
-                f"`{name}` has ghost cells or faces on the coast, which may lie in tiles that the "
-                "mask has left out; declare job.grid(..., ghosts=True) to keep those"
-            )
-        if point not in ("T", "U", "V", "F"):
-            raise BadInput(f'the `point` of `{name}` is "T", "U", "V" or "F", not {point!r}')
-        layout = Layout(tuple(shape), tuple(kinds), self._periodic, halo, ghosts, point, vector)
-        own_dims = tuple(names) if len(names) == len(shape) else ()
-        self._axes.add_coords(dict(zip(own_dims, shape, strict=False)), coords or {})
-        field = TiledField(self, name, dtype or np.float64, layout, own_dims, scratch)
-        field.attrs = attrs
-        self._axes.add_dims(own_dims)
+        attrs, coords = {**attrs_of(initial), **(attrs or {})}, coords or {}
+        with self._axes.undone_on_error():
+            split, faces = self._positions(name, tuple(dims)), self._faces(name, staggered)
+            has_levels = initial is not None and np.ndim(initial) > len(split)
+            names = list(dims or (self._axes.dims if faces and not has_levels else ()))
+            for axis in faces if names else ():
+                names[split[axis]] += "_face"
+            if labels := Labels.of(initial):
+                own = tuple(names) or self._axes.staggered_dims(labels, faces)
+                # The array is put in the order of `coords`. Their lengths are checked below.
+                self._axes.add_coords({dim: np.size(it) for dim, it in coords.items()}, coords)
+                alignment = self._axes.align(labels, own, f"the array for `{name}`", coords)
+                initial, names = alignment.take(np.asarray(initial)), list(alignment.dims)
+            if initial is not None and np.ndim(initial) > 0:
+                initial = unmasked(initial, f"`{name}`")
+                dtype = dtype or initial.dtype
+                extra = extra or [n for axis, n in enumerate(initial.shape) if axis not in split]
+            if np.ndim(extra) != 1 or min(extra, default=0) < 0:
+                raise BadInput(f"`extra` lists lengths, as in extra=(40,); `{name}` has {extra!r}")
+            shape, kinds = list(extra), ["whole"] * len(extra)
+            for axis, position in enumerate(split):
+                shape.insert(position, self.shape[axis] + (axis in faces))
+                kinds.insert(position, "faces" if axis in faces else "cells")
+            if dims and len(dims) != len(shape):
+                unsplit = [dim for dim in dims if dim not in self._axes.dims]
+                raise BadInput(
+                    f"`{name}` needs a length for each of {unsplit}; give them in `extra`"
+                )
+            halo = self.halo if halo is None else halo
+            if np.ndim(halo) != 0 or not 0 <= halo <= self.halo:
+                raise BadInput(
+                    f"the halo of `{name}` must be one depth from 0 to its grid's {self.halo}; "
+                    "give job.grid the deepest of its fields'"
+                )
+            ghosts = self._has_ghosts if ghosts is None else ghosts
+            if self._lacks_coast and (ghosts or faces):
+                raise BadInput(
+                    f"`{name}` has ghost cells or faces on the coast, which may lie in tiles that "
+                    "the mask has left out; declare job.grid(..., ghosts=True) to keep those"
+                )
+            if point not in ("T", "U", "V", "F"):
+                raise BadInput(f'the `point` of `{name}` is "T", "U", "V" or "F", not {point!r}')
+            layout = Layout(tuple(shape), tuple(kinds), self._periodic, halo, ghosts, point, vector)
+            own_dims = tuple(names) if len(names) == len(shape) else ()
+            self._axes.add_coords(dict(zip(own_dims, shape, strict=False)), coords)
+            dtype = np.dtype(np.dtype(dtype or np.float64).name)
+            if initial is not None:
+                initial = contents(name, dtype, initial, layout.shape)
+            field = TiledField(self, name, dtype, layout, own_dims, scratch)
+            field.attrs = attrs
+            self._axes.add_dims(own_dims)
         if initial is not None:
             field.upload(initial)
         return field

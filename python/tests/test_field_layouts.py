@@ -271,3 +271,24 @@ def test_bad_uses_are_refused_with_the_fix():
             job.launch(lambda a: None, write(halo(a)))
         with pytest.raises(BadInput, match="has no margins"):
             padded(job.array("b", (3,)))
+
+
+@pytest.mark.parametrize("tiles", [(1, 1), (2, 3), "auto"], ids=str)
+def test_noise_gives_a_periodic_face_one_value(job, tiles):
+    def assign(a, draws):
+        a[...] = draws
+
+    grid = job.grid((6, 9), tiles, periodic=True, **YX)
+    a = grid.field("a", dims=("y", "z", "x"), extra=(2,), staggered=("y", "x"))
+    job.launch(assign, out(a), stencil.noise(a, seed=5))
+    draws = a.fetch()[:-1, :, :-1]
+    assert np.unique(draws).size == draws.size
+    np.testing.assert_array_equal(a.fetch(), np.pad(draws, ((0, 1), (0, 0), (0, 1)), "wrap"))
+
+
+def test_a_tile_that_would_stay_land_cannot_be_added():
+    with stencil.Job(reference=True) as job:
+        job.grid([32], [4], mask=np.arange(32) < 16, ghosts=True)
+        with pytest.raises(BadInput, match="cannot be flooded"):
+            job.edit(add=[3])
+        assert job.partitions == [0, 1, 2]

@@ -140,3 +140,9 @@ def test_impossible_folds_are_refused_with_the_fix(job):
     for phrase, mistake in mistakes.items():
         with pytest.raises(stencil.BadInput, match=phrase):
             mistake()
+
+
+def test_a_field_with_no_tracers_has_halos_across_the_fold(job):
+    grid = job.grid((8, 8), (2, 2), periodic=(False, True), fold="F")
+    tracers = grid.field("tracers", extra=(0,))
+    assert int(job.launch(lambda tile: tile.size, halo(tracers), reduce="sum")) == 0

@@ -55,6 +55,9 @@ impl<'a> Image<'a> {
     /// Turns what [`Self::read`] gave for `sender`, and puts it in the margin of `stored`.
     pub fn write(&self, sender: PartitionId, mut strip: &[u8], stored: &mut [u8]) {
         let (cell_bytes, item_bytes) = (self.reader.cell_bytes, self.tiled.dtype.bytes());
+        if cell_bytes == 0 {
+            return;
+        }
         for (_, target) in self.rows(&self.tile(sender)) {
             self.reader.visit(&target, |run| {
                 let source = strip.split_off(..run.len()).expect("the sender cut the same rows");

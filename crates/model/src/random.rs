@@ -77,22 +77,40 @@ impl RandomStream {
 
     /// Overwrites `draws` with the items of `cells`, in a global array like `tiled` that is filled
     /// from the start of this stream in row-major order. So they do not depend on the tiling.
+    /// On a periodic axis the last face is the first again, and gets the same draw.
     pub fn fill_tile(
         mut self,
         distribution: Distribution,
         (tiled, grid): (&Tiled, &Grid),
         cells: &Rectangle,
-        mut draws: &mut [f64],
+        draws: &mut [f64],
     ) {
         let mut all = Rectangle::default();
         all.extent.iter_mut().zip(tiled.cells()).for_each(|(len, cells)| *len = cells as usize);
         let whole = Tile { width: 0, ..tiled.tile(grid, &all) };
         let words_per_draw = if distribution == Distribution::Normal { 2 } else { 1 };
-        whole.visit(&whole.around(cells, 0), |bytes| {
-            let [first, count] = [bytes.start, bytes.len()].map(|it| it / tiled.dtype.bytes());
-            self.position = first as u64 * words_per_draw;
-            self.fill(distribution, draws.split_off_mut(..count).expect("there is room"));
-        });
+        let own = Tile { width: 0, ..tiled.tile(grid, cells) };
+        let wraps = |&axis: &usize| {
+            let is_last = own.origin[axis] + own.extent[axis] == whole.extent[axis];
+            own.is_staggered[axis] && grid.periodic[axis] && is_last
+        };
+        let mut boxes = vec![(whole.around(cells, 0), own.around(cells, 0))];
+        for axis in (0..own.axes).filter(wraps) {
+            for (mut source, mut target) in boxes.clone() {
+                (source[axis], target[axis]) = (0..1, own.extent[axis] - 1..own.extent[axis]);
+                boxes.push((source, target));
+            }
+        }
+        let item = |byte: usize| byte / tiled.dtype.bytes();
+        for (source, target) in boxes {
+            let mut starts = Vec::new();
+            whole.visit(&source, |bytes| starts.push(item(bytes.start) as u64 * words_per_draw));
+            let mut starts = starts.into_iter();
+            own.visit(&target, |bytes| {
+                self.position = starts.next().expect("both boxes have the same shape");
+                self.fill(distribution, &mut draws[item(bytes.start)..item(bytes.end)]);
+            });
+        }
     }
 
     fn block(&self, index: u64) -> [u64; 4] {

@@ -68,6 +68,11 @@ class JobCore(Described):
     def _edit(self, gone: Any, remove: Any, add: Any, new: Any) -> None:
         if min((*remove, *add, *(min(edge[1:]) for edge in gone + new)), default=0) < 0:
             raise BadInput("the ids of partitions start at 0")
+        if dry := [tile for grid in self._grids for tile in add if tile in grid._always_land]:
+            raise BadInput(
+                f"tile {dry[0]} is land on a grid with ghosts=True, which cannot be flooded; mark "
+                "it as sea in the mask, and keep it out with job.edit(remove=...) until then"
+            )
         outputs = self._outputs if remove or add else []
         # A record is written by the tiles that it was taken from.
         for output in outputs:
@@ -98,6 +103,8 @@ class GridCore(TopologyCore):
     _tiling: Tiling
     _axes: Axes
     _land: Array | None
+    _always_land: frozenset[int]
+    """The tiles that its mask has left out, and that would stay land if an edit added them."""
 
     @property
     def partitions(self) -> list[int]:

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from copy import copy
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -81,6 +83,10 @@ class Axes:
     """What the grid was declared with."""
     attrs: dict[str, Mapping[str, Any]] = field(default_factory=dict)
     """Those of the coordinates."""
+    seen: dict[tuple[str, str, int], Array | None] = field(default_factory=dict)
+    """The coordinates of the first array that was laid along an axis, in the grid's order, by the
+    axis's name, the array's name for it, and its length. They may be those of staggered points, so
+    they label nothing, but later arrays must agree with them."""
 
     @staticmethod
     def declared(shape: tuple[int, ...], dims: Sequence[str], coords: Mapping[str, Any]) -> Axes:
@@ -92,28 +98,56 @@ class Axes:
         axes.given = Labels(axes.dims, dict(axes.coords))
         return axes
 
+    @contextmanager
+    def undone_on_error(self) -> Iterator[None]:
+        """Forgets what a call has taught it, if that call is refused."""
+        before = {name: copy(value) for name, value in vars(self).items()}
+        try:
+            yield
+        except BaseException:
+            vars(self).update(before)
+            raise
+
     def add_coords(self, lengths: Mapping[str, int], coords: Mapping[str, Any]) -> None:
         """Notes the coordinates along some axes that have these lengths, by name."""
         for name, values in coords.items():
             if np.shape(values) != (lengths.get(name),):
                 raise BadInput(f"the coordinate `{name}` needs an item for each cell of an axis")
-            if not _match(self.coords.setdefault(name, np.array(values)), np.asarray(values)):
+            given = np.array(values)
+            if name not in self.coords and self._is_reordered(name, given):
+                raise BadInput(f"`{name}` is in another order on the grid; give it in that order")
+            known = self.coords.setdefault(name, given)
+            if known.shape != given.shape or not _match(known, given):
                 raise BadInput(f"the grid has other coordinates along `{name}`; rename that axis")
             self.attrs.setdefault(name, attrs_of(values))
 
-    def align(self, labels: Labels, own_dims: tuple[str, ...], what: str) -> Alignment:
-        """Matches an array to a field whose axes are called `own_dims`, if they have names yet."""
+    def align(
+        self,
+        labels: Labels,
+        own_dims: tuple[str, ...],
+        what: str,
+        relabelled: Collection[str] = (),
+    ) -> Alignment:
+        """Matches an array to a field whose axes are called `own_dims`, if they have names yet.
+
+        The caller gives coordinates of its own to the `relabelled` axes.
+        """
         if len(labels.dims) < self.count or (own_dims and len(own_dims) != len(labels.dims)):
             raise BadInput(f"{what} has the axes {labels.dims}, which do not suit its shape")
         dims = own_dims or self._first_dims(labels)
         order = self._order(dims, labels, what)
         pairs = [(dim, labels.dims[axis]) for dim, axis in zip(dims, order, strict=True)]
-        picks = tuple(self._pick(ours, theirs, labels, what) for ours, theirs in pairs)
+        picks = tuple(self._pick(*pair, labels, what, pair[0] in relabelled) for pair in pairs)
         self.dims = self.dims or dims[: self.count]
         self.add_dims(dims)
-        for ours, theirs in pairs:
-            if ours == theirs and ours in labels.coords:
-                self.coords.setdefault(ours, labels.coords[ours])
+        for (ours, theirs), pick in zip(pairs, picks, strict=True):
+            if (given := labels.coords.get(theirs)) is None:
+                self.seen.setdefault((ours, theirs, 0), None)
+                continue
+            given = given.copy() if pick is None else given[pick]
+            self.seen.setdefault((ours, theirs, given.size), given)
+            if ours == theirs:
+                self.coords.setdefault(ours, given)
                 self.attrs.setdefault(ours, labels.attrs.get(ours, {}))
         return Alignment(dims, order, picks)
 
@@ -131,17 +165,41 @@ class Axes:
         """Notes the names of a field's axes."""
         self.extra_dims += [dim for dim in dims if dim not in (*self.dims, *self.extra_dims)]
 
-    def record_axis(self, labels: Labels) -> int:
-        """Of an array with one axis more than a field, the first that the grid does not know."""
-        known = {self._find(dim, labels) for dim in (*self.dims, *self.extra_dims)}
-        return next((axis for axis in range(len(labels.dims)) if axis not in known), 0)
+    def align_tiles(self, labels: Labels, array: Array) -> Array:
+        """Puts an array that has an item for each tile into the grid's order."""
+        order = self._order(self.dims, labels, "the mask")
+        array = array.transpose(order)
+        for axis, dim in enumerate(self.dims):
+            if self._is_reordered(dim, labels.coords.get(labels.dims[order[axis]])):
+                array = np.flip(array, axis)
+        return array
+
+    def record_axis(
+        self, labels: Labels, own_dims: tuple[str, ...], fitting: Sequence[int], what: str
+    ) -> int:
+        """The axis of an array that a field with `own_dims` lacks. Without one of the `fitting`
+        axes, the array has the field's lengths."""
+        own = self._matches(own_dims or self.dims, labels)
+        others = [axis for axis in range(len(labels.dims)) if axis not in own]
+        others = [axis for axis in others if axis in fitting] or others
+        timed = [axis for axis in others if "time" in labels.dims[axis].lower()]
+        levels = {self._find(dim, labels) for dim in self.extra_dims}
+        unknown = [axis for axis in others if axis not in levels]
+        if not timed and unknown and others[0] in levels and others[0] in fitting:
+            first, second = labels.dims[others[0]], labels.dims[unknown[0]]
+            raise BadInput(
+                f"the records of {what} could lie along `{first}` or `{second}`; give the field "
+                "the file's names for its own axes, with grid.field(..., dims=...)"
+            )
+        return (timed or unknown or others or [0])[0]
 
     def check_output(self, labels: Labels) -> None:
         """Fails if an output's labels would transpose or flip the data."""
         for ours, theirs in zip(self.dims, labels.dims, strict=False):
             if theirs != ours and theirs in self.dims:
                 raise BadInput(f"the grid's axes are {self.dims}, so dims cannot be {labels.dims}")
-            if _permutation(self.coords.get(ours), labels.coords.get(theirs)) not in (None, []):
+            given = labels.coords.get(theirs)
+            if given is not None and any(_nearest(known, given) for known in self._known(ours)[:1]):
                 raise BadInput(f"`{theirs}` is in another order on the grid; give it in that order")
 
     def default_dims(self) -> Sequence[str]:
@@ -154,10 +212,9 @@ class Axes:
         if _are_transposed(self.dims, other.dims):
             return f"have the axes {self.dims} and {other.dims}"
         for dim in self.dims:
-            ours, theirs = self.coords.get(dim), other.coords.get(dim)
-            if ours is None or theirs is None or min(ours.size, theirs.size) < 2:
-                continue
-            if _permutation(ours, theirs) or _ascends(ours) != _ascends(theirs):
+            names = [it for it in other.dims if _is_variant(dim, it)]
+            theirs = other._known(names[0] if len(names) == 1 else dim)
+            if theirs and self._is_reordered(dim, theirs[0]):
                 return f"have `{dim}` in different orders"
         return None
 
@@ -171,26 +228,59 @@ class Axes:
         extra = [dim for dim in self.extra_dims if dim in rest] + strangers[taken.count(None) :]
         return (*self.dims, *extra)[: len(labels.dims)]
 
+    def _known(self, dim: str) -> list[Array]:
+        """All coordinates that have been laid along an axis, with its own first. The cells and the
+        faces of one of the grid's axes count as one."""
+        split = self._split(dim)
+        names = (dim,) if split is None else (dim, split, f"{split}_face")
+        seen = (it for (ours, *_), it in self.seen.items() if ours in names and it is not None)
+        return [*(self.coords[name] for name in names if name in self.coords), *seen]
+
+    def _split(self, dim: str) -> str | None:
+        """The grid's axis whose cells or faces have this name, if any."""
+        return next((it for it in self.dims if dim in (it, f"{it}_face")), None)
+
+    def _is_reordered(self, dim: str, given: Array | None) -> bool:
+        """Whether these coordinates are in another order than those known along an axis."""
+        if given is None or given.size < 2:
+            return False
+        known = [each for each in self._known(dim) if each.size > 1]
+        for each in known:
+            if (picks := _nearest(each, given)) is not None:
+                return bool(picks)
+        # Levels that share no values may be different measures, such as height and pressure.
+        return bool(known and self._split(dim)) and _ascends(known[0]) != _ascends(given)
+
     def _find(self, dim: str, labels: Labels) -> int | None:
-        """The array's axis with this name, or else its only unknown one with these coordinates."""
+        """The array's axis with this name. Failing that, its only unknown one that has a name or
+        coordinates which an earlier array had along `dim`."""
         if dim in labels.dims:
             return labels.dims.index(dim)
+        named = (*self.dims, *self.extra_dims)
+        unknown = [(axis, name) for axis, name in enumerate(labels.dims) if name not in named]
+        # Names such as `dim_0` are made up for each array.
+        aliases = [it for ours, it, _ in self.seen if ours == dim and "dim_" not in it]
+        same = [axis for axis, name in unknown if name in aliases and self._split(dim)]
         alike = [
             axis
-            for axis, name in enumerate(labels.dims)
-            if name not in (*self.dims, *self.extra_dims)
-            and _permutation(self.coords.get(dim), labels.coords.get(name)) is not None
+            for axis, name in unknown
+            if _permutation(self.coords.get(dim), labels.coords.get(name)) is not None
         ]
-        return alike[0] if len(alike) == 1 else None
+        return next((axes[0] for axes in (alike, same) if len(axes) == 1), None)
 
-    def _order(self, dims: tuple[str, ...], labels: Labels, what: str) -> tuple[int, ...]:
-        """Axes that match nothing, such as staggered ones, fill the gaps in their own order."""
+    def _matches(self, dims: tuple[str, ...], labels: Labels) -> list[int | None]:
+        """For each of `dims`, the array's axis that its labels show to be the same, if any."""
         found = [self._find(dim, labels) for dim in dims]
         found = [axis if found.count(axis) == 1 else None for axis in found]
         for at, dim in enumerate(dims):
             alike = [axis for axis, name in enumerate(labels.dims) if _is_variant(dim, name)]
             if found[at] is None and len(alike) == 1 and alike[0] not in found:
                 found[at] = alike[0]
+        return found
+
+    def _order(self, dims: tuple[str, ...], labels: Labels, what: str) -> tuple[int, ...]:
+        """Axes that match nothing, such as staggered ones, fill the gaps in their own order."""
+        found = self._matches(dims, labels)
         spare = [axis for axis in range(len(dims)) if axis not in found]
         is_lacking = any(
             at is None and dim in self.dims for at, dim in zip(found, dims, strict=True)
@@ -202,19 +292,37 @@ class Axes:
             )
         return tuple(spare.pop(0) if axis is None else axis for axis in found)
 
-    def _pick(self, ours: str, theirs: str, labels: Labels, what: str) -> Array | None:
-        known, given = self.coords.get(ours), labels.coords.get(theirs)
-        if known is None or given is None or known.shape != given.shape:
+    def _pick(
+        self, ours: str, theirs: str, labels: Labels, what: str, is_relabelled: bool
+    ) -> Array | None:
+        """The array's index of each item along the axis `ours`, unless they are in order."""
+        if (given := labels.coords.get(theirs)) is None:
             return None
-        permutation = _permutation(known, given)
-        if permutation is not None:
-            return np.array(permutation) if permutation else None
-        if ours != theirs and _ascends(known) == _ascends(given) and not _is_turned(known, given):
+        is_split, own = self._split(ours) is not None, self.coords.get(ours)
+        if own is not None and own.shape != given.shape:
+            own = None
+        # An array of any other length is refused for its shape, or has levels of its own.
+        known = [it for it in self._known(ours) if abs(it.size - given.size) <= is_split]
+        if not known:
             return None
+        if ours == theirs and own is not None:
+            picks = _permutation(own, given)
+        else:
+            found = (_permutation(each, given) for each in known)
+            picks = next((it for it in found if it is not None), _nearest(known[0], given))
+        if picks is not None:
+            return np.array(picks) if picks else None
+        if not is_split and (own is None or (is_relabelled and ours != theirs)):
+            # No label comes from these levels, so it is enough that arrays run the same way.
+            earlier = self.seen.get(
+                (ours, theirs, given.size), given if is_relabelled else known[0]
+            )
+            if earlier is None or _ascends(earlier) == _ascends(given):
+                return None
         raise BadInput(
             f"`{theirs}` of {what} runs from {given[0]} to {given[-1]}, and does not match the "
-            f"grid's `{ours}`, from {known[0]} to {known[-1]}; interpolate it, or go by position "
-            "with the array's .values or with read(..., align=False)"
+            f"grid's `{ours}`, from {known[0][0]} to {known[0][-1]}; interpolate it, or go by "
+            "position with the array's .values or with read(..., align=False)"
         )
 
 
@@ -238,10 +346,42 @@ def _ascends(coordinates: Array) -> bool:
     return bool(coordinates[0] < coordinates[-1])
 
 
-def _is_turned(known: Array, given: Array) -> bool:
-    """Whether these are the same longitudes, counted from different meridians."""
-    are_numbers = known.dtype.kind in "iuf" and given.dtype.kind in "iuf"
-    return are_numbers and bool(_permutation(known % 360.0, given % 360.0))
+def _nearest(known: Array, given: Array) -> list[int] | None:
+    """Like `_permutation`, for points that may be staggered: each is less than a spacing from its
+    counterpart. Either may be the faces of the other's cells, and so have one more."""
+    if (exact := _permutation(known, given)) is not None:
+        return exact
+    if abs(known.size - given.size) > 1 or not {known.dtype.kind, given.dtype.kind} <= set("iuf"):
+        return None
+    if min(known.size, given.size) < 2:
+        return []
+    known, given, in_order = known.astype(float), given.astype(float), np.arange(given.size)
+    orders = [in_order, in_order[::-1]]
+    if known.size == given.size:
+        orders.append(_by_rank(known, given))
+    best = min(orders, key=lambda order: _distance(known, given[order]))
+    if not _distance(known, given[best]) < 1 - _TOLERANCE:
+        return None
+    return [] if best is in_order else best.tolist()
+
+
+def _distance(known: Array, given: Array) -> float:
+    """The greatest distance between counterparts, in spacings of the cells there."""
+    cells, points = sorted((known, given), key=len)
+    order = np.argsort(cells)
+    gaps = np.pad(np.diff(cells[order]), 1)
+    spacing = np.maximum(gaps[:-1], gaps[1:])[np.argsort(order)]
+    apart = np.array([points[: cells.size], points[-cells.size :]]) - cells
+    if max(abs(known).max(), abs(given).max()) <= 720 and np.median(spacing) <= 90:
+        # These may be longitudes, which are the same if they differ by a whole turn.
+        apart = (apart + 180) % 360 - 180
+    with np.errstate(all="ignore"):
+        return float(np.max(abs(apart) / spacing))
+
+
+def _by_rank(known: Array, given: Array) -> Array:
+    """Where in `given` the item is that has the rank of each of `known`."""
+    return np.argsort(given, kind="stable")[np.argsort(np.argsort(known, kind="stable"))]
 
 
 def _permutation(known: Array | None, given: Array | None) -> list[int] | None:
@@ -250,7 +390,7 @@ def _permutation(known: Array | None, given: Array | None) -> list[int] | None:
         return None
     if _match(known, given):
         return []
-    picks = np.argsort(given, kind="stable")[np.argsort(np.argsort(known, kind="stable"))]
+    picks = _by_rank(known, given)
     return picks.tolist() if _match(known, given[picks]) else None
 
 

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from copy import deepcopy
 from functools import partial
 from math import fsum, prod
+from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -99,7 +100,7 @@ class Source:
         # The script may have replaced the file by one with another shape or order of axes.
         if os.path.exists(self._path):
             with self._open() as (array, attributes, labels):
-                self._layout = self._lay_out(len(array.shape), labels, self._axes)
+                self._layout = self._lay_out(array.shape, labels, self._axes)
                 self._found = (array.shape, array.dtype, attributes)
         if self._found is None or self._layout is None:
             return ()
@@ -128,7 +129,7 @@ class Source:
         """
         at = None if record < 0 else record
         with self._open() as (array, attributes, labels):
-            layout = self._layout or self._lay_out(len(array.shape), labels, deepcopy(self._axes))
+            layout = self._layout or self._lay_out(array.shape, labels, deepcopy(self._axes))
             self._check(array.shape, array.dtype, attributes, layout, at)
             stored = layout.take(array, self._target.layout.index(task.index), at)
         tile[...] = meant = stored.astype(_meant(stored.dtype, attributes), copy=False)
@@ -141,16 +142,20 @@ class Source:
             as_unpacked, task.partition
         )
 
-    def _lay_out(self, stored_axes: int, read_labels: _ReadLabels, axes: Axes | None) -> _Layout:
-        count = len(self._shape)
+    def _lay_out(
+        self, stored: tuple[int, ...], read_labels: _ReadLabels, axes: Axes | None
+    ) -> _Layout:
+        count, stored_axes = len(self._shape), len(stored)
         labels = read_labels() if axes and stored_axes - count in (0, 1) else None
         if axes is None or labels is None:
             return _Layout(Alignment((), tuple(range(count)), (None,) * count), 0)
         dims, record_axis = list(labels.dims), 0
-        if stored_axes > count:
-            record_axis = axes.record_axis(labels)
-            del dims[record_axis]
         what = f"`{self._variable}` in {self._path}"
+        if stored_axes > count:
+            records = (sorted(stored[:axis] + stored[axis + 1 :]) for axis in range(stored_axes))
+            fitting = [axis for axis, it in enumerate(records) if it == sorted(self._shape)]
+            record_axis = axes.record_axis(labels, self._target.dims, fitting, what)
+            del dims[record_axis]
         return _Layout(
             axes.align(Labels(tuple(dims), labels.coords), self._target.dims, what), record_axis
         )
@@ -197,11 +202,8 @@ class Source:
                 array = found if isinstance(found, zarr.Array) else self._pick(found)
                 dims = getattr(array.metadata, "dimension_names", None)
                 dims = dims or array.attrs.get("_ARRAY_DIMENSIONS")
-                yield (
-                    array,
-                    _zarr_attributes(array),
-                    partial(_labels, dims, {} if array is found else found),
-                )
+                folder = path if array is found else os.path.join(path, self._variable)
+                yield array, _zarr_attributes(array), partial(_zarr_labels, dims, folder)
             else:
                 os.stat(path)
                 import netCDF4
@@ -212,7 +214,7 @@ class Source:
                     # Unless a variable says otherwise, this stands for its missing floats.
                     is_float = np.dtype(variable.dtype).kind == "f"
                     default = {"_FillValue": netCDF4.default_fillvals["f8"]} if is_float else {}
-                    labels = partial(_labels, variable.dimensions, dataset.variables)
+                    labels = partial(_labels, variable.dimensions, dataset.variables, vars)
                     yield variable, default | vars(variable), labels
         except OSError as error:
             raise BadInput(f"cannot read {path} on {os.uname().nodename}: {error}") from None
@@ -224,12 +226,35 @@ class Source:
         return variables[self._variable]
 
 
-def _labels(dims: Any, variables: Any) -> Labels | None:
-    """As in xarray, an axis's coordinates are the variable with its name."""
+def _labels(
+    dims: Any, variables: Any, attributes_of: Callable[[Any], dict[str, Any]]
+) -> Labels | None:
+    """As in xarray, an axis's coordinates are the variable with its name, unpacked."""
     if not dims or None in dims:
         return None
-    found = {dim: variables[dim] for dim in dims if dim in variables}
-    return Labels(tuple(dims), {dim: np.asarray(v[:]) for dim, v in found.items() if v.ndim == 1})
+    coords = {}
+    for dim in (it for it in dims if it in variables and variables[it].ndim == 1):
+        stored, attributes = np.asarray(variables[dim][:]), attributes_of(variables[dim])
+        coords[dim] = stored.astype(_meant(stored.dtype, attributes))
+        if "scale_factor" in attributes or "add_offset" in attributes:
+            coords[dim] = coords[dim].astype(np.float64)
+            _unpack(coords[dim], stored, attributes)
+    return Labels(tuple(dims), coords)
+
+
+def _zarr_labels(dims: Any, folder: str) -> Labels | None:
+    """Those of the array in `folder`. Coordinates lie beside it, or in a group around that."""
+    import zarr
+
+    variables: dict[str, Any] = {}
+    for parent in Path(os.path.abspath(folder)).parents:
+        if not any((parent / name).is_file() for name in ("zarr.json", ".zgroup")):
+            break
+        group = zarr.open_group(parent, mode="r")
+        for dim in dims or ():
+            if dim and isinstance(found := group.get(dim), zarr.Array):
+                variables.setdefault(dim, found)
+    return _labels(dims, variables, _zarr_attributes)
 
 
 def _zarr_attributes(array: Any) -> dict[str, Any]:
