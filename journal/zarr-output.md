@@ -46,6 +46,10 @@ stale listing would then publish a record with holes. A record's stamp now names
 **An old driver** could rename shorter metadata over longer. A lock would let a paused driver stall its successor.
 Instead each driver drafts in a folder of its own, and the next removes that folder, so the old rename fails.
 
+**Whose store is this?** It was known by a path, a place in the script and a job's id, and each of those [misled](bugs/saved-1-moved-output.md).
+Now a manifest in its root has its id and its arrays, and says [how many of its records are each job's](bugs/saved-16-runs-share-an-output.md).
+Workers' files and notes are named by [their driver's tenure](bugs/saved-15-paused-writer.md). That replaced the first two mends below.
+
 **Three things that the first version got wrong.**
 
 - The store was tied to the job's id, which changes when a job resumes from an export. A driver that is

@@ -422,7 +422,7 @@ class Job(JobCore):
             return
         try:
             for output in self._outputs:
-                output.flush()
+                output._finish()
             self._native.finish()
         except BaseException as error:
             self._leave(error)
@@ -466,6 +466,7 @@ class Job(JobCore):
                 venue.export_if_temporary(self._cluster, self.name)
         finally:
             self._log_records.drain()
+            # A finished job's outputs are complete by now, and any other has its own error.
             for output in self._outputs:
                 with suppress(Error):
                     output._close(finished=error is None)

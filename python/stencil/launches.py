@@ -113,7 +113,11 @@ class _Parameter(NamedTuple):
     """The type that a Python kernel gets, if that is not a plain `int` or `float`."""
 
 
-_VALUE = _Parameter(Value)
+class Uncompared(int):
+    """A launch's last argument, in which a driver that is run again may differ from the record."""
+
+
+_VALUE, _UNCOMPARED = _Parameter(Value), _Parameter(Uncompared)
 
 
 class _Items(NamedTuple):
@@ -297,7 +301,8 @@ class Launcher:
             types = [kind.restore if type(kind) is _Parameter else None for kind in kinds]
             typed = tuple((at, np.dtype(t).name, t is bool) for at, t in enumerate(types) if t)
             code, data = known.snapshot.image.fingerprint
-            launch.captured(code, data + repr(typed).encode(), len(known.snapshot.words))
+            words, uncompared = len(known.snapshot.words), kinds[-1:] == (_UNCOMPARED,)
+            launch.captured(code, data + repr(typed).encode(), words, uncompared)
             self._job.declare(launch, known.name, known.snapshot.manifest + pickle.dumps(typed, 5))
         return launch
 
@@ -316,7 +321,7 @@ def _bound(kinds: Iterable[Any]) -> _native.Launch:
         elif isinstance(kind, _Items):
             launch.array(kind.dtype.name, kind.shape)
         else:
-            launch.param(integer=kind.convert is int)
+            launch.param(integer=kind.convert in (int, Uncompared))
     return launch
 
 
@@ -372,7 +377,7 @@ def _kind(kind: type) -> Any:
         return _VALUE
     if kind is np.ndarray or issubclass(kind, Vector | np.ma.MaskedArray | np.memmap):
         return _Items
-    if kind is int or kind is float:
+    if kind is int or kind is float or kind is Uncompared:
         return _Parameter(kind)
     if kind is bool or (kind.__module__ == "numpy" and np.dtype(kind).char in "?bBhHiIlLqQefd"):
         return _Parameter(float if issubclass(kind, np.floating) else int, kind)

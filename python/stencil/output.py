@@ -9,7 +9,6 @@ cannot see the record, whole or not.
 
 from __future__ import annotations
 
-import secrets
 import threading
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
@@ -24,10 +23,11 @@ from numpy.typing import ArrayLike, DTypeLike
 from stencil._driver.core import JobCore
 from stencil._io import records, store
 from stencil._io.axes import Labels
+from stencil._io.manifest import UNNAMED, Export, Newcomer
 from stencil._io.variables import Levels, Variable
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField
-from stencil.launches import halo, write
+from stencil.launches import Uncompared, halo, write
 from stencil.task import WHOLE_TASK, Array
 from stencil.topologies import Gather
 from stencil.values import Value
@@ -75,26 +75,31 @@ class Output:
         self._job, self._fields, self._grid = job, fields, fields[0].grid
         self._variables, contents = _describe(fields, options)
         self._is_mean = options.mean_start is not None
-        cluster = job._cluster
-        own = f"{cluster.id()}-{job._native.id()}" if cluster else secrets.token_hex(8)
-        exported_owner = store.exported_owner(path, job._native.exported_fields())
-        self._is_resumed = exported_owner is not None
-        if job.is_catching_up:
-            # It may have been resumed from an export, under a new id.
-            self._identity = store.owner(path)
+        newcomer = _newcomer(job, overwrite)
+        try:
+            self._store = store.Store(path, newcomer, contents)
+        except Error:
+            if newcomer.is_repeated and (newcomer.export is None or newcomer.export.is_loaded):
+                # The job is sound, and can go on once its folder is back.
+                job._native.leave(None)
+            raise
+        self._id = self._store.manifest.id
+        self._is_resumed = newcomer.has_exported(self._store.manifest)
+        if newcomer.is_repeated:
             self._declare_stages()
-            # A driver that has changed, or finds another job's store, is refused before it writes.
+            # A driver that has changed is refused before it writes.
             job.wait()
-            self._store = store.Store(path, self._identity, own, contents, overwrite)
+            self._store.take_over()
         else:
-            self._identity = exported_owner or (job._recorder.identity if job._recorder else own)
-            self._store = store.Store(path, self._identity, own, contents, overwrite)
+            self._store.take_over()
             self._declare_stages()
+        self._tenure = Uncompared(self._store.manifest.tenure)
         self._choose_writers()
         self._written = self._settled = 0
-        self._has_sample = False
+        self._has_sample = self._has_begun = False
         # Once more iterations than the first number are committed, the second is safe to publish.
         self._due: deque[tuple[int, int]] = deque()
+        self._committed = 0
         self._trouble: Error | None = None
         self._closing = threading.Event()
         self._publisher = threading.Thread(target=self._publish_until_closed, daemon=True)
@@ -132,6 +137,7 @@ class Output:
             return
         if self._is_mean and not self._has_sample:
             raise BadInput(f"a record of {self.path} would be the mean of nothing; call sample()")
+        self._begin()
         self._has_sample = False
         for field in self._sums[1:] or self._fields:
             self._job._native.checksum(field._handle, None)
@@ -140,7 +146,7 @@ class Output:
         else:
             self._launch(records.send_output, write(self._parts), *self._fields)
         inbox, staged = halo(self._parts), write(self._staged)
-        self._launch(records.write_output, self._written, time, inbox, staged)
+        self._launch(records.write_output, self._written, time, inbox, staged, self._tenure)
         self._note_settled()
         self._written += 1
 
@@ -149,13 +155,14 @@ class Output:
         self._settle()
         self._job.wait()
         self._store.publish(self._settled)
+        self._trouble = None
 
     def _declare_stages(self) -> None:
-        """The staging field's name puts the store's owner into the job's record."""
-        job, prefix = self._job, f"output {len(self._job._outputs)}"
+        """Their names tie the job's record and its exports to the store."""
+        job, prefix = self._job, self._store.manifest.prefix
         self._gather = Gather(job)
         self._parts = self._gather.messages(f"{prefix}: parts", np.uint8)
-        self._staged = LocalField(job, f"{prefix} record of {self._identity}", np.uint8, None)
+        self._staged = LocalField(job, self._id, np.uint8, None)
         # For means: the sum of the weights, and then the weighted sum of each field.
         self._sums: list[LocalField | TiledField] = []
         if self._is_mean:
@@ -177,9 +184,16 @@ class Output:
     def _launch(self, function: Callable[..., None], *arguments: Any) -> None:
         self._job.launch(self._kernel(function), WHOLE_TASK, *arguments)
 
+    def _begin(self) -> None:
+        """Tells the store, once, that the records from here on are this driver's to launch."""
+        if not self._has_begun and not self._job._native.is_next_recorded():
+            self._store.begin_at(self._settled)
+            self._has_begun = True
+
     def _settle(self) -> None:
         if self._settled < self._written:
-            self._launch(records.flush_output, write(self._staged))
+            self._begin()
+            self._launch(records.flush_output, write(self._staged), self._tenure)
             self._note_settled()
 
     def _note_settled(self) -> None:
@@ -191,33 +205,68 @@ class Output:
         """What a restart point saves of it."""
         return self._written, self._settled
 
-    def _restore(self, counts: tuple[int, int] | None) -> None:
-        """Goes on from a restart point. Without counts, this store is new since the export."""
-        if counts is not None:
+    def _restore(self, saved: Mapping[str, tuple[int, int]]) -> None:
+        """Goes on from a restart point, given the counts of all its outputs by their ids."""
+        if (counts := self._store.manifest.counts_in(saved)) is not None:
             self._written, self._settled = counts
             self._has_sample = True  # As far as this driver can tell.
             self._due.append((self._job.iteration, self._settled))
+        elif self._is_resumed:
+            raise BadInput(
+                f"the saved state does not say how many records {self.path} had; call "
+                "job.output where the exported script did, or name a new folder"
+            )
+        self._begin()
         self._choose_writers()
 
     def _publish_until_closed(self) -> None:
-        try:
-            while not self._closing.wait(_PUBLISH_EVERY_S):
+        while not self._closing.wait(_PUBLISH_EVERY_S):
+            try:
                 self._publish_committed()
-        except Error as error:
-            self._trouble = error
+                self._trouble = None
+            except Error as error:
+                self._trouble = error
 
     def _publish_committed(self) -> None:
-        committed, count = self._job.committed, 0
+        committed = self._job.committed
         while self._due and self._due[0][0] < committed:
-            count = self._due.popleft()[1]
-        self._store.publish(count)
+            self._committed = self._due.popleft()[1]
+        self._store.publish(self._committed)
+
+    def _finish(self) -> None:
+        """Leaves the store as it is to stay, while trouble can still fail the job."""
+        self.flush()
+        native = self._job._native
+        if not (native.is_next_recorded() or native.is_before_restart_point()):
+            self._begin()
+            self._store.end_at(self._written)
 
     def _close(self, finished: bool) -> None:
         self._closing.set()
         self._publisher.join()
         self._publish_committed()
         if finished:
-            self._store.finish(self._written)
+            self._store.tidy()
+
+
+def _newcomer(job: JobCore, overwrite: bool) -> Newcomer:
+    """What a store must know of a driver that comes to write to it."""
+    native, export = job._native, None
+    is_repeated = native.is_next_recorded()
+    if exported := native.exported():
+        author, iteration, fields, state, is_loaded = exported
+        name, series = (f"{author[0]:016x}", author[1]) if author else (UNNAMED, 0)
+        export = Export(name, series, iteration, fields, state, is_loaded)
+    others = [output._id for output in job._outputs]
+    return Newcomer(
+        job._identity,
+        native.driver_number(),
+        overwrite,
+        export,
+        others,
+        is_repeated,
+        native.confirm_driver,
+    )
 
 
 def _describe(
@@ -237,6 +286,7 @@ def _describe(
     contents, variables = store.Contents(options.mean_start), []
     lengths: dict[str, int] = {}
     chosen: dict[str, Array] = {}
+    kept: dict[str, list[int] | None] = {}
     for field in fields:
         names = field._dims_among(dims)
         unsplit = [
@@ -250,9 +300,19 @@ def _describe(
         dtype = np.dtype(options.dtype or dtype) if dtype.kind == "f" else dtype
         variables.append(variable := Variable.of(field, names, levels, dtype))
         chosen |= {names[axis]: indices for axis, indices in variable.levels.items()}
-        for dim, length in zip(names, field.shape, strict=True):
+        contents.levels[field.name] = cut = {
+            axis: indices.tolist()
+            for axis, indices in variable.levels.items()
+            if not np.array_equal(indices, np.arange(field.shape[axis]))
+        }
+        for axis, (dim, length) in enumerate(zip(names, field.shape, strict=True)):
             if lengths.setdefault(dim, length) != length:
                 raise BadInput(f"the axis `{dim}` has two lengths in this output; rename one")
+            if kept.setdefault(dim, cut.get(axis)) != cut.get(axis):
+                raise BadInput(
+                    f"`levels` would apply to `{dim}` in only some of the fields that have that "
+                    f'axis; choose axes by name, as in levels={{"{dim}": [0]}}'
+                )
             if dim not in dims and (known := axes.coords.get(dim, np.empty(0))).size == length:
                 coords.setdefault(dim, known) if known.dtype.kind in "iuf" else None
         contents.add(field.name, variable.description, names, field.attrs)

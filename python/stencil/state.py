@@ -237,9 +237,7 @@ class _Codec:
             "contents": contents,
             "generators": None if generators == self._generators else generators,
             "files": sorted(files.in_use(self._job._native)),
-            "outputs": {
-                output._identity + output.path: output._counts for output in self._job._outputs
-            },
+            "outputs": {output._id: output._counts for output in self._job._outputs},
         }
         data = io.BytesIO()
         try:
@@ -290,7 +288,7 @@ class _Codec:
         if saved.get("files"):
             files.note(native, frozenset(saved["files"]))
         for output in self._job._outputs:
-            output._restore(saved["outputs"].get(output._identity + output.path))
+            output._restore(saved["outputs"])
         return int(saved["step"])
 
 

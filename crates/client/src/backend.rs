@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_protocol::Incarnation;
 use stencil_protocol::client::Claim;
-use stencil_protocol::client::Past;
 use stencil_protocol::client::Resources;
+use stencil_protocol::client::{DriverNumber, Past};
 use stencil_protocol::status::Traffic;
 
 use crate::{Error, Monitor, Result, TilingBasis};
@@ -64,6 +64,11 @@ pub trait Backend: Send {
     /// The job's incarnation, where there is a cluster.
     fn incarnation(&self) -> Option<Incarnation> {
         None
+    }
+
+    /// This driver's place among the job's.
+    fn driver_number(&self) -> DriverNumber {
+        DriverNumber::default()
     }
 
     /// Whether an earlier driver got further than this one has yet.

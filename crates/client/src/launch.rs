@@ -72,7 +72,7 @@ pub struct Captured {
     pub code: u64,
     /// A digest of the data that it captures.
     pub data: u64,
-    /// How many of the launch's last parameters only encode that data.
+    /// How many of the launch's last parameters only encode that data, or may differ by driver.
     pub params: usize,
 }
 

@@ -160,6 +160,7 @@ async fn lead(is_silent: bool, mut connection: Connection) -> Result<(), stencil
     let opened = Opened {
         job: JobId(1),
         incarnation: Default::default(),
+        driver: Default::default(),
         past: Default::default(),
         builtins: None,
         auto_tiles: None,

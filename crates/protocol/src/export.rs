@@ -55,6 +55,10 @@ pub struct Description {
     /// The fields that it lacks, although they are not scratch. Only earlier versions wrote any.
     #[serde(default)]
     pub left_out: BTreeSet<String>,
+    /// What its outputs know it by: its incarnation, and the series of its drivers. Earlier
+    /// versions did not say.
+    #[serde(default)]
+    pub author: Option<[u64; 2]>,
 }
 
 /// A job's partitions, and the edges of its graphs.

@@ -28,6 +28,8 @@ type Mask<'py> = (Vec<bool>, Vec<u64>, Option<Bound<'py, PyBytes>>, Option<Bound
 /// A field's name, the names of its axes, and whether it is scratch.
 type Named = (String, Vec<String>, bool);
 type Pieces<'py> = Vec<(u32, Bound<'py, PyBytes>)>;
+/// An export's author, iteration, fields and driver's state, and whether the job has gone beyond it.
+type Exported<'py> = (Option<[u64; 2]>, u64, Vec<String>, Bound<'py, PyBytes>, bool);
 
 /// How long an exiting process waits to hear that its job has finished. It no longer hears Ctrl-C.
 const FINISH_AT_EXIT_MAX: Duration = Duration::from_secs(60);
@@ -146,6 +148,18 @@ impl Job {
 
     fn incarnation(&self) -> PyResult<Option<u64>> {
         Ok(self.driver()?.job.incarnation().map(|it| it.0))
+    }
+
+    fn driver_number(&self) -> PyResult<(u64, u64)> {
+        self.call(client::Job::driver_number).map(|it| (it.series, it.number))
+    }
+
+    fn confirm_driver(&self) -> PyResult<()> {
+        self.call(client::Job::confirm_driver)
+    }
+
+    fn is_next_recorded(&self) -> PyResult<bool> {
+        self.call(client::Job::is_next_recorded)
     }
 
     fn partitions(&self) -> PyResult<Vec<u32>> {
@@ -366,11 +380,16 @@ impl Job {
         self.call(|job| job.restart_point(state))
     }
 
-    /// The names of the fields in the export that the job was resumed from.
-    fn exported_fields(&self) -> PyResult<Vec<String>> {
-        let driver = self.driver()?;
-        let fields = driver.job.origin().into_iter().flat_map(|it| &it.contents.description.fields);
-        Ok(fields.map(|field| field.name.clone()).collect())
+    /// What outputs must know of the export that the job was resumed from.
+    fn exported<'py>(&self, py: Python<'py>) -> PyResult<Option<Exported<'py>>> {
+        let job = &self.driver()?.job;
+        Ok(job.origin().map(|origin| {
+            let (description, state) =
+                (&origin.contents.description, &origin.contents.driver_state);
+            let fields = description.fields.iter().map(|field| field.name.clone()).collect();
+            let (state, is_passed) = (PyBytes::new(py, state), job.has_gone_beyond_export());
+            (description.author, description.iteration, fields, state, is_passed)
+        }))
     }
 
     /// Whether the driver is setting up a job whose export was cut at a restart point.

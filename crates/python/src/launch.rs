@@ -108,9 +108,10 @@ impl Launch {
     }
 
     /// Takes the digests of a Python kernel, and the last parameters, which encode what it captures.
-    fn captured(&mut self, code: &[u8], data: &[u8], params: usize) {
+    /// The `uncompared` parameters before those are left out of its fingerprint too.
+    fn captured(&mut self, code: &[u8], data: &[u8], params: usize, uncompared: usize) {
         let (code, data) = (xxh3_64(code), xxh3_64(&[data, &self.signature.encode()].concat()));
-        self.inner.captured = Some(Captured { code, data, params });
+        self.inner.captured = Some(Captured { code, data, params: uncompared + params });
         (0..params).for_each(|_| self.param(true));
     }
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import secrets
 from collections.abc import Callable
 from functools import cached_property
 from math import prod
@@ -12,6 +13,7 @@ import numpy as np
 from stencil import _native
 from stencil._driver.notebook import Described, Follower
 from stencil._io.axes import Axes
+from stencil._io.manifest import digest
 from stencil._io.tiling import Tiling
 from stencil._native import Cluster, Job
 from stencil.errors import BadInput
@@ -34,6 +36,13 @@ class JobCore(Described):
     _outputs: list[Any]
     _tiles = 0
     """The number of tiles in the job's largest grid."""
+
+    @cached_property
+    def _identity(self) -> str:
+        """What its outputs know it by. No other job has it, except in another run of one check."""
+        if (incarnation := self._native.incarnation()) is not None:
+            return f"{incarnation:016x}"
+        return digest(self._recorder.identity) if self._recorder else secrets.token_hex(8)
 
     @property
     def partitions(self) -> list[int]:

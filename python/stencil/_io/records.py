@@ -4,9 +4,9 @@ A *shard* is one file of a Zarr array, and holds a rectangle of one record. Its 
 the array alone. Each shard has a *writer*, which is one of the tiles that it overlaps. The others
 send it their parts as messages, so no two processes ever write to one file.
 
-Writers put whole files into the job's workspace, from which the driver moves them once their record
-is committed. A write may be repeated, or overlap with a repeat of itself, since it gives the same
-file.
+Writers put whole files into the store's workspace, from which the driver moves them once their
+record is committed. Within a tenure, a write may be repeated, or overlap with a repeat of itself,
+since it gives the same file.
 """
 
 import itertools
@@ -140,27 +140,33 @@ def _send(plan: Plan, task: Task, outbox: Outbox, tiles: Iterator[Array]) -> Non
 
 
 def write_output(
-    plan: Plan, task: Task, record: int, time: float, inbox: Mapping[int, Array], staged: List
+    plan: Plan,
+    task: Task,
+    record: int,
+    time: float,
+    inbox: Mapping[int, Array],
+    staged: List,
+    tenure: int,
 ) -> None:
     """Settles the record before, then stages this one and starts to write it.
 
     A staged record begins with doubles: its number, time and iteration, the count of senders, and
     their ids. Their messages follow.
     """
-    flush_output(plan, task, staged)
+    flush_output(plan, task, staged, tenure)
     if inbox or task.partition == plan.first_tile:
         header = np.array([record, time, task.iteration, len(inbox), *inbox], np.float64)
         staged.items = np.concatenate([header.view(np.uint8), *inbox.values()])
         with suppress(queue.Full):
-            _background().put_nowait((plan, task.partition, staged.items))
+            _background().put_nowait((plan, tenure, task.partition, staged.items))
 
 
-def flush_output(plan: Plan, task: Task, staged: List) -> None:
+def flush_output(plan: Plan, task: Task, staged: List, tenure: int) -> None:
     """Returns once the staged record is on disk, and drops it."""
     if not staged.items.size:
         return
     try:
-        _save(plan, task.partition, staged.items)
+        _save(plan, tenure, task.partition, staged.items)
     except OSError as error:
         advice = (
             "; every machine must see that folder" if isinstance(error, FileNotFoundError) else ""
@@ -173,8 +179,8 @@ def flush_output(plan: Plan, task: Task, staged: List) -> None:
 
 
 @cache
-def _background() -> queue.Queue[tuple[Plan, int, Array]]:
-    waiting: queue.Queue[tuple[Plan, int, Array]] = queue.Queue(_WAITING_MAX)
+def _background() -> queue.Queue[tuple[Plan, int, int, Array]]:
+    waiting: queue.Queue[tuple[Plan, int, int, Array]] = queue.Queue(_WAITING_MAX)
 
     def save_all() -> None:
         while True:
@@ -186,7 +192,7 @@ def _background() -> queue.Queue[tuple[Plan, int, Array]]:
     return waiting
 
 
-def _save(plan: Plan, writer: int, staged: Array) -> None:
+def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
     """Writes and syncs a writer's shards of one record, unless its note says that this was done.
 
     The note has a checksum for each record. It is on the shared disk since the next task may run in
@@ -196,7 +202,8 @@ def _save(plan: Plan, writer: int, staged: Array) -> None:
     senders, messages = np.split(staged[32:], [8 * int(count)])
     workspace, offset = Path(plan.path, plan.workspace), 8 * int(record)
     checksum = (1 + int(_native.checksum(staged, writer))).to_bytes(8, "little")
-    with open(os.open(workspace / f"note-{writer}", os.O_RDWR | os.O_CREAT, 0o666), "rb") as note:
+    path = workspace / store.note_name(tenure, writer)
+    with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "rb") as note:
         if (noted := os.pread(note.fileno(), 8, offset)) == checksum:
             return
         if any(noted):
@@ -208,10 +215,10 @@ def _save(plan: Plan, writer: int, staged: Array) -> None:
         for (number, at), items in _assemble(plan, writer, senders.view(np.float64), messages):
             array = store.ZarrArray(plan.variables[number].description)
             key = plan.key(int(record), number, at)
-            store.deposit(workspace, int(record), key, store.encode(array, items))
+            store.deposit(workspace, tenure, int(record), key, store.encode(array, items))
         if writer == plan.first_tile:
             stamp = json.dumps([time, iteration, plan.keys(int(record))])
-            store.deposit(workspace, int(record), store.STAMP, stamp.encode())
+            store.deposit(workspace, tenure, int(record), store.STAMP, stamp.encode())
         os.pwrite(note.fileno(), checksum, offset)
 
 

@@ -1,27 +1,41 @@
 """The driver's part of a Zarr store: its metadata, and the records that it shows.
 
-Only the driver changes what readers can see. It moves a record's files from the job's *workspace*
+Only the driver changes what readers can see. It moves a record's files from the store's *workspace*
 into place once the record is committed, and then lengthens the time axis.
+
+Each driver that takes a store over begins a *tenure*. Workers file what they write under the tenure
+of the driver that launched them, so a worker that wakes late, or another job's, replaces nothing.
 """
 
 from __future__ import annotations
 
-import itertools
+import base64
 import json
 import os
 import secrets
 import shutil
+import struct
 import threading
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from copy import deepcopy
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 from urllib.parse import quote
 
 import numpy as np
 
 from stencil._io.input import no_data
+from stencil._io.manifest import (
+    ATTRIBUTE,
+    UNNAMED,
+    Author,
+    Manifest,
+    Newcomer,
+    digest,
+    layout_digest,
+)
 from stencil._native import ZarrArray as ZarrArray
 from stencil._native import zarr_group
 from stencil.errors import BadInput, Error, Refused
@@ -32,11 +46,9 @@ Attributes: TypeAlias = Mapping[str, Any]
 TIME_CHUNK = 1024
 STAMP = "stamp"
 """The key of the file with a record's time and iteration, and the keys of its shards."""
-_OWNER = "stencil_job"
-_WRITER, _PUBLISHED = "stencil_writer", "stencil_records"
-"""The last job to write, and how many records it has published. The rest are its predecessor's."""
-_WORKSPACE = "time/.job-"
-_LAYOUT = ("data_type", "chunk_grid", "codecs")
+_WORKSPACE = ".job-"
+_CHANGING = "arrays"
+"""A file in the workspace. While arrays are made or deleted, it lists all that may exist."""
 
 
 def describe_array(
@@ -53,36 +65,24 @@ def encode(array: ZarrArray, items: Array) -> bytes:
     return array.encode(items.ravel().view(np.uint8))
 
 
-def deposit(workspace: Path, record: int, key: str, content: bytes) -> None:
+def deposit(workspace: Path, tenure: int, record: int, key: str, content: bytes) -> None:
     """Leaves a file of a record in the workspace, for the driver to move to `key`."""
     draft = workspace / f"draft-{secrets.token_hex(8)}"
-    _replace(_deposited(workspace, record, key), content, draft)
+    _replace(workspace / _deposited(tenure, record, key), content, draft)
 
 
-def _deposited(workspace: Path, record: int, key: str) -> Path:
-    return workspace / f"record-{record}-{quote(key, safe='')}"
+def note_name(tenure: int, writer: int) -> str:
+    """The file in the workspace that says which records a writer has deposited."""
+    return f"note-{_mark(tenure)}{writer}"
 
 
-def owner(path: str) -> str:
-    """The identity under which an earlier driver of this job made the store at `path`."""
-    if found := _read_owner(Path(path)):
-        return found
-    raise BadInput(f"an earlier driver of this job wrote output to {path}; put that folder back")
+def _deposited(tenure: int, record: int, key: str) -> str:
+    return f"record-{record}-{_mark(tenure)}{quote(key, safe='')}"
 
 
-def exported_owner(path: str, exported_fields: Sequence[str]) -> str | None:
-    """The identity of the store at `path`, if the job whose export has these fields wrote it."""
-    found = _read_owner(Path(path))
-    return (
-        found if found and any(name.endswith(f" of {found}") for name in exported_fields) else None
-    )
-
-
-def _read_owner(root: Path) -> str | None:
-    try:
-        return str(json.loads((root / "zarr.json").read_text())["attributes"][_OWNER])
-    except (OSError, ValueError, LookupError):
-        return None
+def _mark(tenure: int) -> str:
+    """The first has none, like the files from before there were tenures. No quoted key has an @."""
+    return f"@{tenure}-" if tenure else ""
 
 
 class Contents:
@@ -97,6 +97,9 @@ class Contents:
         """By the name of an array, or `/` for the store's own."""
         self.coords: dict[str, Array] = {}
         self.fields: list[str] = []
+        self.levels: dict[str, dict[int, list[int]]] = {}
+        """The indices that are kept, by field and axis, unless all are."""
+        self._lengths: dict[str, int] = {}
         series = partial(describe_array, [0], [TIME_CHUNK])
         self._add("time", series("float64"), ["time"], {"standard_name": "time", "axis": "T"})
         self._add("iteration", series("int64"), ["time"], {"long_name": "iterations ended"})
@@ -107,6 +110,8 @@ class Contents:
 
     def add(self, name: str, description: str, dims: Sequence[str], attrs: Attributes) -> None:
         """Adds a field."""
+        if "time" in dims:
+            raise BadInput(f"`{name}` has an axis `time`, which an output adds itself; rename it")
         method = "time: point" if self.mean_start is None else "time: mean"
         own = {"coordinates": "iteration", "cell_methods": method}
         self._add(name, description, ["time", *dims], {"long_name": name, **attrs, **own})
@@ -127,109 +132,367 @@ class Contents:
                 )
             self.attrs[name].update(attributes)
 
+    def metadata(self) -> dict[str, Any]:
+        """That of each array, with no records."""
+        found = {}
+        for name, array in self.arrays.items():
+            found[name] = json.loads(array.metadata(self.dims[name], _json(self.attrs[name])))
+            if "_FillValue" in (attrs := found[name]["attributes"]):
+                attrs["_FillValue"] = _fill_value(
+                    name, found[name]["data_type"], attrs["_FillValue"]
+                )
+        return found
+
     def _add(self, name: str, description: str, dims: Sequence[str], attrs: Attributes) -> None:
-        if name in self.arrays or "/" in name or name[:1] in ".":
+        if name in (*self.arrays, "zarr.json") or {*name} & {*"/\\\0"} or name[:1] in ".":
             names = [*self.arrays, name]
             raise BadInput(
                 f"an output's arrays need distinct names that suit a folder, not {names}"
             )
+        for dim, length in zip(dims, json.loads(description)["shape"], strict=True):
+            if self._lengths.setdefault(dim, length) != length:
+                raise BadInput(f"the axis `{dim}` has two lengths in this output; rename one")
         self.arrays[name] = ZarrArray(description)
         self.dims[name], self.attrs[name] = dims, dict(attrs)
 
 
-class Store:
-    """Creates a store, or takes over one that an earlier driver or the exported job has left.
+def _fill_value(name: str, dtype: str, value: Any) -> Any:
+    """The attribute `_FillValue` as xarray wants it: for floats, a double's bytes in base 64."""
+    try:
+        number = np.asarray(value).item()
+        if np.dtype(dtype).kind != "f":
+            return int(number)
+        if isinstance(number, str) and number.endswith("="):
+            return number
+        return base64.b64encode(struct.pack("<d", float(number))).decode()
+    except (TypeError, ValueError):
+        raise BadInput(f"`{name}` holds {dtype}, so its _FillValue cannot be {value}") from None
 
-    `identity` stays the same when a job is resumed from an export, and `job` does not.
+
+class _Record(NamedTuple):
+    """A record in the workspace."""
+
+    times: dict[str, bytes]
+    """The chunks of the time axis that it changes, by key."""
+    shards: dict[Path, Path]
+    """Where each file is, by where it belongs."""
+
+
+class Store:
+    """A store that a driver may write to. It changes nothing until `take_over`.
+
+    An earlier driver may only be paused. So every change goes through a folder of *drafts*, which
+    is this driver's own, and which its successor removes.
     """
 
-    def __init__(
-        self, path: str, identity: str, job: str, contents: Contents, overwrite: bool
-    ) -> None:
-        self._root, self._identity, self._job, self._contents = Path(path), identity, job, contents
-        self.workspace = _WORKSPACE + identity
-        """Where the job keeps its files. Inside an array, where readers do not look."""
-        self._workspace = self._root / self.workspace
-        self._drafts = self._workspace / f"driver-{secrets.token_hex(8)}"
+    def __init__(self, path: str, newcomer: Newcomer, contents: Contents) -> None:
+        self._root, self._newcomer, self._contents = Path(path), newcomer, contents
         self._lock = threading.Lock()
-        self._shown = self._published = 0
-        self._arrays = contents.arrays
+        self._arrays, self._metadata = contents.arrays, contents.metadata()
         self._growing = [name for name in contents.arrays if name not in contents.coords]
-        self._metadata = {
-            name: json.loads(array.metadata(contents.dims[name], _json(contents.attrs[name])))
-            for name, array in self._arrays.items()
-        }
         with self._explained():
-            if _read_owner(self._root) == identity:
-                self._take_over()
-            else:
-                self._clear(overwrite)
-            self._drafts.mkdir(parents=True)
+            self._inspect()
+
+    @property
+    def workspace(self) -> str:
+        """Where workers leave their files. Inside an array, where readers do not look."""
+        return f"time/{_WORKSPACE}{self.manifest.maker}"
+
+    def take_over(self) -> None:
+        """Makes the store, or takes it from the driver that had it."""
+        with self._explained():
+            self._evict()
+            manifest = deepcopy(self.manifest)
+            wanted = {*self._arrays}
+            if self._has_arrays != wanted or not manifest.jobs:
+                listed = json.dumps(sorted(self._has_arrays | wanted))
+                self._write(f"{self.workspace}/{_CHANGING}", listed.encode())
+            if not manifest.jobs:
+                self._clear()
+            elif manifest.levels is None:
+                self._credit_unnamed(manifest)
+            manifest.admit(self._newcomer.job, self._newcomer.driver, self._parent)
+            manifest.arrays, manifest.layout = [*self._arrays], layout_digest(self._metadata)
+            manifest.levels = digest(self._contents.levels)
             for name in self._arrays:
                 (self._root / name / "c").mkdir(parents=True, exist_ok=True)
-            for name, values in contents.coords.items():
-                self._write(
-                    f"{name}/{self._arrays[name].key([0])}", encode(self._arrays[name], values)
-                )
+            for name, values in self._contents.coords.items():
+                array = self._arrays[name]
+                self._write(f"{name}/{array.key([0])}", encode(array, values))
                 self._write(f"{name}/zarr.json", _json(self._metadata[name]).encode())
-            self._show(self._shown)
-            _sync(self._root.parent)
+            self._show(manifest)
+            # Coordinates are not in the job's record, so this driver's may be other ones.
+            self._delete_arrays(self._has_arrays - wanted)
+            self._delete(self._root / self.workspace / _CHANGING)
+            _sync_ancestors(self._root)
 
     def publish(self, records: int) -> None:
         """Shows this job's first records, which are committed and in the workspace."""
         with self._lock, self._explained():
-            if records <= self._published:
-                return
-            for record in range(self._published, records):
-                self._adopt(record)
-            self._published = records
-            self._show(max(records, self._shown))
-            # What is left of those records are stamps, and files that a replay has written again.
-            for file in self._workspace.glob("record-*"):
-                if int(file.name.split("-")[1]) < records:
-                    file.unlink(missing_ok=True)
+            self._publish(records)
 
-    def finish(self, records: int) -> None:
-        """Shows no more than the finished job's `records`, and removes the workspace."""
+    def begin_at(self, record: int) -> None:
+        """Call it before this driver's first launch that may write a record, which is this one."""
         with self._lock, self._explained():
-            # The job that this one was resumed from may have gone further.
-            if records < self._shown:
+            if self._own.parent is not None:
+                self._publish(record)
+            # If the cluster was recovered from an old log, the job has gone back.
+            if self._own.parent is not None or self._own.records > record:
+                manifest = deepcopy(self.manifest)
+                own = manifest.jobs[self._newcomer.job]
+                own.parent, own.records = None, record
+                self._show(manifest)
+
+    def end_at(self, records: int) -> None:
+        """Shows no more than a finished job's `records`. Another job may have gone further."""
+        with self._lock, self._explained():
+            if records < self.manifest.shown:
                 self._withdraw(records)
-        shutil.rmtree(self._workspace, ignore_errors=True)
 
-    def _adopt(self, record: int) -> None:
-        """Moves a record's files into place. If this driver dies, the next moves the rest.
+    def tidy(self) -> None:
+        """Removes the workspace, as far as that can be done."""
+        workspace = self._root / self.workspace
+        with self._lock, suppress(OSError):
+            for name in _listing(workspace):
+                if not name.startswith("driver-"):
+                    self._delete(workspace / name)
+            shutil.rmtree(self._drafts)
+            workspace.rmdir()
 
-        The record is shown already if the exported job wrote it. It stays so unless it has changed.
+    @property
+    def _own(self) -> Author:
+        return self.manifest.jobs[self._newcomer.job]
+
+    def _inspect(self) -> bytes | None:
+        """Decides whether to carry on, to begin afresh or to refuse. Returns the root as it was."""
+        root, newcomer = _read(self._root / "zarr.json"), self._newcomer
+        try:
+            found = None if root is None else Manifest.decode(json.loads(root))
+        except (ValueError, LookupError, TypeError, AttributeError):
+            raise BadInput(
+                f"{self._root}/zarr.json is damaged, or from a later release; put a sound one "
+                "back, or name a new folder"
+            ) from None
+        workspaces = self._workspaces()
+        if not found and (root is not None or (_listing(self._root) and not workspaces)):
+            raise BadInput(
+                f"{self._root} holds files that Stencil did not write; choose another folder"
+            )
+        self._parent: str | None = None
+        if found and self._is_own(own := newcomer.recognise(found, self._root)):
+            self._check_own(own)
+            self.manifest = own
+        elif newcomer.is_repeated and (found or workspaces):
+            raise Refused(
+                f"{self._root} holds another job's output; put back the one that this job wrote"
+            )
+        elif newcomer.is_repeated:
+            raise BadInput(f"this job wrote output to {self._root} before; put that folder back")
+        else:
+            self.manifest = newcomer.new_manifest()
+            is_foreign = found or {*workspaces} - {self._root / self.workspace}
+            if is_foreign and not newcomer.overwrite:
+                raise BadInput(
+                    f"{self._root} holds another job's output; move it, or pass overwrite=True"
+                )
+        self._has_arrays = {*found.arrays} if found else set()
+        for workspace in workspaces:
+            self._has_arrays.update(json.loads(_read(workspace / _CHANGING) or "[]"))
+        for name in self._arrays:
+            folder = self._root / name
+            is_ours = name in self._has_arrays and (self.manifest.jobs or not folder.is_symlink())
+            if not is_ours and {"zarr.json", "c"} & {*_listing(folder)}:
+                raise BadInput(
+                    f"{folder} is not known to be Stencil's, and the output needs that name; "
+                    "move it, or choose another folder"
+                )
+        return root
+
+    def _is_own(self, found: Manifest) -> bool:
+        """Whether the job is to carry on in this store. It also finds whose records it inherits."""
+        newcomer = self._newcomer
+        if newcomer.job in found.jobs:
+            return True
+        if newcomer.export and newcomer.has_exported(found):
+            self._parent = found.parent_for(newcomer.export)
+            if self._parent is None or (newcomer.is_repeated and newcomer.export.is_loaded):
+                raise BadInput(
+                    f"{self._root} is a copy from before this job, or its export's, wrote to it; "
+                    "put back a later one"
+                )
+            return True
+        if not newcomer.export or newcomer.is_repeated or not newcomer.is_related(found):
+            return False
+        # It may have been made after the export, and then its records are all written again.
+        return not found.shown or self._chunk("iteration", 0)[1][0] >= newcomer.export.iteration
+
+    def _check_own(self, found: Manifest) -> None:
+        if found.id in self._newcomer.others:
+            raise BadInput(f"this job already writes to {self._root}, or to a copy of it")
+        series, number = self._newcomer.driver
+        newest = found.jobs.get(self._newcomer.job, Author()).driver
+        if newest[0] == series and newest[1] > number:
+            raise self._taken_over()
+        contents = self._contents
+        if found.levels is not None:
+            has_same_levels = found.levels == digest(contents.levels)
+        else:
+            # A store from before manifests tells its levels only by their coordinates.
+            cut = {contents.dims[it][1 + at] for it, axes in contents.levels.items() for at in axes}
+            has_same_levels = all(
+                _read(self._root / dim / array.key([0]))
+                in (None, encode(array, contents.coords[dim]))
+                for dim, array in self._arrays.items()
+                if dim in cut
+            )
+        if found.layout != layout_digest(self._metadata) or not has_same_levels:
+            raise BadInput(
+                f"{self._root} holds this job's earlier records with other fields, types or "
+                "levels, or from an earlier release; keep those as they were, or name a new folder"
+            )
+
+    def _evict(self) -> None:
+        """Makes this driver's drafts the only ones.
+
+        It removes only those that it saw before the cluster vouched for it, so however long it is
+        paused, it cannot remove those of a driver that has come since.
+        """
+        identity = self.manifest.id
+        while True:
+            earlier, root = self._all_drafts(), self._inspect()
+            if self.manifest.id != identity:
+                raise self._taken_over()
+            self._newcomer.confirm()
+            for drafts in earlier:
+                with suppress(FileNotFoundError):
+                    old = drafts.rename(drafts.with_name(f"old-{drafts.name}"))
+                    shutil.rmtree(old, ignore_errors=True)
+            self._drafts = self._root / self.workspace / f"driver-{secrets.token_hex(8)}"
+            self._drafts.mkdir(parents=True)
+            if self._all_drafts() == [self._drafts] and _read(self._root / "zarr.json") == root:
+                return
+            shutil.rmtree(self._drafts, ignore_errors=True)
+
+    def _workspaces(self) -> list[Path]:
+        time = self._root / "time"
+        return [time / name for name in _listing(time) if name.startswith(_WORKSPACE)]
+
+    def _all_drafts(self) -> list[Path]:
+        found = (it / name for it in self._workspaces() for name in _listing(it))
+        return [it for it in found if it.name.startswith("driver-")]
+
+    def _clear(self) -> None:
+        """Deletes the store that was here. The list of changing arrays outlives its manifest."""
+        self._delete(self._root / "zarr.json")
+        _sync(self._root)
+        self._delete_arrays(self._has_arrays)
+        for workspace in {*self._workspaces()} - {self._root / self.workspace}:
+            self._delete(workspace)
+
+    def _delete_arrays(self, names: Iterable[str]) -> None:
+        """Anything else in their folders is the user's, and so is what a link leads to."""
+        for folder in (self._root / name for name in {*names} & {*_listing(self._root)}):
+            if not folder.is_symlink():
+                self._delete(folder / "zarr.json")
+                self._delete(folder / "c")
+                with suppress(OSError):
+                    folder.rmdir()
+
+    def _credit_unnamed(self, manifest: Manifest) -> None:
+        """Before manifests, a shown record was trusted unless the workspace had another."""
+        author = manifest.jobs[UNNAMED]
+        while author.records < manifest.shown:
+            found = self._find(author.records, author)
+            if found and not self._is_in_place(author.records, found):
+                return
+            author.records += 1
+
+    def _publish(self, records: int) -> None:
+        if records <= self._own.records:
+            return
+        job = self._newcomer.job if self._own.parent is None else self._own.parent
+        for record in range(self.manifest.jobs[job].records, records):
+            self._adopt(record, self.manifest.jobs[job])
+        manifest = deepcopy(self.manifest)
+        for author in (manifest.jobs[job], manifest.jobs[self._newcomer.job]):
+            author.records = max(author.records, records)
+        manifest.shown = max(manifest.shown, records)
+        self._show(manifest)
+        # What is left of those records are stamps, and files that a replay has written again.
+        workspace, tenures = self._root / self.workspace, manifest.jobs[job].tenures
+        with suppress(OSError):
+            for name in (it for it in _listing(workspace) if it.startswith("record-")):
+                _, record_name, key = name.split("-", 2)
+                tenure = int(key[1:].partition("-")[0]) if key.startswith("@") else 0
+                if int(record_name) < records and tenure in tenures:
+                    self._fenced(workspace / name).unlink(missing_ok=True)
+
+    def _find(self, record: int, author: Author) -> _Record | None:
+        """A job's record, as the last of its drivers to launch it had it. That one was committed.
+
         Files are opened by name, since a listing of a shared folder may be out of date.
         """
-        if (stamp := _read(_deposited(self._workspace, record, STAMP))) is None:
-            if record < self._shown:
-                return
+        workspace = self._root / self.workspace
+        for tenure in reversed(author.tenures):
+            if (stamp := _read(workspace / _deposited(tenure, record, STAMP))) is not None:
+                time, iteration, keys = json.loads(stamp)
+                times = self._stamped(record, time, iteration).items()
+                return _Record(
+                    {key: chunk for key, chunk in times if _read(self._root / key) != chunk},
+                    {self._root / key: workspace / _deposited(tenure, record, key) for key in keys},
+                )
+        return None
+
+    def _in_place(self, record: int) -> set[Path]:
+        folders = (self._root / name / "c" / str(record) for name in self._contents.fields)
+        return {it for folder in folders for it in folder.rglob("*") if not it.is_dir()}
+
+    def _is_in_place(self, record: int, found: _Record) -> bool:
+        return (
+            not found.times
+            and self._in_place(record) <= found.shards.keys()
+            and all(_read(file) in (None, _read(to)) for to, file in found.shards.items())
+        )
+
+    def _adopt(self, record: int, author: Author) -> None:
+        """Moves a record's files into place. If this driver dies, the next moves the rest.
+
+        Another job's record may be shown there. It stays if it is the same.
+        """
+        if (found := self._find(record, author)) is None:
             raise self._missing(record)
-        time, iteration, keys = json.loads(stamp)
-        shards = {self._root / key: _deposited(self._workspace, record, key) for key in keys}
-        times = self._stamped(record, time, iteration)
-        changes = {key: it for key, it in times.items() if _read(self._root / key) != it}
-        is_same = (_read(file) in (None, _read(to)) for to, file in shards.items())
-        if record < self._shown and (changes or not all(is_same)):
+        if record < self.manifest.shown:
+            if not all(file.exists() for file in found.shards.values()):
+                raise self._missing(record)
+            if self._is_in_place(record, found):
+                return
             self._withdraw(record)
-        for key, content in changes.items():
-            self._write(key, content)
-        for to, file in shards.items():
+        placed = [*(self._root / key for key in found.times), *found.shards]
+        for to in placed:
             to.parent.mkdir(parents=True, exist_ok=True)
+        for key, content in found.times.items():
+            self._write(key, content)
+        for stray in self._in_place(record) - found.shards.keys():
+            self._delete(stray)
+        for to, file in found.shards.items():
             # An earlier driver may have moved it.
             with suppress(FileNotFoundError):
-                file.replace(to)
+                self._fenced(file).replace(to)
             if not to.exists():
                 raise self._missing(record)
-        for folder in {it for to in shards for it in to.parents if self._root in it.parents}:
+        for folder in {it for to in placed for it in to.parents if self._root in it.parents}:
             _sync(folder)
 
     def _missing(self, record: int) -> Error:
         if not self._drafts.exists():
             return self._taken_over()
-        return BadInput(f"record {record} lacks a file that a worker wrote to {self._workspace}")
+        if self._own.parent is not None:
+            return BadInput(
+                f"{self._root} no longer has the exported job's record {record}, so another run "
+                "may have written there since; put back a copy that has it, or name a new folder"
+            )
+        where = self._root / self.workspace
+        return BadInput(f"record {record} lacks a file that a worker wrote to {where}")
 
     def _taken_over(self) -> Refused:
         return Refused(f"{self._root} was removed, or another driver has taken it over")
@@ -260,83 +523,64 @@ class Store:
 
     def _withdraw(self, records: int) -> None:
         """Shows only this many records, and removes the shards of the others."""
-        shown = self._shown
-        self._show(records)
-        for name, record in itertools.product(self._contents.fields, range(records, shown)):
-            shutil.rmtree(self._root / name / "c" / str(record), ignore_errors=True)
+        manifest = deepcopy(self.manifest)
+        manifest.shown = records
+        for author in manifest.jobs.values():
+            if author.records > records:
+                # It has lost records for good, and nothing that it has left can stand in for them.
+                author.records, author.tenures = records, []
+        self._show(manifest)
+        self._delete_unshown(records)
 
-    def _take_over(self) -> None:
-        # An earlier driver may only be paused. Without its drafts it can never rename one into
-        # place, so it cannot shorten the store.
-        self._check_layout(self._read_root()["consolidated_metadata"]["metadata"])
-        for drafts in self._workspace.glob("driver-*"):
-            shutil.rmtree(drafts.rename(drafts.with_name(f"old-{drafts.name}")), ignore_errors=True)
-        # A job that is retried after a failure may give other records from its last commit on.
-        for note in self._workspace.glob("note-*"):
-            note.unlink(missing_ok=True)
-        root = self._read_root()
-        arrays, attrs = root["consolidated_metadata"]["metadata"], root["attributes"]
-        # Coordinates are not in the job's record, so this driver's may be other ones.
-        for name in (it for it in self._root.iterdir() if it.name in arrays.keys() - self._arrays):
-            shutil.rmtree(name, ignore_errors=True)
-        self._published = attrs[_PUBLISHED] if attrs[_WRITER] == self._job else 0
-        # It may also have died between two of the files. Each of them tells the truth.
-        shown = (json.loads((self._root / it / "zarr.json").read_text()) for it in self._growing)
-        self._shown = max(each["shape"][0] for each in shown)
+    def _move_back(self, record: int, author: Author) -> None:
+        """Returns to the workspace what a driver had moved of the records that it never showed."""
+        while found := self._find(record, author):
+            for to, file in found.shards.items():
+                if to.exists() and not file.exists():
+                    to.rename(self._fenced(file))
+                    _sync(file.parent)
+            record += 1
 
-    def _check_layout(self, arrays: Mapping[str, Any]) -> None:
-        def layouts(arrays: Mapping[str, Any]) -> dict[str, Any]:
-            growing = {
-                name: it for name, it in arrays.items() if it["dimension_names"][0] == "time"
-            }
-            return {name: [it["shape"][1:], *map(it.get, _LAYOUT)] for name, it in growing.items()}
+    def _delete_unshown(self, shown: int) -> None:
+        for chunks in (self._root / name / "c" for name in self._contents.fields):
+            for name in _listing(chunks):
+                if name.isdecimal() and int(name) >= shown:
+                    self._delete(chunks / name)
 
-        if layouts(arrays) != layouts(self._metadata):
-            raise BadInput(
-                f"{self._root} holds this job's earlier records with other fields, types or "
-                "levels, or from an earlier release; keep those as they were, or name a new folder"
-            )
-
-    def _clear(self, overwrite: bool) -> None:
-        self._root.mkdir(parents=True, exist_ok=True)
-        entries = list(self._root.iterdir())
-        owners = [notes.name for notes in self._root.glob(_WORKSPACE + "*")]
-        if entries and not owners and _read_owner(self._root) is None:
-            raise BadInput(
-                f"{self._root} holds files that Stencil did not write; choose another folder"
-            )
-        if entries and not overwrite and owners != [Path(self.workspace).name]:
-            raise BadInput(
-                f"{self._root} holds another job's output; move it, or pass overwrite=True"
-            )
-        if (self._root / "zarr.json").exists():
-            # First stop showing records, but stay recognisable.
-            (self._root / "zarr.json").write_text(json.dumps({"attributes": {_OWNER: ""}}))
-        for entry in entries:
-            # Anything but an array, such as a folder of plots or an export, is the user's.
-            is_array = entry.name == "time" or (entry / "c").is_dir()
-            if is_array and entry.is_dir() and not entry.is_symlink():
-                shutil.rmtree(entry)
-
-    def _show(self, records: int) -> None:
+    def _show(self, manifest: Manifest) -> None:
+        """Writes the metadata. Only if that succeeds does `manifest` become the store's."""
+        parent = manifest.jobs[self._newcomer.job].parent
+        if manifest.mover != (mover := self._newcomer.job if parent is None else parent):
+            # A file that is missing from the workspace must not seem to have been moved.
+            self._move_back(manifest.shown, manifest.jobs.get(manifest.mover, Author()))
+            self._delete_unshown(manifest.shown)
+            manifest.mover = mover
         for name in self._growing:
-            self._metadata[name]["shape"][0] = records
+            self._metadata[name]["shape"][0] = manifest.shown
             self._write(f"{name}/zarr.json", _json(self._metadata[name]).encode())
         # Readers take every array's length from this one file, so they all grow at once.
-        own = {_OWNER: self._identity, _WRITER: self._job, _PUBLISHED: self._published}
-        group = zarr_group(_json(self._contents.attrs["/"] | own), _json(self._metadata))
-        self._write("zarr.json", group.encode())
-        self._shown = records
-
-    def _read_root(self) -> Any:
-        return json.loads((self._root / "zarr.json").read_text())
+        attrs = self._contents.attrs["/"] | {ATTRIBUTE: manifest.encode()}
+        self._write("zarr.json", zarr_group(_json(attrs), _json(self._metadata)).encode())
+        self.manifest = manifest
 
     def _write(self, key: str, content: bytes) -> None:
         try:
-            (self._root / key).parent.mkdir(exist_ok=True)
             _replace(self._root / key, content, self._drafts / "draft")
         except FileNotFoundError:
             raise self._taken_over() from None
+
+    def _fenced(self, file: Path) -> Path:
+        """A path to a file in the workspace that works only as long as the drafts exist."""
+        return self._drafts / ".." / file.name
+
+    def _delete(self, path: Path) -> None:
+        """Deletes a file or a folder if it exists, unless another driver has taken over."""
+        deleted = self._drafts / f"deleted-{secrets.token_hex(8)}"
+        with suppress(FileNotFoundError):
+            if path.rename(deleted).is_dir() and not deleted.is_symlink():
+                shutil.rmtree(deleted, ignore_errors=True)
+            else:
+                deleted.unlink()
 
     @contextmanager
     def _explained(self) -> Iterator[None]:
@@ -360,12 +604,29 @@ def _read(path: Path) -> bytes | None:
     return None
 
 
+def _listing(folder: Path) -> list[str]:
+    """Unlike `glob`, it takes no error but a missing folder for an empty one."""
+    with suppress(FileNotFoundError, NotADirectoryError):
+        return os.listdir(folder)
+    return []
+
+
 def _replace(path: Path, content: bytes, draft: Path) -> None:
     """Writes a file that appears whole or not at all, and outlives a power cut."""
     draft.write_bytes(content)
     _sync(draft)
     draft.replace(path)
     _sync(path.parent)
+
+
+def _sync_ancestors(folder: Path) -> None:
+    """Any of those on its file system may be new, unless they cannot even be read."""
+    device = folder.stat().st_dev
+    for each in folder.resolve().parents:
+        if each.stat().st_dev != device:
+            return
+        with suppress(PermissionError):
+            _sync(each)
 
 
 def _sync(path: Path) -> None:

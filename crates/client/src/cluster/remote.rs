@@ -7,7 +7,7 @@ use parking_lot::MutexGuard;
 use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_net::Connection;
 use stencil_protocol::Incarnation;
-use stencil_protocol::client::{Claim, Opened, Outcome, Past, Refusal};
+use stencil_protocol::client::{Claim, DriverNumber, Opened, Outcome, Past, Refusal};
 use stencil_protocol::status::Traffic;
 
 use super::Cluster;
@@ -26,6 +26,7 @@ const FAREWELL: Duration = Duration::from_secs(5);
 pub(super) struct Remote {
     claim: Claim,
     incarnation: Incarnation,
+    driver: DriverNumber,
     link: Arc<Link>,
     builtins: Option<Vec<String>>,
     auto_tiles: Option<Vec<u32>>,
@@ -49,6 +50,7 @@ impl Remote {
         Self {
             claim,
             incarnation: opened.incarnation,
+            driver: opened.driver,
             link,
             builtins: opened.builtins,
             auto_tiles: opened.auto_tiles,
@@ -169,6 +171,10 @@ impl Backend for Remote {
 
     fn claim(&self) -> Option<&Claim> {
         Some(&self.claim)
+    }
+
+    fn driver_number(&self) -> DriverNumber {
+        self.driver
     }
 
     fn past(&self) -> Arc<Past> {

@@ -159,6 +159,13 @@ impl Job {
         self.pending_import().is_some()
     }
 
+    /// Whether an earlier driver of a resumed job has added anything to its export's record.
+    pub fn has_gone_beyond_export(&self) -> bool {
+        let record = self.origin().and_then(|it| it.contents.description.record.as_ref());
+        let exported = record.map_or(0, |record| record.bytes);
+        self.backend.as_ref().is_some_and(|backend| backend.past().end.record > exported)
+    }
+
     /// Loads the export if the driver has just come to the end of its record. Call it when there is room.
     pub(super) fn import_after_record(&mut self) -> Result<()> {
         if self.pending_import().is_some()

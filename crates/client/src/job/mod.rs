@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stencil_model::{CodeHash, Iteration, KernelLoader, Statement, Structure};
-use stencil_protocol::client::Claim;
+use stencil_protocol::client::{Claim, DriverNumber, Refusal};
 use stencil_protocol::status::Traffic;
 use stencil_protocol::{Incarnation, JobId};
 
@@ -32,7 +32,7 @@ pub use self::scopes::History;
 use self::scratch::ScratchFields;
 pub use self::tiling::TilingBasis;
 use crate::handle::Owner;
-use crate::{Backend, Interrupt, Misuse, Monitor, Param, ReferenceBackend, Result};
+use crate::{Backend, Error, Interrupt, Misuse, Monitor, Param, ReferenceBackend, Result};
 
 /// All that a driver carries from one iteration to the next, besides the job's fields.
 #[derive(Clone, Debug, Default)]
@@ -129,6 +129,20 @@ impl Job {
         self.backend.as_ref()?.incarnation()
     }
 
+    /// This driver's place among the job's.
+    pub fn driver_number(&mut self) -> Result<DriverNumber> {
+        Ok(self.backend()?.driver_number())
+    }
+
+    /// Asks the leader, and fails if this driver has been replaced or its job has ended since.
+    pub fn confirm_driver(&mut self) -> Result<()> {
+        match self.traffic() {
+            // A job can finish under a driver that is still catching up with the one before it.
+            Err(Error::Refused(Refusal::Ended(_))) if self.is_catching_up() => Ok(()),
+            answer => answer.map(drop),
+        }
+    }
+
     /// What has been declared, and the partitions and edges as of the last call.
     pub fn structure(&self) -> &Structure {
         &self.structure
@@ -147,6 +161,14 @@ impl Job {
     /// Whether an earlier driver of this job got further than this one has yet.
     pub fn is_catching_up(&self) -> bool {
         self.backend.as_ref().is_some_and(|backend| backend.is_catching_up())
+    }
+
+    /// Whether the driver's next statement only repeats one of an earlier driver, or of an export.
+    /// Unlike [`Self::is_catching_up`], it first loads the export if that is due.
+    pub fn is_next_recorded(&mut self) -> Result<bool> {
+        self.make_room()?;
+        let will_skip = !self.has_resumable_loop && self.backend()?.past().newest_point.is_some();
+        Ok(will_skip || self.is_catching_up())
     }
 
     /// Ends an iteration. Progress counts these, and checkpoints are cut between them.

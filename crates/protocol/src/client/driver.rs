@@ -48,6 +48,8 @@ pub struct Opened {
     pub job: JobId,
     /// What tells it from any other job, even one that was given the same id.
     pub incarnation: Incarnation,
+    /// This driver's place among the job's.
+    pub driver: DriverNumber,
     /// What came before this driver. It is left empty once the driver has issued a statement.
     pub past: Arc<Past>,
     /// The kernels compiled into the cluster's workers, unless none has connected yet.
@@ -56,6 +58,16 @@ pub struct Opened {
     pub auto_tiles: Option<Vec<u32>>,
     /// The cluster's timeouts, which say when a silent leader is overdue.
     pub timeouts: crate::Timeouts,
+}
+
+/// Orders a job's drivers, so that storage which they share can refuse one that was replaced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriverNumber {
+    /// It changes when the cluster is recovered, since the log may then lack some drivers. Numbers
+    /// of different series cannot be compared.
+    pub series: u64,
+    /// Each driver has a higher one than those before it.
+    pub number: u64,
 }
 
 /// A place in a job's stream, as totals over the statements before it.

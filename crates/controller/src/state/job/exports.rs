@@ -147,6 +147,7 @@ impl Job {
         let fields = (0..).map(FieldId).zip(&schema.fields);
         let mut description = Description {
             job: self.spec.name.clone(),
+            author: Some([self.incarnation.0, self.drivers.newest.series]),
             iteration: mark.iteration.0,
             inside_iteration: mark.is_inside_iteration,
             graph: GraphDescription::of(structure),

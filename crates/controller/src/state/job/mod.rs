@@ -277,6 +277,7 @@ impl Job {
 
     /// Moves the counters beyond any that a lost part of the log gave out, and rolls back if it runs.
     pub(super) fn recover(&mut self, cx: &mut Applying) {
+        self.drivers.begin_series(cx.incarnation);
         self.attempt.0 += (1 << 20) + cx.incarnation.jump(22) as u32;
         self.skip_pack_ids(1024 << PACK_ID_JUMP_BITS);
         if self.is_running() {

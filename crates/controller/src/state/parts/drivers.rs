@@ -2,16 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 use stencil_model::StatementId;
-use stencil_protocol::MachineName;
-use stencil_protocol::client::RetryKey;
+use stencil_protocol::client::{DriverNumber, RetryKey};
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::ScriptState;
+use stencil_protocol::{Incarnation, MachineName};
 
 #[readonly::make]
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Drivers {
     /// The run of a driver that has the job, once one has opened it.
     pub key: Option<RetryKey>,
+    /// The number of the last to do so.
+    pub newest: DriverNumber,
     /// How many statements were logged when it did.
     pub inherited: Option<StatementId>,
     /// The driver that the cluster runs, if the job was submitted, and the machine that is to run it.
@@ -32,6 +34,12 @@ impl Drivers {
     pub fn open(&mut self, key: RetryKey, logged: StatementId, is_submitted: bool) {
         (self.key, self.inherited) = (Some(key), Some(logged));
         self.script = is_submitted.then_some(ScriptState::Running);
+        self.newest.number += 1;
+    }
+
+    /// A lost part of the log may have numbered more drivers.
+    pub fn begin_series(&mut self, incarnation: Incarnation) {
+        self.newest.series = incarnation.0;
     }
 
     /// Whether the job's latest driver is one that a user runs, and not the cluster.

@@ -105,6 +105,18 @@ fn a_script_has_a_state_only_while_the_submitted_driver_has_the_job() {
 }
 
 #[test]
+fn drivers_are_numbered_across_a_retry_and_in_a_new_series_after_a_recovery() {
+    let mut drivers = Drivers::default();
+    drivers.open(RetryKey(9), StatementId(0), false);
+    let first = drivers.newest;
+    let mut drivers = drivers.closed();
+    drivers.open(RetryKey(1), StatementId(0), false);
+    assert!(drivers.newest.series == first.series && drivers.newest.number > first.number);
+    drivers.begin_series(stencil_protocol::Incarnation(7));
+    assert_ne!(drivers.newest.series, first.series);
+}
+
+#[test]
 fn an_allocation_counts_each_core_once_and_gives_no_id_twice() {
     let worker = |n: u32| WorkerInfo { cores: 1 << n, ..stencil_fixtures::worker(n, 0, 1) };
     let mut allocation = Allocation::default();

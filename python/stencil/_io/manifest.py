@@ -1,0 +1,245 @@
+"""What a store says about itself, and whether a job may write to it.
+
+The *manifest* is an attribute of the store's root, so it changes in the same rename as the length
+that readers see. A store is known by its manifest alone, and never by its path, nor by its place in
+a script.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import pickletools
+import re
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import asdict, dataclass, field, replace
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from stencil.errors import BadInput
+
+ATTRIBUTE = "stencil_manifest"
+UNNAMED = ""
+"""Stands for the jobs that wrote before stores had manifests, since their exports name no job."""
+_LAYOUT = ("data_type", "chunk_grid", "codecs")
+_AXES = ("time", "iteration", "time_bounds")
+
+
+@dataclass
+class Author:
+    """What a store knows of a job that has written to it."""
+
+    driver: Sequence[int] = (0, 0)
+    """The series and the number of its newest driver."""
+    tenures: list[int] = field(default_factory=list)
+    """Those of its drivers. Its records that are not published yet are filed under them."""
+    records: int = 0
+    """So many of the first records that are shown are this job's, bit for bit."""
+    parent: str | None = None
+    """The job whose export it began from, until it has all the records from before that."""
+
+
+@dataclass
+class Manifest:
+    """A store's identity, what it consists of, and whose its records are."""
+
+    maker: str
+    """The job that made the store."""
+    number: int
+    """It tells the store from that job's others."""
+    arrays: list[str] = field(default_factory=list)
+    """The only ones that Stencil ever deletes."""
+    layout: str = ""
+    levels: str | None = None
+    """Digests of the records' shapes and encodings, and of the levels if those are known."""
+    shown: int = 0
+    tenure: int = -1
+    """How often the store has passed to another driver."""
+    jobs: dict[str, Author] = field(default_factory=dict)
+    mover: str = UNNAMED
+    """The job whose shards may be in place beyond the shown records."""
+    has_first_names: bool = False
+    """Whether its hidden fields are named as they were before stores had manifests."""
+
+    @property
+    def prefix(self) -> str:
+        """How the names of its hidden fields begin."""
+        return f"output {self.number}" + ("" if self.has_first_names else f" of {self.maker}")
+
+    @property
+    def id(self) -> str:
+        """What jobs, restart points and exports know it by. It is its staging field's name."""
+        return self.prefix + (f" record of {self.maker}" if self.has_first_names else ": record")
+
+    def encode(self) -> str:
+        """It is a string, so that the store's attributes suit NetCDF."""
+        return json.dumps(asdict(self), separators=(",", ":"))
+
+    @staticmethod
+    def decode(root: Mapping[str, Any]) -> Manifest | None:
+        """The manifest of the group with this metadata, or None if Stencil did not write that."""
+        attributes = root.get("attributes", {})
+        if ATTRIBUTE in attributes:
+            saved = json.loads(attributes[ATTRIBUTE])
+            jobs = {job: Author(**author) for job, author in saved.pop("jobs").items()}
+            return Manifest(**saved, jobs=jobs)
+        if "stencil_job" not in attributes:
+            return None
+        # If its user has added arrays, they are listed too, but are encoded in other ways.
+        arrays = {
+            name: it
+            for name, it in root.get("consolidated_metadata", {}).get("metadata", {}).items()
+            if "crc32c" in str(it.get("codecs"))
+            and not isinstance(it["attributes"].get("_FillValue"), str)
+        }
+        return Manifest(
+            attributes["stencil_job"],
+            number=0,
+            arrays=[*arrays],
+            layout=layout_digest(arrays),
+            shown=arrays["time"]["shape"][0] if "time" in arrays else 0,
+            tenure=0,
+            jobs={UNNAMED: Author(tenures=[0], records=attributes.get("stencil_records", 0))},
+            has_first_names=True,
+        )
+
+    def admit(self, job: str, driver: Sequence[int], parent: str | None) -> None:
+        """Begins the tenure of a driver of `job`."""
+        own = self.jobs.setdefault(job, Author(driver, parent=parent))
+        if own.driver[0] != driver[0]:
+            # The cluster was recovered, so the job may go another way than its exports did.
+            self.jobs[f"{job}/{own.driver[0]}"] = replace(own)
+        self.tenure += 1
+        own.driver, own.tenures = driver, [*own.tenures, self.tenure]
+
+    def parent_for(self, export: Export) -> str | None:
+        """Which of `jobs` wrote the records from before an export, if any."""
+        for job in (f"{export.job}/{export.series}", export.job):
+            if author := self.jobs.get(job):
+                return job if author.parent is None else author.parent
+        return None
+
+    def counts_in(self, saved: Mapping[str, tuple[int, int]]) -> tuple[int, int] | None:
+        """Picks the store's counts from those of a restart point."""
+        if self.id in saved or not self.has_first_names:
+            return saved.get(self.id)
+        by_position = [
+            it if key.startswith(self.maker + "/") else None for key, it in saved.items()
+        ]
+        return by_position[self.number] if self.number < len(saved) else None
+
+
+def digest(item: Any) -> str:
+    """Stands for something that JSON can hold, and that is only ever compared."""
+    return hashlib.sha256(json.dumps(item, sort_keys=True).encode()).hexdigest()[:16]
+
+
+def layout_digest(arrays: Mapping[str, Any]) -> str:
+    """The `Manifest.layout` of arrays with this metadata."""
+    growing = {name: it for name, it in arrays.items() if it["dimension_names"][0] == "time"}
+    return digest({name: [it["shape"][1:], *map(it.get, _LAYOUT)] for name, it in growing.items()})
+
+
+class Export(NamedTuple):
+    """The export that a job was resumed from."""
+
+    job: str
+    series: int
+    iteration: int
+    fields: Sequence[str]
+    driver_state: bytes
+    is_loaded: bool
+    """Whether an earlier driver of the resumed job has got beyond it."""
+
+
+@dataclass(frozen=True)
+class Newcomer:
+    """A driver that comes to write to a store."""
+
+    job: str
+    driver: Sequence[int] = (0, 0)
+    """Its series and its number. Within a series, a driver's successors have higher numbers."""
+    overwrite: bool = False
+    export: Export | None = None
+    others: Collection[str] = ()
+    """The ids of the job's other stores."""
+    is_repeated: bool = False
+    """Whether the job's record, or its export's, has this output already."""
+    confirm: Callable[[], None] = lambda: None
+    """Asks the cluster, and raises an error unless this driver still has its job."""
+
+    def new_manifest(self) -> Manifest:
+        """That of a store which the job makes."""
+        return self._unused(Manifest(self.job, 0))
+
+    def recognise(self, found: Manifest, path: Path) -> Manifest:
+        """`found`, with the number that the export knows it by, if the store itself has none."""
+        export = self.export
+        if not (export and export.job == UNNAMED and found.has_first_names):
+            return found
+        if self.job in found.jobs:
+            return found
+        is_mean = "time_bounds" in found.arrays
+        numbered = (replace(found, number=number) for number in range(len(export.fields)))
+        alike = [
+            it
+            for it in numbered
+            if it.id in export.fields
+            and it.id not in self.others
+            and is_mean == (f"{it.prefix}: weight" in export.fields)
+            and _means(it, export) <= {*found.arrays} - {*_AXES}
+        ]
+        paths = _exported_paths(export)
+        if len(alike) > 1 and paths:
+            were = [(it, paths[it.number]) for it in alike if it.number < len(paths)]
+            alike = [it for it, was in were if was == path] or [
+                it for it, was in were if was.name == path.name
+            ]
+            if len(alike) != 1:
+                raise BadInput(
+                    f"the export is from a release that knew outputs by their paths, and {path} "
+                    "could be any of several; give the folder the name that it had"
+                )
+        # A script without declared state must repeat its outputs in their order.
+        return alike[0] if alike else self._unused(replace(found, has_first_names=False))
+
+    def has_exported(self, found: Manifest) -> bool:
+        """Whether the export was made while its job wrote to this store."""
+        return self.export is not None and found.id in self.export.fields
+
+    def is_related(self, found: Manifest) -> bool:
+        """Whether this store was written by the exported job, or by one that it descends from."""
+        return self.export is not None and (
+            (self.export.job != UNNAMED and self.export.job in found.jobs)
+            or found.maker in _makers(self.export)
+        )
+
+    def _unused(self, manifest: Manifest) -> Manifest:
+        while manifest.id in self.others:
+            manifest.number += 1
+        return manifest
+
+
+def _means(manifest: Manifest, export: Export) -> set[str]:
+    """The fields whose sums the export has for this store."""
+    start = f"{manifest.prefix}: sum of "
+    return {name.removeprefix(start) for name in export.fields if name.startswith(start)}
+
+
+def _makers(export: Export) -> set[str]:
+    ids = (
+        re.fullmatch(r"output \d+(?: record)? of ([^:]+)(?:: record)?", it) for it in export.fields
+    )
+    return {id[1] for id in ids if id}
+
+
+def _exported_paths(export: Export) -> list[Path]:
+    """The paths of the outputs, in order, in a restart point from before stores had manifests.
+
+    The pickle is only scanned, since loading it needs the script's loop to have begun.
+    """
+    if not export.driver_state:
+        return []
+    words = (it for _, it, _ in pickletools.genops(export.driver_state) if isinstance(it, str))
+    keys, makers = (word.partition("/") for word in words), _makers(export)
+    return [Path("/", path) for maker, _, path in keys if maker in makers and path]
