@@ -164,7 +164,7 @@ def test_a_record_whose_background_write_was_lost_is_written_from_its_stage(job,
 def test_more_records_than_one_chunk_of_time(tmp_path):
     with stencil.Job(reference=True) as job:
         output = job.output(tmp_path / "out", job.grid((1,), (1,)).field("u"))
-        output._written = output._store._published = store.TIME_CHUNK - 1
+        output._written = output._settled = output._store._own.records = store.TIME_CHUNK - 1
         output.write(5)
         output.write(6)
     assert opened(output.path).time.values[-2:].tolist() == [5, 6]
@@ -172,11 +172,13 @@ def test_more_records_than_one_chunk_of_time(tmp_path):
 
 def test_a_replaced_driver_cannot_shorten_the_store(tmp_path):
     with stencil.Job(reference=True) as job:
-        old = job.output(tmp_path / "out", job.grid((1,), (1,)).field("u"))._store
+        output = job.output(tmp_path / "out", job.grid((1,), (1,)).field("u"))
+        old, output._written, output._settled = output._store, 3, 3
         for record in range(9):
-            store.deposit(old._workspace, record, store.STAMP, b"[0, 0, []]")
+            store.deposit(tmp_path / "out" / old.workspace, 0, record, store.STAMP, b"[0, 0, []]")
         old.publish(3)
-        new = store.Store(str(tmp_path / "out"), old._identity, old._job, old._contents, False)
+        new = store.Store(str(tmp_path / "out"), old._newcomer, old._contents)
+        new.take_over()
         new.publish(2)
         assert len(opened(tmp_path / "out").time) == 3
         new.publish(9)
