@@ -84,7 +84,8 @@ class Job(JobCore):
             raise BadInput(
                 "`work_lost_max`, `checkpoint_every` and `driver_grace` cannot be negative"
             )
-        self.name = venue.job_name(name)
+        naming = venue.name_job(name)
+        self.name = naming.name
         """What the cluster calls it."""
         self._log_records = log_records.receiver()
         self._cluster = venue.cluster(cluster, reference)
@@ -96,7 +97,7 @@ class Job(JobCore):
         else:
             seconds = checkpoint_every, work_lost_max, driver_grace
             self._native = self._cluster.open(
-                self.name, (workers, spares), iterations, seconds, balance, placement
+                naming, (workers, spares), iterations, seconds, balance, placement
             )
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
         self._outputs, self._grids, self._fields = [], [], {}

@@ -39,6 +39,7 @@ pub use error::{Error, Exit, Result};
 pub use local::{Shape, TemporaryCluster};
 pub use private::private_folder;
 pub use program::Program;
+pub use stencil_checkpoint::export;
 pub use stencil_model::Registry;
 use target::{ClusterArg, JobCluster, Target};
 
@@ -61,7 +62,7 @@ pub fn main_as(
             return if error.use_stderr() { Exit::BadInput as u8 } else { 0 };
         }
     };
-    stencil_checkpoint::export::Loader::register(&mut kernels);
+    export::Loader::register(&mut kernels);
     stencil_workloads::register(&mut kernels);
     stencil_programs::register(&mut kernels, Default::default());
     let context = Context { json: line.json, program, kernels };

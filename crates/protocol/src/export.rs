@@ -59,6 +59,85 @@ pub struct Description {
     /// versions did not say.
     #[serde(default)]
     pub author: Option<[u64; 2]>,
+    /// Which export it is. Earlier versions said so only in its folder's name.
+    #[serde(default)]
+    pub id: Option<ExportId>,
+    /// The last state of each earlier run that led to it.
+    #[serde(default)]
+    pub ancestors: Vec<ExportId>,
+    /// Which of its script's jobs it is of, counting from one, if the driver said so.
+    #[serde(default)]
+    pub number_in_script: Option<u32>,
+}
+
+impl Description {
+    /// Whether the job came here by way of `other`, so that this export outranks that one.
+    pub fn descends_from(&self, other: &ExportId) -> bool {
+        self.id.iter().chain(&self.ancestors).any(|later| other.precedes(later))
+    }
+}
+
+/// What tells an export from any other. It is also the name of its own folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ExportId {
+    /// How many iterations it holds.
+    pub iteration: u64,
+    /// The run that wrote it.
+    pub run: RunId,
+    /// The checkpoint that it holds.
+    pub checkpoint: u64,
+    /// How many of the job's exports had ended before it, so that each has a fresh folder.
+    pub serial: u64,
+}
+
+/// One run of a job, which lasts until the job fails or its cluster is recovered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RunId {
+    /// How earlier versions named it: by when it started, and by the job's id.
+    Started(u64, u64),
+    /// A random number.
+    Random(u64),
+}
+
+impl ExportId {
+    /// An id for its checkpoint, which every export of that precedes.
+    pub fn as_ancestor(self) -> Self {
+        Self { serial: u64::MAX, ..self }
+    }
+
+    /// Whether `later` was written after this one, by the same run.
+    ///
+    /// Earlier versions recorded no descent, so their runs are taken to follow each other where
+    /// their clocks and their iterations agree on that.
+    pub fn precedes(&self, later: &Self) -> bool {
+        let is_related = self.run == later.run
+            || matches!((self.run, later.run), (RunId::Started(..), RunId::Started(..)));
+        let order = |id: &Self| (id.run, id.checkpoint, id.serial);
+        is_related && self.iteration <= later.iteration && order(self) < order(later)
+    }
+
+    /// The id in the name of an export's own folder. Earlier versions' names have no iteration.
+    pub fn from_folder_name(name: &str) -> Option<Self> {
+        let parts: Vec<_> = name.strip_prefix("export-")?.split('-').collect();
+        let number = |index: usize| parts.get(index)?.parse().ok();
+        let (iteration, run, serial) = match parts.len() {
+            3 => (0, RunId::Started(number(0)?, number(1)?), 0),
+            4 => (number(0)?, RunId::Random(u64::from_str_radix(parts[1], 16).ok()?), number(3)?),
+            _ => return None,
+        };
+        let id = Self { iteration, run, checkpoint: number(2)?, serial };
+        (id.folder_name() == name).then_some(id)
+    }
+
+    /// The name of its own folder.
+    pub fn folder_name(&self) -> String {
+        let Self { iteration, run, checkpoint, serial } = self;
+        match run {
+            RunId::Started(ms, job) => format!("export-{ms}-{job}-{checkpoint}"),
+            RunId::Random(run) => format!("export-{iteration}-{run:016x}-{checkpoint}-{serial}"),
+        }
+    }
 }
 
 /// A job's partitions, and the edges of its graphs.

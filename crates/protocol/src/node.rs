@@ -192,6 +192,8 @@ pub enum StoreRequest {
     Assemble { field: FieldId, share: u32, shares: u32 },
     /// Check that the folder has every file, and then write the metadata and the description.
     Seal,
+    /// Remove the folder of an export that has failed, unless it is whole after all.
+    Discard,
     /// Store a page of the record from the folder.
     ImportPage(PackId),
     /// Store these bytes as a page of the record.

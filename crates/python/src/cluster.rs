@@ -49,19 +49,22 @@ impl Cluster {
 
     fn open(
         &self,
-        name: &str,
+        name_and_place: (String, Option<u32>, bool),
         workers_and_spares: (Option<u32>, u32),
         iterations: Option<u64>,
         seconds: [Option<f64>; 3],
         balance: bool,
         placement: &str,
     ) -> PyResult<Job> {
-        let mut spec = JobSpec { iterations: iterations.map(Iteration), balance, ..job_spec(name) };
+        let (name, number_in_script, is_named_as_first) = name_and_place;
+        let mut spec =
+            JobSpec { iterations: iterations.map(Iteration), balance, ..job_spec(&name) };
+        (spec.number_in_script, spec.is_named_as_first) = (number_in_script, is_named_as_first);
         (spec.workers, spec.spares) = workers_and_spares;
         [spec.checkpoint_every_ms, spec.work_lost_max_ms, spec.driver_grace_ms] =
             seconds.map(|seconds| Some((seconds? * 1e3).round() as u64));
         spec.placement = placement.parse().map_err(pyo3::exceptions::PyValueError::new_err)?;
-        Ok(Job::new(name, blocking(|| self.cluster.open(spec))?))
+        Ok(Job::new(&name, blocking(|| self.cluster.open(spec))?))
     }
 
     fn cancel(&self, name: &str) -> PyResult<()> {

@@ -5,6 +5,7 @@ mod check;
 mod cluster;
 mod command;
 mod convert;
+mod export;
 mod guards;
 mod host;
 mod job;
@@ -35,6 +36,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<cluster::Cluster>()?;
     module.add_class::<zarr::ZarrArray>()?;
     module.add_function(wrap_pyfunction!(zarr::zarr_group, module)?)?;
+    module.add_function(wrap_pyfunction!(export::choose_export, module)?)?;
+    module.add_function(wrap_pyfunction!(export::check_export, module)?)?;
     module.add_function(wrap_pyfunction!(platform::pack_library, module)?)?;
     module.add_function(wrap_pyfunction!(platform::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(platform::sample_maths, module)?)?;

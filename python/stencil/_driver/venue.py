@@ -1,6 +1,7 @@
 """Where a job runs, and under what name. `stencil run` and `stencil submit` say so in variables."""
 
 import itertools
+import json
 import os
 import re
 import secrets
@@ -8,10 +9,10 @@ import subprocess
 import sys
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from stencil import _native
-from stencil.errors import Refused
+from stencil.errors import BadInput, Error, Refused
 
 _NAMER = "STENCIL_JOB_NAMER"
 """Holds the id of the process that has used the command line's name, and that name."""
@@ -20,15 +21,27 @@ recorder: Callable[[Any], Any] | None = None
 """Makes the recorder of each job, in a run of `stencil run --check`."""
 
 
-def job_name(asked: str | None) -> str:
+class Naming(NamedTuple):
+    """What a job is called, and its place among its script's jobs, which its exports record."""
+
+    name: str
+    number: int | None
+    is_named_as_first: bool
+
+
+def name_job(asked: str | None) -> Naming:
     """The command line's name, else the script's, else one that no other job has."""
+    nth = next(_named)
+    # The order of a notebook's jobs says nothing about any script.
+    number = nth if hasattr(sys.modules["__main__"], "__file__") else None
     if given := os.environ.get("STENCIL_JOB"):
         if not _claim_name(given):
-            return f"{given}-{asked or secrets.token_hex(3)}"
-        nth = next(_named)
-        return given if nth == 1 else f"{given}-{nth}"
+            return Naming(f"{given}-{asked or secrets.token_hex(3)}", None, False)
+        chosen = os.environ.get("STENCIL_JOB_NUMBER")
+        name = given if str(nth) == (chosen or "1") else f"{given}-{nth}"
+        return Naming(name, number, nth == 1 and not chosen)
     script = re.sub(r"\W+", "-", Path(sys.argv[0]).stem, flags=re.ASCII).strip("-_")[:40]
-    return asked or f"{script or 'python'}-{secrets.token_hex(3)}"
+    return Naming(asked or f"{script or 'python'}-{secrets.token_hex(3)}", number, False)
 
 
 def _claim_name(given: str) -> bool:
@@ -55,13 +68,16 @@ def cluster(folder: str | os.PathLike[str] | None, reference: bool) -> _native.C
     return _native.Cluster.temporary(sys.executable, [int(n) if n else None for n in shape])
 
 
-def export(
-    cluster: str | os.PathLike[str] | None, name: str, to: str
-) -> subprocess.CompletedProcess[str]:
-    """Runs `stencil export`, on the usual cluster if none is given."""
+def export(cluster: str | os.PathLike[str] | None, name: str, to: str) -> dict[str, Any]:
+    """Runs `stencil export`, on the usual cluster if none is given, and returns its report."""
     where = [f"--cluster={os.fspath(cluster)}"] if cluster else []
-    command = [sys.executable, "-P", "-m", "stencil", "export", *where, "--", name, to]
-    return subprocess.run(command, capture_output=True, text=True, check=False)
+    command = [sys.executable, "-P", "-m", "stencil", "export", "--json", *where, "--", name, to]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    if done.returncode:
+        kinds = {kind.exit_code: kind for kind in (BadInput, Refused)}
+        raise kinds.get(done.returncode, Error)(done.stderr.strip().removeprefix("error: "))
+    report: dict[str, Any] = json.loads(done.stdout)
+    return report
 
 
 def export_if_temporary(cluster: _native.Cluster, name: str) -> None:
@@ -80,16 +96,22 @@ def rescue_command(cluster: _native.Cluster, name: str) -> list[str]:
 
 def rescue(folder: str | os.PathLike[str], name: str) -> None:
     """Exports a failed job from the temporary cluster in `folder`, and says how to go on."""
-    to = f"{name}.restart"
-    done = export(folder, name, to)
-    # A job that has no checkpoint is refused.
-    if done.returncode != Refused.exit_code:
-        advice = (
-            f"To go on, start a cluster with `stencil up` and add --resume-from {to}\n"
-            f'To look at it in xarray, call stencil.open_checkpoint("{to}")\n'
+    try:
+        report = export(folder, name, f"{name}.restart")
+    except Refused:
+        return  # It has no checkpoint.
+    except Error as error:
+        said = f"error: {error}"
+    else:
+        # Other runs may have left their exports beside it.
+        own = os.path.relpath(report["folder"])
+        more = ", with a part of the next," if report["inside_iteration"] else ""
+        said = (
+            f"Exported {name} at iteration {report['iteration']}{more} to {report['folder']}.\n"
+            f"To go on, start a cluster with `stencil up` and add --resume-from {own}\n"
+            f'To look at it in xarray, call stencil.open_checkpoint("{own}")'
         )
-        said = done.stderr if done.returncode else done.stdout + advice
-        print(f"The job's own cluster ends with it. {said}", end="", file=sys.stderr)
+    print(f"The job's own cluster ends with it. {said}", file=sys.stderr)
 
 
 def resolve(path: str | os.PathLike[str]) -> str:

@@ -49,7 +49,7 @@ fn create_folder(path: &Path) -> io::Result<()> {
 }
 
 /// A file is lost with any folder above it whose own name is not durable.
-fn sync_parents(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_parents(path: &Path) -> io::Result<()> {
     for parent in path.ancestors().skip(1) {
         // One that we may not open or sync is not one that we have just changed.
         match File::open(parent).and_then(|parent| parent.sync_all()) {

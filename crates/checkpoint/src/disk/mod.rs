@@ -5,6 +5,7 @@ mod folder;
 use std::io;
 
 pub use self::folder::Folder;
+pub(crate) use self::folder::sync_parents;
 
 /// One flat folder of files. A loss of power may undo any write that [`Disk::sync`] has not
 /// covered, and any creation, renaming or removal that [`Disk::sync_folder`] has not.

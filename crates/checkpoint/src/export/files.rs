@@ -13,7 +13,7 @@ use super::{ExportError, Result, damaged, unusable};
 /// would misread an export, and keep reading the earlier ones.
 pub const FORMAT: u32 = 1;
 
-/// The description. It is written last.
+/// The description. The draft is given this name last of all, which seals the export.
 pub(super) const DESCRIPTION: &str = "stencil.json";
 pub(super) const DRAFT: &str = "stencil/draft.json";
 pub(super) const DRIVER_STATE: &str = "stencil/driver-state";

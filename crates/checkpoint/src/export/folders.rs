@@ -1,64 +1,79 @@
 //! An export's folder: finding it, checking it, and removing those that it replaces.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use bytes::Bytes;
 use serde_json::value::RawValue;
-use stencil_protocol::export::{Contents, Description};
+use stencil_protocol::export::{Contents, Description, ExportId};
 
 use super::arrays::Array;
 use super::files::*;
 use super::{ExportError, Result, damaged, unusable};
 
-/// What an export's own folder is called: when its job started, the job, and the checkpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct FolderName(pub u64, pub u64, pub u64);
-
-impl FolderName {
-    fn parse(path: &Path) -> Option<Self> {
-        let name = path.file_name()?.to_str()?;
-        let mut numbers = name.strip_prefix("export-")?.split('-').map(|part| part.parse().ok());
-        let parsed = Self(numbers.next()??, numbers.next()??, numbers.next()??);
-        (parsed.to_string() == name).then_some(parsed)
-    }
-}
-
-impl std::fmt::Display for FolderName {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "export-{}-{}-{}", self.0, self.1, self.2)
-    }
-}
-
-/// The export to resume from, and its own folder: `folder` itself, or else the newest whole one in
-/// it. `name` chooses among several jobs. The presence and length of every file are checked here, and
-/// the fields' contents when they are loaded. A damaged export is an error, never a reason to take an
-/// older one.
+/// The export to resume from, and its own folder, as [`choose`] picks it. The presence and length of
+/// every file are checked here, and the fields' contents when they are loaded.
 pub fn find(folder: &Path, name: Option<&str>) -> Result<(PathBuf, Contents)> {
+    let path = choose(folder, name)?;
+    read_contents(&path, describe(&path)?).map(|contents| (path, contents))
+}
+
+/// `folder` itself if it is an export, or else the one in it that descends from all the others.
+/// `name` chooses among several jobs. A damaged export is an error, never a reason to take an older one.
+pub fn choose(folder: &Path, name: Option<&str>) -> Result<PathBuf> {
     let folder = std::path::absolute(folder).map_err(|why| unusable(folder, why))?;
-    let candidates = match folder.join(DESCRIPTION).exists() {
-        true => vec![folder.clone()],
-        false => exports_in(&folder)?.into_iter().map(|(_, path)| path).collect(),
-    };
-    let (mut newest, mut names) = (None, BTreeSet::new());
-    for path in candidates.into_iter().rev().filter(|path| path.join(DESCRIPTION).exists()) {
-        let description = match read_description(&path.join(DESCRIPTION)) {
-            Ok(description) => description,
-            Err(error) if newest.is_none() || name.is_some() => return Err(error),
-            Err(_) => continue,
-        };
-        if name == Some(&description.job) {
-            return read_contents(&path, description).map(|contents| (path, contents));
+    let (mut sound, mut unreadable) = (Vec::new(), Vec::new());
+    for (id, path) in exports_in(&folder)? {
+        if is_sealed(&path)? {
+            match describe(&path) {
+                Ok(description) => sound.push((description.id.unwrap_or(id), path, description)),
+                Err(error) => unreadable.push((id, error)),
+            }
         }
-        names.insert(description.job.clone());
-        newest.get_or_insert((path, description));
     }
-    if names.len() > 1 {
-        return Err(ExportError::SeveralJobs(folder, names.into_iter().collect()));
+    if is_sealed(&folder)? {
+        let is_alone = sound.is_empty() && unreadable.is_empty();
+        return if is_alone { Ok(folder) } else { Err(ExportError::Nested(folder)) };
     }
-    let (path, description) = newest.ok_or(ExportError::NoExport(folder))?;
-    read_contents(&path, description).map(|contents| (path, contents))
+    let mut jobs: BTreeSet<_> = sound.iter().map(|(.., it)| it.job.clone()).collect();
+    if let Some(name) = name.filter(|&name| jobs.contains(name)) {
+        sound.retain(|(.., it)| it.job == name);
+        jobs.retain(|job| job == name);
+    }
+    let is_outranked = |id: &ExportId| sound.iter().any(|(.., it)| it.descends_from(id));
+    if let Some((_, error)) = unreadable.into_iter().rfind(|(id, _)| !is_outranked(id)) {
+        return Err(error);
+    } else if jobs.len() > 1 {
+        return Err(ExportError::SeveralJobs(folder, jobs.into_iter().collect()));
+    }
+    let newest: Vec<_> = sound.iter().filter(|(id, ..)| !is_outranked(id)).collect();
+    match newest[..] {
+        [] => Err(ExportError::NoExport(folder)),
+        [(_, path, _)] => Ok(path.clone()),
+        _ => {
+            let words = |id: ExportId| format!("{} (iteration {})", id.folder_name(), id.iteration);
+            Err(ExportError::SeveralRuns(folder, newest.iter().map(|it| words(it.0)).collect()))
+        }
+    }
+}
+
+/// The description of a sealed export. If an earlier version wrote it, its folder gives it an id.
+fn describe(folder: &Path) -> Result<Description> {
+    let mut description = read_description(&folder.join(DESCRIPTION))?;
+    let named = id_of(folder).map(|id| ExportId { iteration: description.iteration, ..id });
+    description.id = description.id.or(named);
+    Ok(description)
+}
+
+/// Whether the folder is a whole export. A failure to look is an error, so that a passing fault
+/// never hides an export or has it removed.
+pub(super) fn is_sealed(folder: &Path) -> Result<bool> {
+    match fs::metadata(folder.join(DESCRIPTION)) {
+        Ok(_) => Ok(true),
+        Err(why) if is_absence(&why) => Ok(false),
+        Err(why) => Err(unusable(folder, why)),
+    }
 }
 
 /// Reads the small files of an export, and checks that the others are there.
@@ -113,29 +128,63 @@ pub(super) fn read_description(path: &Path) -> Result<Description> {
     }
 }
 
-/// Removes what the same run of the same job exported earlier. Other runs' exports are the user's.
-pub(super) fn remove_superseded(path: &Path) -> Result<()> {
-    let (Some(ours), Some(parent)) = (FolderName::parse(path), path.parent()) else {
-        return Ok(());
+/// The folders beside this one in which the same run exported earlier. Other runs' are the user's.
+pub(super) fn earlier_folders(folder: &Path) -> Result<Vec<PathBuf>> {
+    let (Some(ours), Some(parent)) = (id_of(folder), folder.parent()) else {
+        return Ok(Vec::new());
     };
-    for (name, older) in exports_in(parent)? {
-        if (FolderName(ours.0, ours.1, 0)..ours).contains(&name) {
-            // The description goes first, so that what an interruption leaves is no export.
-            if fs::remove_file(older.join(DESCRIPTION)).is_ok() {
-                sync_folder(&older)?;
-            }
-            fs::remove_dir_all(&older).map_err(|why| unusable(&older, why))?;
-        }
-    }
-    Ok(())
+    let is_earlier = |id: &ExportId| id.run == ours.run && id.precedes(&ours);
+    let earlier = exports_in(parent)?.into_iter().filter(|(id, _)| is_earlier(id));
+    Ok(earlier.map(|(_, path)| path).collect())
 }
 
-/// The folders in `parent` that are named like exports, the oldest first.
-fn exports_in(parent: &Path) -> Result<Vec<(FolderName, PathBuf)>> {
-    let entries = fs::read_dir(parent).map_err(|why| unusable(parent, why))?;
-    let paths = entries.flatten().map(|entry| entry.path());
-    let mut found: Vec<_> =
-        paths.filter_map(|path| Some((FolderName::parse(&path)?, path))).collect();
+/// Removes an export, whole or not.
+pub(super) fn remove(folder: &Path) -> Result<()> {
+    // These go first, so that what an interruption leaves is no export, and never becomes one.
+    remove_file(&folder.join(DRAFT))?;
+    if remove_file(&folder.join(DESCRIPTION))? {
+        sync_folder(folder)?;
+    }
+    fs::remove_dir_all(folder).map_err(|why| unusable(folder, why))
+}
+
+/// Removes an export unless it is sealed, even if another machine is sealing it just now.
+pub(super) fn remove_unfinished(folder: &Path) -> Result<()> {
+    // It cannot be sealed once its draft is gone. Listing it then makes a network file system look
+    // again, where it might otherwise remember that there was no description.
+    remove_file(&folder.join(DRAFT))?;
+    match entries(folder)?.contains(&folder.join(DESCRIPTION)) {
+        true => Ok(()),
+        false => fs::remove_dir_all(folder).map_err(|why| unusable(folder, why)),
+    }
+}
+
+/// Returns whether it was there.
+fn remove_file(path: &Path) -> Result<bool> {
+    match fs::remove_file(path) {
+        Ok(()) => Ok(true),
+        Err(why) if is_absence(&why) => Ok(false),
+        Err(why) => Err(unusable(path, why)),
+    }
+}
+
+fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+}
+
+fn id_of(folder: &Path) -> Option<ExportId> {
+    ExportId::from_folder_name(folder.file_name()?.to_str()?)
+}
+
+/// The folders in `parent` that are named like exports, each before any that may replace it.
+fn exports_in(parent: &Path) -> Result<Vec<(ExportId, PathBuf)>> {
+    let paths = entries(parent)?.into_iter();
+    let mut found: Vec<_> = paths.filter_map(|path| Some((id_of(&path)?, path))).collect();
     found.sort();
     Ok(found)
+}
+
+fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
+    let listed = fs::read_dir(folder).and_then(|all| all.map(|it| Ok(it?.path())).collect());
+    listed.map_err(|why| unusable(folder, why))
 }

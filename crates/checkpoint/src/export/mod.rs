@@ -22,7 +22,7 @@ mod writing;
 use std::path::{Path, PathBuf};
 
 pub use self::files::FORMAT;
-pub use self::folders::find;
+pub use self::folders::{choose, find};
 pub use self::loader::Loader;
 pub use self::plans::{Export, Import, Step};
 
@@ -32,8 +32,12 @@ pub use self::plans::{Export, Import, Step};
 pub enum ExportError {
     #[error("{} holds no whole export; name the folder that `stencil export` was given", .0.display())]
     NoExport(PathBuf),
-    #[error("{} holds exports of several jobs ({}); name the job", .0.display(), .1.join(", "))]
+    #[error("{} holds exports of several jobs ({}); name the job, or one export's own folder", .0.display(), .1.join(", "))]
     SeveralJobs(PathBuf, Vec<String>),
+    #[error("{} holds exports of which none is known to follow the others: {}; name the own folder of the one that you want, or move the others elsewhere", .0.display(), .1.join(", "))]
+    SeveralRuns(PathBuf, Vec<String>),
+    #[error("{} is an export, and others were written into it; name the own folder of one of those, or move them elsewhere", .0.display())]
+    Nested(PathBuf),
     #[error("{} is damaged: {}; resume from an older export, by naming its own folder", .0.display(), .1)]
     Damaged(PathBuf, String),
     #[error("{} is in export format {}, and this release reads formats up to {FORMAT}; upgrade Stencil", .0.display(), .1)]

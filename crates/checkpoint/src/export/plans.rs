@@ -7,12 +7,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stencil_model::FieldId;
-use stencil_protocol::export::{Contents, RecordDescription};
+use stencil_protocol::export::{Contents, ExportId, RecordDescription};
 use stencil_protocol::node::{StoreRequest, StoreRequestId, StoreRequestTarget, ToNode};
 use stencil_protocol::{MachineName, PackId};
 
 use super::arrays::Array;
-use super::folders::FolderName;
 use super::store_requests::StoreRequests;
 use crate::{COPIES, Inventory, Manifest};
 
@@ -41,21 +40,21 @@ pub struct Export {
 }
 
 impl Export {
-    /// An export of the manifest's saved checkpoint, into a new folder inside `parent`. `started_ms`
-    /// is when the job started by the wall clock, which tells its exports from those of other runs.
+    /// An export of the manifest's saved checkpoint, into the folder inside `parent` that `id` names.
     /// `unstored_page` gives a page of the record, unless that has moved to the stores.
     pub fn new(
         parent: &str,
-        started_ms: u64,
+        id: ExportId,
         manifest: &Manifest,
-        contents: Contents,
+        mut contents: Contents,
         unstored_page: impl Fn(u64) -> Option<Bytes>,
     ) -> Self {
-        let name = FolderName(started_ms, manifest.job().0, manifest.saved().unwrap_or_default().0);
+        contents.description.id = Some(id);
+        let name = id.folder_name();
         // One that cannot be resumed must neither replace an earlier one, nor be chosen over it.
         let is_resumable =
             contents.description.record.is_some() || contents.description.restart_point.is_some();
-        let name = if is_resumable { name.to_string() } else { format!("fields-only/{name}") };
+        let name = if is_resumable { name } else { format!("fields-only/{name}") };
         let folder = Path::new(parent).join(name).display().to_string();
         let is_exported = |pack: &PackId| contents.description.fields[pack.field.index()].is_stored;
         let pieces = manifest.saved_pieces().into_iter().filter(|(pack, _)| is_exported(pack));
@@ -106,6 +105,13 @@ impl Export {
     /// The export's own folder.
     pub fn folder(&self) -> &str {
         &self.store_requests.folder
+    }
+
+    /// The order that removes what it has written, unless that is whole. Nobody awaits the answer.
+    /// Give it only once the failure is logged, since until then a new leader would use the folder.
+    pub fn discard(&self, inventory: &Inventory) -> Option<(MachineName, ToNode)> {
+        let order = self.store_requests.order(StoreRequestTarget::Draft, StoreRequest::Discard);
+        Some((inventory.connected().next()?.clone(), order))
     }
 
     /// The packs that it has yet to read from the stores.

@@ -73,8 +73,13 @@ impl StoreRequests {
             self.running.entry(name.clone()).or_insert((session, BTreeMap::new()));
         store_requests.insert(key, now_ms + TIMEOUT_MS);
         self.runners.insert(key, name.clone());
+        Some((name.clone(), self.order(key, store_request.clone())))
+    }
+
+    /// The message that has a node run a store request.
+    pub fn order(&self, key: Key, store_request: StoreRequest) -> ToNode {
         let id = StoreRequestId { job: self.job, folder: self.folder.clone(), target: key };
-        Some((name.clone(), ToNode::Store(StoreOrder::Request(id, store_request.clone()))))
+        ToNode::Store(StoreOrder::Request(id, store_request))
     }
 
     /// Takes a node's answer, and says whether it is the success of a store request that it was given.

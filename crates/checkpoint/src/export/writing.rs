@@ -11,7 +11,9 @@ use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
 
 use super::arrays::Array;
 use super::files::{self, DESCRIPTION, DRAFT, page_path, sync_folder, write_checked, write_whole};
-use super::{Result, folders, metadata, unusable};
+use super::folders::{self, is_sealed};
+use super::{Result, metadata, unusable};
+use crate::disk::sync_parents;
 use crate::{Disk, Store, pages};
 
 impl<D: Disk> Store<D> {
@@ -35,9 +37,13 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
         StoreRequest::ImportPage(pack) => {
             Ok(pages::put(store, *pack, &files::read_checked(&path_of(*pack))?)?)
         }
+        StoreRequest::Discard => folders::remove_unfinished(folder),
         // A new leader repeats every store request, perhaps after the staged pieces have been removed.
-        StoreRequest::Seal if is_sealed(folder) => tidy(folder),
-        _ if is_sealed(folder) => Ok(()),
+        StoreRequest::Seal if is_sealed(folder)? => {
+            let description = folders::read_description(&folder.join(DESCRIPTION))?;
+            tidy(folder, &folders::read_contents(folder, description)?.description)
+        }
+        _ if is_sealed(folder)? => Ok(()),
         StoreRequest::Draft(contents) => draft(folder, contents),
         StoreRequest::ExportPieces(pack, partitions) => with_array(folder, pack.field, |array| {
             let geometry = array.geometry_with(&vec![0; array.partitions.len()])?;
@@ -60,10 +66,6 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
     }
 }
 
-fn is_sealed(folder: &Path) -> bool {
-    folder.join(DESCRIPTION).exists()
-}
-
 fn with_array(folder: &Path, field: FieldId, work: impl FnOnce(Array) -> Result<()>) -> Result<()> {
     let description = folders::read_description(&folder.join(DRAFT))?;
     if field.index() >= description.fields.len() {
@@ -74,6 +76,8 @@ fn with_array(folder: &Path, field: FieldId, work: impl FnOnce(Array) -> Result<
 
 fn draft(folder: &Path, contents: &Contents) -> Result<()> {
     let create = |path: &Path| fs::create_dir_all(path).map_err(|why| unusable(path, why));
+    // What earlier tries have left may be all that fills the disk.
+    remove_earlier(folder, folders::remove_unfinished);
     create(&folder.join("stencil"))?;
     for array in arrays(folder, &contents.description) {
         let is_staged = Array::needs_assembly(array.field);
@@ -92,23 +96,30 @@ fn seal(folder: &Path) -> Result<()> {
     let description = folders::read_description(&folder.join(DRAFT))?;
     metadata::write(folder, &description)?;
     // This is the check that a resume makes. It also finds a folder that the machines do not share.
-    let text =
-        folders::encode_description(&folders::read_contents(folder, description)?.description);
+    let description = folders::read_contents(folder, description)?.description;
     sync_folder(folder)?;
-    write_whole(&folder.join(DESCRIPTION), &[text.as_bytes()])?;
-    tidy(folder)
+    // This fails if the removal of the folder has begun, which takes the draft first.
+    let sealed = fs::rename(folder.join(DRAFT), folder.join(DESCRIPTION));
+    sealed.map_err(|why| unusable(folder, why))?;
+    tidy(folder, &description)
 }
 
 /// Makes a sealed export durable, and removes what it no longer needs and the exports before it.
-fn tidy(folder: &Path) -> Result<()> {
-    let description = folders::read_description(&folder.join(DESCRIPTION))?;
+fn tidy(folder: &Path, description: &Description) -> Result<()> {
     folder.ancestors().take(2).try_for_each(sync_folder)?;
-    arrays(folder, &description).for_each(|array| drop(fs::remove_dir_all(array.staging_folder())));
-    let _ = fs::remove_file(folder.join(DRAFT));
-    if let Err(error) = folders::remove_superseded(folder) {
-        tracing::warn!(%error, "cannot remove an earlier export");
-    }
+    folder.parent().map_or(Ok(()), sync_parents).map_err(|why| unusable(folder, why))?;
+    arrays(folder, description).for_each(|array| drop(fs::remove_dir_all(array.staging_folder())));
+    remove_earlier(folder, folders::remove);
     Ok(())
+}
+
+/// Removes the same run's earlier folders in this way, as far as it can. They cost only space.
+fn remove_earlier(folder: &Path, remove: fn(&Path) -> Result<()>) {
+    for earlier in folders::earlier_folders(folder).unwrap_or_default() {
+        if let Err(error) = remove(&earlier) {
+            tracing::warn!(%error, "cannot remove an earlier export");
+        }
+    }
 }
 
 fn arrays<'a>(folder: &'a Path, description: &'a Description) -> impl Iterator<Item = Array<'a>> {

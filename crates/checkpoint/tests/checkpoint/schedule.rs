@@ -22,6 +22,8 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,
         is_rerun: false,
+        number_in_script: None,
+        is_named_as_first: false,
     }
 }
 

@@ -40,3 +40,10 @@ pub(super) fn worker_name(text: &str) -> Result<WorkerName, &'static str> {
         index.parse().map_err(|_| "give a name that `stencil status` lists, such as m2/0")?;
     Ok(WorkerName { machine: MachineName(machine.to_owned()), index })
 }
+
+#[derive(clap::Args)]
+pub(crate) struct JobNumberArg {
+    /// Which of the script's jobs takes the name, and so any export, counting from 1 [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub job_number: Option<u32>,
+}

@@ -1,16 +1,16 @@
 //! `stencil cancel`, `retry` and `move`: requests that are applied at most once.
 
 use serde_json::json;
-use stencil_client::Key;
 use stencil_client::words::count;
+use stencil_client::{Cluster, Key};
 use stencil_model::PartitionId;
 use stencil_protocol::WorkerName;
-use stencil_protocol::client::{Moves, RetryKey};
+use stencil_protocol::client::{Moves, Receipt, RetryKey};
 
 use super::options::{JobArg, worker_name};
 use crate::{Context, Error, Exit, Result};
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub(crate) struct KeyArg {
     /// Any text that no other request has used. However often the request is repeated under it, it is applied once
     #[arg(long, value_name = "KEY", value_parser = clap::builder::NonEmptyStringValueParser::new())]
@@ -25,30 +25,63 @@ impl KeyArg {
         accepted: &str,
         request: impl FnOnce(Key) -> stencil_client::Result<()>,
     ) -> Result<()> {
+        self.apply(context, request).map(|it| it.report(context, accepted))
+    }
+
+    /// Sends a request, and reports it only if it is refused or unknown.
+    pub fn apply(
+        &self,
+        context: &Context,
+        request: impl FnOnce(Key) -> stencil_client::Result<()>,
+    ) -> Result<Accepted> {
         let name = self.key.clone().unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
         let digest = blake3::hash(name.as_bytes());
         let key =
             RetryKey(u128::from_le_bytes(*digest.as_bytes().first_chunk().expect("32 bytes")));
         // The user's own key may have been sent before, so the request cannot count as refused
         // merely because nobody answers.
-        let key = if self.key.is_some() { Key::Again(key) } else { Key::First(key) };
-        let result = request(key).map_err(|error| match error {
-            stencil_client::Error::Unknown { why, .. } => Error::unknown(format!(
-                "the outcome is unknown ({why}); it is safe to repeat this with --key {name}"
-            )),
-            error => error.into(),
-        });
-        let outcome = match result.as_ref().map_err(|error| error.exit) {
-            Ok(()) => "accepted",
-            Err(Exit::Refused) => "refused",
-            Err(Exit::Unknown) => "unknown",
-            Err(_) => return result,
+        let sent = if self.key.is_some() { Key::Again(key) } else { Key::First(key) };
+        let error = match request(sent) {
+            Ok(()) => return Ok(Accepted { key, name }),
+            Err(stencil_client::Error::Unknown { why, .. }) => unknown(why, &name),
+            Err(error) => error.into(),
         };
-        if context.json || result.is_ok() {
-            context.emit(&json!({ "outcome": outcome, "key": name }), || accepted);
+        let outcome = match error.exit {
+            Exit::Refused => "refused",
+            Exit::Unknown => "unknown",
+            _ => return Err(error),
+        };
+        if context.json {
+            context.emit(&json!({ "outcome": outcome, "key": name }), || "");
         }
-        result
+        Err(error)
     }
+}
+
+/// A request that the cluster has applied. Whatever goes wrong afterwards is no refusal.
+pub(crate) struct Accepted {
+    key: RetryKey,
+    /// The key, as the user gives it.
+    name: String,
+}
+
+impl Accepted {
+    pub fn report(&self, context: &Context, text: &str) {
+        context.emit(&json!({ "outcome": "accepted", "key": self.name }), || text);
+    }
+
+    /// Waits for the end of an export or a resume. `None` means that the cluster has forgotten it.
+    pub fn await_receipt(&self, cluster: &Cluster) -> Result<Option<Receipt>> {
+        cluster.await_receipt(self.key).map_err(|error| {
+            unknown(format!("the request was accepted, but now {error}"), &self.name)
+        })
+    }
+}
+
+fn unknown(why: String, key: &str) -> Error {
+    Error::unknown(format!(
+        "the outcome is unknown ({why}); it is safe to repeat this with --key {key}"
+    ))
 }
 
 #[derive(clap::Args)]

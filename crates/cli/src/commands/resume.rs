@@ -4,12 +4,13 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use stencil_checkpoint::export;
-use stencil_client::{Cluster, Key, job_spec};
-use stencil_protocol::client::Origin;
-use stencil_protocol::status::EventKind;
+use stencil_client::{Cluster, job_spec};
+use stencil_model::Iteration;
+use stencil_protocol::client::{Origin, Receipt};
 
 use super::export::utf8;
-use crate::{ClusterArg, Context, Error, Result};
+use super::requests::{Accepted, KeyArg};
+use crate::{ClusterArg, Context, Error, Exit, Result};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -21,14 +22,23 @@ pub(crate) struct Args {
     /// The job's name [default: the exported job's]
     #[arg(long)]
     name: Option<String>,
+    #[command(flatten)]
+    key: KeyArg,
 }
 
 pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
-    let (name, iteration) =
-        resume_from(&args.cluster.connect()?, &args.from, args.name.as_deref())?;
-    context.emit(&json!({ "job": name, "iteration": iteration }), || {
-        format!("{name} waits at iteration {iteration}. Run its driver under that name.")
-    });
+    let cluster = args.cluster.connect()?;
+    let resumed = resume(&cluster, &args.from, args.name.as_deref(), &args.key, context)?;
+    let Resumed { name, folder, iteration, .. } = &resumed;
+    context.emit(
+        &json!({ "job": name, "iteration": iteration, "folder": folder }),
+        || match resumed.has_advanced {
+            true => resumed.to_string(),
+            false => {
+                format!("{name} waits at iteration {iteration}. Run its driver under that name.")
+            }
+        },
+    );
     Ok(())
 }
 
@@ -44,39 +54,93 @@ impl ResumeArg {
     /// Makes the job, if it is to be resumed. Its driver then opens it by name.
     pub fn prepare(&self, cluster: &Cluster, name: &str, context: &Context) -> Result<()> {
         if let Some(from) = &self.resume_from {
-            let (_, iteration) = resume_from(cluster, from, Some(name))?;
-            context.note(format!("Resuming {name} from iteration {iteration}."));
+            resume_for_driver(cluster, from, Some(name), context)?;
         }
         Ok(())
     }
 }
 
-/// Returns the job's name and the export's iteration, once the export's record has been read.
-pub(super) fn resume_from(
+/// A job that began from an export, as the cluster knows it.
+pub(super) struct Resumed {
+    name: String,
+    /// The export's own folder.
+    folder: String,
+    iteration: Iteration,
+    has_advanced: bool,
+}
+
+impl std::fmt::Display for Resumed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { name, folder, iteration, has_advanced } = self;
+        match has_advanced {
+            true => write!(
+                f,
+                "{name} was resumed from {folder} before, and carries on from iteration {iteration}. \
+                 To go back to an export, cancel it first."
+            ),
+            false => write!(f, "Resuming {name} from iteration {iteration}, in {folder}."),
+        }
+    }
+}
+
+/// Makes the job for a driver that this command is about to run, and returns its name.
+pub(super) fn resume_for_driver(
     cluster: &Cluster,
     from: &Path,
     name: Option<&str>,
-) -> Result<(String, u64)> {
-    let (folder, contents) = export::find(from, name).map_err(Error::bad_input)?;
-    let description = &contents.description;
-    let (name, iteration) = (name.unwrap_or(&description.job).to_owned(), description.iteration);
-    cluster.resume(job_spec(&name), Origin { folder: utf8(&folder)?, contents }, Key::Fresh)?;
-    await_import(cluster, &name)?;
-    Ok((name, iteration))
+    context: &Context,
+) -> Result<String> {
+    // These commands have no key, and need none: a repeat takes up the job, if that was made.
+    let resumed = resume(cluster, from, name, &KeyArg::default(), context).map_err(|error| {
+        match error.exit {
+            Exit::Unknown => Error::unknown(
+                "no leader has said whether the job was made; it is safe to repeat this command",
+            ),
+            _ => error,
+        }
+    })?;
+    context.note(&resumed);
+    Ok(resumed.name)
+}
+
+fn resume(
+    cluster: &Cluster,
+    from: &Path,
+    name: Option<&str>,
+    key: &KeyArg,
+    context: &Context,
+) -> Result<Resumed> {
+    let origin = find_origin(from, name)?;
+    let name = name.unwrap_or(&origin.contents.description.job).to_owned();
+    let accepted = key.apply(context, |key| cluster.resume(job_spec(&name), origin, None, key))?;
+    await_import(cluster, &name, &accepted)?.ok_or_else(|| {
+        Error::failed(format!("{name} was resumed under this key, too long ago to say any more"))
+    })
+}
+
+/// The export that `from` stands for. `name` chooses among several jobs'.
+pub(super) fn find_origin(from: &Path, name: Option<&str>) -> Result<Origin> {
+    // Without any slash at its end, so that each folder has one name.
+    let named = PathBuf::from_iter(&std::path::absolute(from).map_err(Error::bad_input)?);
+    let (folder, contents) = export::find(&named, name).map_err(Error::bad_input)?;
+    Ok(Origin { folder: utf8(&folder)?, named: utf8(&named)?, contents })
 }
 
 /// Waits until the export's record has been read. A damaged record fails the job, and a driver that
-/// started after that would find the name free and begin a new job from the start.
-fn await_import(cluster: &Cluster, name: &str) -> Result<()> {
-    for event in cluster.events(name, true) {
-        match event?.kind {
-            // A job that was resumed long ago may have forgotten its first events.
-            EventKind::Imported { .. } | EventKind::Committed => break,
-            EventKind::Failed { reason } => {
-                return Err(Error::failed(format!("cannot resume {name}: {reason}")));
-            }
-            _ => {}
+/// started after that would find the name free and begin a new job from the start. Returns `None`
+/// if the request was accepted so long ago that the cluster has forgotten its end.
+pub(super) fn await_import(
+    cluster: &Cluster,
+    name: &str,
+    accepted: &Accepted,
+) -> Result<Option<Resumed>> {
+    match accepted.await_receipt(cluster)? {
+        Some(Receipt::Resumed { folder, iteration, has_advanced }) => {
+            Ok(Some(Resumed { name: name.into(), folder, iteration, has_advanced }))
         }
+        Some(Receipt::Failed(reason)) => {
+            Err(Error::failed(format!("cannot resume {name}: {reason}")))
+        }
+        _ => Ok(None),
     }
-    Ok(())
 }

@@ -9,8 +9,8 @@ use stencil_client::Cluster;
 use stencil_kernels::python::interpreter;
 
 use super::debug::DebugArg;
-use super::options::DriverGraceArg;
-use super::resume::{ResumeArg, resume_from};
+use super::options::{DriverGraceArg, JobNumberArg};
+use super::resume::{ResumeArg, resume_for_driver};
 use crate::{Context, Error, Result, Target};
 
 const HAS_PACKAGE: &str = "import importlib.util as u; exit(not u.find_spec('stencil._driver'))";
@@ -36,6 +36,8 @@ pub(crate) struct Args {
     #[command(flatten)]
     resume: ResumeArg,
     #[command(flatten)]
+    number: JobNumberArg,
+    #[command(flatten)]
     debug: DebugArg,
     /// Given to the script
     #[arg(last = true, value_name = "ARGS")]
@@ -54,7 +56,7 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
             Error::bad_input("--resume-from needs --cluster, and no size; `stencil up` starts one")
         };
         let cluster = Cluster::connect(cluster.ok_or_else(needs_one)?)?;
-        args.name = Some(resume_from(&cluster, from, args.name.as_deref())?.0);
+        args.name = Some(resume_for_driver(&cluster, from, args.name.as_deref(), context)?);
     }
     let mut python = Command::new(interpreter());
     match args.check {
@@ -65,6 +67,7 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
     };
     python.arg(&args.script).args(&args.args);
     python.envs(args.name.map(|name| ("STENCIL_JOB", name))).env_remove("STENCIL_JOB_NAMER");
+    python.envs(args.number.job_number.map(|number| ("STENCIL_JOB_NUMBER", number.to_string())));
     python.envs(args.debug.prepare()?.map(|folder| ("STENCIL_DEBUG_FOLDER", folder)));
     python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));
     python

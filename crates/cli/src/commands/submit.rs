@@ -2,15 +2,15 @@
 
 use std::path::{Component, Path, PathBuf};
 
-use stencil_client::job_spec;
+use stencil_client::{Cluster, job_spec};
 use stencil_protocol::node::Driver;
 
 use super::debug::DebugArg;
-use super::options::DriverGraceArg;
+use super::options::{DriverGraceArg, JobNumberArg};
 use super::requests::KeyArg;
-use super::resume::ResumeArg;
+use super::resume::{ResumeArg, await_import, find_origin};
 use super::wait;
-use crate::{ClusterArg, Context, Error, Result};
+use crate::{ClusterArg, Context, Error, Exit, Result};
 
 /// The files travel in the controllers' log, which is no place for data sets.
 const FILE_BYTES_MAX: usize = 16 << 20;
@@ -48,6 +48,8 @@ pub(crate) struct Args {
     #[command(flatten)]
     resume: ResumeArg,
     #[command(flatten)]
+    number: JobNumberArg,
+    #[command(flatten)]
     debug: DebugArg,
     #[command(flatten)]
     key: KeyArg,
@@ -65,8 +67,15 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         script_folder = Path::new(&file).with_file_name("");
         attach(&mut driver, script, file.clone())?;
         let here = std::env::current_dir().map_err(Error::bad_input)?.display().to_string();
-        let runner = ["stencil", "run", &file, "--name", &name, "--submitted-from", &here, "--"];
-        driver.command.splice(..0, runner.map(String::from));
+        let runner = ["stencil", "run", &file, "--name", &name, "--submitted-from", &here];
+        let number = args.number.job_number.map(|number| format!("--job-number={number}"));
+        driver
+            .command
+            .splice(..0, runner.map(String::from).into_iter().chain(number).chain(["--".into()]));
+    } else if args.number.job_number.is_some() {
+        return Err(Error::bad_input(
+            "--job-number is for a script; give it to the command itself",
+        ));
     }
     for path in &args.files {
         attach(&mut driver, path, remote_name(path, &script_folder)?)?;
@@ -76,10 +85,30 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     spec.driver_grace_ms = args.grace.ms();
     spec.debug_folder = args.debug.prepare()?;
     let cluster = args.cluster.connect()?;
-    args.resume.prepare(&cluster, &name, context)?;
-    let accepted = format!("Submitted {name}. Follow it with `stencil wait` or `stencil logs`.");
-    args.key.send(context, &accepted, |key| cluster.submit(spec, driver, key))?;
-    if args.wait { wait::run(&cluster, &name, context) } else { Ok(()) }
+    let accepted = match &args.resume.resume_from {
+        None => args.key.apply(context, |key| cluster.submit(spec, driver, key))?,
+        Some(from) => {
+            let origin = find_origin(from, Some(&name))?;
+            let accepted =
+                args.key.apply(context, |key| cluster.resume(spec, origin, Some(driver), key))?;
+            await_import(&cluster, &name, &accepted)?.inspect(|resumed| context.note(resumed));
+            accepted
+        }
+    };
+    let text = format!("Submitted {name}. Follow it with `stencil wait` or `stencil logs`.");
+    accepted.report(context, &text);
+    if args.wait { wait(&cluster, &name, context) } else { Ok(()) }
+}
+
+/// Follows the job. Its submission has been applied, so no error may pass for a refusal of that.
+fn wait(cluster: &Cluster, name: &str, context: &Context) -> Result<()> {
+    wait::follow(cluster, name, context).map_err(|error| match error {
+        stencil_client::Error::Failed(failure) => Error::failed(failure),
+        error if matches!(error.exit(), Exit::Refused | Exit::BadInput) => Error::unknown(format!(
+            "{name} was submitted, but its end is unknown ({error}); follow it with `stencil wait`"
+        )),
+        error => error.into(),
+    })
 }
 
 fn job_name(args: &Args) -> Result<String> {

@@ -14,6 +14,14 @@ use crate::{Context, Result};
 const LENGTH_PERIOD: Duration = Duration::from_secs(3);
 
 pub(crate) fn run(cluster: &Cluster, name: &str, context: &Context) -> Result<()> {
+    Ok(follow(cluster, name, context)?)
+}
+
+pub(super) fn follow(
+    cluster: &Cluster,
+    name: &str,
+    context: &Context,
+) -> stencil_client::Result<()> {
     let expected = || {
         let jobs =
             cluster.status_with_leader().ok()?.jobs.into_iter().filter(|job| job.name == name);
@@ -48,5 +56,5 @@ pub(crate) fn run(cluster: &Cluster, name: &str, context: &Context) -> Result<()
         }
         _ => {}
     }
-    Ok(outcome?)
+    outcome
 }

@@ -19,7 +19,7 @@ use stencil_model::Failure;
 use stencil_net::{Access, Role};
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{
-    Claim, Exporting, JobSpec, Moves, Origin, Outcome, Refusal, Reply, Request, RetryKey,
+    Claim, Exporting, JobSpec, Moves, Origin, Outcome, Receipt, Refusal, Reply, Request, RetryKey,
 };
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{Event, EventKind, JobState, Printed};
@@ -38,6 +38,11 @@ use crate::{Error, Interrupt, Job, Result};
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// An election usually takes less than this.
 const ELECTION_TIME: Duration = Duration::from_secs(2);
+/// How long a client that waits for a receipt does without a leader.
+const OUTAGE_MAX: Duration = Duration::from_secs(45);
+/// The pauses between the repeats of a question, whose answer the client waits to see change.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
 
 /// A client of one cluster's controllers. Clones are cheap, and share a background thread.
 ///
@@ -137,7 +142,7 @@ impl Cluster {
     }
 
     /// Has the job `name` written to `folder`, which every machine must reach under that absolute
-    /// path. Returns once the wish is logged; an [`EventKind::Exported`] follows.
+    /// path. Returns once the wish is logged; its [receipt](Self::await_receipt) follows.
     pub fn export(&self, name: &str, folder: &str, when: Exporting, key: Key) -> Result<()> {
         self.apply(key, |key| Request::Export {
             key,
@@ -147,9 +152,31 @@ impl Cluster {
         })
     }
 
-    /// Makes a job from an export. The job goes on when a driver opens it by name.
-    pub fn resume(&self, spec: JobSpec, origin: Origin, key: Key) -> Result<()> {
-        self.apply(key, |key| Request::Resume { key, spec, origin: Box::new(origin) })
+    /// Makes a job from an export. The cluster runs `driver` for it, if that is given. Otherwise the
+    /// job goes on when a driver opens it by name.
+    pub fn resume(
+        &self,
+        spec: JobSpec,
+        origin: Origin,
+        driver: Option<Driver>,
+        key: Key,
+    ) -> Result<()> {
+        let (spec, origin) = (spec::with_rerun(spec), Box::new(origin));
+        self.apply(key, |key| Request::Resume { key, spec, origin, driver })
+    }
+
+    /// Waits for the end of the export or the resume that was accepted under `key`. Returns `None`
+    /// if the cluster has forgotten it. An error says nothing about that request.
+    pub fn await_receipt(&self, key: RetryKey) -> Result<Option<Receipt>> {
+        let (timeout, mut pause) = (Some(self.timeout.max(OUTAGE_MAX)), FIRST_PAUSE);
+        loop {
+            match self.ask(Request::Receipt(key), false, timeout)?.0 {
+                Reply::Receipt(Some(receipt)) if receipt.is_pending() => {}
+                Reply::Receipt(receipt) => return Ok(receipt),
+                reply => return Err(unexpected(&reply)),
+            }
+            self.back_off(&mut pause)?;
+        }
     }
 
     /// What the job `name` waits for. If no controller leads, it says what they wait for.
@@ -231,6 +258,12 @@ impl Cluster {
     fn ask(&self, request: Request, was_sent: bool, timeout: Option<Duration>) -> Result<Answer> {
         let controllers = self.controllers.clone();
         self.block_on(async move { controllers.ask(request, was_sent, timeout).await })?
+    }
+
+    /// Waits for `pause`, and lengthens that for the next time.
+    fn back_off(&self, pause: &mut Duration) -> Result<()> {
+        let now = std::mem::replace(pause, PAUSE_MAX.min(*pause * 2));
+        self.block_on(async move { tokio::time::sleep(now).await })
     }
 
     /// Runs `work` in the background and waits for it, unless interrupted, which cancels it.

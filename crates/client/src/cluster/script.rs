@@ -6,11 +6,9 @@ use stencil_model::Failure;
 use stencil_protocol::JobId;
 use stencil_protocol::status::ScriptState;
 
-use super::Cluster;
+use super::{Cluster, FIRST_PAUSE};
 use crate::{Error, Result};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// How long a driver may be missing, since its node may be reconnecting with the news of its exit.
 const MISSING_MAX: Duration = Duration::from_secs(15);
 
@@ -31,8 +29,7 @@ impl Cluster {
                 Some(ScriptState::Missing) if missing_for < MISSING_MAX => missing_for += pause,
                 Some(ScriptState::Missing) => return Err(Error::ScriptMissing),
             }
-            self.block_on(async move { tokio::time::sleep(pause).await })?;
-            pause = PAUSE_MAX.min(pause * 2);
+            self.back_off(&mut pause)?;
         }
     }
 }

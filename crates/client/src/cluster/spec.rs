@@ -21,6 +21,8 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         record_page_bytes: stencil_protocol::record::PAGE_BYTES,
         submission: None,
         is_rerun: false,
+        number_in_script: None,
+        is_named_as_first: false,
     }
 }
 
@@ -30,8 +32,13 @@ pub(super) fn with_environment(spec: JobSpec) -> JobSpec {
     let grace_s = || std::env::var("STENCIL_DRIVER_GRACE").ok()?.parse::<f64>().ok();
     let driver_grace_ms = spec.driver_grace_ms.or_else(|| Some((grace_s()? * 1e3) as u64));
     let debug_folder = spec.debug_folder.clone().or(std::env::var("STENCIL_DEBUG_FOLDER").ok());
+    JobSpec { submission, driver_grace_ms, debug_folder, ..with_rerun(spec) }
+}
+
+/// Notes if a batch script is running this process again.
+pub(super) fn with_rerun(spec: JobSpec) -> JobSpec {
     let is_rerun = spec.is_rerun || std::env::var_os("STENCIL_RERUN").is_some_and(|it| it == "1");
-    JobSpec { submission, driver_grace_ms, debug_folder, is_rerun, ..spec }
+    JobSpec { is_rerun, ..spec }
 }
 
 /// The job that a node started this process for, and that node's machine, if the job has this name.

@@ -1,5 +1,7 @@
 //! Bounds the text that a client can make the controllers remember.
 
+use std::cmp::max_by_key;
+
 use stencil_protocol::client::{Moves, Refusal, Request};
 
 /// The longest path that Linux takes. Refusals quote names, and many thousands of those are kept.
@@ -12,7 +14,9 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
     use Request::*;
     let (first, second): (&str, &str) = match request {
         Open(_, spec) | Submit { spec, .. } => (&spec.name, ""),
-        Resume { spec, origin, .. } => (&spec.name, &origin.folder),
+        Resume { spec, origin, .. } => {
+            (&spec.name, max_by_key(&origin.folder, &origin.named, |it| it.len()))
+        }
         Move { name, moves: Moves::Named(_, Some(to)), .. } => (name, &to.machine.0),
         Reconnect(claim) | CancelOwn(_, claim) => (&claim.name, ""),
         Export { name, folder, .. } => (name, folder),
@@ -21,7 +25,7 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
         Status | Events { .. } | Why(_) | Logs(..) | StatusSnapshot(..) | Trace { .. } => {
             return Ok(());
         }
-        ReplaceController(..) | CannotReach { .. } => return Ok(()),
+        ReplaceController(..) | CannotReach { .. } | Receipt(_) => return Ok(()),
     };
     if first.len().max(second.len()) > NAME_BYTES_MAX {
         return Err(Refusal::Invalid(format!(

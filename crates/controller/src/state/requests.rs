@@ -1,12 +1,10 @@
 //! Applies clients' requests.
 
-use std::path::Path;
-use std::sync::Arc;
-
 use stencil_protocol::JobId;
 use stencil_protocol::client::{
-    Claim, JobSpec, Origin, Outcome, Refusal, Request, RequestDigest, RetryKey,
+    Claim, JobSpec, Origin, Outcome, Receipt, Refusal, Request, RequestDigest, RetryKey,
 };
+use stencil_protocol::node::Driver;
 
 use super::{Answer, Applying, Ask, Effect, Exclusion, Job, State};
 
@@ -26,6 +24,11 @@ impl State {
             Some(_) => Err(Refusal::Replaced(claim.name.clone())),
             None => Err(Refusal::Ended(claim.name.clone())),
         }
+    }
+
+    /// What has come of the export or the resume that was accepted under this key, if that is known.
+    pub(crate) fn receipt(&self, key: RetryKey) -> Option<Receipt> {
+        self.shelf.iter().chain(self.jobs()).find_map(|job| job.exports.receipt(key)).cloned()
     }
 
     /// The live job of this name.
@@ -75,7 +78,7 @@ impl State {
                 check_spec(&spec)?;
                 self.check_submission(&spec)?;
                 let id = match self.live_job(&spec.name) {
-                    Ok(job) => job.id,
+                    Ok(job) => job.check_place_in_script(&spec).map(|()| job.id)?,
                     Err(_) => self.create(Job::new(self.next_job, spec.clone(), cx))?,
                 };
                 self.change_job(id, cx, |job, _| job.open(key, spec));
@@ -109,16 +112,18 @@ impl State {
             Request::Export { name, folder, how: when, .. } => {
                 let mut outcome = Ok(());
                 if let Some(id) = self.shelved_as(&name) {
-                    self.change_shelved(id, |job| outcome = job.want_export(folder, when, cx));
+                    self.change_shelved(id, |job| outcome = job.want_export(key, folder, when, cx));
                 } else {
                     let id = self.live_job(&name)?.id;
-                    self.change_job(id, cx, |job, cx| outcome = job.want_export(folder, when, cx));
+                    self.change_job(id, cx, |job, cx| {
+                        outcome = job.want_export(key, folder, when, cx)
+                    });
                 }
                 outcome?;
             }
-            Request::Resume { spec, origin, .. } => {
+            Request::Resume { spec, origin, driver, .. } => {
                 check_spec(&spec)?;
-                self.resume(spec, *origin, cx)?;
+                self.resume(key, spec, *origin, driver, cx)?;
             }
             _ => {} // A leader logs no other kind.
         }
@@ -126,17 +131,39 @@ impl State {
     }
 
     /// Makes a job that waits for its driver, which will have the workers load the export.
-    fn resume(&mut self, spec: JobSpec, origin: Origin, cx: &mut Applying) -> Result<(), Refusal> {
-        if let Ok(job) = self.live_job(&spec.name) {
+    fn resume(
+        &mut self,
+        key: RetryKey,
+        spec: JobSpec,
+        origin: Origin,
+        driver: Option<Driver>,
+        cx: &mut Applying,
+    ) -> Result<(), Refusal> {
+        let id = match self.live_job(&spec.name) {
+            Err(_) => self.create(Job::resumed(self.next_job, spec.clone(), origin, cx)?)?,
             // A driver that is run again asks again, and just carries on.
-            let beside = |earlier: &Arc<Origin>| {
-                Path::new(&earlier.folder).parent() == Path::new(&origin.folder).parent()
-            };
-            let is_resumed = job.exports.origin.as_ref().is_some_and(beside);
-            return if is_resumed { Ok(()) } else { Err(Refusal::NameTaken(spec.name)) };
-        }
-        let job = Job::resumed(self.next_job, spec, origin, cx)?;
-        cx.job = Some(self.create(job)?);
+            Ok(job) if job.exports.is_resumed_from(&origin) => match driver {
+                Some(_) if !job.awaits_first_driver() => return Err(Refusal::NameTaken(spec.name)),
+                _ => job.id,
+            },
+            Ok(job) => {
+                let Some(earlier) = &job.exports.origin else {
+                    return Err(Refusal::NameTaken(spec.name));
+                };
+                return Err(Refusal::Invalid(format!(
+                    "a job called `{}` has not ended, and began from {}. To begin from {}, cancel \
+                     it or pick another name. To carry on with it, run its driver under its name, \
+                     without --resume-from",
+                    spec.name, earlier.folder, origin.folder
+                )));
+            }
+        };
+        self.change_job(id, cx, |job, _| {
+            job.accept_resume(key);
+            if let Some(driver) = driver {
+                job.submit(spec, driver);
+            }
+        });
         Ok(())
     }
 

@@ -61,7 +61,7 @@ impl State {
         let first = job.events.next();
         change(job);
         if let Some(ended) = self.ended.iter_mut().find(|ended| ended.id == id) {
-            Arc::make_mut(ended).copy_events(job, first);
+            Arc::make_mut(ended).copy_news(job, first);
         }
     }
 

@@ -53,10 +53,11 @@ fn take(step: Step, world: &mut World, driver: &mut Driver) {
         Step::Resume(contents) => {
             let origin = Box::new(stencil_protocol::client::Origin {
                 folder: "/export".into(),
+                named: "/export".into(),
                 contents: *contents,
             });
             let key = RetryKey(world.fresh().into());
-            world.send(Request::Resume { key, spec: spec("resumed"), origin });
+            world.send(Request::Resume { key, spec: spec("resumed"), origin, driver: None });
             world.import_everything();
             *driver = Driver::start(world, spec("resumed"), 2, true);
         }
@@ -141,6 +142,7 @@ mod seeded {
             Request::StatusSnapshot(name(), None),
             Request::Trace { name: name(), window: Window::default(), workers: Vec::new() },
             Request::Why(name()),
+            Request::Receipt(RetryKey(104)),
             Request::Logs(name(), 0),
         ]
     }

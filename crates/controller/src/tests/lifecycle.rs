@@ -24,8 +24,8 @@ fn contents(world: &World) -> Contents {
 }
 
 fn resume(world: &mut World, name: &str, contents: Contents) -> Result<(), String> {
-    let origin = Box::new(Origin { folder: "/x/1".into(), contents });
-    world.order(|key| Request::Resume { key, spec: spec(name), origin })
+    let origin = Box::new(Origin { folder: "/x/1".into(), named: "/x".into(), contents });
+    world.order(|key| Request::Resume { key, spec: spec(name), origin, driver: None })
 }
 
 #[test]

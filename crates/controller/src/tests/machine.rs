@@ -25,7 +25,7 @@ pub struct Machine {
     pub packs: BTreeSet<PackId>,
     pub drivers: BTreeSet<JobId>,
     /// They wait here until a test has them done.
-    store_requests: Vec<StoreRequestId>,
+    pub store_requests: Vec<StoreRequestId>,
     /// The replica confirmation that waits in its connection.
     pub confirmation: Option<(ConnId, ConfirmationId)>,
 }

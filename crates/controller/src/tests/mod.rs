@@ -4,6 +4,7 @@ mod cap;
 mod commits;
 mod confirmation;
 mod driver;
+mod exports;
 mod faults;
 mod forgetting;
 pub mod fuzzing;

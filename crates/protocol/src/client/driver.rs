@@ -119,6 +119,8 @@ pub struct LoggedPoint {
 pub struct Origin {
     /// Its own folder.
     pub folder: String,
+    /// The folder that the user named: that one, or else the one in which it was the newest.
+    pub named: String,
     /// What it holds.
     pub contents: Contents,
 }

@@ -6,10 +6,8 @@
 mod driver;
 mod spec;
 
-use std::path::Path;
-
 use serde::{Deserialize, Serialize};
-use stencil_model::PartitionId;
+use stencil_model::{Iteration, PartitionId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::node::Driver;
@@ -78,11 +76,14 @@ pub enum Request {
     Move { key: RetryKey, name: String, moves: Moves },
     /// Take all work off a machine and keep it off (`true`), or let it back. Answered by `Accepted`.
     Drain { key: RetryKey, machine: MachineName, drained: bool },
-    /// Export the named job to this folder, once or from time to time. Answered by `Accepted`; an
-    /// event says how it went.
+    /// Export the named job to this folder, once or from time to time. Answered by `Accepted`; its
+    /// receipt says how it went.
     Export { key: RetryKey, name: String, folder: String, how: Exporting },
-    /// Make a job from this export. Answered by `Accepted`. The job then waits for a driver.
-    Resume { key: RetryKey, spec: JobSpec, origin: Box<Origin> },
+    /// Make a job from this export. Answered by `Accepted`. The cluster runs `driver` for it, if
+    /// that is given, and otherwise the job waits for one.
+    Resume { key: RetryKey, spec: JobSpec, origin: Box<Origin>, driver: Option<Driver> },
+    /// What has come of the export or the resume that was accepted under this key. Answered by `Receipt`.
+    Receipt(RetryKey),
     /// Answered by `Status`, from any controller; only the leader's lists nodes and workers.
     Status,
     /// The named job's events from this index. Answered by `Events`; with `follow`, again and again
@@ -126,8 +127,8 @@ impl Request {
     /// one may appear before the request is repeated.
     pub fn digest(&self) -> RequestDigest {
         let encoded = match self {
-            Self::Resume { key: _, spec, origin } => {
-                postcard::to_stdvec(&("resume", spec, Path::new(&origin.folder).parent()))
+            Self::Resume { key: _, spec, origin, driver } => {
+                postcard::to_stdvec(&("resume", spec, &origin.named, driver))
             }
             request => postcard::to_stdvec(request),
         };
@@ -144,6 +145,30 @@ pub enum Exporting {
     Every(u64),
     /// No longer from time to time.
     Stop,
+}
+
+/// What has come of an export or a resume that was accepted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Receipt {
+    /// The export is not whole yet.
+    Exporting,
+    /// The state after this many iterations is in this folder.
+    Exported { folder: String, iteration: Iteration, inside_iteration: bool },
+    /// The export's record is still being read.
+    Importing,
+    /// The job began from the export in this folder, and is at this iteration. If an earlier request
+    /// had made it, it may have advanced since.
+    Resumed { folder: String, iteration: Iteration, has_advanced: bool },
+    /// It was given up for this reason.
+    Failed(String),
+}
+
+impl Receipt {
+    /// Whether it will change.
+    pub fn is_pending(&self) -> bool {
+        matches!(self, Self::Exporting | Self::Importing)
+    }
 }
 
 /// Which partitions to move.
@@ -168,6 +193,8 @@ pub enum Reply {
     Status(Box<ClusterStatus>),
     /// Events of this job, in order.
     Events(JobId, Vec<Event>),
+    /// `None` if the cluster has forgotten the request.
+    Receipt(Option<Receipt>),
     /// A sentence.
     Why(String),
     /// A job's output, in order.

@@ -70,6 +70,10 @@ pub struct JobSpec {
     /// Whether the driver is run again after a kill. If the job has ended meanwhile, the driver is
     /// refused, and does not begin a new job over the results of that one.
     pub is_rerun: bool,
+    /// Which of its script's jobs it is, counting from one, if the driver knows that.
+    pub number_in_script: Option<u32>,
+    /// Whether it has its name only because it is its script's first job.
+    pub is_named_as_first: bool,
 }
 
 /// How a job ended.

@@ -24,8 +24,11 @@ enum Work {
         request: Option<u64>,
         written: WrittenExport,
     },
-    /// The outcome is on its way into the log.
-    Ending(Proposal),
+    /// The outcome is on its way into the log. The folder of an export that has failed is then removed.
+    Ending {
+        proposal: Proposal,
+        failed: Option<Box<Export>>,
+    },
 }
 
 impl Exports {
@@ -55,8 +58,13 @@ impl Exports {
     ) {
         let mut before = std::mem::take(&mut self.0);
         for job in state.live.values().chain(&state.shelf) {
-            let is_over = |work: &Work| matches!(work, Work::Ending(it) if out.is_applied(*it));
-            let work = before.remove(&job.id).filter(|work| !is_over(work));
+            let work = match before.remove(&job.id) {
+                Some(Work::Ending { proposal, failed }) if out.is_applied(proposal) => {
+                    registry.tell_nodes(out, failed.and_then(|export| export.discard(inventory)));
+                    None
+                }
+                work => work,
+            };
             let has_machines = registry.node_conns().len() >= COPIES;
             let work =
                 work.or_else(|| begin(job, jobs.get(job.id), has_machines, now.wall_ms, out));
@@ -64,14 +72,22 @@ impl Exports {
             let step = match &mut work {
                 Work::Importing(import) => import.poll(inventory, now.ms),
                 Work::Exporting { export, .. } => export.poll(inventory, now.ms),
-                Work::Ending(_) => Step::Continue(Vec::new()),
+                Work::Ending { .. } => Step::Continue(Vec::new()),
             };
             match step {
                 Step::Continue(orders) => registry.tell_nodes(out, orders),
-                Step::Done(outcome) => work = end_with(job, conclusion(work, outcome), out),
+                Step::Done(outcome) => work = conclude(job, work, outcome, out),
             }
             self.0.insert(job.id, work);
         }
+        // What is left belongs to jobs that have ended.
+        let abandoned = before.into_values().filter_map(|work| match work {
+            Work::Exporting { export, .. } | Work::Ending { failed: Some(export), .. } => {
+                Some(export)
+            }
+            _ => None,
+        });
+        registry.tell_nodes(out, abandoned.filter_map(|export| export.discard(inventory)));
         let exported = self.0.values().filter_map(|work| match work {
             Work::Exporting { export, .. } => Some(export.packs()),
             _ => None,
@@ -111,7 +127,7 @@ fn begin(
         }
         (Some(request), _) => (&request.folder, Some(request.number)),
         (None, Some((folder, every_ms)))
-            if wall_ms.saturating_sub(exports.last_ms) >= *every_ms
+            if exports.is_last_older_than(*every_ms, wall_ms)
                 && manifest.saved() > exports.exported =>
         {
             if can_save && is_on_workers && !job.is_export_boundary(job.history.base) {
@@ -143,7 +159,7 @@ fn begin(
     };
     let record = &job.history.record;
     let page = |number| record.read(number * record.page_bytes());
-    let export = Box::new(Export::new(folder, job.started_ms, manifest, contents, page));
+    let export = Box::new(Export::new(folder, job.next_export_id(), manifest, contents, page));
     let (iteration, inside_iteration) =
         (job.history.base.iteration, job.history.base.is_inside_iteration);
     let written =
@@ -151,17 +167,19 @@ fn begin(
     Some(Work::Exporting { export, request, written })
 }
 
-/// What to log for an export or an import that has ended.
-fn conclusion(work: Work, outcome: Result<(), String>) -> JobOp {
+/// Logs how an export or an import has ended.
+fn conclude(job: &Job, work: Work, outcome: Result<(), String>, out: &mut Output) -> Work {
     match (work, outcome) {
-        (Work::Exporting { request, written, .. }, outcome) => {
-            JobOp::Exported(Exported { request, outcome: outcome.map(|()| written) })
+        (Work::Exporting { export, request, written }, outcome) => {
+            let failed = outcome.is_err().then_some(export);
+            let op = JobOp::Exported(Exported { request, outcome: outcome.map(|()| written) });
+            Work::Ending { proposal: out.propose_for_job(job, op), failed }
         }
-        (_, Ok(())) => JobOp::Imported,
-        (_, Err(why)) => JobOp::Fail(Failure::Unrecoverable(why)),
+        (_, Ok(())) => end_with(job, JobOp::Imported, out),
+        (_, Err(why)) => end_with(job, JobOp::Fail(Failure::Unrecoverable(why)), out),
     }
 }
 
 fn end_with(job: &Job, op: JobOp, out: &mut Output) -> Work {
-    Work::Ending(out.propose_for_job(job, op))
+    Work::Ending { proposal: out.propose_for_job(job, op), failed: None }
 }

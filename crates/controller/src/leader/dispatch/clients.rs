@@ -89,6 +89,7 @@ impl Leader {
         let (now, out) = (self.now, &mut self.out);
         Ok(match request {
             Request::Status => Some(Reply::Status(Box::new(self.status(state)))),
+            Request::Receipt(key) => Some(Reply::Receipt(state.receipt(key))),
             Request::Why(name) => {
                 let job = named(name)?;
                 let led = self.jobs.touch(job.id);

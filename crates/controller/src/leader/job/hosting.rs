@@ -61,7 +61,8 @@ impl Hosting {
         now: Clock,
         out: &mut Output,
     ) {
-        let (Some(submitted), now_ms) = (&job.drivers.submitted, now.ms) else { return };
+        let submitted = job.drivers.submitted.as_ref().filter(|_| !job.exports.is_importing);
+        let (Some(submitted), now_ms) = (submitted, now.ms) else { return };
         if job.history.finished || now_ms < self.not_before_ms || !out.is_applied(self.proposal) {
             return;
         }

@@ -5,14 +5,15 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use stencil_model::{Arg, FieldId, Iteration, RestartPoint, ValueId};
 use stencil_protocol::JobId;
-use stencil_protocol::client::{Bookmark, Exporting, JobSpec, LoggedPoint, Origin, Refusal};
+use stencil_protocol::client::{
+    Bookmark, Exporting, JobSpec, LoggedPoint, Origin, Receipt, Refusal, RetryKey,
+};
 use stencil_protocol::export::*;
 use stencil_protocol::record::{decode_scalars, encode_scalars};
 use stencil_protocol::status::EventKind;
 
 use super::attempt::Run;
 use crate::state::parts::checkpoints::CheckpointPosition;
-use crate::state::parts::exports::Exports;
 use crate::state::parts::history::{History, Mark};
 use crate::state::parts::record::Record;
 use crate::state::{Applying, Exported, Job, Phase, WrittenExport};
@@ -64,7 +65,7 @@ impl Job {
         job.run = Run::starting_at(start, history.base_structure.clone());
         job.checkpoints.manifest_mut().skip_pages(history.skipped_pages());
         (job.history, job.committed, job.sequenced_max) = (history, start, start);
-        job.exports = Exports::importing(origin);
+        job.exports.begin_import(origin);
         Ok(job)
     }
 
@@ -73,6 +74,52 @@ impl Job {
         self.exports.origin.is_some()
             && self.drivers.key.is_none()
             && self.drivers.submitted.is_none()
+    }
+
+    /// Refuses a script's first job the export of a later one, which it would take for its own state.
+    /// Only the user can tell whether the script still opens the earlier jobs.
+    pub fn check_place_in_script(&self, spec: &JobSpec) -> Result<(), Refusal> {
+        let is_in_doubt = spec.is_named_as_first && self.spec.number_in_script.is_none();
+        let origin = self.exports.origin.as_ref().filter(|_| is_in_doubt);
+        match origin.and_then(|origin| origin.contents.description.number_in_script) {
+            Some(number @ 2..) => Err(Refusal::Invalid(format!(
+                "`{}` was exported as job number {number} of its script, and this is the script's \
+                 first job. If the script opens the same jobs as before, run the same command with \
+                 `--job-number {number}` before any `--`. If the exported job now comes first, give \
+                 `--job-number 1`",
+                spec.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Notes a request that has made the job from its export, or that would have.
+    pub fn accept_resume(&mut self, key: RetryKey) {
+        self.exports.add_receipt(key, Receipt::Importing);
+        self.settle_resumes();
+    }
+
+    fn settle_resumes(&mut self) {
+        if let Some(origin) = self.exports.origin.as_ref().filter(|_| !self.exports.is_importing) {
+            let exported = Iteration(origin.contents.description.iteration);
+            let resumed = Receipt::Resumed {
+                folder: origin.folder.clone(),
+                iteration: self.committed.iteration.max(exported),
+                has_advanced: self.committed.iteration > exported,
+            };
+            self.exports.settle(&Receipt::Importing, &resumed);
+        }
+    }
+
+    /// The id of the next export of the saved checkpoint.
+    pub fn next_export_id(&self) -> ExportId {
+        let checkpoint = self.checkpoints.manifest.saved().unwrap_or_default();
+        self.exports.next_id(checkpoint, self.history.base.iteration)
+    }
+
+    /// Counts what follows the saved checkpoint as another run.
+    pub(super) fn begin_run(&mut self, cx: &Applying) {
+        self.exports.begin_run(self.next_export_id(), cx.incarnation.0);
     }
 
     /// Whether `mark` is where an export should be cut. That is a restart point if the driver makes
@@ -162,6 +209,8 @@ impl Job {
                 values: mark.value.0,
                 skipped_pages: history.skipped_pages(),
             }),
+            ancestors: self.exports.ancestors(),
+            number_in_script: self.spec.number_in_script,
             ..Description::default()
         };
         for kernel in schema.kernels.iter().filter(|kernel| kernel.name != LOAD_KERNEL) {
@@ -196,24 +245,36 @@ impl Job {
 
     pub fn want_export(
         &mut self,
+        key: RetryKey,
         folder: String,
         how: Exporting,
         cx: &Applying,
     ) -> Result<(), Refusal> {
-        self.exports
-            .want(folder, how, self.committed.statement, cx.time_ms)
-            .map_err(Refusal::Invalid)
+        let from = self.committed.statement;
+        self.exports.want(folder, how, from, cx.time_ms).map_err(Refusal::Invalid)?;
+        if how != Exporting::Stop {
+            self.exports.add_receipt(key, Receipt::Exporting);
+        }
+        Ok(())
     }
 
     pub fn end_export(&mut self, Exported { request, outcome }: Exported, cx: &Applying) {
         let requested =
             self.exports.end(request, outcome.as_ref().ok().map(|it| it.checkpoint), cx.time_ms);
-        match outcome {
+        let receipt = match outcome {
             Ok(WrittenExport { iteration, inside_iteration, folder, .. }) => {
-                let exported = EventKind::Exported { folder, requested, inside_iteration };
+                let exported =
+                    EventKind::Exported { folder: folder.clone(), requested, inside_iteration };
                 self.events.push(cx.time_ms, iteration, exported);
+                Receipt::Exported { folder, iteration, inside_iteration }
             }
-            Err(reason) => self.note(EventKind::ExportFailed { reason, requested }, cx),
+            Err(reason) => {
+                self.note(EventKind::ExportFailed { reason: reason.clone(), requested }, cx);
+                Receipt::Failed(reason)
+            }
+        };
+        if requested {
+            self.exports.settle(&Receipt::Exporting, &receipt);
         }
     }
 
@@ -230,5 +291,6 @@ impl Job {
                 (origin.contents.description.iteration, origin.folder.clone());
             self.events.push(cx.time_ms, Iteration(iteration), EventKind::Imported { folder });
         }
+        self.settle_resumes();
     }
 }

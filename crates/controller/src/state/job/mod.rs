@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use stencil_model::{Debugging, Failure};
 use stencil_placement::Placement;
-use stencil_protocol::client::{JobSpec, Outcome};
+use stencil_protocol::client::{JobSpec, Outcome, Receipt};
 use stencil_protocol::status::{EventKind, JobState, JobStatus, ScriptState, Traffic};
 use stencil_protocol::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -96,6 +96,7 @@ impl Job {
             spec,
             history,
             checkpoints,
+            exports: Exports::new(incarnation.0),
             started_ms: cx.time_ms,
             ..Self::default()
         }
@@ -261,6 +262,9 @@ impl Job {
             Outcome::Failed(failure) => EventKind::Failed { reason: failure.to_string() },
             Outcome::Cancelled => EventKind::Failed { reason: "it was cancelled".into() },
         };
+        if let EventKind::Failed { reason } = &kind {
+            self.exports.settle(&Receipt::Importing, &Receipt::Failed(reason.clone()));
+        }
         self.note(kind, cx);
         self.phase = Phase::Ended(outcome);
     }
@@ -280,14 +284,16 @@ impl Job {
         self.drivers.begin_series(cx.incarnation);
         self.attempt.0 += (1 << 20) + cx.incarnation.jump(22) as u32;
         self.skip_pack_ids(1024 << PACK_ID_JUMP_BITS);
+        self.begin_run(cx);
         if self.is_running() {
             let reason = "the cluster was recovered from one controller's log".into();
             self.roll_back(Rollback { lost: [].into(), new_workers: Vec::new(), reason }, cx);
         }
     }
 
-    /// Adds the events of another copy of this job, from the index `first` on.
-    pub(super) fn copy_events(&mut self, other: &Self, first: u64) {
+    /// Takes the receipts of another copy of this ended job, and its events from the index `first` on.
+    pub(super) fn copy_news(&mut self, other: &Self, first: u64) {
+        self.exports = other.exports.retired();
         for event in other.events.since(first) {
             self.events.push(event.time_ms, event.iteration, event.kind);
         }
@@ -319,6 +325,7 @@ impl Job {
         };
         job.history.truncate(self.committed);
         job.rewind();
+        job.begin_run(cx);
         job
     }
 
@@ -339,6 +346,7 @@ impl Job {
             events: self.events,
             allocation,
             checkpoints: self.checkpoints.retire(),
+            exports: self.exports.retired(),
             traffic: self.traffic,
             last_status,
             ..Self::new(self.id, self.spec, cx)

@@ -89,6 +89,8 @@ impl Job {
                 name: spec.name,
                 submission: None,
                 is_rerun: false,
+                number_in_script: spec.number_in_script,
+                is_named_as_first: spec.is_named_as_first,
             };
         }
         self.drivers.open(key, self.history.head.statement, is_submitted);

@@ -1,14 +1,22 @@
 //! The exports that are wanted, and the one that a job began from.
 
+use std::collections::VecDeque;
+use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::StatementId;
+use stencil_model::{Iteration, StatementId};
 use stencil_protocol::CheckpointId;
-use stencil_protocol::client::{Exporting, Origin};
+use stencil_protocol::client::{Exporting, Origin, Receipt, RetryKey};
+use stencil_protocol::export::{ExportId, RunId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// How long an export waits for the driver to get to a place to cut it, if none is logged ahead.
 const BOUNDARY_TIMEOUT_MS: u64 = 30_000;
+/// How many of a job's exports and resumes are remembered, with what came of them.
+const RECEIPTS_MAX: usize = 256;
+/// How many earlier runs an export names. It outranks older ones only by way of their descendants.
+const ANCESTORS_MAX: usize = 1024;
 
 /// A job's dealings with shared storage.
 #[readonly::make]
@@ -26,6 +34,14 @@ pub(crate) struct Exports {
     /// Whether its record is still being read. The job gets no workers until it is.
     pub is_importing: bool,
     requests: u64,
+    /// How many exports have ended, for better or worse.
+    ended: u64,
+    /// The job's present run.
+    run: u64,
+    /// The last state of each of its earlier runs.
+    earlier_runs: VecDeque<ExportId>,
+    /// The oldest first.
+    receipts: VecDeque<(RetryKey, Receipt)>,
 }
 
 /// An export that needs a fresh checkpoint.
@@ -43,13 +59,85 @@ pub(crate) struct ExportRequest {
 }
 
 impl Exports {
-    pub fn importing(origin: Origin) -> Self {
-        Self { origin: Some(Arc::new(origin)), is_importing: true, ..Self::default() }
+    /// For a new job, whose first run has this random number.
+    pub fn new(run: u64) -> Self {
+        Self { run, ..Self::default() }
+    }
+
+    pub fn begin_import(&mut self, origin: Origin) {
+        (self.origin, self.is_importing) = (Some(Arc::new(origin)), true);
     }
 
     /// Returns the origin, unless its import had ended already.
     pub fn end_import(&mut self) -> Option<&Origin> {
         self.origin.as_deref().filter(|_| std::mem::take(&mut self.is_importing))
+    }
+
+    /// The id of the next export, if it holds this checkpoint.
+    pub fn next_id(&self, checkpoint: CheckpointId, iteration: Iteration) -> ExportId {
+        let (iteration, run) = (iteration.0, RunId::Random(self.run));
+        ExportId { iteration, run, checkpoint: checkpoint.0, serial: self.ended }
+    }
+
+    /// The last state of each run that led to the present one.
+    pub fn ancestors(&self) -> Vec<ExportId> {
+        let origin = self.origin.iter().map(|origin| &origin.contents.description);
+        let inherited = origin.flat_map(|it| it.ancestors.iter().chain(&it.id));
+        let mut all: Vec<_> =
+            inherited.chain(&self.earlier_runs).map(|id| id.as_ancestor()).collect();
+        all.split_off(all.len().saturating_sub(ANCESTORS_MAX))
+    }
+
+    /// Goes on from the state `last` as another run, whose exports outrank those up to there, but do
+    /// not replace them.
+    pub fn begin_run(&mut self, last: ExportId, entropy: u64) {
+        if self.earlier_runs.len() == ANCESTORS_MAX {
+            self.earlier_runs.pop_front();
+        }
+        self.earlier_runs.push_back(last);
+        self.run = xxh3_64_with_seed(&self.run.to_le_bytes(), entropy);
+    }
+
+    /// Whether a request to resume from `asked` only repeats the one that made the job. If that named
+    /// a folder of exports, the newest there may by now be the job's own.
+    pub fn is_resumed_from(&self, asked: &Origin) -> bool {
+        let Some(origin) = &self.origin else { return false };
+        let description = &asked.contents.description;
+        let is_own = |id: ExportId| {
+            id.run == RunId::Random(self.run) || self.earlier_runs.iter().any(|it| it.run == id.run)
+        };
+        (origin.folder == asked.folder && origin.contents.description == *description)
+            || (Path::new(&origin.folder).parent() == Some(Path::new(&asked.named))
+                && description.id.is_some_and(is_own))
+    }
+
+    pub fn receipt(&self, key: RetryKey) -> Option<&Receipt> {
+        self.receipts.iter().find(|(it, _)| *it == key).map(|(_, receipt)| receipt)
+    }
+
+    pub fn add_receipt(&mut self, key: RetryKey, receipt: Receipt) {
+        if self.receipts.len() == RECEIPTS_MAX {
+            self.receipts.pop_front();
+        }
+        self.receipts.push_back((key, receipt));
+    }
+
+    /// Gives this outcome to every request whose receipt is `pending`.
+    pub fn settle(&mut self, pending: &Receipt, outcome: &Receipt) {
+        let waiting = self.receipts.iter_mut().filter(|(_, receipt)| receipt == pending);
+        waiting.for_each(|(_, receipt)| receipt.clone_from(outcome));
+    }
+
+    /// What remains once the job has ended: the receipts that will not change.
+    pub fn retired(&self) -> Self {
+        let settled = self.receipts.iter().filter(|(_, receipt)| !receipt.is_pending());
+        Self { receipts: settled.cloned().collect(), ..Self::default() }
+    }
+
+    /// Whether this long has passed since the last export. If that seems to lie in the future, the
+    /// clocks cannot tell, and one export too many costs less than one too few.
+    pub fn is_last_older_than(&self, age_ms: u64, wall_ms: u64) -> bool {
+        wall_ms.checked_sub(self.last_ms).is_none_or(|passed_ms| passed_ms >= age_ms)
     }
 
     /// How many statements a checkpoint must hold, if an export waits for one.
@@ -59,7 +147,8 @@ impl Exports {
 
     /// Whether an export waits for a checkpoint, and has not waited too long for a good place to cut it.
     pub fn may_wait(&self, wall_ms: u64) -> bool {
-        let is_young = |it: &ExportRequest| wall_ms < it.made_ms + BOUNDARY_TIMEOUT_MS;
+        // The clock by which it was made may have been far ahead of this one.
+        let is_young = |it: &ExportRequest| wall_ms.abs_diff(it.made_ms) < BOUNDARY_TIMEOUT_MS;
         self.wanted_from().is_some() && self.request.as_ref().is_some_and(is_young)
     }
 
@@ -110,6 +199,7 @@ impl Exports {
         now_ms: u64,
     ) -> bool {
         (self.last_ms, self.exported) = (now_ms, written.or(self.exported));
+        self.ended += 1;
         self.request.take_if(|it| Some(it.number) == request).is_some_and(|it| !it.is_periodic)
     }
 

@@ -1,0 +1,138 @@
+//! Which export a request gets, what it is told, and how exports follow each other.
+
+use stencil_model::Failure;
+use stencil_protocol::Incarnation;
+use stencil_protocol::client::{Exporting, FromDriver, Receipt, Reply, Request, RetryKey};
+use stencil_protocol::export::{Description, ExportId};
+use stencil_protocol::node::{FromNode, StoreRequestId, StoreRequestTarget};
+use stencil_protocol::status::EventKind;
+
+use super::*;
+use crate::Command;
+use crate::state::{Ask, Exported, JobOp, Op};
+
+fn export(key: u128, folder: &str, how: Exporting) -> Request {
+    Request::Export { key: RetryKey(key), name: "job".into(), folder: folder.into(), how }
+}
+
+fn receipt(world: &mut World, key: u128) -> Option<Receipt> {
+    let Reply::Receipt(receipt) = world.ask(Request::Receipt(RetryKey(key))) else { panic!() };
+    receipt
+}
+
+fn work(world: &mut World, driver: &mut Driver) {
+    for _ in 0..20 {
+        driver.run(world, 300);
+        world.run_store_requests();
+    }
+}
+
+/// Applies a command of a leader whose clock was an hour ahead.
+fn apply_ahead(world: &mut World, op: Op) {
+    let (time_ms, incarnation) = (world.now_ms + 3_600_000, Incarnation(77));
+    world.apply_unproposed(Command { time_ms, incarnation, op });
+}
+
+/// The id and the description of the job's next export.
+fn next_export(world: &World) -> (ExportId, Description) {
+    let state = world.controller.snapshot();
+    let job = state.shelf.front().or(state.named("job")).unwrap();
+    let id = job.next_export_id();
+    (id, Description { id: Some(id), ..job.export_contents().unwrap().description })
+}
+
+#[test]
+fn each_export_is_answered_under_its_own_key_whatever_becomes_of_the_job() {
+    let (mut world, mut driver) = running(3, |_| ());
+    world.ask(export(9001, "/first", Exporting::Once));
+    work(&mut world, &mut driver);
+    world.ask(export(9002, "/second", Exporting::Once));
+    let first = receipt(&mut world, 9001);
+    assert!(
+        matches!(&first, Some(Receipt::Exported { folder, .. }) if folder.starts_with("/first/"))
+    );
+    assert_eq!(receipt(&mut world, 9002), Some(Receipt::Exporting));
+
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+    world.order(|key| Request::Retry(key, "job".into())).unwrap();
+    assert_eq!(receipt(&mut world, 9002), Some(Receipt::Exporting));
+    world.order(|key| Request::Cancel(key, "job".into())).unwrap();
+    assert_eq!(receipt(&mut world, 9002), Some(Receipt::Failed("the job ended first".into())));
+    assert_eq!([9001, 9003].map(|key| receipt(&mut world, key)), [first, None]);
+}
+
+#[test]
+fn a_new_leader_repeats_an_export_in_its_folder_and_a_failed_one_is_then_discarded() {
+    let (mut world, mut driver) = running(3, |_| ());
+    work(&mut world, &mut driver);
+    let (id, failure) = (world.job("job").id, Failure::Driver("a mistake".into()));
+    apply_ahead(&mut world, Op::Job(id, JobOp::Fail(failure)));
+    let fail_next = |world: &mut World| -> Vec<StoreRequestId> {
+        world.run(10_000);
+        let mut failed = Vec::new();
+        for index in 0..3 {
+            for id in std::mem::take(&mut world.machines[index].store_requests) {
+                world.node_says(index, FromNode::StoreRequestDone(id.clone(), Err("full".into())));
+                failed.push(id);
+            }
+        }
+        failed
+    };
+    assert_eq!(world.ask(export(9001, "/x", Exporting::Once)), Reply::Accepted);
+    let draft = fail_next(&mut world);
+    assert!(matches!(&draft[..], [it] if it.target == StoreRequestTarget::Draft), "{draft:?}");
+    world.fail_over();
+    (0..3).for_each(|_| assert_eq!(fail_next(&mut world), draft));
+    // The order to discard the folder waits until no leader can use that again.
+    world.log_stalled = true;
+    assert_eq!(fail_next(&mut world), []);
+    world.log_stalled = false;
+    assert_eq!(fail_next(&mut world), draft);
+    assert!(matches!(receipt(&mut world, 9001), Some(Receipt::Failed(_))));
+    world.ask(export(9002, "/x", Exporting::Once));
+    assert_ne!(fail_next(&mut world)[0].folder, draft[0].folder);
+}
+
+#[test]
+fn a_jobs_exports_follow_each_other_whatever_the_clocks_say() {
+    let (mut world, _driver) = running(3, |_| ());
+    let (id, mut earlier) = (world.job("job").id, Vec::new());
+    let ended = || JobOp::Exported(Exported { request: None, outcome: Err("a test".into()) });
+    let mut export = |world: &mut World| {
+        let (next, description) = next_export(world);
+        assert!(earlier.iter().all(|it| description.descends_from(it)));
+        let replaced = earlier.iter().filter(|it: &&ExportId| it.precedes(&next)).count();
+        earlier.push(next);
+        apply_ahead(world, Op::Job(id, ended()));
+        replaced
+    };
+    export(&mut world);
+    apply_ahead(&mut world, Op::Job(id, JobOp::Suspend { reason: "a test".into() }));
+    apply_ahead(&mut world, Op::Job(id, JobOp::Wake));
+    world.run(5000);
+    assert_eq!(export(&mut world), 1);
+    apply_ahead(&mut world, Op::Recovered);
+    assert_eq!(export(&mut world), 0);
+    apply_ahead(&mut world, Op::Job(id, JobOp::Fail(Failure::Driver("no".into()))));
+    assert_eq!([export(&mut world), export(&mut world)], [0, 1]);
+}
+
+#[test]
+fn exports_go_on_after_a_leader_whose_clock_was_ahead() {
+    let (mut world, _driver) = running(3, |_| ());
+    let id = world.job("job").id;
+    world.ask(export(9001, "/x", Exporting::Every(1000)));
+    let ended = Exported { request: Some(1), outcome: Err("a test".into()) };
+    apply_ahead(&mut world, Op::Job(id, JobOp::Exported(ended)));
+    for _ in 0..20 {
+        world.run(300);
+        world.run_store_requests();
+    }
+    let is_periodic = |kind| matches!(kind, EventKind::Exported { requested: false, .. });
+    assert!(world.events("job").into_iter().any(|event| is_periodic(event.kind)));
+
+    let request = Box::new(Ask::Request(export(9002, "/x", Exporting::Once)));
+    apply_ahead(&mut world, Op::Ask(RetryKey(9002), Default::default(), request));
+    let state = world.controller.snapshot();
+    assert!(!state.named("job").unwrap().exports.may_wait(world.now_ms + 60_000));
+}

@@ -1,0 +1,260 @@
+"""Which export is resumed or read, and that a damaged one never passes."""
+
+import json
+import os
+import shutil
+import socket
+import tempfile
+import threading
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+from restartable_job import in_numpy
+from support import HERE, run, wait_for
+
+import stencil
+
+# It runs a job for each rate. Each fails as it reaches the step `stop`, once that is exported.
+MODEL = """
+import subprocess, sys
+import stencil
+
+def add(u, rate):
+    u += rate
+
+steps, stop, *rates = map(int, sys.argv[1:])
+for rate in rates:
+    with stencil.Job() as job:
+        u = job.grid((4,), (2,)).field("u", dtype="int64")
+        for step in job.steps(steps):
+            if step == stop and rate == rates[-1]:
+                job.wait()
+                export = [sys.executable, "-m", "stencil", "export", job.name, "exports"]
+                subprocess.run(export, check=True, stdout=subprocess.DEVNULL)
+                raise RuntimeError("it stops here")
+            job.launch(add, stencil.write(u), rate)
+        print(u.fetch()[0])
+"""
+
+
+@pytest.fixture
+def name(cluster, tmp_path, monkeypatch):
+    """A name for the test's job, whose model is in the working directory."""
+    monkeypatch.chdir(tmp_path)
+    Path("model.py").write_text(MODEL)
+    yield tmp_path.name
+    if cluster.job(tmp_path.name).get("state") in ("queued", "running"):
+        cluster.run("cancel", tmp_path.name)
+
+
+def exports(folder="exports"):
+    return {each.parent.absolute() for each in Path(folder).glob("export-*/stencil.json")}
+
+
+def fail_at(cluster, name, stop, *rates, options=()):
+    """Runs the model until it fails, and returns its export's own folder."""
+    before = exports()
+    cluster.run("run", "model.py", "--name", name, *options, "--", 99, stop, *rates, code=1)
+    (new,) = exports() - before
+    return new
+
+
+def export(cluster, name, *options):
+    return Path(json.loads(cluster.run("export", name, "exports", "--json", *options)[0])["folder"])
+
+
+RESUME = "--resume-from", "exports"
+
+
+def test_a_live_job_is_not_taken_for_one_from_another_export(cluster, name):
+    first, second = fail_at(cluster, name, 3, 1), fail_at(cluster, name, 5, 100)
+    cluster.run("resume", first)
+    assert str(first) in cluster.run("resume", second, code=3)[1]
+    cluster.run("run", "model.py", "--resume-from", second, "--", 6, -1, 100, code=3)
+    assert cluster.run("run", "model.py", "--resume-from", first, "--", 6, -1, 1)[0] == "6\n"
+
+
+def test_the_same_line_carries_on_after_a_retry_and_says_where_the_job_is(cluster, name):
+    first = fail_at(cluster, name, 3, 1)
+    own = fail_at(cluster, name, 6, 1, options=RESUME)
+    cluster.run("retry", name)
+    # To name an export's own folder is to ask for that very state.
+    cluster.run("resume", own, code=3)
+    out, errors = cluster.run("run", "model.py", *RESUME, "--", 9, -1, 1)
+    assert out == "9\n" and f"from {first} before, and carries on from iteration 6" in errors
+
+
+def test_a_driver_that_is_run_again_does_not_resume_a_job_that_has_ended(cluster, name):
+    fail_at(cluster, name, 3, 1)
+    line = "run", "model.py", *RESUME, "--", 6, -1, 1
+    cluster.run(*line)
+    assert "has ended" in cluster.run(*line, code=3, env=os.environ | {"STENCIL_RERUN": "1"})[1]
+
+
+def test_successive_runs_carry_on_and_a_trial_never_outranks_them(cluster, name):
+    fail_at(cluster, name, 3, 1)
+    between = fail_at(cluster, name, 5, 1, options=RESUME)
+    fail_at(cluster, name, 7, 1, options=RESUME)
+    newest = export(cluster, name)
+    shutil.rmtree(between)
+    assert stencil.open_checkpoint("exports").attrs["iteration"] == 7
+    trial = fail_at(cluster, name, 2, 100)
+    errors = cluster.run("resume", "exports", code=2)[1]
+    assert trial.name in errors and newest.name in errors
+    with pytest.raises(stencil.BadInput, match=trial.name):
+        stencil.open_checkpoint("exports")
+    shutil.rmtree(trial)
+    assert json.loads(cluster.run("resume", "exports", "--json")[0])["folder"] == str(newest)
+
+
+def test_exports_without_descent_carry_on_through_successive_runs(cluster, name, tmp_path):
+    for old in ("export-1000-0-1005", "export-2000-0-2005"):
+        shutil.copytree(HERE / "exports" / "format-1-declared", f"exports/{old}")
+    steps = stencil.open_checkpoint("exports").attrs["iteration"] + 20
+    resumed = json.loads(cluster.run("resume", "exports", "--name", name, "--json")[0])
+    assert resumed["folder"].endswith("export-2000-0-2005")
+    words = "run", HERE / "restartable_job.py", "--name", name, *RESUME, "--", tmp_path, steps
+    assert cluster.run(*words, "declared")[0].strip() == in_numpy(steps)
+
+
+def test_a_job_is_opened_from_the_export_that_was_just_written(cluster, name):
+    fail_at(cluster, name, 3, 1)
+    shutil.copytree(HERE / "exports/format-1-declared", f"{name}.restart/export-{10**15}-0-0")
+    assert (stencil.open_checkpoint(name, cluster.folder).u == 3).all()
+
+
+def test_a_missing_chunk_is_never_read_as_fill(cluster, name):
+    folder = fail_at(cluster, name, 3, 1)
+    early = stencil.open_checkpoint(folder)
+    (folder / "u" / "c.1").unlink()
+    with pytest.raises(stencil.BadInput, match=r"c\.1 is missing"):
+        early.u.load()
+    with pytest.raises(stencil.BadInput, match="is damaged"):
+        stencil.open_checkpoint(folder)
+
+    replaced = stencil.open_checkpoint(export(cluster, name))
+    export(cluster, name)
+    with pytest.raises(stencil.BadInput, match="newer export"):
+        replaced.u.load()
+
+
+def test_land_and_fields_that_were_never_written_still_read_as_fill(cluster, name):
+    with stencil.Job(name, cluster=cluster.folder) as job:
+        grid = job.grid((4,), (2,), mask=[True, False])
+        grid.field("u", 1.0), grid.field("unwritten")
+        job.end_iteration()
+        job.wait()
+        fields = stencil.open_checkpoint(name, cluster.folder)
+    np.testing.assert_array_equal(fields.u, [1, 1, np.nan, np.nan])
+    assert not fields.unwritten.any()
+
+
+def test_exporting_again_replaces_a_damaged_export(cluster, name):
+    fail_at(cluster, name, 3, 1)
+    damaged = export(cluster, name)
+    (damaged / "u" / "c.0").write_bytes(bytes(20))
+    fresh = export(cluster, name)
+    assert (stencil.open_checkpoint(fresh).u == 3).all() and len(exports()) == 2
+
+
+def test_a_failed_export_leaves_nothing_behind(cluster, name):
+    fail_at(cluster, name, 3, 1)
+    whole = export(cluster, name)
+    # The next export's folder cannot take the field.
+    stem, _, serial = str(whole).rpartition("-")
+    blocked = Path(f"{stem}-{int(serial) + 1}")
+    (blocked / "u" / "c.0").mkdir(parents=True)
+    cluster.run("export", name, "exports", code=1)
+    wait_for(lambda: not blocked.exists())
+    assert (stencil.open_checkpoint("exports").u == 3).all() and whole in exports()
+
+
+def test_requests_that_are_repeated_under_their_keys_are_applied_once(cluster, name):
+    fail_at(cluster, name, 3, 1)
+    once = export(cluster, name, "--key", f"{name} export")
+    assert export(cluster, name, "--key", f"{name} export") == once
+    for _ in range(2):
+        cluster.run("resume", "exports", "--key", f"{name} resume")
+        if cluster.job(name)["state"] == "queued":
+            cluster.run("cancel", name)
+            cancelled = cluster.job(name)
+    assert cluster.job(name)["id"] == cancelled["id"]
+
+
+def test_a_resumed_submission_is_applied_once_although_a_newer_export_has_come(cluster, name):
+    fail_at(cluster, name, 3, 1)
+    line = "submit", "model.py", "--name", name, *RESUME, "--key", name
+    cluster.run(*line, "--wait", "--", 6, -1, 1)
+    fail_at(cluster, name, 5, 1, options=RESUME)
+    last = cluster.job(name)["id"]
+    cluster.run(*line, "--", 6, -1, 1)
+    assert cluster.job(name)["id"] == last
+
+
+@contextmanager
+def lost_after_one_connection(cluster, other):
+    """A folder whose first connection reaches the cluster's leader, and the rest another's."""
+
+    def address(of):
+        leader = wait_for(lambda: of.status()["leader"])
+        host, _, port = leader.rpartition(":")
+        return host, int(port)
+
+    def pump(source, sink):
+        with suppress(OSError):
+            while data := source.recv(65536):
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+
+    def serve(first, rest):
+        with suppress(OSError):
+            while True:
+                ends = listener.accept()[0], socket.create_connection(first)
+                opened.extend(ends)
+                for pair in (ends, ends[::-1]):
+                    threading.Thread(target=pump, args=pair, daemon=True).start()
+                first = rest
+
+    listener, folder = socket.create_server(("127.0.0.1", 0)), Path(tempfile.mkdtemp(dir="."))
+    opened = [listener]
+    shutil.copy(cluster.folder / "client.access", folder)
+    (folder / "controllers").write_text(f"127.0.0.1:{listener.getsockname()[1]}")
+    threading.Thread(target=serve, args=(address(cluster), address(other)), daemon=True).start()
+    try:
+        yield folder
+    finally:
+        listener.shutdown(socket.SHUT_RDWR)
+        for each in opened:
+            each.close()
+
+
+def test_a_request_that_was_applied_is_never_said_to_be_refused(cluster, own_cluster, name):
+    first = fail_at(cluster, name, 3, 1)
+    for verb, *words in (
+        ("export", name, "again"),
+        ("resume", first),
+        ("submit", "model.py", "--name", name, "--wait", "--", 5, -1, 1),
+    ):
+        with lost_after_one_connection(cluster, own_cluster) as folder:
+            run(verb, "--cluster", folder, "--key", name + verb, *words, code=4)
+        cluster.run(verb, "--key", name + verb, *words)
+    assert len(exports("again")) == 1 and cluster.job(name)["state"] == "finished"
+
+
+@pytest.mark.parametrize(("number", "rates"), [(2, [1, 100]), (1, [100])])
+def test_the_export_of_a_later_job_goes_only_to_the_job_that_is_named(cluster, name, number, rates):
+    # The exported state differs from what the later script would reach by itself.
+    fail_at(cluster, name, 3, 1, 1000)
+    line, words = ("run", "model.py", *RESUME), ("--", 5, -1, *rates)
+    assert "--job-number 2" in cluster.run(*line, *words, code=3)[1]
+    out = cluster.run(*line, "--job-number", number, *words)[0]
+    assert out.split() == ["5", "3200"][-len(rates) :]
+
+
+def test_a_submitted_script_is_told_which_of_its_jobs_is_resumed(cluster, name):
+    fail_at(cluster, name, 3, 1, 1000)
+    line = "submit", "model.py", "--name", name, *RESUME, "--job-number", 2, "--wait"
+    cluster.run(*line, "--", 5, -1, 1, 100)
+    wait_for(lambda: "3200" in cluster.run("logs", name)[0])
