@@ -1,6 +1,6 @@
 //! Exports: the leader's plans carried out by real stores, into a real folder.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use bytes::Bytes;
@@ -37,6 +37,7 @@ fn contents(world: &World, name: &str) -> Contents {
     };
     let description = Description {
         job: name.into(),
+        id: Some(id(world, 5)),
         iteration: world.manifest.saved().unwrap().0,
         graph: GraphDescription { partitions: (0..PARTITIONS).collect(), edges: Vec::new() },
         fields: vec![list],
@@ -82,9 +83,29 @@ fn drive(
     }
 }
 
-fn start(world: &World, to: &TempDir, started_ms: u64, name: &str) -> Export {
-    let (parent, page) = (to.path().to_str().unwrap(), |_| Some(Bytes::from_static(PAGE)));
-    Export::new(parent, started_ms, &world.manifest, contents(world, name), page)
+/// The id of a run's first export of the saved checkpoint.
+fn id(world: &World, run: u64) -> ExportId {
+    let checkpoint = world.manifest.saved().unwrap().0;
+    ExportId { iteration: checkpoint, run: RunId::Random(run), checkpoint, serial: 0 }
+}
+
+fn start_as(world: &World, to: &Path, id: ExportId, contents: Contents) -> Export {
+    let page = |_| Some(Bytes::from_static(PAGE));
+    Export::new(to.to_str().unwrap(), id, &world.manifest, contents, page)
+}
+
+fn start(world: &World, to: &TempDir, run: u64, name: &str) -> Export {
+    start_as(world, to.path(), id(world, run), contents(world, name))
+}
+
+/// Writes a whole export, and returns its own folder.
+fn write(world: &World, to: &Path, id: ExportId, name: &str, ancestors: &[ExportId]) -> PathBuf {
+    let mut contents = contents(world, name);
+    contents.description.iteration = id.iteration;
+    contents.description.ancestors = ancestors.iter().map(|it| it.as_ancestor()).collect();
+    let mut export = start_as(world, to, id, contents);
+    assert_eq!(drive(world, &mut export, 99), Some(Ok(())));
+    export.folder().into()
 }
 
 fn saved_world() -> World {
@@ -112,11 +133,8 @@ fn an_export_interrupted_anywhere_leaves_the_one_before() {
 #[test]
 fn other_runs_exports_are_kept_and_told_apart() {
     let (world, shared) = (saved_world(), TempDir::new().unwrap());
-    let exports = [(1, "a"), (2, "a"), (3, "b")].map(|(started_ms, name)| {
-        let mut export = start(&world, &shared, started_ms, name);
-        assert_eq!(drive(&world, &mut export, 99), Some(Ok(())));
-        Path::new(export.folder()).to_owned()
-    });
+    let exports = [(1, "a", &[][..]), (2, "a", &[id(&world, 1)]), (3, "b", &[])]
+        .map(|(run, name, earlier)| write(&world, shared.path(), id(&world, run), name, earlier));
     assert!(matches!(find(shared.path(), None), Err(ExportError::SeveralJobs(..))));
     assert_eq!(find(shared.path(), Some("a")).unwrap().0, exports[1]);
     std::fs::write(exports[1].join("stencil.json"), "{\"format\": 1, torn").unwrap();
