@@ -244,3 +244,99 @@ fn an_export_gives_up_at_any_stage_if_no_machine_is_up() {
         assert!(matches!(later, Step::Done(Err(_))), "{later:?} after {done}");
     }
 }
+
+#[test]
+fn the_newest_export_is_the_one_that_descends_from_the_others() {
+    let (world, shared) = (saved_world(), TempDir::new().unwrap());
+    let at = |run, iteration| ExportId { iteration, checkpoint: iteration, ..id(&world, run) };
+    let add = |id, ancestors: &[_]| write(&world, shared.path(), id, "job", ancestors);
+    let newest = || find(shared.path(), None).map(|(folder, _)| folder);
+    add(at(9, 10), &[]);
+    let between = add(at(8, 20), &[at(9, 10)]);
+    let last = add(at(7, 30), &[at(9, 10), at(8, 20)]);
+    std::fs::remove_dir_all(between).unwrap();
+    assert_eq!(newest().unwrap(), last);
+
+    // A trial, a branch, and a run that went on after it had been resumed elsewhere.
+    for (id, ancestors) in [(at(99, 5), &[][..]), (at(99, 40), &[at(9, 10)]), (at(8, 21), &[])] {
+        let rival = add(id, ancestors);
+        let refusal = newest().unwrap_err().to_string();
+        assert!([id, at(7, 30)].iter().all(|id| refusal.contains(&id.folder_name())), "{refusal}");
+        assert_eq!(find(&rival, None).unwrap().0, rival);
+        std::fs::remove_dir_all(rival).unwrap();
+    }
+    write(&world, &last, at(6, 40), "job", &[at(7, 30)]);
+    assert!(matches!(find(&last, None), Err(ExportError::Nested(_))));
+}
+
+#[test]
+fn exports_without_descent_are_chosen_only_where_clock_and_iteration_agree() {
+    let (world, shared) = (saved_world(), TempDir::new().unwrap());
+    let old = |ms, iteration| ExportId { iteration, run: RunId::Started(ms, 0), ..id(&world, 0) };
+    let add = |id, ancestors: &[_]| write(&world, shared.path(), id, "job", ancestors);
+    add(old(1000, 10), &[]);
+    let second = add(old(2000, 20), &[]);
+    assert_eq!(find(shared.path(), None).unwrap().0, second);
+    let early_with_a_fast_clock = add(old(9000, 15), &[]);
+    assert!(matches!(find(shared.path(), None), Err(ExportError::SeveralRuns(..))));
+    [early_with_a_fast_clock, second].iter().for_each(|it| std::fs::remove_dir_all(it).unwrap());
+    let resumed = add(ExportId { iteration: 30, ..id(&world, 1) }, &[old(2000, 20)]);
+    assert_eq!(find(shared.path(), None).unwrap().0, resumed);
+}
+
+#[test]
+fn an_export_that_cannot_be_looked_at_is_not_passed_over() {
+    let (world, shared) = (saved_world(), TempDir::new().unwrap());
+    write(&world, shared.path(), id(&world, 1), "job", &[]);
+    let newer = write(&world, shared.path(), id(&world, 2), "job", &[id(&world, 1)]);
+    std::fs::remove_file(newer.join("stencil.json")).unwrap();
+    std::os::unix::fs::symlink("stencil.json", newer.join("stencil.json")).unwrap();
+    assert!(matches!(find(shared.path(), None), Err(ExportError::Unusable(..))));
+}
+
+#[test]
+fn a_repeated_export_finds_damage_and_leaves_the_folder_sealed() {
+    let (world, shared) = (saved_world(), TempDir::new().unwrap());
+    let folder = write(&world, shared.path(), id(&world, 5), "job", &[]);
+    std::fs::rename(folder.join("list/c.0"), folder.join("away")).unwrap();
+    let mut repeat = start(&world, &shared, 5, "job");
+    assert!(drive(&world, &mut repeat, 99).unwrap().unwrap_err().contains("is damaged"));
+    run(&[], repeat.discard(&world.inventory).unwrap().1).2.unwrap();
+    std::fs::rename(folder.join("away"), folder.join("list/c.0")).unwrap();
+    assert_eq!(find(shared.path(), None).unwrap().0, folder);
+}
+
+#[test]
+fn unfinished_exports_are_removed_before_the_next_and_are_never_sealed_late() {
+    let (mut world, shared) = (saved_world(), TempDir::new().unwrap());
+    let whole = write(&world, shared.path(), id(&world, 5), "job", &[]);
+    let count = || shared.path().read_dir().unwrap().count();
+    world.save(&[0]);
+    let mut late = start(&world, &shared, 5, "job");
+    assert_eq!(drive(&world, &mut late, STORE_REQUESTS - 1), None);
+    world.save(&[0]);
+    let mut next = start(&world, &shared, 5, "job");
+    assert_eq!(drive(&world, &mut next, 1), None);
+    assert!(count() == 2 && !Path::new(late.folder()).exists());
+    (0..3).for_each(|number| world.connect(number));
+    assert!(drive(&world, &mut late, 99).unwrap().is_err());
+    run(&[], next.discard(&world.inventory).unwrap().1).2.unwrap();
+    assert_eq!((count(), find(shared.path(), None).unwrap().0), (1, whole));
+}
+
+/// A folder must be opened to be synced, and nothing else in an export opens these.
+#[test]
+fn the_folders_above_a_new_one_are_synced() {
+    use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+    let (world, shared) = (saved_world(), TempDir::new().unwrap());
+    let watcher = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).unwrap();
+    inotify::add_watch(&watcher, shared.path(), WatchFlags::OPEN).unwrap();
+    write(&world, &shared.path().join("new/newer"), id(&world, 5), "job", &[]);
+    let mut buffer = [std::mem::MaybeUninit::uninit(); 1024];
+    let (mut events, mut opened) = (inotify::Reader::new(&watcher, &mut buffer), Vec::new());
+    while let Ok(event) = events.next() {
+        assert!(event.events().contains(ReadFlags::OPEN));
+        opened.push(event.file_name().map(ToOwned::to_owned));
+    }
+    assert!(opened.contains(&None) && opened.contains(&Some(c"new".into())), "{opened:?}");
+}
