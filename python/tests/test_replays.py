@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 
 import numpy as np
 import pytest
@@ -41,7 +42,9 @@ def test_replays_are_compared_with_what_has_left_the_job(own_cluster, tmp_path):
     def read(job, u):
         np.save(tmp_path / "forcing.npy", np.ones(u.shape))
         u.read(tmp_path / "forcing.npy")
-        np.save(tmp_path / "forcing.npy", np.zeros(u.shape))
+        # Nobody waits, and the driver does not see which file this changes.
+        np.save(tmp_path / "other.npy", np.zeros(u.shape))
+        subprocess.run("sh", input=b"cp other.npy forcing.npy", cwd=tmp_path, check=True)
 
     cases = ((fetched, "`noise`"), (written, "`noise`|writes u"), (read, "`read u`"))
     for machine, (script, blamed) in enumerate(cases):
