@@ -22,6 +22,7 @@ from stencil._io import input
 from stencil._io.axes import Labels
 from stencil._io.layout import Layout
 from stencil._lints import stalls
+from stencil._shipping import files
 from stencil.errors import BadInput
 from stencil.task import WHOLE_TASK, Array, List, converted, unmasked
 from stencil.values import Value
@@ -251,8 +252,9 @@ class TiledField(Field):
         one more leading axis, such as time, and that record is read. Every machine must see the
         file under this path.
 
-        This waits until the tiles are read, so the script may then replace the file. But a rollback
-        reads it again, and fails the job if it finds other values.
+        This waits until the tiles are read, so the script may then replace the file. If a library
+        or another program does that, call `job.wait()` first. Otherwise a rollback may read it
+        again, and fails the job if it finds other values.
 
         Named axes are matched to the grid's, and put in the order of its coordinates. With
         `align=False` they are taken as they are stored.
@@ -266,6 +268,7 @@ class TiledField(Field):
             self._dims = source.check_here(at) or self._dims
         self._sources[where] = source
         record = -1 if at is None else at
+        files.note_reader(job._native, {os.path.basename(where[0])})
         checksum, _ = job.launch(
             source, Use(self, True, None), WHOLE_TASK, record, reduce=("sum", "sum")
         )

@@ -108,6 +108,11 @@ class Job(JobCore):
         self._state, self._follower = "running", notebook.follower(self)
         unfinished.add(self)
         stalls.begin_job()
+        try:
+            self._native.secure_earlier_work()
+        except BaseException as error:
+            self._leave(error)
+            raise
 
     def __enter__(self) -> Job:
         unfinished.restore_exit()
@@ -319,7 +324,7 @@ class Job(JobCore):
         library's registry. A process may call it more than once, so it must not count its calls.
         It cannot be undone, so call this before any launch that its effects could matter to.
         """
-        self.wait()
+        self._native.wait()
         function()
         self._launcher.add_setup(function)
 

@@ -201,8 +201,11 @@ class Launcher:
                 params.append(kind.convert(argument))
             else:
                 kernel = Adapted(_Insert(len(key) - 2, type(argument), argument), kernel)
-        if type(kernel) is NativeKernel and self._is_setup(kernel, *key):
-            return self._set_up(kernel, key[2:], params)
+        if type(kernel) is NativeKernel:
+            if kernel.opens_files:
+                files.note_reader(self._job, library=kernel.code)
+            if self._is_setup(kernel, *key):
+                return self._set_up(kernel, key[2:], params)
         identity = _identity(kernel)
         known = self._known.get(identity)
         if known is None or not known.is_current():
@@ -216,6 +219,8 @@ class Launcher:
             params += known.snapshot.words
             if known.snapshot.image.files:
                 files.note(self._job, known.snapshot.image.files)
+            if known.snapshot.image.reads_files:
+                files.note_reader(self._job, known.snapshot.image.files)
         return self._job.launch(launch, params)
 
     @property
@@ -263,7 +268,7 @@ class Launcher:
     def close(self) -> None:
         """Lets go of the kernels, and of the copies of what they captured."""
         self._known.clear()
-        files.forget(self._job)
+        files.close(self._job)
 
     def _learn(self, identity: Any, kernel: Kernel) -> _Known:
         stale = self._known.pop(identity, None)

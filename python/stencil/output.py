@@ -88,7 +88,7 @@ class Output:
         if newcomer.is_repeated:
             self._declare_stages()
             # A driver that has changed is refused before it writes.
-            job.wait()
+            job._native.wait()
             self._store.take_over()
         else:
             self._store.take_over()
@@ -153,7 +153,7 @@ class Output:
     def flush(self) -> None:
         """Waits until every record is on disk and can be read."""
         self._settle()
-        self._job.wait()
+        self._job._native.wait()
         self._store.publish(self._settled)
         self._trouble = None
 

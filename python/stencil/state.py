@@ -237,6 +237,7 @@ class _Codec:
             "contents": contents,
             "generators": None if generators == self._generators else generators,
             "files": sorted(files.in_use(self._job._native)),
+            "read": files.readers(self._job._native),
             "outputs": {output._id: output._counts for output in self._job._outputs},
         }
         data = io.BytesIO()
@@ -287,6 +288,8 @@ class _Codec:
         files.forget(native)
         if saved.get("files"):
             files.note(native, frozenset(saved["files"]))
+        if saved.get("read") is not None:
+            files.note_reader(native, saved["read"])
         for output in self._job._outputs:
             output._restore(saved["outputs"])
         return int(saved["step"])
@@ -354,11 +357,12 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
         native.expect(job.iteration + count - first)
     # The reference run is never run again, but it warns of the same mistakes.
     around.remember(job, [state, *codec.holders.values()])
+    files.begin_loop(native)
     pacer, has_warned = _Pacer(job), False
     for step in itertools.count(first) if count is None else range(first, count):
         if step > first and pacer.is_due(step) and not native.is_catching_up():
             began_s = time.monotonic()
-            if not (obstacle := around.obstacle()):
+            if not (obstacle := files.obstacle(native) or around.obstacle()):
                 try:
                     native.restart_point(*codec.encode(step))
                 except _SharedMemory as error:

@@ -33,6 +33,11 @@ pub trait Backend: Send {
     /// Waits until every statement is committed, and after `Finish` until the job has ended.
     fn wait(&mut self) -> Result<()>;
 
+    /// Waits until no statement so far will be run again. Only a cluster ever does that.
+    fn wait_until_saved(&mut self) -> Result<()> {
+        Ok(())
+    }
+
     /// Fails the job.
     fn fail(&mut self, reason: String);
 

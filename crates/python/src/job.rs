@@ -473,6 +473,14 @@ impl Job {
         self.call(client::Job::wait)
     }
 
+    fn wait_until_saved(&self) -> PyResult<bool> {
+        self.call(client::Job::wait_until_saved)
+    }
+
+    fn secure_earlier_work(&self) -> PyResult<()> {
+        self.call(client::Job::secure_earlier_work)
+    }
+
     fn finish(&self) -> PyResult<()> {
         self.call(client::Job::finish)
     }

@@ -16,6 +16,7 @@ from stencil._io.axes import Axes
 from stencil._io.manifest import digest
 from stencil._io.tiling import Tiling
 from stencil._native import Cluster, Job
+from stencil._shipping import files
 from stencil.errors import BadInput
 from stencil.task import Array
 
@@ -65,8 +66,13 @@ class JobCore(Described):
         return self._native.is_catching_up()
 
     def wait(self) -> None:
-        """Waits until the workers have done everything so far."""
+        """Waits until the workers have done everything so far. Input files may then change.
+
+        If a kernel that can read files has been launched since the last call, this also waits for
+        a checkpoint, so that no rollback has that kernel read them again.
+        """
         self._native.wait()
+        files.release(self._native)
 
     def end_iteration(self) -> None:
         """Ends an iteration, in a loop that does not use `steps`. Progress counts these."""

@@ -84,7 +84,7 @@ class Follower:
             try:
                 if was_interrupted:
                     print("Finishing the steps under way. Interrupt again to cancel the job.")
-                job.wait()
+                job._native.wait()
                 break
             except (KeyboardInterrupt, Error) as error:
                 if isinstance(error, Error) and type(error) is not type(raised):

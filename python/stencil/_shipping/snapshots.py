@@ -7,6 +7,7 @@ that changes at every step declares nothing, and the step's template is used aga
 """
 
 import functools
+import os
 import pickle
 import re
 import weakref
@@ -25,7 +26,7 @@ from stencil._capture import code_names, platform, scratch
 from stencil._capture.guards import Guards
 from stencil._capture.restoring import PYTHON, Manifest
 from stencil._driver import venue
-from stencil._shipping import frozen, surroundings
+from stencil._shipping import frozen, reading, surroundings
 from stencil._shipping.assignments import assignments
 from stencil._shipping.driver_code import driver_code
 from stencil._shipping.fingerprints import Fingerprint, fingerprint
@@ -64,6 +65,7 @@ class Image(NamedTuple):
     """A checksum of its functions. Hosts share large arrays only among images that have one."""
     files: frozenset[str]
     """The names, without their folders, of the files that it may open."""
+    reads_files: bool
     is_current: Callable[[], bool]
     floats: Floats | None
 
@@ -231,6 +233,7 @@ def image_of(
     frozen.check(pickler.compiled, driver)
     may_use_files = pickler.packages - _ARITHMETIC or any(map(_FILE_WORDS.fullmatch, words))
     files = pickler.file_names() if may_use_files else frozenset()
+    reads_files = reading.may_read_files(pickler, _ARITHMETIC)
     uses = platform.Uses(pickler.reach.words | pickler.numerics, pickler.packages, pickler.codes)
     read = surroundings.read(words, pickler.packages, pickler.guards)
     header = Pickler(Reach(), ship, Guards())
@@ -242,7 +245,10 @@ def image_of(
     code = zlib.crc32(b"".join([name.encode(), *sorted(it.co_code for it in pickler.codes)]))
     # The digest of a compiled or set-up function depends on the floats that it reaches.
     floats = None if pickler.compiled or setups else pickler.floats
-    return Image(pickle.dumps(data, 5), marks, code, files, pickler.guards.hold, floats), pickler
+    # Hosts must not take an earlier image's view of a file for this one's, however alike they are.
+    nonce = os.urandom(16) if reads_files and reading.holds_a_file(pickler) else b""
+    whole = pickle.dumps(data, 5) + nonce
+    return Image(whole, marks, code, files, reads_files, pickler.guards.hold, floats), pickler
 
 
 def _add_facts(pickler: Pickler, words: set[str], setups: Sequence[Setup]) -> None:

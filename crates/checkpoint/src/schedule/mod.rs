@@ -66,6 +66,8 @@ pub struct Demand {
     pub is_suspending: bool,
     /// An export needs a checkpoint here.
     pub is_exporting: bool,
+    /// The driver may change the files that kernels have read, once their work is saved.
+    pub is_for_files: bool,
     /// The size of the statements that the controllers must keep until the next checkpoint.
     pub history_bytes: u64,
 }
@@ -233,7 +235,7 @@ impl Schedule {
             || self.is_held
             || demand.is_exporting
             || (demand.is_suspending && !self.is_failing())
-            || (demand.is_saved_lost && now_ms >= self.retry_at_ms)
+            || ((demand.is_saved_lost || demand.is_for_files) && now_ms >= self.retry_at_ms)
             || (demand.history_bytes > Demand::HISTORY_BYTES_EARLY
                 && now_ms >= self.latest_began_ms + EARLY_GAP_MS)
     }
@@ -257,8 +259,9 @@ impl Schedule {
 
     /// The same for a checkpoint that may be in demand. Something then waits for it, so it hurries.
     pub fn begin_for(&mut self, now_ms: u64, demand: Demand) -> u32 {
-        let Demand { is_saved_lost, is_suspending, is_exporting, history_bytes } = demand;
-        let is_awaited = is_saved_lost || is_suspending || is_exporting;
+        let Demand { is_saved_lost, is_suspending, is_exporting, is_for_files, history_bytes } =
+            demand;
+        let is_awaited = is_saved_lost || is_suspending || is_exporting || is_for_files;
         let deadline_ms = self.begin(now_ms);
         if is_awaited || history_bytes > Demand::HISTORY_BYTES_EARLY { 0 } else { deadline_ms }
     }

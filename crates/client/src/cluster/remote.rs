@@ -134,6 +134,10 @@ impl Backend for Remote {
         })
     }
 
+    fn wait_until_saved(&mut self) -> Result<()> {
+        self.wait_for(|session| session.await_save().then_some(()))
+    }
+
     fn fail(&mut self, reason: String) {
         let mut session = self.link.session.lock();
         session.fail(reason);

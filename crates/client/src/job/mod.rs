@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stencil_model::{CodeHash, Iteration, KernelLoader, Statement, Structure};
-use stencil_protocol::client::{Claim, DriverNumber, Refusal};
+use stencil_protocol::client::{Claim, DriverNumber, InputFiles, Refusal};
 use stencil_protocol::status::Traffic;
 use stencil_protocol::{Incarnation, JobId};
 
@@ -185,6 +185,26 @@ impl Job {
     pub fn wait(&mut self) -> Result<()> {
         self.cut("wait")?;
         self.backend()?.wait()
+    }
+
+    /// Waits until a checkpoint holds all that has been issued, so that the driver may change the
+    /// files which those kernels have read. It cuts no block, and says whether it has covered every
+    /// launch. Call [`Job::wait`] first to be sure of that.
+    pub fn wait_until_saved(&mut self) -> Result<bool> {
+        // What an earlier driver issued is saved already, or waits for this one to catch up.
+        if !self.is_catching_up() || self.backend()?.past().input_files == InputFiles::Unchanged {
+            self.backend()?.wait_until_saved()?;
+        }
+        Ok(self.block.is_empty())
+    }
+
+    /// A driver that uses [`Job::wait_until_saved`] calls this as soon as it has opened its job. It
+    /// may then write earlier contents to its input files as it catches up.
+    pub fn secure_earlier_work(&mut self) -> Result<()> {
+        match self.backend()?.past().input_files {
+            InputFiles::Changing => self.backend()?.wait_until_saved(),
+            InputFiles::Unchanged | InputFiles::AwaitDriver => Ok(()),
+        }
     }
 
     /// What the current leader has exchanged with the job's workers. Zero in the reference run.

@@ -69,6 +69,9 @@ pub struct Session {
     wanted_page: Option<u64>,
     /// The value for which the driver has last had to wait.
     awaited: Option<ValueId>,
+    /// How many statements are known to be saved, and how many the driver has last asked for.
+    saved: StatementId,
+    awaited_save: StatementId,
     /// The first value that the leader has yet to send.
     next_value: ValueId,
     iterations: Iteration,
@@ -92,6 +95,7 @@ pub struct Session {
 struct Sent {
     watch: bool,
     awaited: Option<ValueId>,
+    awaited_save: StatementId,
     count: bool,
     fail: bool,
 }
@@ -177,6 +181,10 @@ impl Session {
             && sent.awaited.replace(value) != Some(value)
         {
             return Some(FromDriver::Await { value });
+        }
+        if self.awaited_save > self.saved.max(sent.awaited_save) {
+            sent.awaited_save = self.awaited_save;
+            return Some(FromDriver::AwaitSave(self.awaited_save));
         }
         if self.is_counting && first_time(&mut sent.count) {
             return Some(FromDriver::AskTraffic);
@@ -270,6 +278,13 @@ impl Session {
             self.awaited = Some(id);
         }
         value
+    }
+
+    /// Whether no statement so far will be run again, for a driver that blocks until that is so.
+    /// The leader is asked for a checkpoint.
+    pub fn await_save(&mut self) -> bool {
+        self.awaited_save = self.stream.issued();
+        self.saved >= self.awaited_save || self.has_job_finished || self.is_finished()
     }
 
     /// How many statements are logged and not committed, so how much work the cluster has in hand.
@@ -438,6 +453,7 @@ impl Session {
             self.record.on_committed(statement, &self.values);
         });
         self.on_pages_stored(progress.withheld_page);
+        self.saved = self.saved.max(progress.saved);
         self.iterations = self.iterations.max(iterations);
         (self.cores, self.is_leader_full) = (progress.cores, progress.is_full);
     }

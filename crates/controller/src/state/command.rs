@@ -125,6 +125,8 @@ pub enum JobOp {
     PageSupplied(u64, bytes::Bytes),
     /// The first and the last page of the record that neither a machine nor the driver has, if any.
     PagesLost(Option<std::ops::RangeInclusive<u64>>),
+    /// The driver waits for a checkpoint, after which it may change the files that kernels read.
+    InputFilesChange,
 }
 
 /// A change to one attempt.
@@ -194,6 +196,9 @@ pub struct Acknowledgement {
     pub policy: String,
     /// Commits the orders up to the checkpoint, if the cap on lost work has held them back.
     pub advance: Option<Advance>,
+    /// Whether its packs are on three machines, but were not read again. It serves for rollbacks, so
+    /// that input files can change, but users go on hearing of the checkpoint before it.
+    pub is_interim: bool,
 }
 
 /// What a commit logs, besides its position.

@@ -100,6 +100,22 @@ pub struct Past {
     pub origin: Option<Arc<Origin>>,
     /// The answers that earlier drivers took with them. The job waits at each until it is stored.
     pub withheld: Vec<WithheldAnswer>,
+    /// What earlier drivers may have done to the files that kernels read.
+    pub input_files: InputFiles,
+}
+
+/// What a job knows of the files that its kernels read. Statements that are run again must find
+/// them as they were, and a driver that catches up may write their earlier contents again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InputFiles {
+    /// No driver has sent [`FromDriver::AwaitSave`], so none has changed them.
+    #[default]
+    Unchanged,
+    /// They may have changed. A new driver must have all logged statements saved before it goes on.
+    Changing,
+    /// The same, but the job was retried, and runs nothing until its driver has caught up. That
+    /// driver has then made the files what they were.
+    AwaitDriver,
 }
 
 /// A restart point, and the job as it was there.
@@ -162,6 +178,9 @@ pub enum FromDriver {
         /// All of its bytes, but for those that come before a withheld answer.
         bytes: Bytes,
     },
+    /// The driver is blocked until a checkpoint holds this many statements, since it may then change
+    /// files that their kernels have read. [`Progress::saved`] answers it.
+    AwaitSave(StatementId),
 }
 
 /// To a job's driver.
@@ -213,7 +232,9 @@ pub struct Progress {
     pub accepted: StatementId,
     /// How many statements every worker has finished. Their values have all been sent.
     pub committed: StatementId,
-    /// How many iterations that is.
+    /// How many statements will never be run again. It is zero until a driver has asked.
+    pub saved: StatementId,
+    /// How many iterations are committed.
     pub iterations: Iteration,
     /// The id of the first of `values`.
     pub first_value: ValueId,

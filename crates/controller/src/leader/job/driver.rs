@@ -44,6 +44,8 @@ struct Session {
     reading: Option<Reading>,
     /// The value for which the driver last said that it waits.
     awaited: Option<ValueId>,
+    /// How many statements the driver last said that a checkpoint must hold.
+    awaited_save: StatementId,
     /// The next value to send. Nothing is sent before the driver says.
     watch: Option<ValueId>,
     /// Statements to propose together at the next poll, and the id of the first.
@@ -72,6 +74,20 @@ impl Driver {
     /// The value for which the driver last said that it waits.
     pub fn awaited(&self) -> Option<ValueId> {
         self.session.as_ref()?.awaited
+    }
+
+    /// Whether a checkpoint should begin here, since input files may be about to change. A driver that
+    /// is gone may be run again at any moment, and may write those before it opens the job.
+    pub fn wants_checkpoint_for_files(&self, job: &Job) -> bool {
+        let goal = self.session.as_ref().map_or(job.history.head.statement, |it| it.awaited_save);
+        job.input_files == InputFiles::Changing
+            && job.history.base.statement < goal
+            && goal <= job.run.sequenced.statement
+    }
+
+    /// Whether the driver is blocked until a checkpoint is saved.
+    pub fn awaits_save(&self, job: &Job) -> bool {
+        self.session.as_ref().is_some_and(|it| job.history.base.statement < it.awaited_save)
     }
 
     /// The driver's fetch, until it is answered.
@@ -139,6 +155,12 @@ impl Driver {
         let Some(session) = &mut self.session else { return };
         match message {
             FromDriver::Await { value } => session.awaited = Some(value),
+            FromDriver::AwaitSave(statements) => {
+                session.awaited_save = statements;
+                if job.input_files != InputFiles::Changing {
+                    out.propose_for_job(job, JobOp::InputFilesChange);
+                }
+            }
             FromDriver::Watch(value) => (session.watch, session.told) = (Some(value), None),
             FromDriver::Issue(first, mut statements) => {
                 let (start, waiting) = &mut session.issued;
@@ -284,6 +306,10 @@ impl Driver {
         let news = Progress {
             accepted: job.history.head.statement,
             committed: job.committed.statement,
+            saved: match job.input_files {
+                InputFiles::Changing => job.history.base.statement,
+                InputFiles::Unchanged | InputFiles::AwaitDriver => StatementId(0),
+            },
             iterations: job.committed.iteration,
             cores: job.allocation.cores,
             withheld_page: job.history.record.first_withheld_page(),

@@ -1,7 +1,7 @@
 //! Suspends a job whose driver is gone, so that it does not keep its workers for ever.
 
 use stencil_model::StatementId;
-use stencil_protocol::client::DRIVER_GRACE_DEFAULT_MS;
+use stencil_protocol::client::{DRIVER_GRACE_DEFAULT_MS, InputFiles};
 
 use crate::State;
 use crate::leader::{Clock, Output, Proposal};
@@ -101,7 +101,7 @@ impl DriverAbsence {
         may_release: bool,
     ) -> Option<String> {
         let iteration = job.history.base.iteration;
-        if !job.is_running() || !job.run.placed {
+        if !job.is_running() || !job.run.placed || job.input_files == InputFiles::AwaitDriver {
             return Some("it had nothing on workers".into());
         }
         if !may_release {

@@ -14,6 +14,7 @@ pub enum Topic {
         is_measured: bool,
     },
     History,
+    InputFiles,
     Record,
     Setbacks,
 }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use stencil_model::{Debugging, Failure};
 use stencil_placement::Placement;
-use stencil_protocol::client::{JobSpec, Outcome, Receipt};
+use stencil_protocol::client::{InputFiles, JobSpec, Outcome, Receipt};
 use stencil_protocol::status::{EventKind, JobState, JobStatus, ScriptState, Traffic};
 use stencil_protocol::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -69,6 +69,7 @@ pub(crate) struct Job {
     pub run: Run,
     pub checkpoints: Checkpoints,
     pub exports: Exports,
+    pub input_files: InputFiles,
     /// It needs one of these to resume.
     pub waiting: Vec<MachineName>,
     /// The machines on which its kernels would give other bits than on the driver's, and why.
@@ -206,6 +207,7 @@ impl Job {
             }
             JobOp::Exported(exported) => self.end_export(exported, cx),
             JobOp::ExportDue => self.exports.want_periodic(self.committed.statement, cx.time_ms),
+            JobOp::InputFilesChange => self.input_files = InputFiles::Changing,
             JobOp::Imported => self.end_import(cx),
             JobOp::PagesStored(end) => self.history.record_mut().drop_pages(end),
             JobOp::PageSupplied(number, page) => self.history.record_mut().supply(number, page),
@@ -325,6 +327,7 @@ impl Job {
         };
         job.history.truncate(self.committed);
         job.rewind();
+        job.input_files = job.input_files_for_retry(self.input_files);
         job.begin_run(cx);
         job
     }

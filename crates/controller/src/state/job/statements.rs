@@ -1,7 +1,7 @@
 //! Takes a driver's statements, and tells one that is run again what came before it.
 
 use stencil_model::{Failure, ModelError, Statement, StatementId, Structure};
-use stencil_protocol::client::{Fetch, JobSpec, Past, Refusal, RetryKey};
+use stencil_protocol::client::{Fetch, InputFiles, JobSpec, Past, Refusal, RetryKey};
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::ScriptState;
 
@@ -52,6 +52,27 @@ impl Job {
             newest_point: history.newest_point(),
             origin: self.exports.origin.clone(),
             withheld: history.record.withheld().clone().into(),
+            input_files: self.input_files,
+        }
+    }
+
+    /// A retried job must repeat its unsaved statements, by which time its new driver may have
+    /// written the first contents of its input files again. So it waits for that driver to catch up,
+    /// unless the driver will skip the steps that change them, or needs the workers to catch up.
+    pub(super) fn input_files_for_retry(&self, before: InputFiles) -> InputFiles {
+        let history = &self.history;
+        match before {
+            InputFiles::Unchanged => before,
+            _ if history.has_point_after(history.base) => InputFiles::Changing,
+            _ if !history.record.withheld().is_empty() => InputFiles::Changing,
+            _ => InputFiles::AwaitDriver,
+        }
+    }
+
+    /// Notes that the driver has asked for something new.
+    fn on_driver_caught_up(&mut self) {
+        if self.input_files == InputFiles::AwaitDriver {
+            self.input_files = InputFiles::Changing;
         }
     }
 
@@ -113,6 +134,7 @@ impl Job {
             return self.turn_away(key, why, cx);
         };
         for statement in statements.into_iter().skip(repeats as usize) {
+            self.on_driver_caught_up();
             self.run.set_fetch(None);
             let is_answer = matches!(statement, Statement::Fetched(_));
             if let Err(error) = self.history.append(statement) {
@@ -130,6 +152,7 @@ impl Job {
         if !self.is_driven_by(key) {
             return;
         }
+        self.on_driver_caught_up();
         let checked = if fetch.after == self.history.head.statement {
             self.history.head_structure.check_fetch(&fetch.selection)
         } else if self.history.record.withheld().iter().any(|answer| answer.fetch == fetch) {

@@ -8,6 +8,7 @@ use stencil_model::{
     Arg, Block, Change, FieldId, PartitionId, Selection, Slice, Statement, ValueId,
 };
 use stencil_protocol::RankId;
+use stencil_protocol::client::InputFiles;
 use stencil_protocol::worker::{Instance, Order, Plan};
 use stencil_template::{Lookup, Template};
 
@@ -67,7 +68,9 @@ impl Job {
     }
 
     fn is_paused(&self) -> bool {
-        self.is_paused_for_export() || self.lost_fetch() == Some(self.run.sequenced.statement)
+        self.is_paused_for_export()
+            || self.input_files == InputFiles::AwaitDriver
+            || self.lost_fetch() == Some(self.run.sequenced.statement)
     }
 
     /// How many blocks the next batch may have, or `None` if it must wait.

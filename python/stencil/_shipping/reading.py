@@ -1,0 +1,42 @@
+"""Decides from a kernel's code whether it can read files. Where it cannot tell, it says yes."""
+
+import re
+
+from stencil._capture import code_names, datasets
+from stencil._shipping.pickler import Pickler
+
+_READ_ON_REQUEST = {
+    *("scipy", "jax", "jaxlib", "ml_dtypes", "mpmath", "torch", "os", "sys", "logging", "warnings"),
+    *("random", "_random", "operator", "_operator", "_functools", "copy", "copyreg", "contextlib"),
+    *(
+        "decimal",
+        "fractions",
+        "numbers",
+        "statistics",
+        "datetime",
+        "bisect",
+        "heapq",
+        "re",
+        "inspect",
+    ),
+}
+"""Packages that read none of the user's files, but for the functions that `_REQUESTS` names."""
+_REQUESTS = re.compile(
+    r"open|open_memmap|memmap|mapped|load|load(txt|mat|arff|_npz|_library)|from_?file|fromregex"
+    r"|genfromtxt|DataSource|NpzFile|ctypeslib|io|eval|exec|__import__|modules"
+    r"|mmread|readsav|hb_read|netcdf_file|FortranFile|wavfile"
+    r"|[pf]d?open|system|(posix_)?spawn[lvpe]*|fork|l?stat|access|readlink|listdir|scandir|f?walk"
+    r"|l?exists|is(file|dir|link)|get(size|[acm]time)"
+)
+
+
+def may_read_files(pickler: Pickler, arithmetic: set[str]) -> bool:
+    """Whether what has been pickled can. The `arithmetic` packages also read only on request."""
+    words = pickler.numerics.union(*(code_names.names(code).words for code in pickler.codes))
+    unknown = pickler.packages - arithmetic - _READ_ON_REQUEST
+    return bool(unknown) or any(map(_REQUESTS.fullmatch, words))
+
+
+def holds_a_file(pickler: Pickler) -> bool:
+    """Whether it has met a mapped file or a dataset whose contents do not travel."""
+    return "mapped" in pickler.numerics or any(map(datasets.is_read_on_demand, pickler.trace))

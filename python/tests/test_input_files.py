@@ -1,0 +1,206 @@
+"""A script may change its input files after `job.wait()`, whatever is run again later."""
+
+import os
+import signal
+import subprocess
+from contextlib import suppress
+
+import numpy as np
+import pytest
+import scipy.ndimage
+import xarray
+from support import Cluster, finish, start, wait_for
+
+import stencil
+from stencil import write
+
+READS_A_NUMBER = """
+#include <stdio.h>
+#include <stencil.h>
+int force(stencil_task *task) {
+  double number;
+  FILE *file = fopen("number.txt", "r");
+  if (!file || fscanf(file, "%lf", &number) != 1) return 1;
+  fclose(file);
+  *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += number;
+  return STENCIL_OK;
+}
+"""
+
+
+def roll_back(cluster, name):
+    before = len(cluster.events(name, "resumed"))
+    os.kill(cluster.pids("worker", machine="m0")[0], signal.SIGKILL)
+    wait_for(lambda: len(cluster.events(name, "resumed")) > before)
+
+
+def save_unheard(path, number):
+    """Nothing tells the driver's process which file this changes."""
+    subprocess.run("sh", input=f"echo {number} > {path}".encode(), check=True)
+
+
+def forced(job, folder, numbers, between=lambda: None):
+    """Adds up `numbers` through a file whose name the kernel computes."""
+    u = job.grid((4,), (4,)).field("u")
+
+    def force(u):
+        u += np.loadtxt(os.sep.join([str(folder), "forcing"[::-1]]))
+
+    for number in numbers:
+        job.wait()
+        between()
+        save_unheard(folder / "gnicrof", number)
+        job.launch(force, write(u))
+    return u
+
+
+@pytest.mark.parametrize("machines", [1, 2, 3])
+def test_a_rollback_reads_no_file_that_has_changed(tmp_path, machines):
+    cluster = Cluster(tmp_path / "cluster", machines, cores=1)
+    with cluster, stencil.Job(cluster=cluster.folder, checkpoint_every=1e6) as job:
+        u = forced(job, tmp_path, [1, 10, 100])
+        roll_back(cluster, job.name)
+        assert u.fetch().tolist() == [111] * 4
+
+
+def test_a_job_that_has_lost_its_third_machine_goes_on_changing_its_files(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", machines=3, cores=1)
+    with cluster, stencil.Job(cluster=cluster.folder) as job:
+        machine = cluster.pids("node", machine="m2") + cluster.pids("worker", machine="m2")
+
+        def lose_it_once_saved():
+            for pid in machine if cluster.events(job.name, "checkpoint_saved") else ():
+                os.kill(pid, signal.SIGSTOP)
+
+        try:
+            u = forced(job, tmp_path, [1, 10, 100], lose_it_once_saved)
+            assert len(cluster.events(job.name, "checkpoint_saved")) == 1
+            roll_back(cluster, job.name)
+            assert u.fetch().tolist() == [111] * 4
+        finally:
+            for pid in machine:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGCONT)
+
+
+def test_every_kind_of_input_survives_a_rollback(own_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "force.c").write_text(READS_A_NUMBER)
+    library = stencil.build("force.c")
+
+    def native(job, u, number):
+        job.wait()
+        save_unheard("number.txt", number)
+        job.launch(library.force, write(u))
+
+    def after_a_value(job, u, number):
+        np.save("number.npy", number)
+        float(job.launch(lambda u: u.__iadd__(np.load("number.npy")).size, write(u), reduce="sum"))
+
+    def read(job, u, number):
+        np.save("whole.npy", u.fetch() + number)
+        u.read("whole.npy")
+
+    for add in (native, after_a_value, read):
+        with stencil.Job(cluster=own_cluster.folder, workers=4) as job:
+            u = job.grid((4,), (4,)).field("u")
+            for number in (1, 10, 100):
+                add(job, u, number)
+            roll_back(own_cluster, job.name)
+            assert u.fetch().tolist() == [111] * 4, add
+
+
+def test_a_job_that_reads_no_files_waits_for_no_checkpoint(cluster, tmp_path):
+    def smooth(u):
+        print("smoothing", os.getpid())
+        u[...] = scipy.ndimage.uniform_filter(np.sin(u), 3)
+
+    with stencil.Job(cluster=cluster.folder, checkpoint_every=1e6) as job:
+        u = job.grid((8, 8), (2, 2)).field("u", 1.0)
+        output = job.output(tmp_path / "out.zarr", u)
+        for _ in job.steps(2):
+            job.launch(smooth, write(u))
+            u.map_overlap(np.cos)
+            output.write()
+            job.wait()
+    assert not cluster.events(job.name, "checkpoint_saved")
+
+
+@pytest.mark.parametrize("kind", ["mapped", "zarr"])
+def test_a_file_that_is_replaced_and_opened_again(job, tmp_path, kind):
+    def emit(u, task):
+        u += np.asarray(source)[task.index]
+
+    u = job.grid((1024, 1024), (2, 1)).field("u")
+    for step in job.steps(3):
+        job.wait()
+        new = np.zeros(u.shape)
+        new[501, 300] = 10.0**step
+        if kind == "mapped":
+            np.save(tmp_path / "next.npy", new)
+            os.replace(tmp_path / "next.npy", tmp_path / "source.npy")
+            source = np.load(tmp_path / "source.npy", mmap_mode="r")
+        else:
+            where = {"store": tmp_path / "source.zarr", "consolidated": False}
+            xarray.Dataset({"s": (("y", "x"), new)}).to_zarr(**where, mode="w")
+            source = xarray.open_zarr(**where, chunks=None).s
+        job.launch(emit, write(u), stencil.TASK)
+    assert u.fetch().sum() == 111
+
+
+COUPLED = """
+import os, sys, time
+import numpy as np
+import stencil
+from stencil import state
+
+def force(u):
+    u += np.load("forcing.npy")
+
+state._PERIOD_S = 0
+np.save("forcing.npy", 1.0)
+with stencil.Job(checkpoint_every=1e6) as job:
+    u = job.grid((4,), (4,)).field("u")
+    for step in job.steps(6, stencil.State() if "state" in sys.argv else None):
+        if step == 2:
+            job.wait()
+            np.save("forcing.npy", 100.0)
+        if step == 0 and "pause" in sys.argv:
+            open("paused", "w").close()
+            while os.path.exists("paused"):
+                time.sleep(0.02)
+        float(job.launch(lambda u: force(u) or 1, stencil.write(u), reduce="sum"))
+        if step == 4 and "fail" in sys.argv:
+            raise RuntimeError("the script fails")
+        if step == 4 and "die" in sys.argv:
+            os._exit(9)
+    print(u.fetch().tolist())
+"""
+ANSWER = f"{[402.0] * 4}\n"
+
+
+def coupled(cluster, folder, *words):
+    (folder / "coupled.py").write_text(COUPLED)
+    where = ["--cluster", cluster.folder, "--name", folder.name]
+    return start("run", "coupled.py", *where, "--", *words, cwd=folder)
+
+
+def test_a_driver_that_is_run_again_may_write_old_inputs(own_cluster, tmp_path):
+    finish(coupled(own_cluster, tmp_path, "die"), code=9)
+    driver, paused = coupled(own_cluster, tmp_path, "pause"), tmp_path / "paused"
+    wait_for(paused.exists)
+    roll_back(own_cluster, tmp_path.name)
+    paused.unlink()
+    assert finish(driver)[0] == ANSWER
+
+
+def test_a_retried_job_waits_for_its_driver_to_write_its_inputs(cluster, tmp_path):
+    finish(coupled(cluster, tmp_path, "fail"), code=1)
+    cluster.run("retry", tmp_path.name)
+    assert finish(coupled(cluster, tmp_path))[0] == ANSWER
+
+
+def test_no_step_that_changes_an_input_is_skipped(cluster, tmp_path):
+    errors = finish(coupled(cluster, tmp_path, "state", "die"), code=9)[1]
+    assert "the loop changes the input file `forcing.npy`" in errors
+    assert finish(coupled(cluster, tmp_path, "state"))[0] == ANSWER
