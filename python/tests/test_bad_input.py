@@ -280,3 +280,18 @@ def test_grids_that_disagree_about_land():
                 job.grid((12,), (3,), mask=mask)
         job.grid((12,), (4,), mask=[1, 0, 1, 1])
         assert job.partitions == [0, 2, 3]
+
+
+@pytest.mark.parametrize("tiles", [(1100, 1000), (10**6, 10**6), (7,) * 6])
+def test_a_grid_that_would_exhaust_the_controllers_is_refused_and_changes_nothing(job, tiles):
+    with pytest.raises(stencil.BadInput, match="at most"):
+        job.grid(tiles, tiles)
+    u = job.grid((64, 64), "auto").field("u", 1.0)
+    assert u.sum() == 64 * 64
+
+
+def test_a_loop_that_would_exhaust_the_controllers_is_refused(job):
+    one = job.grid((1,), (1,)).field("u", 1.0).sum()
+    with pytest.raises(stencil.BadInput, match="values in one block"), job.repeat() as loop:
+        for _ in range(200):
+            loop.record(one, 10_000)

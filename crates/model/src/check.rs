@@ -59,6 +59,10 @@ impl Structure {
 
     /// Checks a change before it is applied.
     pub fn check_change(&self, change: &Change) -> Checked {
+        if let Change::Declare(Declaration::Topology(Topology::Grid(grid))) = change {
+            check_grid(grid)?;
+        }
+        self.check_growth(&[change])?;
         match change {
             Change::Declare(Declaration::Field(field)) => self.check_new_field(field),
             Change::Declare(Declaration::Topology(topology)) => self.check_topology(topology),
@@ -166,7 +170,6 @@ impl Structure {
     fn check_topology(&self, topology: &Topology) -> Checked {
         let mut auto_tiles = None;
         if let Topology::Grid(grid) = topology {
-            check_grid(grid)?;
             auto_tiles = grid.auto.then_some(&grid.tiles[..]);
         }
         let is_first = self.schema().topologies.is_empty() && self.partitions().is_empty();
@@ -225,6 +228,7 @@ impl Structure {
     }
 
     fn check_block(&self, block: &Block, next_value: ValueId) -> Checked {
+        limits::check_body(&block.body)?;
         for arg in &block.args {
             if let Arg::Value(value) = arg {
                 declared("value", value.0, next_value.index())?;

@@ -56,6 +56,8 @@ pub enum ModelError {
     EdgeOnGrid,
     #[error("`{field}` needs {expected} in partition {partition}, but was given {given} bytes")]
     WrongSize { field: String, partition: PartitionId, expected: String, given: usize },
+    #[error("that would make {count} {what}, and at most {most} are allowed; {remedy}")]
+    TooMany { count: u64, what: &'static str, most: u64, remedy: &'static str },
     #[error("malformed statement: {0}")]
     Malformed(&'static str),
 }

@@ -101,6 +101,11 @@ impl Structure {
         sent.map(|(&(from, topology, to), _)| Edge { topology, from, to })
     }
 
+    /// How many links the graphs have. An edge has one at each end, which the opposite edge shares.
+    pub(crate) fn graph_link_count(&self) -> usize {
+        self.graph_links.len()
+    }
+
     /// The declared sets, by [`SetId`](crate::SetId).
     pub fn sets(&self) -> &[BTreeSet<PartitionId>] {
         &self.sets

@@ -158,3 +158,43 @@ fn uploads() {
     let point = RestartPoint { args, handles, ..RestartPoint::default() };
     expect(Statement::RestartPoint(point), Some("unknown values"));
 }
+
+#[test]
+fn sizes() {
+    let refusal = |changes: &[Change]| {
+        let mut structure = Structure::default();
+        changes.iter().find_map(|change| {
+            let checked = structure.check_change(change).map(|()| structure.apply(change));
+            checked.err().map(|error| error.to_string())
+        })
+    };
+    let add = |count| edit(&[], &Vec::from_iter(0..count), &[]);
+    let cornered = |tiles| grid(Grid { corners: true, ..Grid::new(tiles) });
+    let all = Change::Set((0..10_000).map(PartitionId).collect());
+    assert_eq!(refusal(&[cornered(&[1024, 1024]), add(1 << 20)]), None);
+    assert_eq!(refusal(&[cornered(&[60, 40, 100]), add(240_000), cornered(&[60, 40, 100])]), None);
+    for (changes, words) in [
+        (vec![add(1 << 20), edit(&[], &[1 << 20], &[])], "1048577 partitions"),
+        (vec![cornered(&[1 << 30])], "tiles in a grid"),
+        (vec![cornered(&[8; 6]), add(1 << 18)], "links"),
+        ([vec![add(24_000)], vec![cornered(&[120, 200]); 100]].concat(), "links"),
+        ([vec![cornered(&[5; 6]), add(10_000)], vec![all; 20]].concat(), "members of subsets"),
+    ] {
+        assert!(refusal(&changes).is_some_and(|why| why.contains(words)), "{words}");
+    }
+
+    let (value, done) = (Operand::Constant(1.0.into()), Operand::Constant(1.0.into()));
+    let history =
+        |nth: u32| Op::Record(Record { value, count: Register(nth * 10_001), limit: 10_000 });
+    let scopes =
+        |depth| [vec![Op::Begin; depth], vec![Op::End(Until { done, rounds_max: 1 }); depth]];
+    let structure = Structure::default();
+    for (ops, registers, words) in [
+        ((0..200).map(history).collect(), 200 * 10_001, "values in one block"),
+        (scopes(2000).concat(), 0, "inside each other"),
+        (vec![scopes(1).concat(); 1 << 18].concat(), 0, "operations in one block"),
+    ] {
+        let checked = structure.check(&block(ops, registers, Vec::new()), ValueId(0));
+        assert!(checked.is_err_and(|why| why.to_string().contains(words)), "{words}");
+    }
+}

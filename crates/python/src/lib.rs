@@ -27,6 +27,7 @@ static ALLOCATOR: stencil_cli::Allocator = stencil_cli::Allocator;
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("WIRE_VERSION", stencil_kernels::python::WIRE_VERSION)?;
     module.add("LOG_RECORD_MARK", stencil_client::protocol::status::LOG_RECORD_MARK)?;
+    module.add("TILES_MAX", stencil_model::Limit::TILES.most)?;
     module.add_class::<guards::Guards>()?;
     module.add_class::<memory::Memory>()?;
     module.add_class::<host::Host>()?;

@@ -51,6 +51,11 @@ class Tiling:
             )
         if not all(0 < tiles <= cells for cells, tiles in zip(self.shape, self.tiles, strict=True)):
             raise BadInput(f"{self.shape} cells cannot be split into {self.tiles} tiles")
+        if prod(self.tiles) > _native.TILES_MAX:
+            raise BadInput(
+                f"a grid can have at most {_native.TILES_MAX} tiles; `tiles` says how many it has "
+                f"along each axis, not how large they are, so {self.tiles} is too many"
+            )
 
     def for_fold(self, thickness: int) -> Tiling:
         """This, or fewer automatic tiles, if that suits a fold with tiles so many cells thick."""

@@ -70,6 +70,13 @@ impl OpenBlock {
         is_large && !self.is_in_loop()
     }
 
+    /// Checks that a block which cannot be cut can take another op, and then the ends of its scopes.
+    pub fn check_room(&self) -> Result<(), ModelError> {
+        Limit::OPS.check(self.body.ops.len() as u64 + 2 * Limit::DEPTH.most)?;
+        Limit::VALUES.check(u64::from(self.body.registers) + 4 * u64::from(REGISTERS_MAX))?;
+        Limit::DEPTH.check(self.scopes.len() as u64 + 1)
+    }
+
     pub fn is_in_loop(&self) -> bool {
         !self.scopes.is_empty()
     }

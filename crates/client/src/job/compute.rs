@@ -144,6 +144,6 @@ impl Job {
 
     pub(super) fn before_op(&mut self) -> Result<()> {
         self.backend()?;
-        if self.block.is_full() { self.issue_block(false) } else { Ok(()) }
+        if self.block.is_full() { self.issue_block(false) } else { Ok(self.block.check_room()?) }
     }
 }

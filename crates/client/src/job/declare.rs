@@ -190,12 +190,16 @@ impl Job {
             format!("a grid of {tiles} tiles")
         })?;
         self.outside_loops("declare something")?;
-        let topology = self.topology(Topology::Grid(grid))?;
         let is_new =
             |tile: &PartitionId| is_sea(*tile) && !self.structure.partitions().contains(tile);
-        let new: Vec<_> = (0..tiles as u32).map(PartitionId).filter(is_new).collect();
-        if !new.is_empty() {
-            self.change(Change::Edit(Edit { add: new, ..Edit::default() }), "edit the graph")?;
+        let add: Vec<_> = (0..tiles as u32).map(PartitionId).filter(is_new).collect();
+        let edit = (!add.is_empty()).then(|| Change::Edit(Edit { add, ..Edit::default() }));
+        // A grid whose tiles would be refused must not be declared either.
+        let declaration = Change::Declare(Declaration::Topology(Topology::Grid(grid.clone())));
+        self.structure.check_growth(&Vec::from_iter(edit.iter().chain([&declaration])))?;
+        let topology = self.topology(Topology::Grid(grid))?;
+        if let Some(edit) = edit {
+            self.change(edit, "edit the graph")?;
         }
         Ok(topology)
     }

@@ -44,6 +44,8 @@ pub(crate) struct Run {
     pub batches: VecDeque<Arc<Batch>>,
     /// The end of the latest patch.
     pub patched: Position,
+    /// How many links and members the patches have had since every patch was last committed.
+    patched_links: u64,
     /// The iteration in which partitions last moved, or in which the attempt began.
     pub placed_at: Iteration,
     /// As last logged.
@@ -73,6 +75,11 @@ impl Run {
     pub fn batches_after(&self, position: Position) -> impl Iterator<Item = &Batch> {
         let first = self.batches.partition_point(|batch| batch.until <= position);
         self.batches.range(first..).map(|batch| &**batch).filter(|batch| batch.from < batch.until)
+    }
+
+    /// At least as many links and members as there are in the patches that are not committed.
+    pub(super) fn links_ahead(&self) -> u64 {
+        if self.patched > self.committed { self.patched_links } else { 0 }
     }
 
     /// How many blocks are sequenced and not committed.

@@ -1,6 +1,6 @@
 //! Applies a logged change of placement, and orders each rank that it touches to make its part.
 
-use stencil_placement::Patches;
+use stencil_placement::{Patches, Routes, SharePatch};
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::{Order, Patch};
 use stencil_template::Halos;
@@ -55,6 +55,8 @@ impl Job {
         if patches.is_empty() {
             return;
         }
+        self.run.patched_links =
+            self.run.links_ahead() + patches.values().map(links_in).sum::<u64>();
         let address = |id| Some((id, self.allocation.get(id)?.info.address));
         let orders = patches.into_iter().map(|(rank, share)| {
             let addresses = share.ranks().into_iter().filter_map(address).collect();
@@ -69,4 +71,13 @@ impl Job {
         let patched = EventKind::Patched { epoch, partitions, reason };
         self.events.push(cx.time_ms, self.run.sequenced.iteration, patched);
     }
+}
+
+/// The size of a patch, counted as [`Limit::LINKS`](stencil_model::Limit::LINKS) is.
+fn links_in(patch: &SharePatch) -> u64 {
+    let size = |Routes { links, members, .. }: &Routes| {
+        links.iter().map(|links| 1 + links.len() as u64).sum::<u64>() + members.len() as u64 / 4
+    };
+    let arriving = patch.arrivals.iter().map(|arrival| &arrival.routes);
+    arriving.chain(patch.relinks.iter().map(|(_, routes)| routes)).map(size).sum()
 }

@@ -21,6 +21,8 @@ const BATCH_BYTES: u64 = 16 << 20;
 /// Limits on what is sequenced and not committed, besides the horizon's on blocks.
 const AHEAD_BYTES: u64 = 128 << 20;
 const AHEAD_BATCHES: usize = 4096;
+/// A statement of a few bytes, such as a new grid, can give every partition all its routes again.
+const AHEAD_LINKS: u64 = 1 << 22;
 
 impl Job {
     /// How far blocks may be sequenced. Before anything is known of their cost, that allows grants of
@@ -77,7 +79,8 @@ impl Job {
     fn next_batch_blocks(&self) -> Option<u64> {
         let (run, head) = (&self.run, self.history.head);
         let full = run.sequenced.bytes - run.committed_mark.bytes >= AHEAD_BYTES
-            || run.batches.len() >= AHEAD_BATCHES;
+            || run.batches.len() >= AHEAD_BATCHES
+            || run.links_ahead() >= AHEAD_LINKS;
         if run.sequenced == head || full || self.outcome().is_some() || self.is_paused() {
             return None;
         }
@@ -113,6 +116,7 @@ impl Job {
             if next.blocks - start.blocks == blocks_max
                 || next.statement.0 - start.statement.0 == BATCH_STATEMENTS
                 || next.bytes - start.bytes >= BATCH_BYTES
+                || self.run.links_ahead() >= AHEAD_LINKS
                 || self.is_paused()
             {
                 break;
