@@ -7,7 +7,7 @@
 # line again, on any number of nodes, and it carries on. Submit from a folder that all nodes share.
 #
 # The job is exported after any failure too. If that is impossible, the nodes keep their stores, and
-# the script says how to start the cluster on them again.
+# the script says how to start the cluster on them again. A batch job that Slurm requeues does so itself.
 #
 #   STENCIL                the stencil command                  [stencil]
 #   STENCIL_RESTART        where exports go and come from       [./JOBNAME.restart]
@@ -29,7 +29,9 @@ export STENCIL=${STENCIL:-stencil}
 export STENCIL_JOB=$SLURM_JOB_NAME
 export STENCIL_CLUSTER=$PWD/stencil-${STENCIL_RECOVER:-$SLURM_JOB_ID}
 restart=${STENCIL_RESTART:-$PWD/$STENCIL_JOB.restart}
-readonly OUT_OF_TIME=75 JOIN_SECONDS=60
+readonly OUT_OF_TIME=75 JOIN_SECONDS=60 ENDED='finished|failed|cancelled'
+# A checkpoint is not shown as saved while a part of its job's record is out of reach.
+readonly HAS_WORK='"checkpoint":[0-9]|no checkpoint counts as saved'
 
 # A step that shares the allocation with the others, and goes on when a node or a task is lost.
 step() {
@@ -37,11 +39,22 @@ step() {
         --quiet --ntasks-per-node=1 ${SLURM_CPUS_PER_TASK:+--cpus-per-task="$SLURM_CPUS_PER_TASK"} "$@"
 }
 
+# Runs on each node: prints the data folder for a role. It is one that an earlier run has used, if that
+# is still there, since $TMPDIR may differ from one batch job to the next.
+data_folder() {
+    local name=$SLURMD_NODENAME-$1 folder
+    while read -r folder; do
+        [[ -d $folder ]] && echo "$folder" && return
+    done < <(cat "$STENCIL_CLUSTER/folder-$name" 2>/dev/null)
+    echo "${STENCIL_SCRATCH:-${TMPDIR:-/tmp}}/${STENCIL_CLUSTER##*/}-$name"
+}
+
 # Runs on each node: keeps a controller or a node running. At the end it removes its folder, but only
 # if the batch script has said that the cluster holds no work that is not exported.
 keep_running() {
-    local role=$1 child='' code=0
-    local data=${STENCIL_SCRATCH:-${TMPDIR:-/tmp}}/${STENCIL_CLUSTER##*/}-$SLURMD_NODENAME-$role
+    local role=$1 child='' code=0 data
+    data=$(data_folder "$role")
+    echo "$data" >>"$STENCIL_CLUSTER/folder-$SLURMD_NODENAME-$role"
     shift
     trap 'kill -KILL $child 2>/dev/null; wait; [[ -e $STENCIL_CLUSTER/disposable ]] && rm -rf "$data"; exit 0' TERM
     # Exit code 2 is a mistake in the set-up, which another try would not fix.
@@ -59,7 +72,7 @@ start() {
     local role=$1 placement=$2
     shift 2
     # shellcheck disable=SC2086  # The placement is several words.
-    step $placement bash -c "$(declare -f keep_running); keep_running \"\$@\"" "$role" "$role" "$@" &
+    step $placement bash -c "$(declare -f data_folder keep_running); keep_running \"\$@\"" "$role" "$role" "$@" &
 }
 
 # Makes the cluster's folder, with a line for each controller in the file `placement`.
@@ -76,7 +89,26 @@ create_cluster() {
         addresses+=("$address:$port")
     done
     "$STENCIL" init --controllers "$(IFS=,; echo "${addresses[*]}")" >/dev/null
+    may_remove=1
+    echo "$SLURM_JOB_NODELIST" >"$STENCIL_CLUSTER/nodelist"
     for n in "${!leaders[@]}"; do echo "${leaders[n]} ${addresses[n]}"; done >"$STENCIL_CLUSTER/placement"
+}
+
+refuse() {
+    echo "stencil: $*" >&2
+    exit 1
+}
+
+# Controllers that found no logs would make a new, empty cluster under the old one's keys.
+check_logs() {
+    local host missing=() count=0
+    while read -r host _; do
+        count=$((count + 1))
+        step --nodes=1 --ntasks=1 --nodelist="$host" \
+            bash -c "$(declare -f data_folder); [[ -s \$(data_folder controller)/log/log.redb ]]" || missing+=("$host")
+    done <"$STENCIL_CLUSTER/placement"
+    ((2 * ${#missing[@]} < count)) || refuse "the controllers' logs on ${missing[*]} are out of reach." \
+        "If they are lost, submit the same line without STENCIL_RECOVER, which goes on from the newest export."
 }
 
 start_cluster() {
@@ -99,6 +131,39 @@ await_nodes() {
     ((joined > 0))
 }
 
+# Prints the state of the latest job of this name, or nothing if there is none. Fails without a leader.
+job_state() {
+    "$STENCIL" jobs --json | { grep -F "\"name\":\"$STENCIL_JOB\"" || true; } | sed -n '$s/.*"state":"\([^"]*\)".*/\1/p'
+}
+
+# Makes the job from its newest export, if it has one. Otherwise the driver makes it.
+begin_job() {
+    [[ -n $(ls -A "$restart" 2>/dev/null) ]] || return 0
+    "$STENCIL" resume "$restart" >&2
+    is_rerun=1
+}
+
+# Readies the job of a cluster that has been started again. Nothing may be removed unless it is found.
+recover_job() {
+    local state jobs
+    jobs=$("$STENCIL" jobs --json)
+    state=$(job_state)
+    # Slurm may requeue a batch job before its driver has opened anything.
+    [[ -n $state || -z $jobs${STENCIL_RECOVER:-} ]] ||
+        refuse "${STENCIL_CLUSTER##*/} has no job called $STENCIL_JOB; give the --job-name that it had."
+    may_remove=1
+    if [[ $state == finished || $state == cancelled ]]; then
+        # A script that has several jobs can reach a later one only through the first.
+        grep -qvE '"state":"(finished|cancelled)"' <<<"$jobs" ||
+            refuse "$STENCIL_JOB is $state already, so its driver is not run again."
+    elif [[ -z $state || ($state == failed && ! $jobs =~ $HAS_WORK) ]]; then
+        begin_job
+    else
+        [[ $state != failed ]] || "$STENCIL" retry "$STENCIL_JOB" >&2
+        is_rerun=1
+    fi
+}
+
 export_periodically() {
     until "$STENCIL" export "$STENCIL_JOB" "$restart" --every "$1" >/dev/null 2>&1; do sleep 5; done
 }
@@ -113,20 +178,20 @@ export_work() {
         is_exported=1
         jobs=$(grep -vF "$ours" <<<"$jobs")
     fi
-    # A checkpoint is not shown as saved while a part of its job's record is out of reach.
-    ! grep -qE '"checkpoint":[0-9]|no checkpoint counts as saved' <<<"$jobs"
+    [[ ! $jobs =~ $HAS_WORK ]]
 }
 
 clean_up() {
-    local code=$? is_exported=''
+    local code=$? is_exported='' nodelist
     set +e
     trap '' USR1 TERM
     kill -KILL "$exporter" 2>/dev/null
-    if [[ -z $may_hold_work ]] || export_work; then
+    if [[ -n $may_remove ]] && { [[ -z $may_hold_work ]] || export_work; }; then
         touch "$STENCIL_CLUSTER/disposable"
-    else
+    elif [[ -n $may_hold_work ]]; then
+        nodelist=$(cat "$STENCIL_CLUSTER/nodelist" 2>/dev/null || echo "$SLURM_JOB_NODELIST")
         echo "stencil: the work is not exported, so the nodes keep their stores. To go on from them," \
-            "submit the same line with STENCIL_RECOVER=${STENCIL_CLUSTER##*-} and --nodelist=$SLURM_JOB_NODELIST" >&2
+            "submit the same line with STENCIL_RECOVER=${STENCIL_CLUSTER##*-} and --nodelist=$nodelist" >&2
     fi
     ((code == OUT_OF_TIME)) && [[ -z $is_exported ]] && code=1
     kill -KILL "$driver" 2>/dev/null
@@ -136,32 +201,43 @@ clean_up() {
     exit "$code"
 }
 
-driver='' exporter='' may_hold_work=${STENCIL_RECOVER:-}
+driver='' exporter='' is_rerun='' may_hold_work='' may_remove=''
+# The folder is there already in a recovery, and when Slurm has requeued this batch job under its old id.
+if [[ -e $STENCIL_CLUSTER/disposable ]]; then
+    refuse "an earlier run had nothing left to keep. Delete ${STENCIL_CLUSTER##*/}, and see its output for how it ended."
+elif [[ -s $STENCIL_CLUSTER/placement ]]; then
+    may_hold_work=1
+elif [[ -n ${STENCIL_RECOVER:-} || -e $STENCIL_CLUSTER ]]; then
+    refuse "$STENCIL_CLUSTER holds no cluster to go on from. Submit from the folder in which that job ran, or start afresh."
+fi
 trap clean_up EXIT
 trap 'exit 143' TERM
 trap 'echo "stencil: the time limit is near" >&2; exit $OUT_OF_TIME' USR1
 
-[[ -n ${STENCIL_RECOVER:-} ]] || create_cluster
+if [[ -n $may_hold_work ]]; then check_logs; else create_cluster; fi
 start_cluster
 await_nodes
-if [[ -n ${STENCIL_RECOVER:-} ]]; then
-    # A job that has not failed refuses this, and needs only its driver.
-    "$STENCIL" retry "$STENCIL_JOB" >&2 || "$STENCIL" why "$STENCIL_JOB" >&2
-elif [[ -n $(ls -A "$restart" 2>/dev/null) ]]; then
-    "$STENCIL" resume "$restart" >&2
-fi
+if [[ -n $may_hold_work ]]; then recover_job; else begin_job; fi
 may_hold_work=1
 if [[ -n ${STENCIL_EXPORT_EVERY:-} ]]; then
     export_periodically "$STENCIL_EXPORT_EVERY" &
     exporter=$!
 fi
 
-# A driver that is killed carries on when it is run again.
+# A driver that is killed carries on when it is run again, unless its job has ended. It would then begin
+# a new job over the results. STENCIL_RERUN has the leader refuse that, since the job can end at any moment.
 for _ in 1 2 3 4 5; do
-    "$@" &
+    STENCIL_RERUN=$is_rerun "$@" &
     driver=$! code=0
     wait $driver || code=$?
-    driver=''
+    driver='' is_rerun=1
     ((code > 128)) || break
+    [[ $(job_state) =~ ^($ENDED)$ ]] || continue
+    if jobs=$("$STENCIL" jobs --json) && grep -qvE "\"state\":\"($ENDED)\"" <<<"$jobs"; then
+        is_rerun='' # The script's later job can be reached only through the first.
+    else
+        echo "stencil: the driver was killed after its job had ended, so it is not run again" >&2
+        break
+    fi
 done
 exit "$code"

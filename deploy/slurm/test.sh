@@ -92,7 +92,7 @@ EOF
 submit() {
     local name=$1 nodes=$2
     shift 2
-    id=$(sbatch --parsable --nodes="$nodes" --time=30 --job-name="$name" "$script" "$STENCIL" "$@")
+    id=$(sbatch --parsable --nodes="$nodes" ${ON:+--nodelist="$ON"} --time=30 --job-name="$name" "$script" "$STENCIL" "$@")
 }
 
 expect_code() {
@@ -146,10 +146,10 @@ test_a_lost_node_is_survived() {
     expect_digest "${JOB[@]}"
 }
 
-# Its kernel blows up at step 30 if it is given the argument `unstable`.
+# Its kernel blows up at step 30 if it is given the argument `unstable`. With `stuck`, its first driver stops there.
 write_model() {
     cat >model.py <<'EOF'
-import sys, time, stencil
+import os, sys, time, stencil
 
 def advance(u, step):
     time.sleep(0.05)
@@ -161,6 +161,9 @@ with stencil.Job(checkpoint_every=0.2) as job:
     for step in job.steps(40):
         job.launch(advance, stencil.write(u), step)
         float(u.sum())
+        if step == 30 and "stuck" in ARGUMENTS and not os.path.exists("stuck"):
+            open("stuck", "w").close()
+            time.sleep(600)
     print("the total is", float(u.sum()))
 EOF
 }
@@ -214,13 +217,122 @@ test_stores_are_kept_if_slurm_ends_the_job() {
     expect_digest "${JOB[@]}"
 }
 
+is_pending() { [[ $(squeue --noheader --jobs="$id" --format=%T) == PENDING ]]; }
+
+# Slurm holds a requeued job back for two minutes, unless it is told otherwise.
+requeue() {
+    scontrol requeue "$id"
+    eventually is_pending
+    scontrol update JobId="$id" StartTime=now "$@"
+}
+
+test_a_requeued_job_goes_on_from_its_stores() {
+    submit again 4 "${JOB[@]}" --checkpoint-every 1
+    eventually has_event again checkpoint_saved
+    requeue
+    eventually has_event again resumed
+    expect_end 0
+    expect_digest "${JOB[@]}"
+}
+
+test_a_job_that_is_requeued_on_other_nodes_keeps_its_stores() {
+    write_model
+    ON=n1 submit moved 1 run model.py -- stuck
+    eventually test -e stuck
+    requeue ReqNodeList=n2
+    expect_code 1
+    grep -q "logs on n1 are out of reach" "slurm-$id.out"
+    grep -q -- "--nodelist=n1$" "slurm-$id.out"
+    ON=n1 recover moved 1 run model.py -- stuck
+    expect_end 0
+    grep -q "the total is 320.0" "slurm-$id.out"
+}
+
+test_a_recovery_that_finds_no_work_removes_nothing() {
+    write_model
+    STENCIL_RESTART=/dev/null/nowhere submit astray 4 run model.py -- unstable
+    expect_code 1
+    local first=$id
+    mv "$STENCIL_SCRATCH" "$root/unmounted"
+    recover astray 4 run model.py
+    expect_code 1
+    mv -T "$root/unmounted" "$STENCIL_SCRATCH"
+    STENCIL_RECOVER=$first submit misnamed 4 run model.py
+    expect_code 1
+    # The folders are found where they were, whatever this run's scratch folder is.
+    STENCIL_SCRATCH=$root/elsewhere STENCIL_RECOVER=$first submit astray 4 run model.py
+    expect_end 0
+    grep -q "astray will go on from its checkpoint" "slurm-$id.out"
+    grep -q "the total is 320.0" "slurm-$id.out"
+}
+
+# It notes each opening of a job in the file `opened`, and is killed or hangs where its argument says.
+write_mortal() {
+    rm -f opened lingering analysing
+    cat >mortal.py <<'EOF'
+import os, sys, time, stencil
+
+is_first, when = not os.path.exists("opened"), sys.argv[1]
+if not is_first and when == "finishing":
+    open("go", "w").close()
+    os.system(f"{os.environ['STENCIL']} wait mortal")
+
+def linger():
+    open("lingering", "w").close()
+    while when == "finishing" and not os.path.exists("go"):
+        time.sleep(0.1)
+
+with stencil.Job() as job:
+    os.system("echo >>opened")
+    job.graph(1)
+    job.launch(linger)
+    if is_first and when == "running":
+        os.kill(os.getpid(), 9)
+    if is_first and when == "finishing":
+        os.system(f"(until test -e lingering; do sleep 0.1; done; sleep 3; kill -9 {os.getpid()}) &")
+if when == "later":
+    with stencil.Job() as job:
+        job.graph(1)
+        if is_first:
+            os.kill(os.getpid(), 9)
+if when == "analysing":
+    os.kill(os.getpid(), 9)
+if is_first and when == "hanging":
+    open("analysing", "w").close()
+    time.sleep(600)
+EOF
+}
+
+test_a_killed_driver_is_run_again_only_while_its_job_is_live() {
+    local case when code openings
+    for case in "running 0 2" "finishing 3 1" "analysing 137 1" "later 0 2"; do
+        read -r when code openings <<<"$case"
+        write_mortal
+        submit mortal 1 run mortal.py -- "$when"
+        expect_end "$code"
+        [[ $(wc -l <opened) == "$openings" ]]
+    done
+}
+
+test_a_job_that_is_requeued_after_it_has_finished_is_not_run_again() {
+    write_mortal
+    ON=n1 submit mortal 1 run mortal.py -- hanging
+    eventually test -e analysing
+    requeue
+    expect_end 1
+    [[ $(wc -l <opened) == 1 ]]
+}
+
 trap finish EXIT
 start_slurm
 tests=(test_one_node test_a_failed_driver_fails_the_batch_job
     test_the_time_limit_exports_and_a_smaller_allocation_resumes
     test_a_job_that_blows_up_is_exported_and_goes_on_when_it_is_fixed
     test_a_job_that_fails_before_any_checkpoint_leaves_nothing test_stores_are_kept_if_the_export_fails
-    test_stores_are_kept_if_slurm_ends_the_job test_a_lost_node_is_survived)
+    test_stores_are_kept_if_slurm_ends_the_job test_a_requeued_job_goes_on_from_its_stores
+    test_a_job_that_is_requeued_on_other_nodes_keeps_its_stores test_a_recovery_that_finds_no_work_removes_nothing
+    test_a_killed_driver_is_run_again_only_while_its_job_is_live
+    test_a_job_that_is_requeued_after_it_has_finished_is_not_run_again test_a_lost_node_is_survived)
 ((${#chosen_tests[@]} == 0)) || tests=("${chosen_tests[@]}")
 for test in "${tests[@]}"; do
     echo "slurm: $test"
