@@ -13,4 +13,5 @@ neither make a job nor take one over.
 
 **Cost.** One more kind of request in the protocol.
 
-**Test.** `a_failed_job_can_be_exported_for_as_long_as_its_checkpoint_is_kept`; `a_replaced_driver_is_refused_after_its_key_is_forgotten`.
+**Test.** `a_failed_job_can_be_exported_for_as_long_as_its_checkpoint_is_kept`; `a_replaced_driver_is_refused_after_its_key_is_forgotten`;
+`a_driver_reconnects_with_its_claim_and_never_opens_its_job_again`.

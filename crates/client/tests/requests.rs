@@ -192,3 +192,17 @@ fn a_driver_leaves_a_silent_leader_and_sends_everything_again() {
     assert_eq!(job.monitor().progress().iterations.0, 2 * RUN_AHEAD_MAX);
     job.detach();
 }
+
+#[test]
+fn a_driver_reconnects_with_its_claim_and_never_opens_its_job_again() {
+    let (stage, (ask, asked)) = (Stage::new(), std::sync::mpsc::channel());
+    let leader = stage.controller(move |count, request, connection| {
+        drop(ask.send(request));
+        async move { drop(lead(count == 0, connection).await) }
+    });
+    let mut job = stage.cluster(&[leader]).open(job_spec("job")).unwrap();
+    job.end_iteration().unwrap();
+    job.wait().unwrap();
+    assert_eq!(asked.try_iter().last(), job.claim().cloned().map(Request::Reconnect));
+    job.detach();
+}
