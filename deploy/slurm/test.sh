@@ -260,9 +260,11 @@ test_a_recovery_that_finds_no_work_removes_nothing() {
     STENCIL_RECOVER=$first submit misnamed 4 run model.py
     expect_code 1
     # The folders are found where they were, whatever this run's scratch folder is.
-    STENCIL_SCRATCH=$root/elsewhere STENCIL_RECOVER=$first submit astray 4 run model.py
-    expect_end 0
+    STENCIL_SCRATCH=$root/elsewhere STENCIL_RECOVER=$first submit astray 4 run model.py -- unstable
+    expect_end 1
     grep -q "astray will go on from its checkpoint" "slurm-$id.out"
+    submit astray 3 run model.py
+    expect_end 0
     grep -q "the total is 320.0" "slurm-$id.out"
 }
 
@@ -291,7 +293,7 @@ with stencil.Job() as job:
     if is_first and when == "finishing":
         os.system(f"(until test -e lingering; do sleep 0.1; done; sleep 3; kill -9 {os.getpid()}) &")
 if when == "later":
-    with stencil.Job() as job:
+    with stencil.Job(driver_grace=1) as job:
         job.graph(1)
         if is_first:
             os.kill(os.getpid(), 9)
