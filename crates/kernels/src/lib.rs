@@ -104,6 +104,7 @@ impl KernelLoader for Loader {
 
     fn close(&self) {
         self.hosts.close();
+        self.libraries.close();
     }
 
     fn builtins(&self) -> Vec<String> {

@@ -1,18 +1,24 @@
 //! A host process's end of the mailbox: requests become NumPy views, and results become replies.
 
 use std::io::Read;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyFloat, PyTuple};
 use pyo3::{IntoPyObjectExt, intern};
-use stencil_kernels::python::{Array, Given, Mailbox, Neighbour, Output, Reply, Request};
+use stencil_kernels::python::{
+    Array, CLOSING_TIME_MAX, Given, Mailbox, Neighbour, Output, Reply, Request,
+};
 use stencil_model::{Accumulator, Coast, CodeHash, Dtype, Reduce};
 
 use crate::convert::{BadInput, number};
 
 type Object<'py> = Bound<'py, PyAny>;
+
+/// Whether this process waits for a task, so that no kernel is using its files.
+static IS_IDLE: AtomicBool = AtomicBool::new(false);
 
 /// Takes tasks from a worker. Each `next` is followed by `done` or `failed`.
 #[pyclass]
@@ -51,12 +57,17 @@ impl Host {
         Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions, bins, coast })
     }
 
-    /// Makes this process end when its worker does.
-    fn follow_worker(&self) -> PyResult<()> {
+    /// Makes this process end when its worker does, or says so. If it is idle, it calls `close` first.
+    fn follow_worker(&self, close: Py<PyAny>) -> PyResult<()> {
         // A thread that needs no interpreter lock, so that no kernel can outlive its worker.
         let mut lifeline = std::fs::File::open("/dev/stdin")?;
         std::thread::spawn(move || {
-            _ = lifeline.read_to_end(&mut Vec::new());
+            _ = lifeline.read_exact(&mut [0]);
+            if IS_IDLE.load(SeqCst) {
+                let (tell, closed) = std::sync::mpsc::channel();
+                std::thread::spawn(move || Python::attach(|py| tell.send(close.call0(py).is_ok())));
+                _ = closed.recv_timeout(CLOSING_TIME_MAX);
+            }
             std::process::exit(0);
         });
         // If the system refuses the filter, the worker has already logged a warning.
@@ -72,7 +83,9 @@ impl Host {
     /// Waits for a task: its kernel's hash, its place, its arguments, the number of bins of each
     /// result that it must return, and the positions of its lists and outboxes.
     fn next<'py>(&mut self, py: Python<'py>) -> PyResult<Object<'py>> {
+        IS_IDLE.store(true, SeqCst);
         py.detach(|| while !self.mailbox.wait() {});
+        IS_IDLE.store(false, SeqCst);
         let mut request: Request<'_> = self.mailbox.read().map_err(broken)?;
         self.reductions = std::mem::take(&mut request.reductions);
         self.bins = std::mem::take(&mut request.bins);
@@ -110,6 +123,8 @@ impl Host {
             reader: *reader,
             bytes: bytes.as_bytes(),
         });
+        // The job may end as soon as this is posted.
+        IS_IDLE.store(true, SeqCst);
         self.mailbox.post(&Reply::Done(reductions, outputs.collect())).map_err(broken)
     }
 

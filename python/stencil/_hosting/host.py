@@ -19,7 +19,7 @@ from stencil import _native
 from stencil._capture.log_records import Sender
 from stencil._capture.origin import PACKAGE_FOLDER
 from stencil._capture.platform import UnlikeMachine
-from stencil._hosting import debugger
+from stencil._hosting import debugger, open_files
 from stencil._hosting.land import at_sea
 from stencil._hosting.loading import Kernels, Loaded
 from stencil.errors import BadInput
@@ -67,6 +67,7 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
             _native.reset_float_modes()
             if printer.unfinished:
                 printer.write("\n")
+        open_files.flush()
         outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]
         host.done(terms(result, arguments, bins, host), outputs)
     except UnlikeMachine as unlike:
@@ -163,7 +164,8 @@ def main(serve: Callable[[_native.Host, Labelled], None] = serve) -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     faulthandler.enable(2)
     host = _native.Host(mailbox, map_arena(arena))
-    host.follow_worker()
+    host.follow_worker(open_files.close)
+    open_files.watch()
     sys.stdin = io.StringIO()
     sys.stdout = sys.stderr = printer = Labelled()
     logging.root.addHandler(Sender(lambda: printer.place))

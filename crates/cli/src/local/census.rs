@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use procfs::process::Stat;
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open, pidfd_send_signal};
+use stencil_kernels::python::CLOSING_TIME_MAX;
 use stencil_protocol::MachineName;
 use stencil_protocol::status::{Process, Role};
 
@@ -106,8 +107,11 @@ impl Census {
     }
 
     /// Kills them all and waits until they are gone. They need no warning, since whatever they have
-    /// promised is on disk.
+    /// promised is on disk. Python hosts end with their workers, and get time to close their files.
     pub fn end(mut self) -> Result<()> {
+        let is_host = |row: &Stat| words(row).iter().any(|word| word == "stencil._hosting.host");
+        self.family.iter().filter(|row| !is_host(row)).for_each(kill);
+        self.outwait(CLOSING_TIME_MAX, |row| is_alive(row) && row.state != 'T' && is_host(row));
         // A node can start a child after the census and before it is killed, so the census is
         // repeated until it is empty.
         while !self.family.is_empty() {

@@ -1,9 +1,10 @@
-//! Replacements for the functions with which C and Fortran open files and print. They have three duties.
+//! Replacements for the functions with which C and Fortran open files and print. They have four duties.
 //!
 //! - A task that uses a relative path fails if its machine lacks the driver's working directory.
 //!   Merely not finding the file would not do, since models often fall back on a default.
 //! - The second run of an [audited](super::audit) task is muted: it prints nothing, and changes
 //!   only private copies of files.
+//! - A file that is opened for writing is noted, so that it can be flushed after each task.
 //! - What Fortran prints is noted, so that the error for a [`STOP`](super::stops) can quote it.
 #![allow(unsafe_code)]
 
@@ -28,6 +29,7 @@ const COPIED_BYTES_MAX: u64 = 16 << 20;
 thread_local! {
     /// The driver's working directory, if this thread could not enter it.
     pub(super) static MISSING_FOLDER: Cell<Option<&'static Path>> = const { Cell::new(None) };
+    static HAS_OPENED_OUTPUT: Cell<bool> = const { Cell::new(false) };
     static FAILURE: Cell<Option<String>> = const { Cell::new(None) };
 }
 
@@ -39,6 +41,11 @@ static NOWHERE: LazyLock<usize> =
 /// Fails if this thread has used a path in the missing folder since it last asked.
 pub fn check() -> Result<(), KernelError> {
     FAILURE.take().map_or(Ok(()), |why| Err(why.into()))
+}
+
+/// Whether this thread has opened a file for writing since it last asked.
+pub fn has_opened_output() -> bool {
+    HAS_OPENED_OUTPUT.take()
 }
 
 /// The address of the replacement for the symbol called `name`, if it has one.
@@ -98,6 +105,7 @@ unsafe extern "C" fn open<const IS_MUTED: bool>(
     let is_emptied = flags & (libc::O_TRUNC | libc::O_EXCL) != 0
         || flags & (libc::O_APPEND | libc::O_ACCMODE) == libc::O_APPEND | libc::O_WRONLY;
     let writes = flags & libc::O_ACCMODE != libc::O_RDONLY;
+    HAS_OPENED_OUTPUT.set(HAS_OPENED_OUTPUT.get() || (writes && !IS_MUTED));
     // SAFETY: these are the caller's arguments to the same function.
     unsafe {
         let copy = (IS_MUTED && writes).then(|| private_copy(path, is_emptied)).flatten();
@@ -115,6 +123,7 @@ unsafe extern "C" fn fopen<const IS_MUTED: bool>(
         let (updates, first) = (letters.contains(&b'+'), letters.first());
         let (writes, is_emptied) =
             (updates || first != Some(&b'r'), !updates || first == Some(&b'w'));
+        HAS_OPENED_OUTPUT.set(HAS_OPENED_OUTPUT.get() || (writes && !IS_MUTED));
         let copy = (IS_MUTED && writes).then(|| private_copy(path, is_emptied)).flatten();
         copy.map_or_else(|| libc::fopen(noted(path), mode), |copy| libc::fdopen(copy, mode))
     }

@@ -78,6 +78,11 @@ impl Image {
         self.imports.iter().any(is_hidden) || !self.compared.is_empty() || self.has_thread_locals()
     }
 
+    /// Whether its own files may open others.
+    pub fn opens_files(&self) -> bool {
+        self.imports.iter().any(|name| bundle::is_about_files(name))
+    }
+
     /// Whether an instance has variables for each thread, and so must stay on the one that set it up.
     pub fn has_thread_locals(&self) -> bool {
         self.user_files().any(|(_, elf)| elf.has_thread_locals)
@@ -189,6 +194,11 @@ pub struct Instance {
     /// copy.
     leaks_unseen: bool,
     thread_setters: Vec<unsafe extern "C" fn(c_int)>,
+    /// Whether it has ever opened a file for writing, and whether it can do so as a stream of C.
+    has_output: bool,
+    has_streams: bool,
+    /// Fortran's `flush`, in its own copy of the run-time library.
+    flush_units: Option<unsafe extern "C" fn(*const i32)>,
     process: ProcessState,
     voice: Voice,
 }
@@ -242,6 +252,10 @@ impl Instance {
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
             thread_setters: setters.map(|setter| *setter).collect(),
+            has_output: false,
+            has_streams: image.imports.iter().any(|it| it.starts_with("fopen") || it == "fdopen"),
+            // SAFETY: it takes the address of a unit's number.
+            flush_units: unsafe { library.get("_gfortran_flush_i4") }.ok().map(|flush| *flush),
             library: Some(library),
             files,
             process,
@@ -257,6 +271,7 @@ impl Instance {
                 instance.process.set_up(environment, || unsafe { stops::catch(|| init()) });
             outcome.map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
         }
+        instance.flush();
         files::check()?;
         Ok(instance)
     }
@@ -307,6 +322,9 @@ impl Instance {
     ) -> Result<(), KernelError> {
         let entry = self.prepare(function);
         let outcome = self.process.run(environment, || calls::call(entry, signature, task));
+        if outcome.0.is_ok() {
+            self.flush();
+        }
         files::check()?;
         match outcome {
             (Ok(()), true) => {
@@ -329,7 +347,27 @@ impl Instance {
     ) -> Result<(), KernelError> {
         let entry = self.prepare(function);
         let (result, _) = self.process.set_up(environment, || calls::call(entry, signature, task));
+        if result.is_ok() {
+            self.flush();
+        }
         files::check().and(result)
+    }
+
+    /// Writes out what it has buffered for the files that it keeps open. Its process may be killed
+    /// at any time, and a task that a checkpoint holds is never run again. Code that has failed may
+    /// still hold a file's lock, so this must not follow a failure.
+    fn flush(&mut self) {
+        self.has_output |= files::has_opened_output();
+        if !self.has_output {
+            return;
+        }
+        // SAFETY: to each of these, a null pointer means every open file.
+        unsafe {
+            self.flush_units.inspect(|flush| flush(std::ptr::null()));
+            if self.has_streams {
+                libc::fflush(std::ptr::null_mut());
+            }
+        }
     }
 
     fn prepare(&self, function: Function) -> Entry {

@@ -141,6 +141,15 @@ impl Library {
         self.idle.lock().iter().flat_map(|pooled| pooled.statics.changed_variables()).collect()
     }
 
+    /// Unloads its idle instances if they may have files open, so that their destructors close those.
+    pub fn close_files(&self) {
+        if self.image.opens_files() {
+            self.release_kept();
+            let idle = std::mem::take(&mut *self.idle.lock());
+            drop(idle);
+        }
+    }
+
     fn run_and_audit(
         &self,
         kernel: &Callable,

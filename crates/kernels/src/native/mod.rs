@@ -61,11 +61,21 @@ impl NativeConfig {
 
 /// The libraries of one job. They are unloaded when this and their kernels have been dropped.
 #[derive(Default)]
-pub(crate) struct Libraries(Mutex<BTreeMap<CodeHash, Arc<Library>>>);
+pub(crate) struct Libraries(Arc<Mutex<BTreeMap<CodeHash, Arc<Library>>>>);
 
 impl Libraries {
     pub fn changed_variables(&self) -> Vec<String> {
         self.0.lock().values().flat_map(|library| library.changed_variables()).collect()
+    }
+
+    /// Lets them close their files, in the background, since that runs the user's code.
+    pub fn close(&self) {
+        let all = self.0.clone();
+        let close = move || {
+            let libraries = Vec::from_iter(all.lock().values().cloned());
+            libraries.iter().for_each(|library| library.close_files());
+        };
+        _ = std::thread::Builder::new().spawn(close);
     }
 
     pub fn kernel(

@@ -1,10 +1,12 @@
 //! Starts host processes, and decides what their deaths mean.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::ThreadId;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use stencil_forensics::{faults, oom, tripwire};
@@ -20,6 +22,9 @@ const THREAD_COUNTS: [&str; 4] =
 const STARTS_MAX: usize = 3;
 /// How often a host is started again with other variables, before its machine counts as unlike.
 const ADJUSTMENTS_MAX: usize = 3;
+
+/// How long an idle host may take to close the files that kernels have left open.
+pub const CLOSING_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// Why a task fails once its worker has left its job. Nobody is told, since its result is dropped.
 pub(crate) const JOB_LEFT: &str = "its worker has left the job";
@@ -39,7 +44,7 @@ pub(crate) struct Hosts {
 }
 
 struct Host {
-    /// The process exits when its standard input closes, which happens when the worker dies.
+    /// The process exits when it reads from its standard input, which also closes when the worker dies.
     process: Child,
     mailbox: Mailbox,
     /// The count of kills for lack of memory when the process started.
@@ -95,7 +100,8 @@ impl Hosts {
     /// Ends the idle hosts now, and each busy one as soon as its thread notices.
     pub fn close(&self) {
         self.is_closed.store(true, SeqCst);
-        let idle = std::mem::take(&mut *self.idle.lock());
+        let mut idle = std::mem::take(&mut *self.idle.lock());
+        idle.iter_mut().for_each(|(_, host)| host.dismiss());
         // Waiting for processes to exit must not hold up the worker.
         _ = std::thread::Builder::new().spawn(move || drop(idle));
     }
@@ -220,6 +226,11 @@ impl Host {
         })
     }
 
+    /// Tells it to exit. Closing the pipe might not, since a process that was forked may hold it too.
+    fn dismiss(&mut self) {
+        _ = self.process.stdin.take().map(|mut lifeline| lifeline.write(&[0]));
+    }
+
     /// Waits for the reply, or else says how the process ended, if that can be known.
     /// It gives up once `is_closed` is set.
     fn wait(&mut self, is_closed: &AtomicBool) -> Result<(), Option<ExitStatus>> {
@@ -238,6 +249,14 @@ impl Host {
 
 impl Drop for Host {
     fn drop(&mut self) {
+        self.dismiss();
+        let began = Instant::now();
+        while self.mailbox.is_my_turn()
+            && self.process.try_wait().is_ok_and(|ended| ended.is_none())
+            && began.elapsed() < CLOSING_TIME_MAX
+        {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         _ = self.process.kill();
         _ = self.process.wait();
     }

@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use stencil_model::{Coast, CodeHash, Kernel, KernelError, KernelSpec, Task, messages};
 
+pub use host::{CLOSING_TIME_MAX, Serve, interpreter};
 pub(crate) use host::{Hosts, JOB_LEFT};
-pub use host::{Serve, interpreter};
 pub use mailbox::Mailbox;
 pub use wire::*;
 

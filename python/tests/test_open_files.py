@@ -1,0 +1,83 @@
+"""What kernels write to files that they keep open is not lost."""
+
+import functools
+import gzip
+
+import netCDF4
+import pytest
+from support import Cluster, run
+
+import stencil
+
+IN_C = """
+#include <stdio.h>
+#include <stencil.h>
+int in_c(stencil_task *task) {
+  static FILE *file;
+  if (!file) file = fopen("c.txt", "a");
+  fprintf(file, "%ld\\n", (long)task->iteration);
+  return STENCIL_OK;
+}
+"""
+IN_FORTRAN = """
+integer(c_int) function in_fortran(task) bind(C)
+  use stencil
+  type(stencil_task) :: task
+  logical :: is_open
+  inquire(10, opened=is_open)
+  if (.not. is_open) open(10, file="fortran.txt", position="append")
+  write(10, *) task%iteration
+  in_fortran = STENCIL_OK
+end function
+"""
+
+
+def test_a_file_that_stays_open_has_every_finished_task(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "k.c").write_text(IN_C)
+    (tmp_path / "k.f90").write_text(IN_FORTRAN)
+    library = stencil.build("k.c", "k.f90")
+    series = functools.cache(lambda: open("python.txt", "a"))  # noqa: SIM115
+
+    def in_python(task):
+        print(task.iteration, file=series())
+
+    cluster = Cluster(tmp_path / "cluster", machines=1, cores=1)
+    with cluster, stencil.Job(cluster=cluster.folder) as job:
+        u = job.grid((4,), (1,)).field("u")
+        for _ in job.steps(5):
+            job.launch(library.in_c, u)
+            job.launch(library.in_fortran, u)
+            job.launch(in_python, stencil.TASK)
+        job.wait()
+        for name in ("c", "fortran", "python"):
+            assert {*(tmp_path / f"{name}.txt").read_text().split()} == {*"01234"}, name
+
+
+CLOSED_AT_THE_END = """
+import functools, gzip, netCDF4, stencil
+
+@functools.cache
+def files():
+    dataset = netCDF4.Dataset("series.nc", "w", format="NETCDF3_CLASSIC")
+    dataset.createDimension("time")
+    return gzip.open("series.gz", "at"), dataset.createVariable("step", "i4", "time"), dataset
+
+def report(task):
+    print(task.iteration, file=files()[0])
+    files()[1][task.iteration] = task.iteration
+
+with stencil.Job() as job:
+    job.graph(1)
+    for _ in job.steps(5):
+        job.launch(report, stencil.TASK)
+"""
+
+
+@pytest.mark.parametrize("where", [["--reference"], ["--machines", 1, "--cores", 1]])
+def test_files_that_must_be_closed_are_whole_when_the_script_ends(tmp_path, where):
+    (tmp_path / "model.py").write_text(CLOSED_AT_THE_END)
+    run("run", "model.py", *where, cwd=tmp_path)
+    assert gzip.decompress((tmp_path / "series.gz").read_bytes()).decode().split() == [*"01234"]
+    with netCDF4.Dataset(tmp_path / "series.nc") as dataset:
+        assert dataset["step"][:].tolist() == [0, 1, 2, 3, 4]
