@@ -252,14 +252,15 @@ fn a_striped_checkpoint_needs_every_copy_and_is_restored_after_any_two_losses() 
 }
 
 #[test]
-fn inherited_copies_are_verified_afresh_for_each_checkpoint() {
+fn copies_are_verified_afresh_for_each_checkpoint() {
     let mut world = World::new(4);
     world.save(&[0, 1]);
     let mut earlier = Vec::new();
     for _ in 0..2 {
         world.begin(&[1]);
+        world.deliver(0);
         let mut answers = Vec::new();
-        let packs = world.inventory.unverified(&world.manifest);
+        let packs = world.inventory.begin_verification(&world.manifest);
         for (holder, request) in world.inventory.request_verification(&world.manifest, &packs) {
             let ToNode::Store(StoreOrder::Verify(checkpoint, packs)) = request else {
                 panic!("{request:?}")
@@ -269,17 +270,17 @@ fn inherited_copies_are_verified_afresh_for_each_checkpoint() {
                 packs.into_iter().map(|pack| (holder, FromNode::Verified { checkpoint, pack })),
             );
         }
-        assert_eq!(answers.len(), 4 * 3, "each copy of the one inherited field");
+        assert_eq!(answers.len(), 2 * 4 * 3, "each copy of the inherited field and the new one");
         assert!(world.inventory.request_verification(&world.manifest, &packs).is_empty());
         for (holder, answer) in earlier.iter().chain(&answers) {
-            assert!(!world.inventory.unverified(&world.manifest).is_empty());
+            assert!(!world.inventory.is_verified(&world.manifest));
             world.tell(*holder, answer);
         }
-        assert!(world.inventory.unverified(&world.manifest).is_empty());
+        assert!(world.inventory.is_verified(&world.manifest));
         earlier = answers;
     }
     world.connect(0);
-    assert!(!world.inventory.unverified(&world.manifest).is_empty(), "its disk may have changed");
+    assert!(!world.inventory.is_verified(&world.manifest), "its disk may have changed");
 }
 
 #[test]
@@ -345,8 +346,8 @@ fn a_confirmation_counts_only_answers_to_itself_from_the_same_sessions() {
     let mut world = World::new(3);
     world.begin(&[0]);
     world.deliver(0);
-    let earlier = world.inventory.begin_confirmation(&world.manifest).id;
-    let call = world.inventory.begin_confirmation(&world.manifest);
+    let earlier = world.inventory.begin_confirmation(&world.manifest, []).id;
+    let call = world.inventory.begin_confirmation(&world.manifest, []);
     assert_eq!(call.machines().count(), 3);
     (0..2).for_each(|number| world.tell(number, &FromNode::Present(call.id)));
     for wrong in [earlier, call.id.next()] {
