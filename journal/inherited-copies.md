@@ -19,6 +19,8 @@ A corrupt copy is reported lost, and is rebuilt from a sound one. If none is lef
 another at once, which inherits nothing and so takes every field from the live workers. It does the same, without waiting for the interval,
 whenever the scrubber finds that the saved checkpoint has lost its last copy of a pack.
 
+New packs are [now read again too](bugs/audit-1-copies-never-sound-at-once.md), and so are [pages, in turns](bugs/saved-23-bad-page-unnoticed.md).
+
 **What remains.** A copy can rot just after it was read, as it can just after it was written. No protocol closes that window; three copies make it harmless.
 
 `python/tests/test_checkpoints.py` corrupts two copies and then all three on a running cluster, and kills a worker afterwards.

@@ -34,7 +34,7 @@ pub enum FromNode {
     Printed(Printer, String),
     /// A store request succeeded, or why it failed.
     StoreRequestDone(StoreRequestId, Result<(), String>),
-    /// It was still there when this replica confirmation came.
+    /// It was still there when this replica confirmation came, and has reported any file that was gone.
     Present(ConfirmationId),
     /// It has read a copy from its disk since this checkpoint asked for that, and found it sound.
     Verified { checkpoint: CheckpointId, pack: PackId },
@@ -132,7 +132,7 @@ pub enum ToNode {
     StopDriver(JobId),
     /// Replace this worker process by a fresh one, unless it has ended. It holds no job.
     RestartWorker(Incarnation),
-    /// Answer at once. A checkpoint waits to hear that its holders are all still there.
+    /// Answer once the store has looked for its files. A checkpoint waits to hear that its holders are all still there.
     ReplicaConfirmation(ConfirmationId),
     /// Kill a worker that is stuck, report its end with this reason, and start another.
     KillWorker { incarnation: Incarnation, reason: String },
@@ -145,9 +145,11 @@ pub enum StoreOrder {
     Copy(PackId, Vec<SocketAddr>),
     /// Delete these packs, which no checkpoint will ever need again.
     Delete(Vec<PackId>),
-    /// Read these copies from disk for the pending checkpoint, which inherits them, and report each
+    /// Read these copies from disk for the pending checkpoint, which needs them, and report each
     /// as `Verified` or `Lost`.
     Verify(CheckpointId, Vec<PackId>),
+    /// Report each copy whose file is gone as `Lost`, and then report `Present` with this id.
+    Confirm(ConfirmationId),
     /// Write or read part of an export, or a page of a record, and report `StoreRequestDone`.
     Request(StoreRequestId, StoreRequest),
 }

@@ -2,16 +2,17 @@
 //!
 //! A destroyed machine stays connected until its silence is noticed, so reports alone can add up to
 //! three copies that never existed together. A holder that reported its copy before the
-//! confirmation began, and answers afterwards in the same session, held it when it began.
+//! confirmation began, and answers afterwards in the same session, held it when it began. It answers only
+//! once it has looked for its files, and reported those that are gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_protocol::{ConfirmationId, MachineName};
+use stencil_protocol::{ConfirmationId, MachineName, PackId};
 
 use super::Inventory;
 use crate::{COPIES, Manifest};
 
-/// Who held the pending checkpoint's packs when a confirmation began.
+/// Who held the pending checkpoint's packs and pages when a confirmation began.
 #[derive(Clone, Debug)]
 pub struct ReplicaConfirmation {
     /// What to ask each of them.
@@ -21,7 +22,7 @@ pub struct ReplicaConfirmation {
     sessions: BTreeMap<MachineName, Option<u64>>,
 }
 
-/// How a replica confirmation stands.
+/// How a replica confirmation stands, or the verification of one pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConfirmationStatus {
     /// Each pack has at least this many holders that answered, which is enough.
@@ -40,11 +41,17 @@ impl ReplicaConfirmation {
 }
 
 impl Inventory {
-    /// Begins a replica confirmation, once [`Inventory::safety`] has found every copy. It costs O(packs).
-    pub fn begin_confirmation(&mut self, manifest: &Manifest) -> ReplicaConfirmation {
+    /// Begins a replica confirmation, once [`Inventory::safety`] has found every copy of the pending
+    /// checkpoint. The holders of `pages` must answer too. It costs O(packs + pages).
+    pub fn begin_confirmation(
+        &mut self,
+        manifest: &Manifest,
+        pages: impl IntoIterator<Item = PackId>,
+    ) -> ReplicaConfirmation {
         self.confirmation = self.confirmation.next();
+        let packs = manifest.pending_packs().chain(pages);
         let holders: BTreeSet<BTreeSet<_>> =
-            manifest.pending_packs().map(|pack| self.holders(pack).cloned().collect()).collect();
+            packs.map(|pack| self.holders(pack).cloned().collect()).collect();
         let sessions = holders.iter().flatten().map(|name| (name.clone(), self.session(name)));
         ReplicaConfirmation { id: self.confirmation, sessions: sessions.collect(), holders }
     }

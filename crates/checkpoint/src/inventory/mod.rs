@@ -58,7 +58,7 @@ struct Machine {
     packs: BTreeSet<PackId>,
     /// The latest replica confirmation that it has answered in this session.
     answered: ConfirmationId,
-    /// For the inherited packs that it has been asked to read again in this session.
+    /// For the packs that it has been asked to read again in this session.
     verifications: BTreeMap<PackId, Verification>,
 }
 
@@ -126,7 +126,9 @@ impl Inventory {
                 self.failed_at_ms.insert(name.clone(), now_ms);
                 self.postpone_repair(pack, name);
             }
-            FromNode::Present(id) if id <= self.confirmation => machine.answered = id,
+            FromNode::Present(id) if id <= self.confirmation => {
+                machine.answered = machine.answered.max(id)
+            }
             _ => {}
         }
     }

@@ -1,7 +1,8 @@
-//! Asks holders to read their copies of inherited packs again, before a checkpoint is called saved.
+//! Asks holders to read their copies again, before a checkpoint is called saved.
 //!
-//! A new pack is checked as it is written. An inherited one may have lain on disk for days, so its
-//! holders' old reports say nothing about it now (`journal/inherited-copies.md`).
+//! An inherited pack may have lain on disk for days, and a new one may have waited minutes for the
+//! last, so old reports say nothing about them now (`journal/inherited-copies.md`). Copies that are
+//! all found sound after a round of verification began were all sound when it began.
 
 use std::collections::BTreeMap;
 
@@ -9,24 +10,53 @@ use stencil_model::FieldId;
 use stencil_protocol::node::{StoreOrder, ToNode};
 use stencil_protocol::{CheckpointId, MachineName, PackId};
 
+use super::ConfirmationStatus;
 use super::Inventory;
 use crate::{COPIES, Manifest};
+
+/// How many pages one machine is asked to read at a time.
+const BATCH_PAGES: usize = 32;
 
 /// The latest request that a machine read one of its copies again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Verification {
-    /// The pending checkpoint that inherits the pack.
+    /// The pending checkpoint that needs the pack.
     pub checkpoint: CheckpointId,
     pub is_passed: bool,
 }
 
 impl Inventory {
-    /// The inherited packs of which too few copies have been verified for the pending checkpoint.
-    /// It costs O(inherited packs).
-    pub fn unverified(&self, manifest: &Manifest) -> Vec<PackId> {
-        let inherited =
-            manifest.pending_packs().filter(|it| Some(it.checkpoint) != manifest.pending());
-        inherited.filter(|&pack| !self.is_verified(manifest, pack)).collect()
+    /// Begins a round of verification, and returns the pending checkpoint's packs. What was read
+    /// before counts no longer, but a read that is under way is not asked for twice. It costs O(packs).
+    pub fn begin_verification(&mut self, manifest: &Manifest) -> Vec<PackId> {
+        let packs: Vec<_> = manifest.pending_packs().collect();
+        for &pack in &packs {
+            for name in self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders) {
+                let Some(machine) = self.machines.get_mut(name) else { continue };
+                if machine.verifications.get(&pack).is_some_and(|it| it.is_passed) {
+                    machine.verifications.remove(&pack);
+                }
+            }
+        }
+        packs
+    }
+
+    /// As many of the leading `pages` as their holders should be asked to read at a time.
+    pub fn batch_of(&self, pages: impl Iterator<Item = PackId>) -> Vec<PackId> {
+        let mut loads = BTreeMap::<&MachineName, usize>::new();
+        let fits = |&page: &PackId| {
+            self.holders(page).all(|name| {
+                let load = loads.entry(name).or_default();
+                *load += 1;
+                *load <= BATCH_PAGES
+            })
+        };
+        pages.take_while(fits).collect()
+    }
+
+    /// Whether three connected machines have reported this pack.
+    pub fn is_replicated(&self, pack: PackId) -> bool {
+        self.holders(pack).count() >= COPIES
     }
 
     /// Asks each holder of these packs to verify them, once for each pending checkpoint.
@@ -51,13 +81,22 @@ impl Inventory {
         requests.into_iter().map(request).collect()
     }
 
-    /// Whether enough copies of this pack have been verified for the pending checkpoint.
-    pub fn is_verified(&self, manifest: &Manifest, pack: PackId) -> bool {
-        let passed =
-            manifest.pending().map(|checkpoint| Verification { checkpoint, is_passed: true });
-        let has_passed =
-            |name: &&MachineName| self.machines[name].verifications.get(&pack) == passed.as_ref();
-        self.holders(pack).filter(has_passed).count() >= COPIES
+    /// How the verification of this pack for the pending checkpoint stands. It is void if too few
+    /// of the copies that were to be read remain.
+    pub fn verification_status(&self, manifest: &Manifest, pack: PackId) -> ConfirmationStatus {
+        let asked = self.holders(pack).filter_map(|it| self.machines[it].verifications.get(&pack));
+        let asked: Vec<_> = asked.filter(|it| Some(it.checkpoint) == manifest.pending()).collect();
+        match asked.iter().filter(|it| it.is_passed).count() {
+            passed if passed >= COPIES => ConfirmationStatus::Enough(passed as u32),
+            _ if asked.len() >= COPIES => ConfirmationStatus::Waiting,
+            _ => ConfirmationStatus::Void,
+        }
+    }
+
+    /// Whether every pack of the pending checkpoint has enough verified copies. It costs O(packs).
+    pub fn is_verified(&self, manifest: &Manifest) -> bool {
+        let status = |pack| self.verification_status(manifest, pack);
+        manifest.pending_packs().all(|pack| matches!(status(pack), ConfirmationStatus::Enough(_)))
     }
 
     /// Whether some pack of the saved checkpoint is on no connected machine. It costs O(fields).

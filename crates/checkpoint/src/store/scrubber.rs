@@ -1,7 +1,7 @@
 //! Finding lost copies before a restore needs them.
 
 use stencil_protocol::node::FromNode;
-use stencil_protocol::{CheckpointId, PackId};
+use stencil_protocol::{CheckpointId, ConfirmationId, PackId};
 
 use super::{PackReader, Store, StoreError};
 use crate::Disk;
@@ -33,6 +33,12 @@ impl<D: Disk> Store<D> {
         for &pack in packs.iter().filter(|&&pack| read(pack).is_ok()) {
             self.state.lock().report(FromNode::Verified { checkpoint, pack });
         }
+    }
+
+    /// Reports `Present`, after whatever [`Self::check_presence`] finds.
+    pub fn confirm(&self, id: ConfirmationId) {
+        self.check_presence();
+        self.report(FromNode::Present(id));
     }
 
     /// Reports packs whose files are gone or have changed length as `Lost`. It reads no data.

@@ -97,6 +97,15 @@ fn the_scrubber_and_the_confirmation_find_what_nobody_reads() {
 }
 
 #[test]
+fn a_store_reports_a_missing_file_before_it_answers_a_confirmation() {
+    let (disk, id) = (MemoryDisk::default(), stencil_protocol::ConfirmationId(3));
+    let (store, events) = filled(&disk);
+    disk.remove(&file_name(pack_id(1))).unwrap();
+    store.confirm(id);
+    assert!(events.try_iter().eq([FromNode::Lost(pack_id(1)), FromNode::Present(id)]));
+}
+
+#[test]
 fn a_late_reader_of_a_corrupt_copy_spares_its_replacement() {
     let disk = MemoryDisk::default();
     let (store, _events) = filled(&disk);

@@ -1,6 +1,9 @@
-//! Holders that go while the last copies of a checkpoint are still being written.
+//! Holders and copies that go while a checkpoint waits to be acknowledged.
 
 use stencil_model::Iteration;
+use stencil_protocol::PackId;
+use stencil_protocol::client::Request;
+use stencil_protocol::node::FromNode;
 
 use super::*;
 
@@ -53,4 +56,106 @@ fn a_holder_that_comes_back_empty_does_not_count() {
     machine.packs.clear();
     world.run(10_000);
     assert_eq!(world.job("job").checkpoint, before);
+}
+
+#[test]
+fn a_new_copy_that_goes_bad_while_the_last_is_awaited_does_not_count() {
+    let (mut world, mut driver) = running(3, |_| ());
+    world.machines[2].unsynced = Some(Vec::new());
+    driver.run(&mut world, 1500);
+    let before = world.job("job").checkpoint;
+    let late = world.machines[2].unsynced.take().unwrap();
+    world.machines[0].corrupt.insert(late[0]);
+    world.machines[0].unsynced = Some(Vec::new());
+    late.iter().for_each(|&pack| world.store_pack(2, pack));
+    world.run(1000);
+    assert_eq!(world.job("job").checkpoint, before);
+
+    // The other copies wait for the repair in their turn, so they are read once more.
+    world.machines[1].corrupt.insert(late[1]);
+    assert_eq!(world.machines[0].unsynced.take().unwrap(), [late[0]]);
+    world.machines[1].unsynced = Some(Vec::new());
+    world.store_pack(0, late[0]);
+    world.run(1000);
+    assert_eq!(world.job("job").checkpoint, before);
+    world.machines[1].unsynced = None;
+    world.store_pack(1, late[1]);
+    world.run(100);
+    assert!(world.job("job").checkpoint > before);
+}
+
+/// A job whose record has hundreds of pages in the stores, and which has just saved.
+fn with_pages(machines: usize) -> (World, Driver, Vec<PackId>) {
+    let (mut world, mut driver) = running(machines, |spec| spec.record_page_bytes = 8);
+    let stored = |world: &World| {
+        let state = world.controller.snapshot();
+        let job = state.named("job").unwrap();
+        let pages = 0..job.history.record.stored_pages();
+        pages.map(|number| job.checkpoints.manifest.page(number)).collect::<Vec<_>>()
+    };
+    for _ in 0..150 {
+        world.run_store_requests();
+        driver.run(&mut world, 20);
+    }
+    assert!(saves(&mut world, &mut driver));
+    let pages = stored(&world);
+    assert!(pages.len() >= 400);
+    (world, driver, pages)
+}
+
+/// Runs until the job saves a checkpoint, or it is clear that it does not.
+fn saves(world: &mut World, driver: &mut Driver) -> bool {
+    let before = world.job("job").checkpoint;
+    (0..100).any(|_| {
+        driver.run(world, 20);
+        world.job("job").checkpoint > before
+    })
+}
+
+#[test]
+fn no_checkpoint_is_saved_while_a_page_has_too_few_copies() {
+    let (mut world, mut driver, pages) = with_pages(3);
+    world.machines[0].unsynced = Some(Vec::new());
+    world.node_says(0, FromNode::Lost(pages[7]));
+    world.run(500);
+    assert_eq!(world.machines[0].unsynced.take().unwrap(), [pages[7]]);
+    assert!(!saves(&mut world, &mut driver));
+    world.store_pack(0, pages[7]);
+    assert!(saves(&mut world, &mut driver));
+}
+
+#[test]
+fn a_machine_that_holds_only_pages_must_answer_too() {
+    let (mut world, mut driver, pages) = with_pages(3);
+    let (name, drained) = (fixtures::machine_name(3), true);
+    world.add_machine();
+    world.run(20);
+    world.order(|key| Request::Drain { key, machine: name, drained }).unwrap();
+    driver.run(&mut world, 3000);
+    assert!(saves(&mut world, &mut driver));
+    // Machine 0 can take no repair of the page, which the drained machine holds in its place.
+    world.machines[0].unsynced = Some(Vec::new());
+    world.node_says(0, FromNode::Lost(pages[7]));
+    world.store_pack(3, pages[7]);
+    world.run(300);
+    world.machines[0].unsynced = None;
+    world.machines[3].is_up = false;
+    assert!(!saves(&mut world, &mut driver));
+}
+
+#[test]
+fn pages_take_turns_to_be_read_again_and_a_bad_one_is_found() {
+    let (mut world, mut driver, pages) = with_pages(3);
+    world.machines[0].corrupt.extend([pages[0], pages[pages.len() - 1]]);
+    assert!((0..3).all(|_| saves(&mut world, &mut driver)));
+    assert!(world.machines[0].corrupt.is_empty());
+
+    // With a slow machine, a checkpoint has time for only some of them, and the next goes on.
+    world.machines[1].is_slow_to_read = true;
+    let reads = world.machines[0].reads;
+    assert!(saves(&mut world, &mut driver));
+    assert!(world.machines[0].reads - reads < pages.len() / 2);
+    world.machines[0].corrupt.extend(pages.iter().step_by(50));
+    assert!((0..15).all(|_| saves(&mut world, &mut driver)));
+    assert!(world.machines[0].corrupt.is_empty());
 }

@@ -7,7 +7,7 @@ use stencil_protocol::node::{
     FromNode, StoreOrder, StoreRequestId, StoreRequestTarget, ToNode, WorkerEnd,
 };
 use stencil_protocol::worker::ToWorker;
-use stencil_protocol::{ConfirmationId, JobId, PackId};
+use stencil_protocol::{CheckpointId, ConfirmationId, JobId, PackId};
 
 use super::world::World;
 use crate::ConnId;
@@ -23,6 +23,13 @@ pub struct Machine {
     pub conn: Option<ConnId>,
     pub worker: Worker,
     pub packs: BTreeSet<PackId>,
+    /// Those of its packs that have gone bad, which it finds only by reading them.
+    pub corrupt: BTreeSet<PackId>,
+    /// How many copies it has read again.
+    pub reads: usize,
+    /// The requests to read a copy again that wait in its connection, and whether they wait for a tick.
+    pub verifications: Vec<(ConnId, CheckpointId, PackId)>,
+    pub is_slow_to_read: bool,
     pub drivers: BTreeSet<JobId>,
     /// They wait here until a test has them done.
     pub store_requests: Vec<StoreRequestId>,
@@ -58,6 +65,10 @@ impl Machine {
             conn,
             worker,
             packs,
+            corrupt: BTreeSet::new(),
+            reads: 0,
+            verifications: Vec::new(),
+            is_slow_to_read: false,
             drivers,
             store_requests,
             confirmation,
@@ -103,6 +114,7 @@ impl World {
             self.deliver(index, message);
         }
         self.node_says(index, FromNode::Heartbeat);
+        self.answer_verifications(index);
         self.answer_confirmation(index);
     }
 
@@ -112,6 +124,22 @@ impl World {
             && machine.conn == Some(conn)
         {
             self.node_says(index, FromNode::Present(id));
+        }
+    }
+
+    pub fn answer_verifications(&mut self, index: usize) {
+        for (conn, checkpoint, pack) in std::mem::take(&mut self.machines[index].verifications) {
+            let machine = &mut self.machines[index];
+            if machine.conn != Some(conn) {
+                continue;
+            }
+            machine.reads += 1;
+            if machine.corrupt.remove(&pack) {
+                machine.packs.remove(&pack);
+                self.node_says(index, FromNode::Lost(pack));
+            } else {
+                self.node_says(index, FromNode::Verified { checkpoint, pack });
+            }
         }
     }
 

@@ -249,15 +249,19 @@ impl World {
                 self.machines[index].confirmation = Some((conn, id));
                 self.answer_confirmation(index);
             }
+            Action::Send(conn, Outgoing::Node(ToNode::Store(StoreOrder::Verify(id, packs)))) => {
+                let found = self.machines.iter().position(|m| m.conn == Some(conn));
+                let Some(index) = found else { return };
+                let machine = &mut self.machines[index];
+                machine.verifications.extend(packs.into_iter().map(|pack| (conn, id, pack)));
+                if machine.is_up && !machine.is_slow_to_read {
+                    self.answer_verifications(index);
+                }
+            }
             Action::Send(conn, Outgoing::Node(message)) => {
                 let found = self.machines.iter().position(|m| m.conn == Some(conn) && m.is_up);
                 let Some(index) = found else { return };
                 match message {
-                    ToNode::Store(StoreOrder::Verify(checkpoint, packs)) => {
-                        for pack in packs {
-                            self.node_says(index, FromNode::Verified { checkpoint, pack });
-                        }
-                    }
                     ToNode::Store(StoreOrder::Copy(pack, _)) => self.store_pack(index, pack),
                     message => self.machines[index].obey(message),
                 }

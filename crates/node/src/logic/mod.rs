@@ -6,14 +6,14 @@ mod search;
 mod tests;
 mod workers;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use stencil_model::id_type;
 use stencil_protocol::node::{
     Driver, DriverEnd, FromNode, Hello, Printer, StoreOrder, ToNode, WorkerEnd, WorkerProcess,
 };
-use stencil_protocol::{Incarnation, JobId, PackId, Timeouts};
+use stencil_protocol::{ConfirmationId, Incarnation, JobId, PackId, Timeouts};
 
 use drivers::Drivers;
 use search::Search;
@@ -85,6 +85,10 @@ pub struct Node {
     workers: Workers,
     drivers: Drivers,
     unsent: VecDeque<FromNode>,
+    /// The confirmations for which the store is looking for its files. The store knows them by this
+    /// node's own numbers, since two leaders may use the same id.
+    confirmations: BTreeMap<ConfirmationId, (CallId, ConfirmationId)>,
+    last_check: ConfirmationId,
     actions: Actions,
 }
 
@@ -101,6 +105,8 @@ impl Node {
             workers: Workers::new(workers, hello.incarnation),
             drivers: Drivers::default(),
             unsent: VecDeque::new(),
+            confirmations: BTreeMap::new(),
+            last_check: ConfirmationId(0),
             actions: Actions::new(),
             hello,
         }
@@ -168,7 +174,12 @@ impl Node {
                 self.kill_worker(|worker| worker.incarnation == incarnation, reason);
             }
             ToNode::ReplicaConfirmation(id) => {
-                actions.push_back(Action::Send(call, FromNode::Present(id)))
+                self.last_check = self.last_check.next();
+                self.confirmations.insert(self.last_check, (call, id));
+                if self.confirmations.len() > UNSENT_MAX {
+                    self.confirmations.pop_first();
+                }
+                actions.push_back(Action::Store(StoreOrder::Confirm(self.last_check)));
             }
             ToNode::Store(order) => actions.push_back(Action::Store(order)),
             ToNode::StartDriver { job, name, driver } => {
@@ -189,9 +200,12 @@ impl Node {
         }
     }
 
-    /// The store has gained, lost or refused a pack.
+    /// The store has gained, lost or refused a pack, or has looked for its files.
     pub fn on_store(&mut self, news: &FromNode) {
-        self.broadcast(news);
+        let FromNode::Present(check) = news else { return self.broadcast(news) };
+        if let Some((call, id)) = self.confirmations.remove(check) {
+            self.actions.push_back(Action::Send(call, FromNode::Present(id)));
+        }
     }
 
     /// Some of the store's news was lost, so the leader needs the whole list again.

@@ -263,3 +263,20 @@ fn a_new_leader_hears_of_a_driver_that_ended_since_its_hello() {
             .contains(&Action::Send(CallId(1), report))
     );
 }
+
+#[test]
+fn a_confirmation_is_answered_once_the_store_has_looked_and_only_to_the_leader_that_asked() {
+    let (mut rig, id) = (Rig::led(), ConfirmationId(1));
+    let ask = |rig: &mut Rig, call| match rig.hear(call, ToNode::ReplicaConfirmation(id))[..] {
+        [Action::Store(StoreOrder::Confirm(check))] => check,
+        ref other => panic!("{other:?}"),
+    };
+    let first = ask(&mut rig, 0);
+    rig.pass(1000);
+    rig.hear(2, ToNode::Welcome(Term(6), Timeouts::default()));
+    let second = ask(&mut rig, 2);
+    for (check, call) in [(first, 0), (second, 2)] {
+        rig.node.on_store(&FromNode::Present(check));
+        assert_eq!(rig.drain(), [Action::Send(CallId(call), FromNode::Present(id))]);
+    }
+}

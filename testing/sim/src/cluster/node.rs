@@ -162,6 +162,9 @@ impl World {
             Action::Store(StoreOrder::Verify(checkpoint, packs)) => {
                 self.verify_packs(pid, checkpoint, packs)
             }
+            Action::Store(StoreOrder::Confirm(id)) => {
+                self.use_store(pid, |store| store.confirm(id))
+            }
             Action::Store(StoreOrder::Delete(packs)) => self.delete_packs(pid, packs),
             Action::StartDriver { job, name, .. } => {
                 let driver = self.start_driver(&name, Some((pid, job)));

@@ -200,7 +200,11 @@ impl World {
         false
     }
 
-    fn use_store<T>(&mut self, node: Pid, work: impl FnOnce(&Store<MemoryDisk>) -> T) -> T {
+    pub(super) fn use_store<T>(
+        &mut self,
+        node: Pid,
+        work: impl FnOnce(&Store<MemoryDisk>) -> T,
+    ) -> T {
         let result = work(&self.node(node).store);
         self.tell_node(node, |_| {});
         result

@@ -17,7 +17,7 @@ pub(super) mod record;
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_checkpoint::{COPIES, Demand, Inventory, Load, Safety, Schedule, binding_cap_ms, span};
-use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, Position};
+use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, PackId, Position};
 
 use self::proof::Proof;
 use super::job::{Notices, Ranks, Topic};
@@ -179,6 +179,11 @@ impl Checkpointer {
         self.proof.count_answer(id)
     }
 
+    /// Whether the pending checkpoint waits for the verification of this pack.
+    pub fn awaits(&self, pack: PackId) -> bool {
+        self.proof.awaits(pack)
+    }
+
     /// Logs that there are too few machines, as soon as that is known.
     pub fn check_machines(&mut self, job: &Job, machines: usize, now: Clock, out: &mut Output) {
         let are_few = machines < COPIES && now.has_heard_all();
@@ -250,7 +255,7 @@ impl Checkpointer {
             _ if !may_save => None,
             true => inventory.provisional_safety(&job.checkpoints.manifest),
             false if self.is_interim => inventory.safety(&job.checkpoints.manifest),
-            false => self.proof.poll(&job.checkpoints.manifest, inventory, registry, out),
+            false => self.proof.poll(job, inventory, registry, now.ms, out),
         };
         if safety.is_none() && schedule.is_overdue(now.ms) {
             return Err("its copies did not reach three machines in time");

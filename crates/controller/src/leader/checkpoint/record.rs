@@ -168,8 +168,10 @@ impl RecordKeeper {
         }
     }
 
-    /// Whether a page is missing and the log does not say so. No checkpoint is acknowledged meanwhile.
-    pub fn is_in_doubt(&self, job: &Job) -> bool {
-        self.census.is_some() && self.census != job.checkpoints.lost_pages
+    /// Whether a page is missing and the log does not say so, or the log is about to change what it
+    /// says. No checkpoint is acknowledged meanwhile.
+    pub fn is_in_doubt(&self, job: &Job, out: &Output) -> bool {
+        let is_unlogged = self.census.is_some() && self.census != job.checkpoints.lost_pages;
+        is_unlogged || !out.is_applied(self.lost)
     }
 }

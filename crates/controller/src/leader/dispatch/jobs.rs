@@ -163,7 +163,7 @@ impl Leader {
         let expects_answers = led.record.why_late().is_none()
             && (led.driver.conn().is_some() || !job.export_needs_checkpoint());
         let may_save = checkpoints.is_reached(job, ranks, expects_answers, now.ms)
-            && !led.record.is_in_doubt(job);
+            && !led.record.is_in_doubt(job, out);
         match checkpoints.poll(job, may_save, inventory, registry, now, out) {
             Ok(None) => {}
             Ok(Some(safety)) => {

@@ -76,6 +76,12 @@ impl Leader {
                     self.review_checkpoints(state, job);
                 }
             }
+            FromNode::Verified { pack, .. }
+                if let Some(job) = state.job(pack.job).filter(|job| job.is_running())
+                    && self.jobs.get(job.id).is_some_and(|led| led.checkpoints.awaits(pack)) =>
+            {
+                self.review_checkpoints(state, job);
+            }
             _ => {} // The rest concern only the inventory, or a job that is forgotten.
         }
     }

@@ -72,6 +72,15 @@ impl Checkpoints {
         !lost.all(|page| skipped.contains(page))
     }
 
+    /// The stored pages from `first` on that a driver would need with the pending checkpoint. Those
+    /// that are known to be lost are left out, since it is then not reported as saved.
+    pub fn needed_pages(&self, history: &History, first: u64) -> impl Iterator<Item = u64> {
+        let skipped = self.pending.as_ref().map_or(0..0, |it| history.skipped_pages_at(it.mark));
+        let end = history.record.stored_pages();
+        let pages = (first..skipped.start.min(end)).chain(skipped.end.max(first)..end);
+        pages.filter(|page| self.lost_pages.as_ref().is_none_or(|lost| !lost.contains(page)))
+    }
+
     /// For noting writes and repairs, and for planning the checkpoint that [`Self::begin`] is given.
     pub fn manifest_mut(&mut self) -> &mut Manifest {
         &mut self.manifest
