@@ -29,7 +29,7 @@ pub use disk::{Disk, Folder};
 pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Safety};
 pub use manifest::Manifest;
 pub use schedule::{Demand, Load, Policy, Schedule, binding_cap_ms, span};
-pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError};
+pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError, mark_folder};
 pub use testing::MemoryDisk;
 pub use transfer::{StoreServer, WriteError, lower_priority, part_of, read_packs, write_shard};
 

@@ -44,6 +44,8 @@ pub struct Manifest {
     /// Those that the pending checkpoint neither writes nor inherits for that reason.
     left_out: BTreeSet<FieldId>,
     cuts: BTreeMap<CheckpointId, Sharding>,
+    /// Whether any checkpoint was ever begun on three machines.
+    had_full_copysets: bool,
     /// The pages of the job's record are packs too. Each has its page's number as its field, so that
     /// it can be let go by itself. This gives their id, from each page on.
     page_ids: BTreeMap<u64, CheckpointId>,
@@ -113,6 +115,11 @@ impl Manifest {
             .is_some_and(|id| self.cut(id).holders.iter().flatten().any(|it| it == machine))
     }
 
+    /// Whether the job has had enough machines for every copy, however few are up now.
+    pub(crate) fn had_full_copysets(&self) -> bool {
+        self.had_full_copysets
+    }
+
     /// Notes that an order just sequenced writes this field.
     pub fn mark_written(&mut self, field: FieldId) {
         self.marked.insert(field);
@@ -151,6 +158,7 @@ impl Manifest {
         }
         let checkpoint = self.next;
         (self.next, self.begun) = (checkpoint.next(), Some(checkpoint));
+        self.had_full_copysets |= copysets.are_full();
         let has_contents = |id: &&FieldId| self.marked.contains(id) || self.stores(**id);
         self.left_out = self.dead.iter().filter(has_contents).copied().collect();
         let fields = &std::mem::replace(&mut self.marked, self.left_out.clone()) - &self.left_out;

@@ -64,12 +64,30 @@ pub struct Hello {
     pub pid: u32,
     /// Its folder.
     pub data_dir: String,
+    /// Which nodes have used its store's folder.
+    pub marks: FolderMarks,
     /// Its workers.
     pub workers: Vec<WorkerProcess>,
     /// Every pack that is synced to its disk, with its size.
     pub packs: Vec<(PackId, u64)>,
     /// The jobs whose drivers it runs.
     pub drivers: Vec<JobId>,
+}
+
+/// The marks that nodes have left in one store's folder as they started, each machine's latest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FolderMarks {
+    /// This node's.
+    pub own: Incarnation,
+    /// Those that it found after leaving its own.
+    pub others: Vec<Incarnation>,
+}
+
+impl FolderMarks {
+    /// Whether two running nodes have one folder. The later to start has found the other's mark.
+    pub fn overlap(&self, other: &Self) -> bool {
+        self.others.contains(&other.own) || other.others.contains(&self.own)
+    }
 }
 
 /// A worker as its node sees it.

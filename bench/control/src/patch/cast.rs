@@ -38,6 +38,7 @@ pub fn node(numbers: Range<u32>) -> FromNode {
         store: first.address,
         pid: 0,
         data_dir: String::new(),
+        marks: Default::default(),
         workers: numbers.map(worker).map(process).collect(),
         packs: Vec::new(),
         drivers: Vec::new(),

@@ -25,34 +25,50 @@ impl Inventory {
     /// Whether a job or a reader still relies on a copy on this machine. It costs O(1) for each pack
     /// on the machine.
     pub fn relies_on<'a>(&self, name: &MachineName, owner: impl Fn(JobId) -> Owner<'a>) -> bool {
-        let is_needed = |pack: PackId| match owner(pack.job) {
-            _ if self.kept.contains(&group_of(pack)) => true,
-            Owner::Live(manifest) => manifest.uses(pack.field, pack.checkpoint),
-            Owner::Ended | Owner::Unknown => false,
-        };
-        self.packs_that_rely_on(name).any(is_needed)
+        self.packs_on(name)
+            .any(|pack| self.is_short_without_drained(pack, self.copies_wanted(pack, &owner)))
     }
 
     /// The packs that have too few copies without the drained machines.
     pub(super) fn packs_to_evacuate(&self) -> BTreeSet<PackId> {
-        self.drained.iter().flat_map(|name| self.packs_that_rely_on(name)).collect()
+        let packs = self.drained.iter().flat_map(|name| self.packs_on(name));
+        packs.filter(|&pack| self.is_short_without_drained(pack, self.copies_possible())).collect()
     }
 
-    /// Whether enough machines that are not drained are connected to hold every copy.
-    pub fn can_evacuate(&self) -> bool {
-        self.connected().filter(|name| !self.drained.contains(name)).count() >= self.copies_wanted()
+    /// Whether enough machines that are not drained are connected to take this machine's copies.
+    pub fn can_evacuate<'a>(&self, name: &MachineName, owner: impl Fn(JobId) -> Owner<'a>) -> bool {
+        let others = self.connected().filter(|name| !self.drained.contains(name)).count();
+        others >= self.copies_possible()
+            && self.packs_on(name).all(|pack| self.copies_wanted(pack, &owner) <= others)
     }
 
-    /// A cluster of two machines never had three copies, and may shrink to one.
-    fn copies_wanted(&self) -> usize {
+    /// A cluster of two machines may shrink to one.
+    fn copies_possible(&self) -> usize {
         if self.machines.len() >= COPIES { COPIES } else { 1 }
     }
 
-    fn packs_that_rely_on(&self, name: &MachineName) -> impl Iterator<Item = PackId> {
-        let wanted = self.copies_wanted();
-        let packs = self.machines.get(name).into_iter().flat_map(|machine| &machine.packs);
-        packs.copied().filter(move |&pack| {
-            self.holders(pack).filter(|holder| !self.drained.contains(holder)).count() < wanted
-        })
+    /// How many copies of a pack must be on machines that stay. A job that has had three machines
+    /// needs three, even while only two are up.
+    fn copies_wanted<'a>(&self, pack: PackId, owner: impl Fn(JobId) -> Owner<'a>) -> usize {
+        let is_kept = self.kept.contains(&group_of(pack));
+        match owner(pack.job) {
+            Owner::Live(manifest) if is_kept || manifest.uses(pack.field, pack.checkpoint) => {
+                if manifest.had_full_copysets() {
+                    COPIES
+                } else {
+                    self.copies_possible()
+                }
+            }
+            _ if is_kept => self.copies_possible(),
+            _ => 0,
+        }
+    }
+
+    fn is_short_without_drained(&self, pack: PackId, wanted: usize) -> bool {
+        self.holders(pack).filter(|holder| !self.drained.contains(holder)).count() < wanted
+    }
+
+    fn packs_on(&self, name: &MachineName) -> impl Iterator<Item = PackId> {
+        self.machines.get(name).into_iter().flat_map(|machine| &machine.packs).copied()
     }
 }

@@ -1,6 +1,7 @@
 //! The rules of a machine's checkpoint store.
 
 mod error;
+mod marks;
 mod reader;
 mod scrubber;
 mod writer;
@@ -14,6 +15,7 @@ use stencil_protocol::PackId;
 use stencil_protocol::node::FromNode;
 
 pub use self::error::StoreError;
+pub use self::marks::mark_folder;
 pub use self::reader::PackReader;
 pub(crate) use self::reader::read_header;
 pub use self::scrubber::Scrubber;

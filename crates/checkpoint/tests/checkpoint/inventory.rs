@@ -338,7 +338,25 @@ fn a_drained_machine_stays_needed_while_too_few_others_are_up() {
     world.disconnect(1);
     world.settle(60_000);
     assert!(world.inventory.relies_on(&machine(0), |_| Owner::Live(&world.manifest)));
-    assert!(!world.inventory.can_evacuate());
+    assert!(!world.inventory.can_evacuate(&machine(0), |_| Owner::Live(&world.manifest)));
+}
+
+#[test]
+fn only_a_job_that_never_had_three_machines_is_content_with_one_copy_after_a_drain() {
+    for has_had_three in [true, false] {
+        let mut world = World::new(3);
+        let page = world.manifest.page(0);
+        (0..3).for_each(|number| world.store(number, page));
+        if has_had_three {
+            world.save(&[0]);
+        }
+        world.disconnect(2);
+        world.inventory.set_drained(&machine(0), true);
+        world.settle(60_000);
+        let owner = |_| Owner::Live(&world.manifest);
+        assert_eq!(world.inventory.relies_on(&machine(0), owner), has_had_three);
+        assert_eq!(world.inventory.can_evacuate(&machine(0), owner), !has_had_three);
+    }
 }
 
 #[test]

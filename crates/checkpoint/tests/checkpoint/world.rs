@@ -46,6 +46,7 @@ impl World {
             store: address(number),
             pid: 0,
             data_dir: String::new(),
+            marks: Default::default(),
             workers: Vec::new(),
             packs: self.disks[usize::from(number)].iter().map(|&pack| (pack, 10)).collect(),
             drivers: Vec::new(),

@@ -1,9 +1,10 @@
 //! Holders and copies that go while a checkpoint waits to be acknowledged.
 
+use stencil_checkpoint::{Disk, MemoryDisk, mark_folder};
 use stencil_model::Iteration;
-use stencil_protocol::PackId;
 use stencil_protocol::client::Request;
 use stencil_protocol::node::FromNode;
+use stencil_protocol::{Incarnation, PackId};
 
 use super::*;
 
@@ -158,4 +159,25 @@ fn pages_take_turns_to_be_read_again_and_a_bad_one_is_found() {
     world.machines[0].corrupt.extend(pages.iter().step_by(50));
     assert!((0..15).all(|_| saves(&mut world, &mut driver)));
     assert!(world.machines[0].corrupt.is_empty());
+}
+
+#[test]
+fn nodes_that_share_a_folder_count_as_one_machine_until_each_has_its_own() {
+    let (mut world, folder) = (World::new(0), MemoryDisk::default());
+    let start = |world: &mut World, index: usize, folder: &MemoryDisk| {
+        let (name, run) = (fixtures::machine_name(index as u32), Incarnation(world.fresh()));
+        world.machines[index].marks = mark_folder(folder, &name, run).unwrap();
+        world.machines[index].conn.take().into_iter().for_each(|it| world.controller.on_closed(it));
+    };
+    (0..3).for_each(|_| world.add_machine());
+    [2, 0, 1, 2].into_iter().for_each(|index| start(&mut world, index, &folder));
+    world.run(500);
+    assert_eq!(world.controller.served_nodes(), 1);
+
+    // Copies of the folder are other folders, once its node has been started again.
+    folder.sync_folder().unwrap();
+    let copies = [(); 3].map(|()| folder.durable_copy());
+    (0..3).for_each(|index| start(&mut world, index, &copies[index]));
+    world.run(500);
+    assert_eq!(world.controller.served_nodes(), 3);
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use stencil_model::Place;
 use stencil_protocol::node::{
-    FromNode, StoreOrder, StoreRequestId, StoreRequestTarget, ToNode, WorkerEnd,
+    FolderMarks, FromNode, StoreOrder, StoreRequestId, StoreRequestTarget, ToNode, WorkerEnd,
 };
 use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{CheckpointId, ConfirmationId, JobId, PackId};
@@ -21,6 +21,7 @@ pub struct Machine {
     /// While this is set, packs wait in it, and are neither stored nor refused.
     pub unsynced: Option<Vec<PackId>>,
     pub conn: Option<ConnId>,
+    pub marks: FolderMarks,
     pub worker: Worker,
     pub packs: BTreeSet<PackId>,
     /// Those of its packs that have gone bad, which it finds only by reading them.
@@ -63,6 +64,7 @@ impl Machine {
             is_full: false,
             unsynced,
             conn,
+            marks: FolderMarks::default(),
             worker,
             packs,
             corrupt: BTreeSet::new(),
@@ -100,6 +102,7 @@ impl World {
             let mut hello =
                 fixtures::node(index as u32, vec![fixtures::process(&machine.worker.logic.info)]);
             hello.packs = machine.packs.iter().map(|&pack| (pack, 1)).collect();
+            hello.marks = machine.marks.clone();
             hello.drivers = machine.drivers.iter().copied().collect();
             self.controller
                 .on_node(*machine.conn.insert(node_conn), FromNode::Hello(Box::new(hello)));

@@ -21,6 +21,7 @@ impl Rig {
                 store: "127.0.0.1:1".parse().unwrap(),
                 pid: 1,
                 data_dir: String::new(),
+                marks: Default::default(),
                 workers: Vec::new(),
                 packs: Vec::new(),
                 drivers: Vec::new(),

@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use stencil_checkpoint::{StoreError, StoreServer};
+use stencil_checkpoint::{Folder, StoreError, StoreServer, mark_folder};
 use stencil_protocol::node::Hello;
 use stencil_protocol::{Incarnation, JobId};
 use tokio::sync::mpsc;
@@ -82,12 +82,16 @@ struct Server {
 pub async fn serve(config: Config) -> Result<(), ServeError> {
     let folder = config.data_dir.join("checkpoints");
     let store = StoreServer::start(&folder, config.store_listen(), &config.access).await?;
+    let incarnation = Incarnation(rand::random());
+    let marks = mark_folder(&Folder::new(&folder), &config.machine, incarnation)
+        .map_err(|why| StoreError::Folder(folder, Box::new(why.into())))?;
     let hello = Hello {
         machine: config.machine.clone(),
-        incarnation: Incarnation(rand::random()),
+        incarnation,
         store: SocketAddr::new(config.advertise, store.local_addr().port()),
         pid: std::process::id(),
         data_dir: config.data_dir.display().to_string(),
+        marks,
         workers: Vec::new(),
         packs: Vec::new(),
         drivers: Vec::new(),

@@ -41,6 +41,7 @@ impl World {
             store: address,
             pid: pid.0,
             data_dir: String::new(),
+            marks: Default::default(),
             workers: Vec::new(),
             packs: Vec::new(),
             drivers: Vec::new(),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use stencil_protocol::client::Resources;
-use stencil_protocol::node::{FromNode, Hello, ToNode, WorkerProcess};
+use stencil_protocol::node::{FolderMarks, FromNode, Hello, ToNode, WorkerProcess};
 use stencil_protocol::worker::{self, ToWorker, WorkerInfo};
 use stencil_protocol::{Incarnation, JobId, MachineName, Timeouts, WorkerName};
 
@@ -39,6 +39,7 @@ pub struct Node {
     pub store: SocketAddr,
     pub pid: u32,
     pub data_dir: String,
+    pub marks: FolderMarks,
     pub workers: Vec<WorkerProcess>,
     /// The jobs whose drivers it runs, or was told to.
     pub drivers: BTreeSet<JobId>,
@@ -69,11 +70,13 @@ impl Registry {
     }
 
     pub fn add_node(&mut self, conn: ConnId, hello: Hello, now_ms: u64) {
-        let Hello { machine, incarnation, store, pid, data_dir, workers, drivers, .. } = hello;
+        let Hello { machine, incarnation, store, pid, data_dir, marks, workers, drivers, .. } =
+            hello;
         let (drivers, heard_ms) = (drivers.into_iter().collect(), now_ms);
         self.machines.insert(conn, machine.clone());
         let conn = Some(conn);
-        let node = Node { conn, incarnation, store, pid, data_dir, workers, drivers, heard_ms };
+        let node =
+            Node { conn, incarnation, store, pid, data_dir, marks, workers, drivers, heard_ms };
         self.nodes.insert(machine, node);
         self.changed_ms = now_ms;
     }

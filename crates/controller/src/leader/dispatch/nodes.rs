@@ -6,6 +6,7 @@ use stencil_protocol::node::{self, FromNode, Printer, ToNode};
 use stencil_protocol::{JobId, MachineName, WorkerName};
 
 use crate::leader::Leader;
+use crate::leader::cluster::registry::Node;
 use crate::state::{JobOp, Op};
 use crate::{ConnId, State};
 
@@ -90,6 +91,18 @@ impl Leader {
         let (machine, now) = (hello.machine.clone(), self.now.ms);
         if self.registry.machine_on(conn).is_some() {
             return self.hang_up(state, conn);
+        }
+        let shares = |&(name, other): &(&MachineName, &Node)| {
+            *name != machine && other.marks.overlap(&hello.marks)
+        };
+        if let Some((other, _)) = self.registry.connected_nodes().find(shares) {
+            let why = format!(
+                "the node of `{other}` has the same folder, {}, so their copies would be one; give \
+                 each node a --data folder of its own, and not a copy of one that is in use",
+                hello.data_dir
+            );
+            self.out.tell_node(conn, ToNode::Rejected(why));
+            return self.out.close(conn);
         }
         if let Some(other) = self.registry.node(&machine)
             && let Some(earlier) = other.conn

@@ -111,7 +111,7 @@ impl Leader {
             DrainState::Working
         } else if !is_needed {
             DrainState::Safe
-        } else if self.inventory.can_evacuate() {
+        } else if self.inventory.can_evacuate(machine, |id| state.owner(id)) {
             DrainState::Copying
         } else {
             DrainState::NoRoom
