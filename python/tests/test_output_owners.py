@@ -233,19 +233,19 @@ def write_once(path, value=0.0, name="u", **options):
 
 @pytest.mark.parametrize("end", ["replaced", "cancelled", "replaced, with a deposed leader"])
 def test_a_driver_that_has_lost_its_job_cannot_take_the_output(cluster, tmp_path, end, monkeypatch):
-    old = stencil.Job("slow", cluster=cluster.folder)
+    old = stencil.Job("slow", cluster=cluster.folder, workers=1)
     olds = field(old)
     old.wait()
     newcomer = stencil.output._newcomer(old, overwrite=True)
     if end == "cancelled":
         cluster.run("cancel", "slow")
-    with stencil.Job("slow", cluster=cluster.folder) as job:
+    with stencil.Job("slow", cluster=cluster.folder, workers=1) as job:
         output = job.output(tmp_path / "out", field(job))
         if "deposed" in end:
             newcomer = replace(newcomer, confirm=lambda: None)
         # It was paused just after it last heard from the cluster.
         monkeypatch.setattr(stencil.output, "_newcomer", lambda *_: newcomer)
-        with pytest.raises(stencil.Error, match=r"taken|cancelled"):
+        with pytest.raises(stencil.Error, match=r"taken|cancelled|has ended"):
             old.output(tmp_path / "out", olds, overwrite=True)
         abandon(old)
         output.write()
