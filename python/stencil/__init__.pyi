@@ -30,6 +30,8 @@ from stencil.task import TASK as TASK
 from stencil.task import List as List
 from stencil.task import Outbox as Outbox
 from stencil.task import Task as Task
+from stencil.task import subtotal as subtotal
+from stencil.task import terms as terms
 from stencil.topologies import Graph as Graph
 from stencil.topologies import Grid as Grid
 from stencil.topologies import Subset as Subset

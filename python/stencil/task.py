@@ -1,6 +1,7 @@
-"""What a Python kernel is given, besides arrays and numbers."""
+"""What a Python kernel is given and may return, besides arrays and numbers."""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -17,7 +18,7 @@ Neighbour: TypeAlias = int | tuple[int, ...]
 class Task:
     """Where and when a kernel runs. Launch with `stencil.TASK` to get one."""
 
-    __slots__ = ("_sea", "_spans", "iteration", "partition")
+    __slots__ = ("_has_shown_sea", "_sea", "_spans", "iteration", "partition")
 
     def __init__(
         self, partition: int, iteration: int, spans: Sequence[tuple[int, int]], sea: Array | None
@@ -26,7 +27,7 @@ class Task:
         """The partition's id."""
         self.iteration = iteration
         """How many iterations have ended."""
-        self._spans, self._sea = spans, sea
+        self._spans, self._sea, self._has_shown_sea = spans, sea, False
 
     @property
     def index(self) -> tuple[slice, ...]:
@@ -38,9 +39,45 @@ class Task:
     @property
     def sea(self) -> Array:
         """Whether each cell of the tile is sea, according to the grid's mask."""
+        self._has_shown_sea = True
         if self._sea is None:
             return np.broadcast_to(True, [span.stop - span.start for span in self.index])
         return self._sea
+
+
+@dataclass(frozen=True)
+class Terms:
+    """The terms of a reduction, and what they are. `terms` and `subtotal` make these."""
+
+    items: Any
+    axes: tuple[int, ...]
+    """Those that are the grid's, counted from the end. A subtotal has none."""
+
+
+def terms(array: ArrayLike, axes: int | Sequence[int]) -> Terms:
+    """Says which `axes` of a kernel's result are the grid's, as in `terms(u[0], axes=(0, 1))`.
+
+    The array has a term for each of the tile's cells or faces along those, which are in the grid's
+    order. Stencil leaves out land, and counts a shared face once. An array that is laid out like
+    the cells, or like a field of the launch, needs no such label.
+    """
+    given, rank = np.atleast_1d(axes), np.ndim(array)
+    if (
+        given.dtype.kind not in "iu"
+        or not given.size
+        or (given < -rank).any()
+        or given.max() >= rank
+    ):
+        raise BadInput(f"terms of shape {np.shape(array)} do not have the axes {axes}")
+    return Terms(array, tuple(axis % rank - rank for axis in given.tolist()))
+
+
+def subtotal(array: ArrayLike) -> Terms:
+    """Says that every item of a kernel's result counts, even if it has the shape of the tile.
+
+    The kernel must itself leave out land, and the faces that its tile shares with later ones.
+    """
+    return Terms(array, ())
 
 
 def generator(key: Sequence[int], counter: Sequence[int]) -> np.random.Generator:

@@ -313,6 +313,17 @@ def test_land_in_a_minimum_over_levels_in_any_order(breach, dims):
     assert "includes land" in breach(script, run="isolated")
 
 
+@pytest.mark.parametrize(("levels", "weights"), [("1", "np.ones(3)"), ("len(SEA) // 2", "1")])
+def test_land_in_a_minimum_beside_an_array_or_on_a_cubic_tile(breach, levels, weights):
+    script = f"""
+        with stencil.Job() as job:
+            grid = job.grid(SEA.shape, (2, 2), mask=SEA, dims=("y", "x"))
+            t = grid.field("t", np.stack([5.0 * SEA] * ({levels})), dims=("z", "y", "x"))
+            job.launch(lambda t, task, w: t.min() * np.max(w), t, TASK, {weights}, reduce="min")
+    """
+    assert "includes land" in breach(script, run="isolated")
+
+
 def test_subtotals_that_leave_land_out_may_round_differently_on_other_tiles(check):
     script = """
         def totals(u, sea, task):

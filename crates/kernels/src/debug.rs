@@ -94,7 +94,7 @@ fn watch(task: &mut Task<'_>, kernel: &dyn Kernel, how: &Debugging) -> Result<()
     }
     let outcome = kernel.run(task).and_then(|()| task.check_terms());
     if let Err(error) = &outcome
-        && !error.is_machine_unlike
+        && !(error.is_machine_unlike || error.is_ambiguous)
         && error.message != crate::python::JOB_LEFT
     {
         return Err(format!("{error}\n{}", save(task, &before, &file("failed"))).into());

@@ -16,6 +16,8 @@ pub struct View {
     pub margin: PerAxis,
     /// The global index of the first interior item.
     pub origin: PerAxis,
+    /// A bit for each axis that is a grid's.
+    pub split: u8,
 }
 
 impl View {
@@ -23,7 +25,7 @@ impl View {
     pub fn flat(dtype: Dtype, bytes: usize) -> Self {
         let [mut shape, margin, origin] = [PerAxis::default(); 3];
         shape[0] = bytes / dtype.bytes();
-        Self { dtype, axes: 1, shape, margin, origin }
+        Self { dtype, axes: 1, shape, margin, origin, split: 0 }
     }
 
     /// The view of `field`, which is stored in `bytes` bytes in the task's partition.
@@ -49,7 +51,9 @@ impl View {
             for (axis, span) in tiled.spans(&tile).enumerate() {
                 (view.origin[axis], view.shape[axis]) = (span.start, span.len());
             }
-            tiled.split().for_each(|axis| view.margin[axis] = tile.width);
+            for axis in tiled.split() {
+                (view.margin[axis], view.split) = (tile.width, view.split | 1 << axis);
+            }
         }
         Ok(view)
     }

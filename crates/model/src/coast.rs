@@ -1,4 +1,4 @@
-//! Which of a task's terms count in its reductions.
+//! Which of a task's terms count in its reductions, for each meaning that their shape may have.
 
 use std::ops::Range;
 
@@ -8,32 +8,38 @@ use crate::land::{Runs, all_zero, intersection};
 use crate::{Axis, Grid, KernelError, Task, Tile, Tiled};
 
 /// What a task's reductions must leave out, so that they do not depend on the tiling: land, and the
-/// faces that its tile shares with later ones. Terms are matched to cells by their shape.
+/// faces that its tile shares with later ones. [`Terms`](crate::Terms) are matched to it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coast {
-    /// The ways in which terms may be laid out: one for each cell, and then like each field.
-    layouts: Vec<Terms>,
+    /// Where terms may lie: in the cells, and then on each kind of face that the task's fields have.
+    points: Vec<Points>,
+    /// The usual ways to lay out terms: one for each cell, and then like each field.
+    layouts: Vec<Reading>,
     /// Whether the kernel can have left land out of a subtotal: there is none, or one of the task's
     /// fields is zero on all of it.
-    pub is_visible: bool,
+    pub(crate) is_visible: bool,
+    /// Whether it is a whole automatic tile, whose totals are compared with those of its parts.
+    pub(crate) is_tried_in_parts: bool,
 }
 
-/// One way to lay out the terms of a tile.
+/// The cells of a tile, or its faces of one kind. Runs are indices into the box that those make.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Terms {
+struct Points {
+    extent: Vec<usize>,
+    land: Runs,
+    /// How many of the first points on each axis no later tile counts.
+    own: Vec<usize>,
+}
+
+/// One way to take an array for the terms of a tile.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Reading {
     shape: Vec<usize>,
-    /// Which of those axes are the grid's.
+    /// Which of those is each of the grid's axes. Their lengths are those of some [`Points`].
     split: Vec<usize>,
-    /// The cells or faces that count, as indices into the box that those make.
-    counted: Runs,
 }
 
 impl Coast {
-    /// What is wrong with a subtotal unless the land [is visible](Self::is_visible).
-    pub const SUBTOTAL_ADVICE: &str = "it reduced its tile to a subtotal that includes land, so \
-        the answer would depend on the tiling; contribute an array with one term for each cell, \
-        from which Stencil leaves land out, or pass the mask as a field and apply it";
-
     /// The coast of `task`, unless all its terms count. The mask is that of its first field that
     /// has any land here, written fields first.
     pub fn of(task: &Task<'_>) -> Option<Self> {
@@ -53,80 +59,304 @@ impl Coast {
             Some((grid, task.tile(id)?, Runs::new()))
         })?;
         let extent = first.cells().extent;
-        let (shape, split) = (extent[..first.axes].to_vec(), (0..first.axes).collect());
-        let counted = sea(&land, shape.iter().map(|&len| (len, len)));
-        let mut coast =
-            Self { layouts: vec![Terms { shape, split, counted }], is_visible: land.is_empty() };
+        let shape = extent[..first.axes].to_vec();
+        let mut coast = Self {
+            points: vec![Points { extent: shape.clone(), land: land.clone(), own: shape.clone() }],
+            layouts: vec![Reading { shape, split: (0..first.axes).collect() }],
+            is_visible: land.is_empty(),
+            is_tried_in_parts: grid.auto && task.part.is_none(),
+        };
+        let mut corners = Tile { extent, is_staggered: [false; _], ..first };
         let ids = task.launch.reads.iter().chain(&task.launch.writes);
         for (&id, stored) in ids.zip(task.stored()) {
             let tile = task.tile(id).filter(|tile| tile.cells().extent == extent);
-            if let Some(((tiled, _), tile)) = task.schema.tiled(id).zip(tile) {
-                coast.add_layout(tiled, grid, &tile);
-                let is_zero =
-                    || tile.bytes_of(&land, 0).into_iter().all(|run| all_zero(&stored[run]));
-                coast.is_visible = coast.is_visible || (tile.extent == extent && is_zero());
+            let Some(((tiled, _), tile)) = task.schema.tiled(id).zip(tile) else { continue };
+            // What is computed from two staggered fields, such as vorticity, may lie on both.
+            for axis in (0..tile.axes).filter(|&axis| tile.is_staggered[axis]) {
+                (corners.is_staggered[axis], corners.extent[axis]) = (true, tile.extent[axis]);
             }
+            coast.add_points(tiled, grid, &tile);
+            coast.add_points(tiled, grid, &corners);
+            let shape = tiled.spans(&tile).map(|span| span.len()).collect();
+            let layout = Reading { shape, split: tiled.split().collect() };
+            if !coast.layouts.contains(&layout) {
+                coast.layouts.push(layout);
+            }
+            let is_zero = || tile.bytes_of(&land, 0).into_iter().all(|run| all_zero(&stored[run]));
+            coast.is_visible = coast.is_visible || (tile.extent == extent && is_zero());
         }
         Some(coast)
     }
 
-    fn add_layout(&mut self, tiled: &Tiled, grid: &Grid, tile: &Tile) {
-        let shape = Vec::from_iter(tiled.spans(tile).map(|span| span.len()));
-        let split = Vec::from_iter(tiled.split());
-        if self.layouts.iter().any(|terms| (&terms.shape, &terms.split) == (&shape, &split)) {
+    fn add_points(&mut self, tiled: &Tiled, grid: &Grid, tile: &Tile) {
+        let extent = tile.extent[..tile.axes].to_vec();
+        if self.points.iter().any(|points| points.extent == extent) {
             return;
         }
         // A shared face counts in the later tile. Only one on a wall has none.
-        let lengths = tiled.cells().enumerate().map(|(axis, total)| {
-            let (len, cells) = (tile.extent[axis], tile.cells().extent[axis]);
+        let own = tiled.cells().enumerate().map(|(axis, total)| {
+            let cells = tile.cells().extent[axis];
             let is_at_wall = (tile.origin[axis] + cells) as u64 == total && !grid.periodic[axis];
-            (len, if is_at_wall { len } else { cells })
+            if is_at_wall { extent[axis] } else { cells }
         });
-        let counted = sea(&tile.land(grid, &grid.land, 0), lengths);
-        self.layouts.push(Terms { shape, split, counted });
+        self.points.push(Points {
+            own: own.collect(),
+            land: tile.land(grid, &grid.land, 0),
+            extent,
+        });
     }
 
     /// The number of cells on each axis of the tile.
     pub fn extent(&self) -> &[usize] {
-        &self.layouts[0].shape
+        &self.points[0].extent
     }
 
-    /// The runs of terms that count, in a row-major array of `shape`; or `None` for a subtotal.
-    ///
-    /// The array may have the shape of one of the task's fields; or else differ from that on
-    /// unsplit axes, or be such a field's items in one row; or else have the grid's axes first.
-    pub fn counted(&self, shape: &[usize]) -> Result<Option<Vec<Range<usize>>>, KernelError> {
-        let is_exact = self.layouts.iter().any(|terms| terms.shape == shape);
-        let mut fitting = self.layouts.iter().filter_map(|terms| match *shape {
-            _ if is_exact && terms.shape != shape => None,
-            [count] if count == terms.shape.iter().product() => terms.counted_in(&terms.shape),
-            _ if shape.len() == terms.shape.len() => terms.counted_in(shape),
-            _ => None,
-        });
-        let Some(first) = fitting.next() else { return Ok(self.layouts[0].counted_in(shape)) };
-        match fitting.all(|other| other == first) {
-            true => Ok(Some(first)),
-            false => Err(format!(
-                "its terms of shape {shape:?} could be laid out like either of two fields, so it is \
-                 not known which of them to leave out; keep their axes (in C, with \
-                 stencil_shape_terms), or reduce each field in a launch of its own"
-            )
-            .into()),
+    /// The cells that are sea, as runs of row-major indices.
+    pub fn sea(&self) -> Vec<Range<usize>> {
+        self.counted(&self.layouts[0], false)
+    }
+
+    /// Whether a Python kernel's array of `shape` is a subtotal, unless it says otherwise.
+    pub fn is_subtotal(&self, shape: &[usize]) -> bool {
+        matches!(self.usual(shape, false), Ok(None))
+    }
+
+    pub(crate) fn has_land(&self) -> bool {
+        !self.points[0].land.is_empty()
+    }
+
+    /// The runs of terms that count, in a row-major array.
+    pub(crate) fn counted(&self, reading: &Reading, keeps_shared_faces: bool) -> Runs {
+        let points = self.points_of(reading).expect("a reading is made only if it fits");
+        let own = if keeps_shared_faces { &points.extent } else { &points.own };
+        let counted = sea(&points.land, points.extent.iter().copied().zip(own.iter().copied()));
+        let Reading { shape, split } = reading;
+        if !split.is_sorted() {
+            return reading.transposed_items(&counted);
         }
-    }
-}
-
-impl Terms {
-    /// The items that count in an array of `shape`, if that has the grid's axes where this does.
-    fn counted_in(&self, shape: &[usize]) -> Option<Vec<Range<usize>>> {
-        let (mut array, mut next) = (Tile { axes: self.split.len(), ..Tile::default() }, 0);
-        for (axis, &at) in self.split.iter().enumerate() {
-            array.extent[axis] = *shape.get(at).filter(|&&len| len == self.shape[at])?;
+        let (mut array, mut next) = (Tile { axes: split.len(), ..Tile::default() }, 0);
+        for (axis, &at) in split.iter().enumerate() {
+            array.extent[axis] = shape[at];
             (array.repeats[axis], next) = (shape[next..at].iter().product(), at + 1);
         }
         array.cell_bytes = shape[next..].iter().product();
-        Some(array.bytes_of(&self.counted, 0))
+        array.bytes_of(&counted, 0)
     }
+
+    fn points_of(&self, reading: &Reading) -> Option<&Points> {
+        let lengths = || reading.split.iter().map(|&at| reading.shape.get(at));
+        self.points.iter().find(|points| lengths().eq(points.extent.iter().map(Some)))
+    }
+
+    /// The reading of an array whose kernel says that the grid's axes are `split`.
+    pub(crate) fn labelled(
+        &self,
+        shape: &[usize],
+        split: &[usize],
+    ) -> Result<Reading, KernelError> {
+        let reading = Reading { shape: shape.to_vec(), split: split.to_vec() };
+        let are_distinct = (0..split.len()).all(|n| !split[..n].contains(&split[n]));
+        match are_distinct && self.points_of(&reading).is_some() {
+            true => Ok(reading),
+            false => Err(Self::misfit(shape, self.extent())),
+        }
+    }
+
+    /// The error of terms that do not have the grid's axes where their kernel says.
+    pub(crate) fn misfit(shape: &[usize], cells: &[usize]) -> KernelError {
+        format!(
+            "its terms of shape {shape:?} do not have its tile's {cells:?} cells on the axes that it \
+             named; name the place of each of the grid's axes, and leave out margins. Terms on faces \
+             need a field that is staggered like them in the launch"
+        )
+        .into()
+    }
+
+    /// What an array of `shape` is usually taken for; or `None` for a subtotal.
+    ///
+    /// The array may have the shape of one of the task's fields; or else differ from that on
+    /// unsplit axes, or be such a field's items in one row; or else have the grid's axes first.
+    /// A native kernel may also have joined only some of a field's axes.
+    pub(crate) fn usual(
+        &self,
+        shape: &[usize],
+        is_native: bool,
+    ) -> Result<Option<Reading>, KernelError> {
+        let is_exact = self.layouts.iter().any(|layout| layout.shape == shape);
+        let fitting = self.layouts.iter().filter_map(|layout| match *shape {
+            _ if is_exact && layout.shape != shape => None,
+            [count] if count == layout.shape.iter().product() => Some(layout.clone()),
+            _ if shape.len() == layout.shape.len() => layout.stretched_to(shape),
+            _ => None,
+        });
+        let found = self.only(fitting, shape)?.or_else(|| self.layouts[0].stretched_to(shape));
+        if found.is_some() || !is_native {
+            return Ok(found);
+        }
+        self.only(self.layouts.iter().filter(|layout| layout.regroups_to(shape)).cloned(), shape)
+    }
+
+    /// The first of `readings`, if they all count the same terms.
+    fn only(
+        &self,
+        mut readings: impl Iterator<Item = Reading>,
+        shape: &[usize],
+    ) -> Result<Option<Reading>, KernelError> {
+        let Some(first) = readings.next() else { return Ok(None) };
+        let agrees = |other: Reading| self.counted(&other, false) == self.counted(&first, false);
+        if readings.filter(|other| *other != first).all(agrees) {
+            return Ok(Some(first));
+        }
+        Err(KernelError::ambiguous(format!(
+            "its terms of shape {shape:?} could be laid out like either of two fields, so it is \
+             not known which of them to leave out; keep their axes (in C, with \
+             stencil_shape_terms) and say which are the grid's, with stencil.terms or \
+             stencil_grid_axes, or reduce each field in a launch of its own"
+        )))
+    }
+
+    /// The other ways in which an array of `shape` could hold a term for each cell or face.
+    /// The shape of the cells, or of a field, has no others.
+    pub(crate) fn rivals(
+        &self,
+        shape: &[usize],
+        usual: Option<&Reading>,
+        is_native: bool,
+    ) -> Vec<Reading> {
+        let axes = self.extent().len();
+        let at = |split: Vec<usize>| Reading { shape: shape.to_vec(), split };
+        let slices = || self.layouts.iter().flat_map(Reading::slices);
+        let like_fields =
+            || slices().filter(|it| it.shape.len() == shape.len()).map(|slice| at(slice.split));
+        let starts = shape.len().checked_sub(axes).into_iter().flat_map(|last| [0, last]);
+        let at_ends = starts.map(|start| at((start..start + axes).collect()));
+        let fits = |reading: &Reading| self.points_of(reading).is_some();
+        let mut found = Vec::new();
+        match usual {
+            Some(usual) if self.layouts.contains(usual) => {}
+            Some(usual) => {
+                found.extend(like_fields());
+                if !self.layouts.iter().any(|layout| layout.could_give(usual)) {
+                    found.extend(at_ends);
+                }
+            }
+            None => {
+                found.extend(like_fields().chain(at_ends).filter(fits));
+                if found.is_empty() {
+                    for split in subsets(shape.len()).filter(|it| it.len() == axes) {
+                        found.extend([split.iter().rev().copied().collect(), split].map(at));
+                    }
+                }
+                let faces = self.points.iter().map(|points| Reading {
+                    shape: points.extent.clone(),
+                    split: (0..axes).collect(),
+                });
+                let has_count = |it: &Reading| count(&it.shape) == count(shape);
+                let could_be = |it: &Reading| it.regroups_to(shape) || is_native && has_count(it);
+                found.extend(slices().chain(faces).filter(could_be));
+            }
+        }
+        found.retain(|reading| Some(reading) != usual && fits(reading));
+        found.sort_unstable();
+        found.dedup();
+        found
+    }
+
+    fn sea_count(&self) -> usize {
+        count(self.extent()) - self.points[0].land.iter().map(Range::len).sum::<usize>()
+    }
+
+    /// Whether an axis of `shape` could run over the cells at sea, on a tile that has land.
+    pub(crate) fn has_axis_of_sea(&self, shape: &[usize]) -> bool {
+        self.has_land() && shape.contains(&self.sea_count())
+    }
+
+    /// Whether an array of `shape` could hold a field's levels in the cells at sea, or the
+    /// interfaces between or around those levels.
+    pub(crate) fn could_be_selected(&self, shape: &[usize]) -> bool {
+        let cells = [self.sea_count()];
+        self.has_land()
+            && self.layouts.iter().any(|layout| {
+                let levels = Vec::from_iter(layout.unsplit().map(|at| layout.shape[at]));
+                let (first, last) =
+                    ([&cells, &levels[..]].concat(), [&levels[..], &cells].concat());
+                let is_like = |other: &[usize], at: usize| {
+                    let is_near = |(a, b): (&usize, &usize)| a.abs_diff(*b) <= 1;
+                    shape.len() == other.len()
+                        && shape[at] == cells[0]
+                        && shape.iter().zip(other).all(is_near)
+                };
+                !levels.is_empty()
+                    && (is_like(&first, 0)
+                        || is_like(&last, levels.len())
+                        || shape == [count(&first)])
+            })
+    }
+
+    /// Whether an array of `shape` could be a field that was reduced along one of the grid's axes.
+    pub(crate) fn could_be_partial(&self, shape: &[usize]) -> bool {
+        self.layouts.iter().any(|layout| {
+            layout.split.iter().any(|&gone| {
+                let mut rest = layout.shape.iter().enumerate().filter(|&(at, _)| at != gone);
+                shape.iter().all(|len| rest.any(|(_, other)| other == len))
+            })
+        })
+    }
+}
+
+impl Reading {
+    fn unsplit(&self) -> impl Iterator<Item = usize> {
+        (0..self.shape.len()).filter(|at| !self.split.contains(at))
+    }
+
+    /// The items that lie on `points`, if the grid's axes are out of order.
+    fn transposed_items(&self, points: &[Range<usize>]) -> Runs {
+        let is_counted = |item: &usize| {
+            let index = |at: usize| item / count(&self.shape[at + 1..]) % self.shape[at];
+            let point = self.split.iter().fold(0, |point, &at| point * self.shape[at] + index(at));
+            let next = points.partition_point(|run| run.end <= point);
+            points.get(next).is_some_and(|run| run.contains(&point))
+        };
+        (0..count(&self.shape)).filter(is_counted).map(|item| item..item + 1).collect()
+    }
+
+    /// The same for an array of `shape`, if that has the grid's axes where this does.
+    fn stretched_to(&self, shape: &[usize]) -> Option<Self> {
+        let fits = self.split.iter().all(|&at| shape.get(at) == Some(&self.shape[at]));
+        fits.then(|| Self { shape: shape.to_vec(), split: self.split.clone() })
+    }
+
+    /// Whether `other` could be some of its levels, or the interfaces around those.
+    fn could_give(&self, other: &Self) -> bool {
+        (self.shape.len(), &self.split) == (other.shape.len(), &other.split)
+            && self.unsplit().all(|at| other.shape[at] <= self.shape[at] + 1)
+    }
+
+    /// Whether joining some of its axes gives `shape`.
+    fn regroups_to(&self, shape: &[usize]) -> bool {
+        let is_cut_at = |items| (0..=self.shape.len()).any(|n| count(&self.shape[..n]) == items);
+        count(shape) == count(&self.shape)
+            && (0..shape.len()).all(|n| is_cut_at(count(&shape[..n])))
+    }
+
+    /// What is left of it without any of its unsplit axes, in each way.
+    fn slices(&self) -> impl Iterator<Item = Self> {
+        let choices = subsets(self.shape.len());
+        choices.filter(|kept| self.split.iter().all(|at| kept.contains(at))).map(|kept| Self {
+            shape: kept.iter().map(|&at| self.shape[at]).collect(),
+            split: (0..kept.len()).filter(|&at| self.split.contains(&kept[at])).collect(),
+        })
+    }
+}
+
+fn count(shape: &[usize]) -> usize {
+    shape.iter().product()
+}
+
+/// Each choice of some of an array's `axes`. Any beyond the sixteenth are never chosen.
+fn subsets(axes: usize) -> impl Iterator<Item = Vec<usize>> {
+    let axes = axes.min(16);
+    (0..1 << axes).map(move |bits: usize| (0..axes).filter(|at| bits >> at & 1 == 1).collect())
 }
 
 /// What is not `land` in a box. Each axis has a length, and a count of its first items to consider.

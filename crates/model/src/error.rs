@@ -132,6 +132,8 @@ pub struct KernelError {
     pub message: String,
     /// Whether the kernel is sound, but this machine would give other bits than the driver's.
     pub is_machine_unlike: bool,
+    /// Whether its terms have a shape with several meanings, which on other cells it may not have.
+    pub is_ambiguous: bool,
 }
 
 impl KernelError {
@@ -141,7 +143,12 @@ impl KernelError {
 
     /// The kernel must run elsewhere, because this machine differs from the driver's in `what`.
     pub fn unlike_machine(what: String) -> Self {
-        Self { message: what, is_machine_unlike: true }
+        Self { is_machine_unlike: true, ..what.into() }
+    }
+
+    /// The kernel must say what its terms are.
+    pub fn ambiguous(why: String) -> Self {
+        Self { is_ambiguous: true, ..why.into() }
     }
 
     /// The failure of a job in which this error happened at `place`.
@@ -166,7 +173,7 @@ impl KernelError {
 
 impl From<String> for KernelError {
     fn from(message: String) -> Self {
-        Self { message, is_machine_unlike: false }
+        Self { message, is_machine_unlike: false, is_ambiguous: false }
     }
 }
 

@@ -72,6 +72,14 @@ impl ExactSum {
         if negative { -magnitude } else { magnitude }
     }
 
+    /// Whether the two are the same number.
+    pub(crate) fn equals(&self, other: &Self) -> bool {
+        let (mut first, mut second) = (self.digits, other.digits);
+        carry(&mut first);
+        carry(&mut second);
+        first == second
+    }
+
     fn widen(&mut self, low: usize, high: usize, terms: u32) {
         self.low = self.low.min(low);
         self.high = self.high.max(high);

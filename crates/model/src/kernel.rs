@@ -54,6 +54,12 @@ impl Task<'_> {
         }
     }
 
+    /// The cells of its first tiled field, written ones first.
+    pub fn cells(&self) -> Option<Rectangle> {
+        let mut fields = self.launch.writes.iter().chain(&self.launch.reads);
+        fields.find_map(|&field| self.tile(field)).map(|tile| tile.cells())
+    }
+
     /// Where the task's cells and their margins lie, among the `len` stored bytes of `field`.
     pub fn window(&self, field: FieldId, len: usize) -> Range<usize> {
         self.band(field).map_or(0..len, |(tile, band)| tile.band_bytes(band))

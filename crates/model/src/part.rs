@@ -131,7 +131,7 @@ impl RectangleChecks {
         self.count(launch.kernel);
         let first_field = launch.writes.iter().chain(&launch.reads).next();
         match first_field.filter(|_| is_due).and_then(|&field| task.tile(field)) {
-            Some(tile) => run_twice(task, kernel, &tile.parts()),
+            Some(tile) => run_twice(task, kernel, &tile),
             None => task.run(kernel),
         }
     }
@@ -194,8 +194,9 @@ impl Results {
         let aliased = Task { partition, writes: &mut [], reductions: &mut [], ..*whole };
         for cells in parts {
             part.copy_from(whole, cells.clone());
-            part.run(&aliased, kernel).map_err(|error| {
-                depends_on_tiles(&format!("it fails on a part of its tile ({error})"))
+            part.run(&aliased, kernel).map_err(|error| match error.is_ambiguous {
+                true => error,
+                false => depends_on_tiles(&format!("it fails on a part of its tile ({error})")),
             })?;
             if part.has_written_filler(whole) {
                 return Err(depends_on_tiles(
@@ -246,15 +247,17 @@ fn is_all_land(whole: &Task<'_>, cells: &Rectangle) -> bool {
     })
 }
 
-fn run_twice(
-    task: &mut Task<'_>,
-    kernel: &dyn Kernel,
-    parts: &[Rectangle],
-) -> Result<(), KernelError> {
-    let in_parts = Results::of_parts(task, kernel, parts);
+fn run_twice(task: &mut Task<'_>, kernel: &dyn Kernel, tile: &Tile) -> Result<(), KernelError> {
+    // A small part often has as many cells as there are bins or levels, which says nothing of the
+    // kernel. The tile is then cut in other ways.
+    let trial = std::iter::once(tile.parts())
+        .chain(tile.halves())
+        .map(|parts| (Results::of_parts(task, kernel, &parts), parts))
+        .find(|(results, _)| !results.as_ref().is_err_and(|error| error.is_ambiguous));
     // A kernel that also fails on the whole tile is reported plainly.
     task.run(kernel)?;
-    let (in_parts, whole) = (in_parts?, Results::of_whole(task, parts));
+    let Some((in_parts, parts)) = trial else { return Ok(()) };
+    let (in_parts, whole) = (in_parts?, Results::of_whole(task, &parts));
     for ((&field, a), b) in task.launch.writes.iter().zip(&whole.hashes).zip(&in_parts.hashes) {
         if a.digest() != b.digest() {
             let name = &task.schema.field(field).name;
@@ -272,7 +275,10 @@ fn run_twice(
                 .into());
         }
         if a.finish() != b.finish() {
-            return Err(depends_on_tiles("it reduced to another value when done in parts"));
+            return Err(depends_on_tiles(
+                "it reduced to another value when done in parts, which may also mean that its terms \
+                 need a label, such as stencil.terms or stencil.subtotal",
+            ));
         }
         if a.finish().map(Scalar::f64) != at_sea.finish().map(Scalar::f64) {
             return Err(

@@ -121,6 +121,21 @@ impl Accumulator {
         }
     }
 
+    pub(crate) fn is_sum(&self) -> bool {
+        self.reduce == Reduce::Sum
+    }
+
+    /// The same kind of reduction, with no terms.
+    pub(crate) fn emptied(&self) -> Self {
+        Self::new(self.reduce)
+    }
+
+    /// Whether the two hold the same total, before any rounding.
+    pub(crate) fn agrees_with(&self, other: &Self) -> bool {
+        (self.integers, self.extreme) == (other.integers, other.extreme)
+            && self.floats.equals(&other.floats)
+    }
+
     /// How many terms of the sum a kernel may have rounded. If that number depends on how cells
     /// are divided among tasks, the terms are subtotals.
     pub(crate) fn rounded_terms(&self) -> u64 {

@@ -171,6 +171,19 @@ impl Tile {
         parts
     }
 
+    /// A few ways to cut the interior in two, near the middle of each axis.
+    pub(crate) fn halves(&self) -> impl Iterator<Item = Vec<Rectangle>> {
+        (0..self.axes).flat_map(move |axis| {
+            (1..=self.cells().extent[axis] / 2).rev().take(3).map(move |cut| {
+                let mut parts = vec![self.cells(); 2];
+                parts[0].extent[axis] = cut;
+                parts[1].origin[axis] += cut;
+                parts[1].extent[axis] -= cut;
+                parts
+            })
+        })
+    }
+
     /// The region that holds `cells`, with their faces, and `margin` more cells on every side.
     pub(crate) fn around(&self, cells: &Rectangle, margin: usize) -> Region {
         std::array::from_fn(|axis| {

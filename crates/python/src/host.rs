@@ -11,9 +11,11 @@ use pyo3::{IntoPyObjectExt, intern};
 use stencil_kernels::python::{
     Array, CLOSING_TIME_MAX, Given, Mailbox, Neighbour, Output, Reply, Request,
 };
-use stencil_model::{Accumulator, Coast, CodeHash, Dtype, Reduce};
+use stencil_model::{
+    Accumulator, Coast, CodeHash, Contributor, Dtype, KernelError, Label, Rectangle, Reduce, Terms,
+};
 
-use crate::convert::{BadInput, number};
+use crate::convert::number;
 
 type Object<'py> = Bound<'py, PyAny>;
 
@@ -29,7 +31,23 @@ pub struct Host {
     bins: Vec<Option<usize>>,
     /// The land in the current task's tile.
     coast: Option<Coast>,
+    cells: Option<Rectangle>,
 }
+
+/// What a kernel has returned for one reduction.
+#[derive(FromPyObject)]
+struct Returned<'py>(
+    /// A float, or a flat array that holds 64-bit numbers, or bytes that stand for booleans.
+    Object<'py>,
+    /// The shape of that array.
+    Vec<usize>,
+    /// Which of those axes are the grid's, if the kernel has said. A subtotal has none.
+    Option<Vec<usize>>,
+    /// The bin of each term.
+    Option<PyBuffer<i64>>,
+    /// Which terms a mask hides.
+    Option<PyBuffer<u8>>,
+);
 
 /// What makes a kernel's arguments.
 struct Views {
@@ -53,8 +71,8 @@ impl Host {
             memory,
             classes: py.import("stencil.task")?.unbind(),
         };
-        let (reductions, bins, coast) = Default::default();
-        Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions, bins, coast })
+        let (reductions, bins, coast, cells) = Default::default();
+        Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions, bins, coast, cells })
     }
 
     /// Makes this process end when its worker does, or says so. If it is idle, it calls `close` first.
@@ -91,7 +109,7 @@ impl Host {
         self.bins = std::mem::take(&mut request.bins);
         let arguments = request.arguments.iter().map(|given| self.views.of(py, given, &request));
         let arguments = PyTuple::new(py, arguments.collect::<PyResult<Vec<_>>>()?)?;
-        self.coast = request.coast.take();
+        (self.coast, self.cells) = (request.coast.take(), request.cells.take());
         let is_sized =
             |&i: &usize| matches!(request.arguments[i], Given::List(_) | Given::Outbox(..));
         let sized: Vec<usize> = (0..request.arguments.len()).filter(is_sized).collect();
@@ -100,20 +118,29 @@ impl Host {
         (hash, place, arguments, &self.bins, sized).into_bound_py_any(py)
     }
 
-    /// Replies with the terms of each result and their bins, and with the outputs. Terms are a float
-    /// or a flat array, which holds 64-bit numbers, or bytes that stand for booleans.
+    /// Replies with the results and the outputs. `has_used_sea` is `None` if the kernel has no task.
     fn done(
         &mut self,
-        results: Vec<(Object<'_>, Option<PyBuffer<i64>>)>,
+        results: Vec<Returned<'_>>,
+        has_used_sea: Option<bool>,
         outputs: Vec<(usize, usize, Bound<'_, PyBytes>)>,
     ) -> PyResult<()> {
         let mut reductions: Vec<_> =
             self.reductions.iter().copied().map(Accumulator::new).collect();
         let mut unused = &mut reductions[..];
-        for ((terms, bins), count) in results.iter().zip(&self.bins) {
+        let contributor = Contributor::Python {
+            has_task: has_used_sea.is_some(),
+            has_used_sea: has_used_sea == Some(true),
+        };
+        for (result, count) in results.iter().zip(&self.bins) {
             let totals = unused.split_off_mut(..count.unwrap_or(1)).expect("each bin has a total");
-            let bins = bins.as_ref().map(|bins| bins.to_vec(terms.py())).transpose()?;
-            accumulate(totals, terms, bins.as_deref())?;
+            match result.add_to(totals, (self.coast.as_ref(), self.cells.as_ref()), contributor)? {
+                Ok(()) => {}
+                Err(why) if why.is_ambiguous => {
+                    return self.mailbox.post(&Reply::Ambiguous(&why.message)).map_err(broken);
+                }
+                Err(why) => return self.failed(&why.message),
+            }
         }
         if let Err(why) = reductions.iter().try_for_each(Accumulator::check) {
             return self.failed(&why.message);
@@ -130,12 +157,19 @@ impl Host {
 
     /// Whether each cell of the task's tile is sea, or `None` if all its terms count.
     fn sea<'py>(&self, py: Python<'py>) -> PyResult<Option<Object<'py>>> {
-        self.coast.as_ref().map_or(Ok(None), |it| self.views.counted(py, it, it.extent()))
+        self.coast.as_ref().map(|coast| self.views.sea(py, coast)).transpose()
     }
 
-    /// Whether each of the task's terms counts, if they have `shape`; or `None` for a subtotal.
-    fn counted<'py>(&self, py: Python<'py>, shape: Vec<usize>) -> PyResult<Option<Object<'py>>> {
-        self.coast.as_ref().map_or(Ok(None), |coast| self.views.counted(py, coast, &shape))
+    /// Whether terms of `shape` that have no label all count.
+    fn is_subtotal(&self, shape: Vec<usize>) -> bool {
+        self.coast.as_ref().is_none_or(|coast| coast.is_subtotal(&shape))
+    }
+
+    /// For each argument of the current task, a bit for each of its axes that is a grid's.
+    fn grid_axes(&mut self) -> PyResult<Vec<u32>> {
+        let request: Request<'_> = self.mailbox.read().map_err(broken)?;
+        let split = |given: &Given| if let Given::Array(array) = given { array.split } else { 0 };
+        Ok(request.arguments.iter().map(split).map(u32::from).collect())
     }
 
     /// What each of the current task's reductions is: `sum`, `min` or `max`. Each bin is one.
@@ -187,8 +221,7 @@ impl Views {
                 Ok(by_neighbour.into_any())
             }
             Given::Task(spans) => {
-                let sea =
-                    task.coast.as_ref().map_or(Ok(None), |it| self.counted(py, it, it.extent()))?;
+                let sea = task.coast.as_ref().map(|coast| self.sea(py, coast)).transpose()?;
                 let place = (task.partition.0, task.iteration.0, spans, sea);
                 classes.call_method1(intern!(py, "Task"), place)
             }
@@ -198,18 +231,11 @@ impl Views {
         }
     }
 
-    /// [`Coast::counted`], as an array of booleans.
-    fn counted<'py>(
-        &self,
-        py: Python<'py>,
-        coast: &Coast,
-        shape: &[usize],
-    ) -> PyResult<Option<Object<'py>>> {
-        let runs = coast.counted(shape).map_err(|why| BadInput::new_err(why.message))?;
-        let Some(runs) = runs else { return Ok(None) };
-        let mut counts = vec![0_u8; shape.iter().product()];
-        runs.into_iter().for_each(|run| counts[run].fill(1));
-        self.ndarray.bind(py).call1((shape, "?", PyBytes::new(py, &counts))).map(Some)
+    /// [`Coast::sea`], as an array of booleans.
+    fn sea<'py>(&self, py: Python<'py>, coast: &Coast) -> PyResult<Object<'py>> {
+        let mut is_sea = vec![0_u8; coast.extent().iter().product()];
+        coast.sea().into_iter().for_each(|run| is_sea[run].fill(1));
+        self.ndarray.bind(py).call1((coast.extent(), "?", PyBytes::new(py, &is_sea)))
     }
 
     fn array<'py>(&self, py: Python<'py>, array: &Array) -> PyResult<Object<'py>> {
@@ -228,36 +254,41 @@ fn key<'py>(py: Python<'py>, neighbour: &Neighbour) -> PyResult<Object<'py>> {
     }
 }
 
-fn accumulate(
-    totals: &mut [Accumulator],
-    terms: &Object<'_>,
-    bins: Option<&[i64]>,
-) -> PyResult<()> {
-    let py = terms.py();
-    if let Ok(term) = terms.cast::<PyFloat>() {
-        add_each(totals, &[term.value()], bins, Accumulator::add)
-    } else if let Ok(floats) = PyBuffer::<f64>::get(terms) {
-        add_each(totals, &floats.to_vec(py)?, bins, Accumulator::add)
-    } else if let Ok(signed) = PyBuffer::<i64>::get(terms) {
-        add_each(totals, &signed.to_vec(py)?, bins, Accumulator::add_integer)
-    } else if let Ok(booleans) = PyBuffer::<u8>::get(terms) {
-        add_each(totals, &booleans.to_vec(py)?, bins, |total, term| total.add_boolean(term != 0))
-    } else {
-        add_each(totals, &PyBuffer::<u64>::get(terms)?.to_vec(py)?, bins, Accumulator::add_integer)
+impl Returned<'_> {
+    /// The inner error is the kernel's.
+    fn add_to(
+        &self,
+        totals: &mut [Accumulator],
+        place: (Option<&Coast>, Option<&Rectangle>),
+        contributor: Contributor,
+    ) -> PyResult<Result<(), KernelError>> {
+        let (Self(terms, shape, axes, bins, hidden), py) = (self, self.0.py());
+        let label = axes.clone().map(|axes| match axes.is_empty() {
+            true => Label::Subtotal,
+            false => Label::GridAxes(axes),
+        });
+        let bins = bins.as_ref().map(|bins| bins.to_vec(py)).transpose()?;
+        let hidden = hidden.as_ref().map(|hidden| hidden.to_vec(py)).transpose()?;
+        let (label, bins, hidden) = (label.as_ref(), bins.as_deref(), hidden.as_deref());
+        // Each type of item makes another type of `Terms`, which a closure could not.
+        macro_rules! add {
+            ($items:expr, $add:expr) => {
+                Terms { items: &$items, shape, label, contributor, bins, first_bin: 0, hidden }
+                    .add_to(totals, place, $add)
+            };
+        }
+        Ok(if let Ok(term) = terms.cast::<PyFloat>() {
+            add!([term.value()], Accumulator::add)
+        } else if let Ok(floats) = PyBuffer::<f64>::get(terms) {
+            add!(floats.to_vec(py)?, Accumulator::add)
+        } else if let Ok(signed) = PyBuffer::<i64>::get(terms) {
+            add!(signed.to_vec(py)?, Accumulator::add_integer)
+        } else if let Ok(booleans) = PyBuffer::<u8>::get(terms) {
+            add!(booleans.to_vec(py)?, |total, term| total.add_boolean(term != 0))
+        } else {
+            add!(PyBuffer::<u64>::get(terms)?.to_vec(py)?, Accumulator::add_integer)
+        })
     }
-}
-
-fn add_each<T: Copy>(
-    totals: &mut [Accumulator],
-    terms: &[T],
-    bins: Option<&[i64]>,
-    add: impl Fn(&mut Accumulator, T),
-) -> PyResult<()> {
-    for (at, &term) in terms.iter().enumerate() {
-        let total = Accumulator::of_bin(totals, bins.map_or(0, |bins| bins[at]), 0);
-        add(total.map_err(|why| BadInput::new_err(why.message))?, term);
-    }
-    Ok(())
 }
 
 fn broken(error: impl std::fmt::Display) -> PyErr {

@@ -6,15 +6,20 @@ show a minimum or a maximum that comes from land, which every tiling with a coas
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from itertools import combinations
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from stencil import _native
-from stencil._hosting.land import ADVICE
+from stencil._hosting.host import unlabelled
 from stencil.errors import BadInput
-from stencil.task import Array, Task
+from stencil.task import Array, Task, Terms
+
+_ADVICE = (
+    "return an array with one term for each cell, from which Stencil leaves land out, or select "
+    "`tile[task.sea]`"
+)
 
 _REDUCE: dict[str, Callable[..., Any]] = {"sum": np.sum, "min": np.min, "max": np.max}
 
@@ -31,16 +36,22 @@ def check_subtotals(
     reductions = host.reductions()
     if not (reductions and sea.any()) or sea.all() or len(others) == len(arguments):
         return
-    if any(_interior(each, sea) is None for each in others):
+    splits = host.grid_axes()
+    if not any(splits) or not all(map(partial(_can_vary, sea), arguments, splits)):
         return
     a_land_cell, a_sea_cell = (tuple(np.argwhere(cells)[0]) for cells in (~sea, sea))
 
+    def is_subtotal(result: Any) -> bool:
+        return not result.axes if isinstance(result, Terms) else host.is_subtotal(np.shape(result))
+
     def trial(mask: Array, change: Callable[[Array, Array], None]) -> list[Any]:
-        """Each total, or None, after `change(array, interior)` on a copy of each array."""
+        """Each total, or None, after `change(array, interior)` on a copy of each tile."""
         copies = []
-        for each in arguments:
+        for each, split in zip(arguments, splits, strict=True):
             if isinstance(each, np.ndarray):
-                change(each := each.copy(), _interior(each, sea))
+                each = each.copy()
+                if split:
+                    change(whole := _grid_axes_first(each, split), _interior(whole, sea))
             elif isinstance(each, Task):
                 each = Task(each.partition, each.iteration, each._spans, mask)
             copies.append(each)
@@ -49,10 +60,10 @@ def check_subtotals(
             pairs = zip(results if type(results) is tuple else [results], reductions, strict=True)
             # On the true mask, terms that match cells are no subtotal.
             return [
-                _REDUCE[how](it)
+                _REDUCE[how](unlabelled(it))
                 if type(it) is not tuple
-                and np.size(it)
-                and (mask is not sea or host.counted(np.shape(it)) is None)
+                and np.size(unlabelled(it))
+                and (mask is not sea or is_subtotal(it))
                 else None
                 for it, how in pairs
             ]
@@ -67,7 +78,7 @@ def check_subtotals(
         tile[~sea] = tile[a_sea_cell].copy()
 
     def drain(whole: Array, tile: Array) -> None:
-        _grid_axes_first(whole, sea)[...] = tile[a_land_cell].copy()
+        whole[...] = tile[a_land_cell].copy()
 
     trials = [(sea, lambda *_: None), (sea, disturb), (sea & False, drain), (sea | True, flood)]
     outcomes = (trial(*each) for each in trials)
@@ -76,24 +87,26 @@ def check_subtotals(
             continue
         is_decisive = no_land is None or _REDUCE[how]([given, no_land]) != no_land
         if all_land != 0 if how == "sum" else all_land == given and is_decisive:
-            raise BadInput(f"what it gives to the {how} includes land; {ADVICE}")
+            raise BadInput(f"what it gives to the {how} includes land; {_ADVICE}")
 
 
-def _interior(argument: Any, sea: Array) -> Any:
-    """A number as it is, a tile without its halos, and None for anything else."""
-    if not isinstance(argument, np.ndarray):
-        return argument if isinstance(argument, int | float | np.generic) else None
-    if (view := _grid_axes_first(argument, sea)) is None:
-        return None
-    margin = (len(view) - len(sea)) // 2
-    return view[tuple(slice(margin, margin + cells) for cells in sea.shape)]
+def _can_vary(sea: Array, argument: Any, split: int) -> bool:
+    """Whether a trial can be given this argument: a tile of these cells, or one with no state."""
+    if not split:
+        return isinstance(argument, int | float | np.generic | np.ndarray | Task)
+    lengths = _grid_axes_first(argument, split).shape
+    margins = {length - cells for length, cells in zip(lengths, sea.shape, strict=False)}
+    is_even = len(margins) == 1 and min(margins) >= 0 and min(margins) % 2 == 0
+    return is_even and split.bit_count() == sea.ndim
 
 
-def _grid_axes_first(array: Array, sea: Array) -> Any:
-    """A view of a tile in that order, or None unless its shape shows which axes are the grid's."""
-    views = []
-    for axes in combinations(range(array.ndim), sea.ndim):
-        margins = {array.shape[axis] - cells for axis, cells in zip(axes, sea.shape, strict=True)}
-        if len(margins) == 1 and min(margins) >= 0 and min(margins) % 2 == 0:
-            views.append(np.moveaxis(array, axes, range(sea.ndim)))
-    return views[0] if len(views) == 1 else None
+def _interior(whole: Array, sea: Array) -> Array:
+    """A tile without its halos. The grid's axes come first."""
+    margin = (len(whole) - len(sea)) // 2
+    return whole[tuple(slice(margin, margin + cells) for cells in sea.shape)]
+
+
+def _grid_axes_first(array: Array, split: int) -> Array:
+    """A view of a tile in that order. `split` has a bit for each of the grid's axes."""
+    axes = [axis for axis in range(array.ndim) if split >> axis & 1]
+    return np.moveaxis(array, axes, range(len(axes)))

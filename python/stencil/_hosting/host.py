@@ -20,9 +20,9 @@ from stencil._capture.log_records import Sender
 from stencil._capture.origin import PACKAGE_FOLDER
 from stencil._capture.platform import UnlikeMachine
 from stencil._hosting import debugger, open_files
-from stencil._hosting.land import at_sea
 from stencil._hosting.loading import Kernels, Loaded
 from stencil.errors import BadInput
+from stencil.task import Task, Terms
 
 PRINT_BYTES_MAX = 4096
 """Shorter writes to a pipe are not mixed with those of other processes."""
@@ -69,7 +69,10 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
                 printer.write("\n")
         open_files.flush()
         outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]
-        host.done(terms(result, arguments, bins, host), outputs)
+        uses_of_sea = (
+            [each._has_shown_sea for each in arguments if type(each) is Task] if bins else []
+        )
+        host.done(terms(result, bins), any(uses_of_sea) if uses_of_sea else None, outputs)
     except UnlikeMachine as unlike:
         host.unlike(unlike.difference, unlike.variables)
     except BdbQuit:
@@ -87,10 +90,8 @@ def missing(error: ModuleNotFoundError) -> str:
     )
 
 
-def terms(
-    result: Any, arguments: tuple[Any, ...], bins: list[int | None], host: _native.Host
-) -> list[tuple[Any, Any]]:
-    """What the kernel returned, as terms and their bins for each reduction."""
+def terms(result: Any, bins: list[int | None]) -> list[tuple[Any, ...]]:
+    """What the kernel returned, as `Host.done` takes it for each reduction."""
     if not bins:
         if result is None:
             return []
@@ -102,36 +103,37 @@ def terms(
     results = (result,) if is_one else result
     if len(results) != len(bins) or any(each is None for each in results):
         raise BadInput(f"it must return {len(bins)} result(s), a number or array for each reduce")
-    sea = host.sea()
-
-    def counted(each: Any) -> Any:
-        each = each if sea is None else at_sea(each, arguments, sea, host.counted(np.shape(each)))
-        return each if isinstance(each, float) else flat(each)
-
-    return [
-        tuple(map(counted, binned(each))) if count else (counted(each), None)
-        for each, count in zip(results, bins, strict=True)
-    ]
+    return [binned(it) if count else flat(it) for it, count in zip(results, bins, strict=True)]
 
 
-def binned(pair: Any) -> tuple[Any, Any]:
-    """The terms of a reduction to a vector and their bins, with one shape and one mask."""
-    if not isinstance(pair, tuple) or len(pair) != 2 or np.asarray(pair[1]).dtype.kind not in "iu":
+def binned(pair: Any) -> tuple[Any, ...]:
+    """The same for a reduction to a vector, whose terms and bins get one shape and one mask."""
+    parts = [unlabelled(each) for each in pair] if isinstance(pair, tuple) else []
+    if len(parts) != 2 or np.asarray(parts[1]).dtype.kind not in "iu":
         raise BadInput("for stencil.Bins it must return a pair: terms, and their bins as integers")
-    terms, bins = np.broadcast_arrays(pair[0], np.asarray(pair[1], np.int64))
-    if not any(hasattr(each, "compressed") for each in pair):
-        return terms, bins
-    mask = np.ma.getmaskarray(pair[0]) | np.ma.getmaskarray(pair[1])
-    return np.ma.array(terms, mask=mask), np.ma.array(bins, mask=mask)
+    items, bins = np.broadcast_arrays(parts[0], np.asarray(parts[1], np.int64))
+    if any(hasattr(each, "compressed") for each in parts):
+        mask = np.ma.getmaskarray(parts[0]) | np.ma.getmaskarray(parts[1])
+        items = np.ma.array(items, mask=mask)
+    labelled = [Terms(items, each.axes) for each in pair if isinstance(each, Terms)]
+    return flat(labelled[0] if labelled else items, bins.ravel())
 
 
-def flat(result: Any) -> Any:
-    if hasattr(result, "compressed"):
-        # A masked array, whose masked items are no terms.
-        result = result.compressed()
-    array = np.asarray(result)
+def unlabelled(result: Any) -> Any:
+    return result.items if isinstance(result, Terms) else result
+
+
+def flat(result: Any, bins: Any = None) -> tuple[Any, ...]:
+    """The items, their shape, the grid's axes if those are given, their bins, and their mask."""
+    if isinstance(result, float):
+        return result, (), None, None, None
+    array = np.asarray(items := unlabelled(result))
+    axes = [array.ndim + axis for axis in result.axes] if isinstance(result, Terms) else None
+    hidden = (
+        np.ma.getmaskarray(items).ravel().view(np.uint8) if hasattr(items, "compressed") else None
+    )
     widest = {"b": np.uint8, "i": np.int64, "u": np.uint64}.get(array.dtype.kind, np.float64)
-    return array.astype(widest, casting="safe", copy=False).ravel()
+    return array.astype(widest, casting="safe", copy=False).ravel(), array.shape, axes, bins, hidden
 
 
 def describe(error: BaseException, kernel: Loaded | None) -> str:

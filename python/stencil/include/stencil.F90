@@ -25,6 +25,7 @@ module stencil
   public :: stencil_read, stencil_write, stencil_halo, stencil_origin, stencil_real, stencil_integer
   public :: stencil_contribute, stencil_resize, stencil_neighbours, stencil_reader, stencil_send
   public :: stencil_random, stencil_random_normal, stencil_fail, stencil_interface_version
+  public :: stencil_grid_axes, stencil_subtotal
 
   !> What a kernel returns when it has finished. Anything else, 0 included, fails the job.
   integer(c_int), parameter, public :: STENCIL_OK = int(z'600D')
@@ -35,7 +36,7 @@ module stencil
   type, bind(C) :: calls
     type(c_funptr) :: array, real, integer, contribute, resize
     type(c_funptr) :: neighbours, halo, reader, send, fail, contribute_integers, random
-    type(c_funptr) :: contribute_binned, shape_terms
+    type(c_funptr) :: contribute_binned, shape_terms, label_terms
   end type
 
   !> One launch in one partition.
@@ -125,6 +126,12 @@ module stencil
       integer(c_int64_t), intent(in) :: lengths(*)
       integer(c_int), value :: axes
     end subroutine
+    subroutine label_terms_call(task, axes, count) bind(C)
+      import
+      type(stencil_task) :: task
+      integer(c_int), intent(in) :: axes(*)
+      integer(c_int), value :: count
+    end subroutine
     subroutine random_call(task, arg, is_normal, draws, count) bind(C)
       import
       type(stencil_task) :: task
@@ -167,7 +174,7 @@ contains
 
   !> Tells the worker which interface the library was built for.
   integer(c_int) function stencil_interface_version() bind(C)
-    stencil_interface_version = 3
+    stencil_interface_version = 4
   end function
 
   !> The global index, from 0, of the tile's first cell along one of its axes.
@@ -255,6 +262,25 @@ contains
     row_major(:size(lengths)) = lengths(size(lengths):1:-1)
     call c_f_procpointer(task%calls%shape_terms, f)
     call f(task, row_major, size(lengths))
+  end subroutine
+
+  !> Says which axes of the next terms are the grid's, in order, as in [1, 2] for u(:, :, k). They
+  !> then have one for each of the tile's cells or faces along those: land is left out, and a shared
+  !> face counts once. The shape of the cells or of a field needs no such call, but one level of a
+  !> staggered field does.
+  subroutine stencil_grid_axes(task, axes)
+    type(stencil_task) :: task
+    integer, intent(in) :: axes(:)
+    procedure(label_terms_call), pointer :: f
+    call c_f_procpointer(task%calls%label_terms, f)
+    call f(task, int(axes, c_int), size(axes, kind=c_int))
+  end subroutine
+
+  !> Says that all of the next terms count, even if there are as many as the tile has cells. Call it
+  !> for a histogram, or for the packed items of the cells at sea.
+  subroutine stencil_subtotal(task)
+    type(stencil_task) :: task
+    call stencil_grid_axes(task, [integer ::])
   end subroutine
 
   !> Fills a number or an array with the next draws of a stencil.random(), uniform in [0, 1).

@@ -25,7 +25,7 @@
 extern "C" {
 #endif
 
-#define STENCIL_INTERFACE_VERSION 3
+#define STENCIL_INTERFACE_VERSION 4
 
 /* What a kernel returns when it has finished. Anything else, 0 included, fails the job. */
 #define STENCIL_OK 0x600D
@@ -81,6 +81,7 @@ struct stencil_calls {
   void (*random)(stencil_task *, int, int, double *, int64_t);
   void (*contribute_binned)(stencil_task *, int, int, const void *, int64_t, const int *, int64_t);
   void (*shape_terms)(stencil_task *, const int64_t *, int);
+  void (*label_terms)(stencil_task *, const int *, int);
 };
 
 /* One launch in one partition. */
@@ -123,6 +124,17 @@ static inline void stencil_contribute_all(stencil_task *t, int reduction, const 
 static inline void stencil_shape_terms(stencil_task *t, const int64_t *shape, int axes) {
   t->calls.shape_terms(t, shape, axes);
 }
+
+/* Says which axes of that shape are the grid's, in order. The next terms then have one for each of
+ * the tile's cells or faces along those: land is left out, and a shared face counts once. The shape
+ * of the cells or of a field needs no such call, but one level of a staggered field does. */
+static inline void stencil_grid_axes(stencil_task *t, const int *axes, int count) {
+  t->calls.label_terms(t, axes, count);
+}
+
+/* Says that all of the next terms count, even if there are as many as the tile has cells. Call it
+ * for a histogram, or for the packed items of the cells at sea. */
+static inline void stencil_subtotal(stencil_task *t) { t->calls.label_terms(t, 0, 0); }
 
 static inline void stencil_contribute(stencil_task *t, int reduction, double term) {
   stencil_contribute_all(t, reduction, &term, 1);

@@ -6,12 +6,11 @@
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char, c_int};
-use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use stencil_model::{
-    Accumulator, Buffer, Coast, Distribution, Dtype, KernelError, Layout, Link, RandomStream, Task,
-    TopologyId, messages,
+    Accumulator, Buffer, Coast, Contributor, Distribution, Dtype, KernelError, Label, Layout, Link,
+    RandomStream, Task, Terms, TopologyId, messages,
 };
 
 use super::stops;
@@ -20,11 +19,13 @@ use crate::signature::{Argument, Signature, readers};
 use crate::view::View;
 
 /// `STENCIL_INTERFACE_VERSION`. Each version only adds calls, so older libraries still work.
-pub const INTERFACE_VERSION: c_int = 3;
+pub const INTERFACE_VERSION: c_int = 4;
 /// `STENCIL_OK`. It is not zero, which is what a function that gave up half way tends to return.
 const OK: c_int = 0x600D;
 /// In place of whether an array is written: Fortran asks if an outbox has the type that it sends.
 const TO_SEND: c_int = 2;
+/// The most axes that Fortran gives an array.
+const TERM_AXES_MAX: usize = 15;
 
 pub type Entry = unsafe extern "C-unwind" fn(&mut Call<'_, '_>) -> c_int;
 
@@ -44,8 +45,10 @@ pub struct Call<'a, 'b> {
     made: BTreeMap<c_int, (View, Buffer)>,
     /// What its reductions leave out, if anything.
     coast: Option<Coast>,
-    /// The shape of the terms that it is about to contribute, if it has said.
-    shape_of_terms: Vec<usize>,
+    /// The shape of the terms that it is about to contribute and their number of axes, if it has said.
+    shape_of_terms: ([usize; TERM_AXES_MAX], usize),
+    /// What those terms are, if it has said. Axes are numbered as the kernel does.
+    label: Option<Label>,
 }
 
 /// `stencil_array`.
@@ -80,6 +83,7 @@ struct Table {
     contribute_binned:
         unsafe extern "C-unwind" fn(&mut Call, c_int, c_int, *const u64, i64, *const c_int, i64),
     shape_terms: unsafe extern "C-unwind" fn(&mut Call, *const i64, c_int),
+    label_terms: unsafe extern "C-unwind" fn(&mut Call, *const c_int, c_int),
 }
 
 const TABLE: Table = Table {
@@ -97,6 +101,7 @@ const TABLE: Table = Table {
     random,
     contribute_binned,
     shape_terms,
+    label_terms,
 };
 
 /// Runs one task.
@@ -114,7 +119,8 @@ pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<
         generators,
         made,
         coast,
-        shape_of_terms: Vec::new(),
+        shape_of_terms: Default::default(),
+        label: None,
     };
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
     // On Linux, `catch_unwind` keeps no state that a jump over it would lose.
@@ -185,7 +191,7 @@ impl Call<'_, '_> {
 
     /// Adds `terms` to a reduction. If there is one for each cell or item of a tile, land is left out.
     /// For a reduction to a vector, `bins` holds the bin of all the terms, or that of each.
-    fn contribute<T: Copy>(
+    fn contribute<T: Copy + Default + PartialEq>(
         &mut self,
         number: c_int,
         terms: &[T],
@@ -201,29 +207,28 @@ impl Call<'_, '_> {
             }
             _ => {}
         }
-        let shape = std::mem::take(&mut self.shape_of_terms);
+        let (count, axes) = ([terms.len()], std::mem::take(&mut self.shape_of_terms.1));
+        let shape = &self.shape_of_terms.0[..axes];
+        let is_shaped = axes > 0 && shape.iter().product::<usize>() == terms.len();
+        let shape = if is_shaped { shape } else { &count };
+        let mut label = self.label.take();
+        if let (Some(Label::GridAxes(split)), 1) = (&mut label, self.first) {
+            *split = split.iter().rev().map(|&axis| shape.len().wrapping_sub(axis)).collect();
+        }
+        let cells = label.as_ref().and_then(|_| self.task.cells());
         let start: usize = counts[..index].iter().map(|count| count.unwrap_or(1)).sum();
         let totals = &mut self.task.reductions[start..][..counts[index].unwrap_or(1)];
-        let mut add_to = |bin: i64, terms: &[T]| {
-            let total = Accumulator::of_bin(totals, bin, self.first);
-            let total = total.unwrap_or_else(|why| abandon(why));
-            terms.iter().for_each(|&term| add(total, term));
+        let terms = Terms {
+            items: terms,
+            shape,
+            label: label.as_ref(),
+            contributor: Contributor::Native,
+            bins,
+            first_bin: self.first,
+            hidden: None,
         };
-        let mut add_all = |run: Range<usize>| match bins {
-            None => add_to(self.first, &terms[run]),
-            Some(&[bin]) if !run.is_empty() => add_to(bin.into(), &terms[run]),
-            Some(bins) => run.for_each(|at| add_to(bins[at].into(), &terms[at..=at])),
-        };
-        let Some(coast) = self.coast.as_ref().filter(|_| !terms.is_empty()) else {
-            return add_all(0..terms.len());
-        };
-        let counted = |shape: &[usize]| coast.counted(shape).unwrap_or_else(|why| abandon(why));
-        let is_shaped = shape.iter().product::<usize>() == terms.len();
-        match is_shaped.then(|| counted(&shape)).flatten().or_else(|| counted(&[terms.len()])) {
-            Some(runs) => runs.into_iter().for_each(add_all),
-            None if coast.is_visible => add_all(0..terms.len()),
-            None => abandon(Coast::SUBTOTAL_ADVICE),
-        }
+        let place = (self.coast.as_ref(), cells.as_ref());
+        terms.add_to(totals, place, add).unwrap_or_else(|why| abandon(why));
     }
 
     fn outbox(&self, number: c_int) -> (usize, TopologyId, Dtype) {
@@ -330,9 +335,20 @@ unsafe extern "C-unwind" fn contribute_binned(
 
 unsafe extern "C-unwind" fn shape_terms(call: &mut Call, shape: *const i64, axes: c_int) {
     // SAFETY: the kernel says that there is a length for each axis.
-    let shape = unsafe { items(shape, axes.into()) }.iter().map(|&len| len as usize);
-    // Only a coast needs it, and other tasks should not allocate.
-    call.shape_of_terms = shape.filter(|_| call.coast.is_some()).collect();
+    let shape = unsafe { items(shape, axes.into()) };
+    if shape.len() > TERM_AXES_MAX {
+        abandon(format!("it gave terms {axes} axes, but they may have at most {TERM_AXES_MAX}"));
+    }
+    call.shape_of_terms.0.iter_mut().zip(shape).for_each(|(to, &len)| *to = len as usize);
+    call.shape_of_terms.1 = shape.len();
+}
+
+unsafe extern "C-unwind" fn label_terms(call: &mut Call, axes: *const c_int, count: c_int) {
+    // SAFETY: the kernel says that there are this many axes.
+    call.label = Some(match unsafe { items(axes, count.into()) } {
+        [] => Label::Subtotal,
+        axes => Label::GridAxes(axes.iter().map(|&axis| axis as usize).collect()),
+    });
 }
 
 /// The `n` items at `first`, which may be null if there are none.

@@ -54,6 +54,7 @@ impl PythonKernel {
                 return Err(KernelError::unlike_machine(difference.to_owned()));
             }
             Reply::Failed(why) => return Err(why.into()),
+            Reply::Ambiguous(why) => return Err(KernelError::ambiguous(why.to_owned())),
             Reply::Done(reductions, outputs) => (reductions, outputs),
         };
         task.reductions.iter_mut().zip(&reductions).for_each(|(total, part)| total.merge(part));
@@ -86,6 +87,7 @@ impl Kernel for PythonKernel {
             iteration: task.iteration,
             arguments: request::arguments(&self.signature, task, &mut made)?,
             coast: wants_coast.then(|| Coast::of(task)).flatten(),
+            cells: task.reductions.first().and_then(|_| task.cells()),
             reductions: task.launch.reductions.iter().map(|&(reduce, _)| reduce).collect(),
             bins: self.signature.bins.clone(),
         };

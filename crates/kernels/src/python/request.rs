@@ -62,13 +62,9 @@ fn given(
             Given::Array(array(&view, made.push_mut(items), false)?)
         }
         Argument::Task => {
-            let mut fields = launch.writes.iter().chain(&launch.reads);
-            let tile = fields.find_map(|&field| task.tile(field));
-            let spans = tile.iter().flat_map(|tile| {
-                let Rectangle { origin, extent } = tile.cells();
-                (0..tile.axes).map(move |axis| (origin[axis], origin[axis] + extent[axis]))
-            });
-            Given::Task(spans.collect())
+            let Rectangle { origin, extent } = task.cells().unwrap_or_default();
+            let spans = origin.into_iter().zip(extent).filter(|&(_, cells)| cells > 0);
+            Given::Task(spans.map(|(start, cells)| (start, start + cells)).collect())
         }
     })
 }
@@ -80,7 +76,13 @@ fn array(view: &View, buffer: &Buffer, padded: bool) -> Result<Array, KernelErro
         let len = if padded { view.padded(axis) } else { view.shape[axis] };
         (len, strides[axis] * view.dtype.bytes())
     });
-    Ok(Array { offset, dtype: view.dtype, writable: false, axes: axes.collect() })
+    Ok(Array {
+        offset,
+        dtype: view.dtype,
+        writable: false,
+        axes: axes.collect(),
+        split: view.split,
+    })
 }
 
 fn neighbour(task: &Task<'_>, topology: TopologyId, (side, id): (Side, PartitionId)) -> Neighbour {

@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Accumulator, Coast, CodeHash, Dtype, Iteration, PartitionId, RandomStream, Reduce, Scalar,
+    Accumulator, Coast, CodeHash, Dtype, Iteration, PartitionId, RandomStream, Rectangle, Reduce,
+    Scalar,
 };
 
 /// Changes with anything in this file or in the mailbox. The host refuses to start on another.
-pub const WIRE_VERSION: u32 = 8;
+pub const WIRE_VERSION: u32 = 9;
 
 /// One task.
 #[derive(Debug, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub struct Request<'a> {
     pub arguments: Vec<Given>,
     /// The land in its tile, if it has any and the task needs to know.
     pub coast: Option<Coast>,
+    /// Its cells, if it is on a grid and reduces.
+    pub cells: Option<Rectangle>,
     /// What its results contribute to.
     pub reductions: Vec<Reduce>,
     /// How those are grouped into results; see [`Signature::bins`](crate::Signature::bins).
@@ -62,6 +65,8 @@ pub struct Array {
     pub writable: bool,
     /// The length and the stride in bytes of each axis.
     pub axes: Vec<(usize, usize)>,
+    /// A bit for each axis that is a grid's.
+    pub split: u8,
 }
 
 /// What a kernel calls a neighbour.
@@ -88,6 +93,8 @@ pub enum Reply<'a> {
     },
     /// With this traceback.
     Failed(&'a str),
+    /// With terms that must say what they are, for this reason.
+    Ambiguous(&'a str),
     /// With these contributions, and these results that could not be written in place.
     Done(Vec<Accumulator>, #[serde(borrow)] Vec<Output<'a>>),
 }
