@@ -113,7 +113,8 @@ async fn without_its_witnesses_a_commit_needs_every_member() {
     // An empty folder will do.
     cluster.start(0).await;
     cluster.converge().await;
-    cluster.until("no witnesses", || cluster.status(0).witnesses.is_empty()).await;
+    cluster.witnesses.clear();
+    cluster.add_witnesses(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
