@@ -45,7 +45,7 @@ have since added a third way to get a floor, from a majority of reports and the 
 ## Limits
 
 - The guarantee is for a minority of disks that forget before they have caught up again. A [majority](witnesses.md#a-majority-on-old-disks) waits for an intact
-  log, unless its copies are very recent. If every holder of an entry forgets it, it is gone.
+  log if a witness has the commit. If every holder of an entry forgets it, it is gone, and the cluster says so.
 - If most folders are empty, the survivor waits until an operator
   [founds the cluster anew](unreachable-leaders.md#founding-a-cluster-from-one-log) from its log.
 - A virtual machine resumed from a snapshot of its *memory* has not restarted, and is not caught.

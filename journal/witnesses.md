@@ -19,18 +19,17 @@ ahead of time, since B and C would then wait for an entry that may never have le
 ## What we do
 
 The leader hides each vote and acknowledgement from Raft until it is *certified* (`consensus/src/certify`). To Raft, one that
-never is looks like a lost message, so Raft's own argument is untouched. There are two certificates.
+never is looks like a lost message, so Raft's own argument is untouched. There are two ways to be certified.
 
-1. **Unanimous.** Every voter has made the promise. This is the healthy case, and it waits for no other message or write. A commit waits for the
-   slowest of the three syncs, which run in parallel, instead of the second.
-2. **Witnessed.** If the last voter is 10 ms late, the leader has a quorum of *witnesses* sync the term and log position that a
-   majority holds. It then asks the follower whether it is still the same process. While the last voter stays behind, the 10 ms are skipped.
+1. **Witnessed.** The leader has a quorum of *witnesses* sync the term and log position that a majority holds. It then asks the follower whether it is still the same process.
+   It first gives the last voter 10 ms to catch up, unless that voter was already behind. A lone controller has no acknowledgements to hide, so it applies nothing until it is recorded.
+2. **Unanimous.** Every voter has made the promise. This was once the healthy case. It now serves only [while the nodes are away](#while-the-nodes-are-away).
 
 A witness is a node with a 512-byte file. Nodes dial every controller, and the leader lists up to seven of them in the log. It replaces one
 that has been silent for the failure timeout, in two steps as in joint consensus. A node that loses its file draws a new identity, and so
-counts as absent. With no nodes the list is empty, and everything is as before.
+counts as absent. Until there are nodes the list is empty. It is not emptied again when the last of them fail.
 
-A restarted controller that cannot hear all the others takes its floor from a majority of reports, and from the
+A restarted controller takes its floor from a majority of reports, and from the
 witnesses named in the newest of those logs. It waits if a witness knows of an entry beyond all of them.
 
 | Witnesses | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
@@ -63,19 +62,37 @@ The argument above assumes that only a minority forgets. A review went beyond th
 three controllers, and started the two on the copies. Every commit had been unanimous, so the witnesses knew nothing. The two went on, and overwrote the third's intact log
 when it came 6 s later. The job then waited for ever for a deleted checkpoint. The first version had survived this, since it always waited for everyone.
 
-| Option | Verdict |
-|---|---|
-| Wait some seconds for the absent controller | It may come a second later than that |
-| Have witnesses record every commit before anyone is told | The only rule with no gap, since two disks that lack a commit which no witness has heard of look like a power cut. But every commit would wait for a second sync, on disks that checkpoints keep busy. Not built |
-| **Have witnesses record commits in the background** | Chosen. We had rejected this as the only record, but it adds to the certificates at no cost to a commit |
-| **Have a member refuse a leader that lacks its commits** | Chosen too, for what the witnesses miss |
+The first answer was to tell the witnesses of commits in the background, every 400 ms. Later reviews showed that this lost accepted requests from that window, and that
+with no controller absent nobody asked the witnesses at all. Two disks that lack a commit which no witness has heard of look like a power cut, so only one rule has no gap:
+**every promise is witnessed, and every restart reads the witnesses.** The argument for a witnessed promise above does not count old disks, so it then holds for any number of them.
 
-The leader's pings now carry the committed position every 400 ms, and whenever the list changes. Two controllers whose copies are older than that find a mark beyond their logs,
-and wait for the third. A reader also asks nodes that its old log does not list. Each witness syncs 512 bytes about twice a second while the log grows.
+We did not keep the short path for iterations. The log does not know what its commands mean, an iteration that is taken back breaks promise 3, and a job that runs ahead of its commits does not wait for them.
 
-The witnesses miss copies from the last 400 ms, and a restore of all the witnesses as well. So each member also writes its committed position with its next entry, in the
-same sync. If a leader's log has a later term at or before that position, the member takes no more messages, and `status` says why. The operator can then
-recover from its log, or give it up. This can still be missed, if the new leader has the very term of the lost entries, or has already compacted its log beyond them.
+### While the nodes are away
+
+Controllers that are all up must commit when every node is down, or a job could not even be cancelled. So once a write quorum has been silent for the failure timeout, a unanimous promise counts
+as soon as the nodes that are still in reach have it. Likewise a member that has heard all the others goes on without a read quorum after that time.
+
+**Such a commit cannot be made safe against a majority.** Copy B's and C's disks, stop the nodes, and commit x. Then start the nodes, and B and C on the copies. Every disk that is up is as it was
+at the time of the copy, so this is a power cut from which A never returned, and promise 9 says to go on. Emptying the list of witnesses, as we once did, protected only copies that were made after the nodes had stopped, and
+made a majority wait for an operator after every orderly shutdown.
+
+Old logs that restart while the nodes are away are caught later. The mark is of no use for that, since their next term raises it. So a witness also keeps the last entry that is known to be committed, and lets
+only a log that holds it replace it. A member that has seen such an entry which its own log lacks certifies nothing, and does not lead. That is harmless when it is merely out of date, since it could not lead anyway.
+An entry counts as committed for this once every voter has it. One that leaves a voter out follows with the next mark, or within 100 ms.
+
+### Histories
+
+The witnesses miss a restore of all the witnesses as well. The two old controllers then go on, and the third must not follow them. At first it compared only terms and indices, and missed
+a leader of the very same term, one of an earlier term, and one that had compacted its log. A running hash of the entries would not mend the last, since nobody can compute it for an entry that is gone.
+
+Instead, each leader names its random run id in its first command. A log's *history* lists the last entry of each of its last 256 leaders (`rejoin/history.rs`). It is kept in snapshots, and sent with Raft's messages, with reports and to
+witnesses. Each member also writes its committed position with its next entry, or after a lull of 200 ms.
+
+- A member refuses a leader whose history lacks its committed entry, or has another leader for one of its terms. It gives no vote to a candidate that lacks that entry.
+- Reports from a log that has forked do not count toward a floor. A member that finds half of the logs in reach forked says so, and the operator can recover from its log or give it up.
+
+A member that misses more than 256 changes of leader takes the present one on trust.
 
 ## Two machines that vouch for each other
 
@@ -132,6 +149,8 @@ That leaves these waits. `stencil status` and `stencil why` name the controllers
 
 ## What it costs
 
+Since every commit is witnessed, each takes one more sync and two more round trips: [the measurements](bugs/log-20-last-commits-lost.md). The rest of this section is from before that.
+
 Three members on loopback, timed by `consensus/examples/timings.rs` with no witnesses, which is the old commit rule, and with five. Three alternating runs of an optimised
 development build; real, but on a very busy host, with one disk for all eight files.
 
@@ -173,6 +192,7 @@ have no tight deadlines; only timing it showed the stall. The two ways to a floo
 
 `testing/sim/tests/sim/commit_rules.rs` runs a small Raft on the production rules, over messages that are lost, repeated and delayed without bound. Members
 and a witness get old disks, and the list changes all the time. In 40,000 runs of 4,000 steps, with over 200,000 commits and 700,000 restarts admitted by witnesses, it found no violation. Nor did 2,000 runs in which voters are excused now and then. It finds a violation when any one of six rules is taken out: certifying votes, certifying
-acknowledgements, asking whether the follower has restarted, the limit on old witnesses, changing lists in two steps, and leaving out only voters that are excused. In 20,000 further runs, all members but one came back on old disks 48,797 times, from copies that the witnesses had been told were out of date. There was no violation, and there is one within 14 runs without the background marks. It does not model wiped members or changes of voters.
+acknowledgements, asking whether the follower has restarted, the limit on old witnesses, changing lists in two steps, and leaving out only voters that are excused. In 20,000 further runs, all members but one came back on old disks 48,797 times, from copies that the witnesses had been told were out of date. There was no violation, and there is one within 14 runs without the background marks. In a further kind of run, any of one, three or five members get old disks at any moment, and everyone waits for the witnesses.
+It finds a violation if unanimous commits do not wait for them, or if they are not read when all members report. It does not model histories, wiped members or changes of voters.
 
-Those are in the random test of real members on loopback (`chaos.rs`) and the named scenarios of `witnesses.rs`. `testing/faults` has the same faults on real processes under load.
+Those are in the random test of real members on loopback (`chaos.rs`) and the named scenarios of `witnesses.rs` and `old_majorities.rs`. `testing/faults` has the same faults on real processes under load.

@@ -53,7 +53,7 @@ pub struct Timing {
     /// Followers stay loyal to a silent leader for this long, and campaign after 1.4 to 2 times
     /// this. A leader gives up after 1.5 times this without a quorum. At least 40 ms is used.
     pub lease: Duration,
-    /// A witness that is silent for this long is replaced.
+    /// A witness that is silent for this long is replaced, and no longer waited for.
     pub failure: Duration,
 }
 
@@ -69,7 +69,7 @@ impl Timing {
         self.lease * 3 / 2
     }
 
-    /// How long a commit waits for the last voter before it turns to the witnesses instead.
+    /// How long a commit waits for the last voter before the witnesses record it.
     pub(crate) fn straggler(&self) -> Duration {
         self.lease / 40
     }

@@ -44,7 +44,7 @@ impl MemberId {
 pub struct GroupId(pub u64);
 
 /// Drawn each time that a member starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunId(pub u64);
 
 /// Names one witness's file. A node that has lost the file draws a new one, and so is not

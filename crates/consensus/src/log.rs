@@ -130,7 +130,8 @@ impl Log {
     }
 
     /// Ends the waits for absent controllers and witnesses, on the operator's word that no disk
-    /// is an old copy. If one is, committed commands can be lost. Holds for this run only.
+    /// is an old copy. If one is, committed commands can be lost. Holds for this run only, and
+    /// not against a witness that knows better.
     pub fn trust_disk(&self) {
         self.member.disk_trusted.store(true, Ordering::Relaxed);
     }
@@ -159,7 +160,9 @@ impl Log {
 async fn open_folder(config: &Config) -> Result<(LogStore, Arc<Snapshots>), OpenError> {
     let (dir, address) = (config.dir.clone(), config.address.clone());
     let cluster = config.access.cluster_id().to_string();
-    let opened = tokio::task::spawn_blocking(move || store::open(&dir, &cluster, &address)).await;
+    let is_lone = config.controllers.len() == 1;
+    let open = move || store::open(&dir, &cluster, &address, is_lone);
+    let opened = tokio::task::spawn_blocking(open).await;
     opened.map_err(|panic| OpenError::Damaged {
         dir: config.dir.clone(),
         reason: panic.to_string(),

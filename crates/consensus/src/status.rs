@@ -44,9 +44,13 @@ pub enum Waiting {
         /// The machines of the witnesses that have not answered.
         machines: Vec<String>,
     },
-    /// The witnesses know of entries that only these absent controllers can have.
+    /// All controllers have reported, and it gives the witnesses on these machines a moment to answer.
+    ForNodes(Vec<String>),
+    /// The witnesses know of entries that only these absent controllers, if any, can have.
     ForLostEntries(Vec<Address>),
-    /// It holds commits that the leader lacks, so most disks were old. It keeps its log as it is.
+    /// A quorum follows it, but the witnesses on these machines know of commits that its log lacks.
+    Contradicted(Vec<String>),
+    /// It holds commits that the others lack, so most disks were old. It keeps its log as it is.
     Diverged,
     /// A quorum follows it, but too few witnesses can record that the others were left out.
     ToRecord {
@@ -66,6 +70,9 @@ pub enum Waiting {
     /// It, or the member that was replaced, is still excused. So the others cannot spare one of them.
     ForExcuseToEnd,
 }
+
+const PUT_BACK_OR_RECOVER: &str = "put the newest folders back, or if those commits are gone for \
+    good, stop this controller and run `stencil recover` on its folder";
 
 fn or_nodes(machines: &[String]) -> String {
     match machines {
@@ -97,6 +104,23 @@ impl fmt::Display for Waiting {
                 controllers.join(", "),
                 or_nodes(machines)
             ),
+            Self::ForNodes(machines) => write!(
+                f,
+                "waiting for the nodes on {} to show that this disk is not an old copy; start \
+                 them, or it goes on without them after the failure timeout",
+                machines.join(", ")
+            ),
+            Self::ForLostEntries(absent) if absent.is_empty() => write!(
+                f,
+                "the witnesses know of commits that no controller has, so this disk is an old copy; \
+                 {PUT_BACK_OR_RECOVER}"
+            ),
+            Self::Contradicted(machines) => write!(
+                f,
+                "the nodes on {} witnessed commits that this log lacks, so the controllers were \
+                 started on old copies; {PUT_BACK_OR_RECOVER}",
+                machines.join(", ")
+            ),
             Self::ForLostEntries(absent) => write!(
                 f,
                 "waiting for {}: the witnesses know of commits that no controller within reach has, \
@@ -105,7 +129,7 @@ impl fmt::Display for Waiting {
             ),
             Self::Diverged => write!(
                 f,
-                "this log has commits that the leader's lacks, so the other controllers were started \
+                "this log has commits that another controller's lacks, so some were started \
                  on old copies; to go back to this log, run `stencil recover` on it; to give it up, \
                  start this controller on an empty folder"
             ),

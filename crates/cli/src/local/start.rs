@@ -101,7 +101,7 @@ impl Startup<'_> {
             if absent < fewest {
                 (fewest, progressed) = (absent, Instant::now());
             }
-            self.check_for_stall(&census, absent, progressed)?;
+            self.check_for_stall(&client, &census, absent, progressed)?;
             // Asking a large cluster costs it time that it needs for starting.
             std::thread::sleep(round.elapsed().clamp(POLL, 20 * POLL));
             census = Census::take(&self.cluster);
@@ -147,16 +147,26 @@ impl Startup<'_> {
         Ok(())
     }
 
-    fn check_for_stall(&self, census: &Census, absent: usize, progressed: Instant) -> Result<()> {
+    fn check_for_stall(
+        &self,
+        client: &Cluster,
+        census: &Census,
+        absent: usize,
+        progressed: Instant,
+    ) -> Result<()> {
         if progressed.elapsed() < TIMEOUT {
             return Ok(());
         }
         let stopped = census.processes.iter().find(|process| census.is_stopped(process.pid));
-        Err(Error::failed(match stopped {
-            Some(process) => {
+        let waiting = client.status().unwrap_or_default().waiting.into_iter().next();
+        Err(Error::failed(match (stopped, waiting) {
+            (None, Some((address, reason))) => {
+                format!("the controller at {address} says: {reason}")
+            }
+            (Some(process), _) => {
                 format!("{} is stopped; run: kill -CONT {}", process.machine, process.pid)
             }
-            None => format!(
+            (None, None) => format!(
                 "the cluster did not become ready, with {} missing; see {}/*/logs",
                 count(absent, "rank"),
                 self.cluster.display()

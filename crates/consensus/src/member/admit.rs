@@ -45,11 +45,14 @@ async fn catch_up_point_from_reports(
     let began = Instant::now();
     loop {
         let peer_reports = gather_reports(member).await?;
-        let waiting = match sound_catch_up_point(member, &peer_reports).await {
+        let waiting = match sound_catch_up_point(member, &peer_reports).await? {
             Ok(catch_up_point) => return Ok(catch_up_point),
             Err(waiting) => waiting,
         };
-        if member.disk_trusted.load(Ordering::Relaxed) {
+        // The operator's word stands in for those who are away, and never overrules evidence.
+        let lacks_evidence =
+            matches!(waiting, Waiting::ForControllers(_) | Waiting::ForWitnesses { .. });
+        if lacks_evidence && member.disk_trusted.load(Ordering::Relaxed) {
             tracing::warn!(absent = ?peer_reports.absent(), "trusting this disk, as told");
             return Ok(peer_reports.catch_up_point());
         }
@@ -72,24 +75,32 @@ async fn catch_up_point_from_fence(
     std::future::pending().await
 }
 
-/// The catch-up point that follows from `peer_reports`, with the witnesses' help if some voters are absent.
+/// The catch-up point that follows from `peer_reports` and the witnesses, or else what to wait for.
 async fn sound_catch_up_point(
     member: &Member,
     peer_reports: &PeerReports,
-) -> Result<CatchUpPoint, Waiting> {
-    if peer_reports.absent().is_empty() {
-        return Ok(peer_reports.catch_up_point());
-    }
-    let mut witness_replies = WitnessReplies::new();
-    if let Some(query) = member.witness_query(CatchUpPoint::default()) {
+) -> Result<Result<CatchUpPoint, Waiting>, Fault> {
+    let (pool, listed) = (&member.witnesses, peer_reports.newest().witnesses.ids());
+    let (mut witness_replies, mut more_may_answer) = (WitnessReplies::new(), false);
+    if let Some(query) = member.witness_query(CatchUpPoint::default(), None) {
         // Each witness that answers beyond the quorum makes up for one more old disk, so all are awaited.
         // Other nodes may have become witnesses since an old log was copied.
-        let mut ids = peer_reports.newest().witnesses.ids();
-        ids.extend(member.witnesses.candidates(&ids, WitnessList::SIZE_MAX));
-        let timeout = member.config.timing.failure / 3;
-        witness_replies = member.witnesses.gather(&ids, query, timeout, |_| false).await;
+        let ids = [&listed[..], &pool.candidates(&listed, WitnessList::SIZE_MAX)].concat();
+        witness_replies = pool.gather(&ids, query, member.config.timing.failure / 3).await;
+        more_may_answer =
+            listed.iter().any(|id| !witness_replies.contains_key(id) && pool.may_answer(*id));
     }
-    peer_reports.witnessed_catch_up_point(&witness_replies, &member.config.machine)
+    let conclude = |peer_reports: &PeerReports| {
+        let own_machine = &member.config.machine;
+        peer_reports.witnessed_catch_up_point(&witness_replies, more_may_answer, own_machine)
+    };
+    Ok(match conclude(peer_reports) {
+        // A leader may merely have gone on since it reported.
+        Err(Waiting::ForLostEntries(absent)) if absent.is_empty() => {
+            conclude(&gather_reports(member).await?)
+        }
+        conclusion => conclusion,
+    })
 }
 
 /// Runs beside Raft. Whenever this member is not a full voter under a live leader, it looks for a
@@ -108,7 +119,8 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
         let trusted =
             member.disk_trusted.load(Ordering::Relaxed).then(|| peer_reports.catch_up_point());
         if !member.is_full_voter()
-            && let Some(latest) = sound_catch_up_point(member, &peer_reports).await.ok().or(trusted)
+            && let Some(latest) =
+                sound_catch_up_point(member, &peer_reports).await?.ok().or(trusted)
         {
             // The entry that set the catch-up point may have been uncommitted, and be gone by now. Any
             // sound catch-up point is as good as the first.
@@ -120,7 +132,9 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
         let seemed_lost_before =
             std::mem::replace(&mut seemed_lost, peer_reports.has_lost_quorum());
         let mut waiting = peer_reports.missing_to_form().map(Waiting::ToForm);
-        if let Some(founders) = peer_reports.founders() {
+        if peer_reports.has_diverged() {
+            waiting = Some(Waiting::Diverged);
+        } else if let Some(founders) = peer_reports.founders() {
             tracing::info!(?founders, "founding the cluster");
             if member.adopt(GroupId(rand::random())) {
                 raft.initialize(founders).await?;

@@ -1,9 +1,9 @@
 //! Holds back each vote and acknowledgement from Raft until forgetting it could be detected.
 //!
-//! A promise is *certified* in one of two ways. Either every voter has made it, so that any
-//! majority of them includes one that remembers. Or a quorum of witnesses has recorded it, and the
-//! member that made it has afterwards shown that it has not restarted in between. To Raft, a promise
-//! that is never certified is a lost message. `journal/witnesses.md` has the argument.
+//! A promise is *certified* once a quorum of witnesses has recorded it, and the member that made it
+//! has afterwards shown that it has not restarted in between. If the witnesses are out of reach, it
+//! is enough that every voter has made it, so that any majority of them includes one that remembers.
+//! To Raft, a promise that is never certified is a lost message. `journal/witnesses.md` has the argument.
 
 use std::convert::Infallible;
 use std::io;
@@ -13,13 +13,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::member::Member;
 use crate::raft::link::{DISK_TIMEOUT, Link};
+use crate::raft::machine::metrics;
 use crate::raft::messages::Request;
-use crate::rejoin::{Certificate, Promise, Tally, VoterSet};
-use crate::{MemberId, RunId, Waiting};
+use crate::rejoin::{Certificate, Promise, Tally, VoterSet, WitnessList};
+use crate::witness::WitnessRecord;
+use crate::{LogId, MemberId, RunId, Waiting, WitnessId};
 
 const RETRY: Duration = Duration::from_millis(20);
 
@@ -52,6 +54,10 @@ impl Certifier {
 
     /// Whom this member waits for, if it has been unable to certify a promise for some time.
     pub fn stall(&self) -> Option<Waiting> {
+        let objectors = self.member.objectors();
+        if !objectors.is_empty() {
+            return self.is_followed().then_some(Waiting::Contradicted(objectors));
+        }
         let (lapse, membership) = (self.member.config.timing.lapse(), self.member.membership());
         let (_, promise) = self.recording.lock().filter(|(since, _)| since.elapsed() >= lapse)?;
         let lagging = self.look(|tally, voter_set| tally.lagging(promise, voter_set));
@@ -60,7 +66,16 @@ impl Certifier {
         let machines = self.member.witness_lists().absent_machines(|id| {
             self.member.witnesses.last_answer(id).is_some_and(|(_, at)| at.elapsed() < lapse)
         });
-        Some(Waiting::ToRecord { controllers: addresses.collect(), machines })
+        let controllers: Vec<_> = addresses.collect();
+        // If every voter has made the promise, the wait ends by itself.
+        (!controllers.is_empty()).then_some(Waiting::ToRecord { controllers, machines })
+    }
+
+    /// Whether a quorum follows this member, or has just voted for it.
+    fn is_followed(&self) -> bool {
+        let vote = Promise { raft_term: self.member.store.raft_term(), last_log_id: None };
+        self.recording.lock().is_some_and(|(_, promise)| promise == vote)
+            || self.member.raft().is_some_and(|raft| self.member.has_quorum(&metrics(raft)))
     }
 
     /// Returns once Raft may count `promise`, which was made by this `run` of the member `from` at
@@ -72,14 +87,11 @@ impl Certifier {
         run: RunId,
         promise: Promise,
     ) -> io::Result<()> {
-        if self.tally.borrow().is_certified(from, promise) || self.member.witness_lists().is_empty()
-        {
+        if self.tally.borrow().is_certified(from, promise) {
             return Ok(());
         }
-        let certificate =
-            self.wait_for(|tally, voter_set| tally.certificate(from, run, promise, voter_set));
+        let certificate = self.wait_for(|tally, _| tally.certificate(from, run, promise));
         let reach = match timeout(2 * DISK_TIMEOUT, certificate).await? {
-            Certificate::Unanimous(reach) => reach,
             // Had it restarted before the mark was recorded, it could have missed the mark.
             Certificate::Witnessed(reach) if link.call::<RunId>(&Request::Run).await? == run => {
                 reach
@@ -93,48 +105,94 @@ impl Certifier {
         Ok(())
     }
 
-    /// Has the witnesses record every promise that a quorum has made, and some voter has not.
-    pub async fn keep_recording(&self) -> Infallible {
+    /// Has the witnesses record every promise that a quorum has made, and tells `recorded` of its entry.
+    pub async fn keep_recording(&self, recorded: watch::Sender<Option<LogId>>) -> Infallible {
         loop {
-            let (promise, was_lagging) = self.wait_for(Tally::unrecorded).await;
-            if !was_lagging {
-                // Usually the last voter is only a moment behind, and witnesses are not needed.
+            let (mut promise, was_lagging) = self.wait_for(Tally::unrecorded).await;
+            if !was_lagging && !self.member.witness_lists().is_empty() {
+                // Usually the last voter is only a moment behind, and then the witnesses can be told
+                // at once that the entry is committed.
                 let caught_up = self.wait_for(|tally, voter_set| {
-                    (tally.unanimous(voter_set) >= Some(promise)).then_some(())
+                    tally.unanimous(voter_set).filter(|unanimous| *unanimous >= promise)
                 });
-                if timeout(self.member.config.timing.straggler(), caught_up).await.is_ok() {
-                    continue;
-                }
+                let straggler = self.member.config.timing.straggler();
+                promise = timeout(straggler, caught_up).await.unwrap_or(promise);
             }
             let (since, mut logged) = (Instant::now(), None);
-            while let Some((promise, _)) = self.look(Tally::unrecorded) {
+            loop {
                 *self.recording.lock() = Some((since, promise));
                 if self.record(promise).await {
                     self.tally.send_modify(|tally| tally.on_recorded(promise));
+                    recorded.send_modify(|last| *last = promise.last_log_id.max(*last));
                     break;
                 }
                 if let Some(waiting) = self.stall().filter(|it| Some(it) != logged.as_ref()) {
                     tracing::warn!("{}", logged.insert(waiting));
                 }
-                sleep(RETRY).await;
+                // Within a term the goal stays, or slow witnesses would never reach it.
+                match self.look(Tally::unrecorded) {
+                    Some((next, _)) if next.raft_term > promise.raft_term => promise = next,
+                    Some(_) => {}
+                    None => break,
+                }
             }
             *self.recording.lock() = None;
+            self.member.is_recording_election.store(false, Ordering::Relaxed);
         }
     }
 
+    /// Asks the witnesses to record `promise`. Returns whether it may count within a moment.
     async fn record(&self, promise: Promise) -> bool {
         let (lists, pool) = (self.member.witness_lists(), &self.member.witnesses);
-        let Some(query) = self.member.witness_query(promise) else { return false };
-        let is_vote = promise.last_log_id.is_none();
-        let lagging = || self.look(|tally, voter_set| tally.lagging(promise, voter_set));
-        let can_record =
-            lists.may_leave_out(&lagging()) && lists.is_write_quorum(|id| pool.is_connected(id));
-        self.member.is_recording_election.store(is_vote && can_record, Ordering::Relaxed);
-        let is_recorded = can_record && pool.record(&lists, query).await;
-        self.member.is_recording_election.store(false, Ordering::Relaxed);
+        let (unanimous, lagging) = self.look(|tally, voter_set| {
+            (tally.unanimous(voter_set), tally.lagging(promise, voter_set))
+        });
+        // An entry that every voter holds is as good as committed.
+        let committed = unanimous.and_then(|it| it.last_log_id).max(self.member.store.committed());
+        let committed = committed.min(promise.last_log_id);
+        let Some(query) = self.member.witness_query(promise, committed) else { return false };
+        let (listed, record) = (lists.ids(), query.record);
+        let is_in_reach = |id| pool.is_connected(id) && pool.may_answer(id);
+        let mut asked = listed.clone();
+        if listed.is_empty() || !lists.is_write_quorum(is_in_reach) {
+            // Any other node is better than none.
+            asked.extend(pool.candidates(&listed, WitnessList::SIZE_MAX));
+        }
+        let may_leave_out = lists.may_leave_out(&lagging);
         // Wiped voters do not count as lagging. Such a voter is the one whose loss the cluster allows
-        // for, so if every other voter has made the promise, no witness is needed.
-        is_recorded || lagging().is_empty() || self.member.disk_trusted.load(Ordering::Relaxed)
+        // for, so if every other voter has made the promise, it can do without witnesses.
+        let needs_no_quorum =
+            lagging.is_empty() || self.member.disk_trusted.load(Ordering::Relaxed);
+        let is_enough = || {
+            let has_quorum =
+                may_leave_out && lists.is_write_quorum(|id| pool.has_recorded(id, record));
+            has_quorum && !listed.is_empty()
+                || (has_quorum || needs_no_quorum) && !self.awaits_any(&asked, record)
+        };
+        let can_record = may_leave_out
+            && (needs_no_quorum || lists.is_write_quorum(|id| pool.is_connected(id)))
+            && self.member.objectors().is_empty();
+        let is_vote = promise.last_log_id.is_none();
+        self.member.is_recording_election.store(is_vote && can_record, Ordering::Relaxed);
+        if may_leave_out || needs_no_quorum {
+            pool.ask(&asked, query);
+        }
+        let answered = async {
+            loop {
+                let change = pool.next_change();
+                if is_enough() && self.member.objectors().is_empty() {
+                    return;
+                }
+                change.await;
+            }
+        };
+        timeout(RETRY, answered).await.is_ok()
+    }
+
+    /// Whether one of the nodes `asked` lacks `record`, and may yet take it.
+    fn awaits_any(&self, asked: &[WitnessId], record: WitnessRecord) -> bool {
+        let pool = &self.member.witnesses;
+        asked.iter().any(|&id| !pool.has_recorded(id, record) && pool.may_answer(id))
     }
 
     fn look<T>(&self, look: impl Fn(&Tally, &VoterSet) -> T) -> T {
@@ -147,14 +205,22 @@ impl Certifier {
     async fn wait_for<T>(&self, find: impl Fn(&Tally, &VoterSet) -> Option<T>) -> T {
         let (mut tally, mut durable) = (self.tally.subscribe(), self.member.store.durable());
         loop {
+            // Only the leader's own syncs can change the outcome, so a follower's do not wake it.
+            let is_current = tally.borrow().raft_term() == self.member.store.raft_term();
+            // A lone voter receives no promises, so only its own entries show its term.
+            let is_lone = self.member.membership().voter_ids().eq([self.member.id()]);
+            if let Some(own) = durable.borrow_and_update().filter(|_| is_lone) {
+                self.tally.send_if_modified(|tally| {
+                    tally.enter(own.leader_id.term);
+                    false
+                });
+            }
             if let Some(found) = self.look(&find) {
                 return found;
             }
-            // Only the leader's own syncs can change the outcome, so a follower's do not wake it.
-            let is_current = tally.borrow().raft_term() == self.member.store.raft_term();
             tokio::select! {
                 _ = tally.changed() => {}
-                Ok(()) = durable.changed(), if is_current => {}
+                Ok(()) = durable.changed(), if is_current || is_lone => {}
             }
         }
     }

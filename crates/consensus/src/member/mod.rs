@@ -29,9 +29,9 @@ use crate::raft::messages::Message;
 use crate::raft::store;
 use crate::raft::store::{Identity, LogStore, Snapshots};
 use crate::raft::types::Metrics;
-use crate::rejoin::{CatchUpPoint, Report, WitnessLists};
-use crate::witness::{WitnessPool, WitnessQuery};
-use crate::{Config, GroupId, LogId, MemberId, Membership, Role, RunId, Status, Waiting};
+use crate::rejoin::{CatchUpPoint, History, Position, Report, WitnessLists};
+use crate::witness::{WitnessPool, WitnessQuery, WitnessRecord};
+use crate::{Config, GroupId, LogId, MemberId, Membership, Role, Status, Waiting};
 
 pub(crate) struct Member {
     pub config: Config,
@@ -39,7 +39,6 @@ pub(crate) struct Member {
     snapshots: Arc<Snapshots>,
     pub leadership: Arc<Leadership>,
     pub dialer: Dialer,
-    run_id: RunId,
     /// It has the votes, and waits only for the witnesses' disks. Another election would have to
     /// wait as long, so starting one could go on for ever.
     is_recording_election: AtomicBool,
@@ -75,13 +74,12 @@ impl Member {
         Self {
             has_damaged_log: store::folder::has_damaged_log(&config.dir),
             dialer: Dialer::new(config.access.clone()),
+            witnesses: WitnessPool::new(config.timing.failure),
             config,
             store,
             snapshots,
             leadership: Arc::new(leadership),
-            run_id: RunId(rand::random()),
             is_recording_election: AtomicBool::new(false),
-            witnesses: WitnessPool::default(),
             applied: Arc::default(),
             transfer: Mutex::default(),
             catch_up_point: Mutex::default(),
@@ -103,12 +101,19 @@ impl Member {
         self.store.close().await;
     }
 
+    /// Whether Raft leads here, and a quorum has answered lately.
+    fn has_quorum(&self, metrics: &Metrics) -> bool {
+        let lapse = self.config.timing.lapse();
+        let alone = metrics.membership_config.voter_ids().eq([metrics.id]);
+        let answered = metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < lapse);
+        metrics.state.is_leader() && (alone || answered)
+    }
+
     fn sighting(&self, metrics: &Metrics) -> Sighting {
         let lapse = self.config.timing.lapse();
         if metrics.state.is_leader() {
-            let alone = metrics.membership_config.voter_ids().eq([metrics.id]);
-            let answered = metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < lapse);
-            return Sighting::Me { raft_term: metrics.current_term, has_quorum: alone || answered };
+            let has_quorum = self.has_quorum(metrics) && self.objectors().is_empty();
+            return Sighting::Me { raft_term: metrics.current_term, has_quorum };
         }
         let heard = metrics.last_leader_contact.is_some_and(|at| at.elapsed() < lapse);
         let leader = metrics.current_leader.filter(|leader| heard && *leader != metrics.id);
@@ -166,21 +171,60 @@ impl Member {
         if logged.log_id > compacted.log_id { logged } else { compacted }
     }
 
-    /// `None` while this member is blank.
-    pub fn witness_query(&self, mark: CatchUpPoint) -> Option<WitnessQuery> {
-        let controllers = self.membership().nodes().map(|(_, node)| node.addr.clone()).collect();
-        let silence_max_ms = self.config.timing.failure.as_millis() as u64;
-        Some(WitnessQuery { group_id: self.group_id()?, mark, controllers, silence_max_ms })
+    /// The history of this member's whole log.
+    pub fn history(&self) -> History {
+        // In this order, compaction cannot move an entry out of sight between the reads.
+        let landmarks = self.store.landmarks();
+        let (compacted, mut history) = self.snapshots.history();
+        // Until the log is purged, a snapshot from the leader may lie beside entries that it replaces.
+        let follows = |id: LogId| compacted.is_none_or(|it| id > it && id.index() > it.index());
+        for (log_id, run) in landmarks.into_iter().filter(|(log_id, _)| follows(*log_id)) {
+            history.extend(log_id, run);
+        }
+        history
     }
 
-    /// Whether this message or an earlier one has shown that the leader lacks a committed entry.
-    /// This member then takes no more messages, which keeps its log for `stencil recover`.
-    pub fn has_diverged_from(&self, message: &Message) -> bool {
-        let raft_term = self.store.raft_term();
-        if self.store.committed().is_some_and(|it| message.contradicts(it, raft_term)) {
-            self.set_waiting(Some(Waiting::Diverged));
-        }
-        *self.waiting.lock() == Some(Waiting::Diverged)
+    /// The history, and the last entry in it that is known to be committed.
+    fn history_and_committed(&self) -> (History, Option<Position>) {
+        let known = [self.store.committed(), self.snapshots.meta().last_log_id];
+        let history = self.history();
+        let committed = known.into_iter().filter_map(|log_id| history.position(log_id?)).max();
+        (history, committed)
+    }
+
+    /// The machines whose nodes have witnessed a commit that this log lacks. That is usual on a
+    /// follower. If a quorum follows this member, it means that their disks were old.
+    pub fn objectors(&self) -> Vec<String> {
+        let (witnessed, history) = (self.witnesses.committed(), self.history());
+        witnessed.into_iter().filter(|(_, it)| history.lacks(*it)).map(|(name, _)| name).collect()
+    }
+
+    /// Tells a witness of `mark`, and that the entry `committed` is. `None` while this member is blank.
+    pub fn witness_query(
+        &self,
+        mark: CatchUpPoint,
+        committed: Option<LogId>,
+    ) -> Option<WitnessQuery> {
+        let controllers = self.membership().nodes().map(|(_, node)| node.addr.clone()).collect();
+        let silence_max_ms = self.config.timing.failure.as_millis() as u64;
+        let history = self.history();
+        let record =
+            WitnessRecord { mark, committed: committed.and_then(|it| history.position(it)) };
+        Some(WitnessQuery {
+            group_id: self.group_id()?,
+            record,
+            history,
+            controllers,
+            silence_max_ms,
+        })
+    }
+
+    /// Whether this message, from a log with the history `theirs`, must be refused because it could
+    /// undo a committed entry. That keeps this log for `stencil recover`.
+    pub fn has_diverged_from(&self, message: &Message, theirs: &History) -> bool {
+        // In this order, the entry was committed in that term or an earlier one.
+        let ((ours, committed), raft_term) = (self.history_and_committed(), self.store.raft_term());
+        message.contradicts(theirs, (&ours, committed), raft_term)
     }
 
     /// Whether the last election may still be waiting for a disk, and should not be disturbed.
@@ -204,15 +248,18 @@ impl Member {
         let members = &metrics.membership_config;
         let here = members.nodes().filter(|(_, node)| node.addr == self.config.address).count();
         let tidy = here == 1 && members.get_joint_config().len() == 1;
-        tidy && self.is_full_voter() && !matches!(self.sighting(&metrics), Sighting::Other(None))
+        let is_led = matches!(
+            self.sighting(&metrics),
+            Sighting::Other(Some(_)) | Sighting::Me { has_quorum: true, .. }
+        );
+        tidy && self.is_full_voter() && is_led
     }
 
     pub fn set_waiting(&self, waiting: Option<Waiting>) {
         let mut current = self.waiting.lock();
-        // Only an operator can end a divergence.
-        if *current != waiting && *current != Some(Waiting::Diverged) {
+        if *current != waiting {
             match &waiting {
-                Some(reason @ (Waiting::ToForm(_) | Waiting::ToCatchUp)) => {
+                Some(reason @ (Waiting::ToForm(_) | Waiting::ForNodes(_) | Waiting::ToCatchUp)) => {
                     tracing::info!("{reason}")
                 }
                 Some(reason) => tracing::warn!("{reason}"),
@@ -224,6 +271,7 @@ impl Member {
 
     pub async fn report(&self) -> std::io::Result<Report> {
         let Identity { id, group_id } = self.identity();
+        let (history, committed) = self.history_and_committed();
         let report = Report {
             id,
             group_id,
@@ -231,6 +279,8 @@ impl Member {
             last_log_id: self.last_log_id(),
             membership: self.membership(),
             witnesses: self.witness_lists(),
+            history,
+            committed,
             has_damaged_log: self.has_damaged_log,
             listed: self.config.controllers.iter().cloned().collect(),
             leading: matches!(self.current_sighting(), Sighting::Me { has_quorum: true, .. }),
@@ -250,6 +300,7 @@ impl Member {
         let sighting = self.current_sighting();
         let stall = stall.filter(|_| !matches!(sighting, Sighting::Other(Some(_))));
         let (role, leader) = match sighting {
+            _ if waiting == Some(Waiting::Diverged) => (Role::Joining, None),
             _ if self.leadership.leading().is_some() => {
                 (Role::Leader, Some(self.config.address.clone()))
             }

@@ -48,7 +48,7 @@ impl RaftNetworkFactory<Types> for Network {
 
 pub(super) struct Peer {
     messages: Channel,
-    /// Connects only when witnesses are needed.
+    /// For asking whether the member is still in the same run.
     certification: Channel,
 }
 
@@ -69,7 +69,8 @@ impl Channel {
     fn address(&self, message: Message) -> Result<Request, Unreachable<Types>> {
         let group_id = self.member.group_id();
         let group_id = group_id.ok_or_else(|| unreachable("no cluster yet"))?;
-        Ok(Request::Raft { to: self.id, group_id, message: Box::new(message) })
+        let history = self.member.history();
+        Ok(Request::Raft { to: self.id, group_id, history, message: Box::new(message) })
     }
 
     /// Takes the reply out of its envelope.
@@ -219,8 +220,9 @@ impl RaftNetworkV2<Types> for Peer {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let Image { term, witnesses, state } = snapshot;
-        let request = self.messages.address(Message::Snapshot { vote, meta, term, witnesses })?;
+        let Image { term, witnesses, history, state } = snapshot;
+        let request =
+            self.messages.address(Message::Snapshot { vote, meta, term, witnesses, history })?;
         let answer = tokio::select! {
             answer = self.messages.link.upload(&request, &state) => answer.map_err(unreachable)?,
             closed = cancel => return Err(closed.into()),

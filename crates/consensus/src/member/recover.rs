@@ -29,7 +29,7 @@ const NOTE: &str = "recover";
 /// everything in the log, so that the owner can allow for them.
 pub async fn recover(dir: &Path, cluster: &str, command: &[u8]) -> Result<Address, OpenError> {
     let address = store::folder::address(dir)?;
-    let (log, _) = store::open(dir, cluster, &address)?;
+    let (log, _) = store::open(dir, cluster, &address, false)?;
     let outcome = match log.last_log_id() {
         None => Err(OpenError::NoLog(dir.into())),
         Some(_) => store::folder::replace_file(dir, NOTE, &[command])

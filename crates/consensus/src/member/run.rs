@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use openraft::LogIdOptionExt;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use crate::error::Fault;
@@ -32,6 +32,8 @@ pub(crate) async fn run(
     let Member { store, leadership, snapshots, applied, .. } = &**member;
     store.flush().await?;
     let machine = Machine::start(leadership.clone(), snapshots.clone(), applied.clone()).await;
+    let (recorded, released) = watch::channel(None);
+    let machine = machine.holding_lone_commits(released);
     let snapshot = snapshots.meta().last_log_id;
     if !member.newborn && !recover::carry_out(member).await? {
         admit::readmit(member).await?;
@@ -44,7 +46,8 @@ pub(crate) async fn run(
         outcome = follow_raft(member, raft, snapshot) => outcome,
         outcome = admit::maintain(member, raft) => outcome,
         outcome = proposer::run(raft, proposals) => Ok(outcome?),
-        never = certifier.keep_recording() => match never {},
+        never = certifier.keep_recording(recorded) => match never {},
+        never = keep_commits_on_disk(member) => match never {},
         never = peer_liveness.run(member) => match never {},
         never = selection::keep_listed(member, &peer_liveness) => match never {},
         never = keep_leader_reachable(member, raft) => match never {},
@@ -78,6 +81,17 @@ async fn follow_raft(
             let _ = raft.trigger().snapshot().await;
         }
         sleep(TICK).await;
+    }
+}
+
+/// Notes on the disk how far the log is committed, whenever no further entry comes to do that.
+async fn keep_commits_on_disk(member: &Member) -> Infallible {
+    loop {
+        let committed = member.store.committed();
+        sleep(member.config.timing.lease / 2).await;
+        if member.store.committed() == committed {
+            member.store.write_committed();
+        }
     }
 }
 

@@ -1,8 +1,7 @@
 //! Keeps the connections to witnesses alive. On the leader, it also replaces witnesses that have
 //! failed, and tells the witnesses from time to time how far the log is committed.
 //!
-//! No commit waits for those marks. They are there for the case that a majority of controllers
-//! comes back on old disks, which the witnesses could otherwise not notice (`journal/witnesses.md`).
+//! No commit waits for those marks. They are for witnesses that were away when it was made.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -17,24 +16,18 @@ use crate::rejoin::{CatchUpPoint, WitnessList, WitnessLists};
 /// Runs for as long as the member does.
 pub(super) async fn keep_listed(member: &Member, peer_liveness: &PeerLiveness) -> Infallible {
     let mut leading: Option<Selection> = None;
-    let mut marked_at = Instant::now();
     loop {
-        let lists = member.witness_lists();
-        let (mut pinged, mut mark) = (lists.ids(), CatchUpPoint::default());
+        let (mut pinged, mut committed) = (member.witness_lists().ids(), None);
         let raft_term = member.leadership.leading().map(|(_, raft_term)| raft_term);
-        // A lone voter's quorum is always unanimous.
-        if let Some(raft_term) = raft_term.filter(|_| member.membership().voter_ids().count() > 1) {
+        if let Some(raft_term) = raft_term {
             let kept = leading.take().filter(|selection| selection.raft_term == raft_term);
             let selection =
                 leading.insert(kept.unwrap_or(Selection { raft_term, ..Default::default() }));
             pinged.extend(selection.review(member, peer_liveness).await);
-            // Each mark costs the witnesses a sync. Those that leave must learn of the change.
-            if marked_at.elapsed() >= member.config.timing.lease || lists.next.is_some() {
-                mark = member.store.committed().map_or(mark, CatchUpPoint::at_commit);
-                marked_at = Instant::now();
-            }
+            committed = member.store.committed();
         }
-        if let Some(query) = member.witness_query(mark) {
+        let mark = committed.map(CatchUpPoint::at_commit).unwrap_or_default();
+        if let Some(query) = member.witness_query(mark, committed) {
             member.witnesses.ask(&pinged, query);
         }
         tokio::time::sleep(member.config.timing.lease / 4).await;
@@ -95,6 +88,10 @@ impl Selection {
             peer_liveness.probe_now(member, &excused).await;
             excused = to_excuse();
         }
+        // When the last nodes fail, they stay listed. No job can run without them, and once they are
+        // back they can vouch for a majority of controllers.
+        let is_answering = |id| pool.last_answer(id).is_some_and(|it| it.1.elapsed() < failure / 2);
+        let is_due = chosen != *current.machines() && chosen.keys().copied().any(is_answering);
         if !excused.is_empty() {
             if excused != *current.excused() {
                 let text =
@@ -102,7 +99,7 @@ impl Selection {
                 tracing::info!(decision = "leadership", ?excused, "{text}");
                 self.propose(member, current, Some(WitnessList::excusing(excused)));
             }
-        } else if chosen != *current.machines() || !current.excused().is_empty() {
+        } else if is_due || !current.excused().is_empty() {
             tracing::info!(witnesses = ?chosen.values(), "changing the witnesses");
             self.propose(member, current, Some(WitnessList::new(chosen, &member.config.machine)));
         }

@@ -14,6 +14,7 @@ use crate::raft::link::TIMEOUT;
 use crate::raft::machine::Raft;
 use crate::raft::messages::{Answer, Joined, Message, Request};
 use crate::raft::types::{Image, Snapshot, Types};
+use crate::rejoin::History;
 
 /// How long a snapshot's sender may be silent.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,7 +24,7 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
     loop {
         match connection.recv().await? {
             Request::Report => connection.send(&member.report().await?).await?,
-            Request::Run => connection.send(&member.run_id).await?,
+            Request::Run => connection.send(&member.leadership.run()).await?,
             Request::Fence => {
                 let raft = member.raft().ok_or("not admitted yet")?;
                 let written = tokio::time::timeout(TIMEOUT * 5, raft.write_blank()).await??;
@@ -38,7 +39,7 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
                 };
                 connection.send(&joined).await?;
             }
-            Request::Raft { to, group_id, message } => {
+            Request::Raft { to, group_id, history, message } => {
                 if to != member.id() {
                     connection.send(&Answer::<()>::OtherIdentity).await?;
                     return Err("the message is for an earlier holder of this address".into());
@@ -47,10 +48,10 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
                 if !member.adopt(group_id) {
                     return Err("the message is from a cluster with another history".into());
                 }
-                if member.has_diverged_from(&message) {
+                if member.has_diverged_from(&message, &history) {
                     return Err("the leader lacks commits that this member holds".into());
                 }
-                answer(member, raft, *message, &mut connection).await?;
+                answer(member, raft, *message, &history, &mut connection).await?;
             }
         }
     }
@@ -60,6 +61,7 @@ async fn answer(
     member: &Member,
     raft: &Raft,
     message: Message,
+    theirs: &History,
     connection: &mut Connection,
 ) -> Result<(), Fault> {
     match message {
@@ -69,12 +71,12 @@ async fn answer(
             connection.send(&enclose(member, reply)).await?;
         }
         Message::PreVote(request) => {
-            let mut reply = raft.pre_vote(above_catch_up_point(member, request)?).await?;
+            let mut reply = raft.pre_vote(eligible(member, request, theirs)?).await?;
             reply.vote_granted &= !member.election_unsettled();
             connection.send(&enclose(member, reply)).await?;
         }
         Message::Vote(request) => {
-            let reply = raft.vote(above_catch_up_point(member, request)?).await?;
+            let reply = raft.vote(eligible(member, request, theirs)?).await?;
             connection.send(&enclose(member, reply)).await?;
         }
         Message::TransferLeader(request) => {
@@ -84,8 +86,8 @@ async fn answer(
             }
             connection.send(&enclose(member, raft.handle_transfer_leader(request).await?)).await?;
         }
-        Message::Snapshot { vote, meta, term, witnesses } => {
-            let snapshot = Image { term, witnesses, state: download(connection).await? };
+        Message::Snapshot { vote, meta, term, witnesses, history } => {
+            let snapshot = Image { term, witnesses, history, state: download(connection).await? };
             let reply = raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?;
             connection.send(&enclose(member, reply)).await?;
         }
@@ -95,15 +97,21 @@ async fn answer(
 
 fn enclose<R>(member: &Member, reply: R) -> Answer<R> {
     let complaint = member.transfer.lock().complaint(member.witnesses.connected_count());
-    Answer::Reply { run: member.run_id, complaint, reply }
+    Answer::Reply { run: member.leadership.run(), complaint, reply }
 }
 
-fn above_catch_up_point(
+/// Refuses a candidate that Raft might wrongly take to be up to date. `theirs` is its history.
+fn eligible(
     member: &Member,
     request: VoteRequest<Types>,
+    theirs: &History,
 ) -> Result<VoteRequest<Types>, Fault> {
     if request.last_log_id < *member.catch_up_point.lock() {
         return Err("the candidate lacks entries that this member may have acknowledged".into());
+    }
+    let (_, committed) = member.history_and_committed();
+    if request.last_log_id >= member.last_log_id() && committed.is_some_and(|it| theirs.lacks(it)) {
+        return Err("the candidate lacks commits that this member holds".into());
     }
     Ok(request)
 }

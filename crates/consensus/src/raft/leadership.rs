@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::raft::types::Record;
-use crate::{Address, ProposeError, Term, Update};
+use crate::{Address, ProposeError, RunId, Term, Update};
 
 /// The largest command that can be proposed.
 pub const COMMAND_BYTES_MAX: usize = 48 << 20;
@@ -42,6 +42,7 @@ pub(crate) enum Sighting {
 }
 
 pub(crate) struct Leadership {
+    run: RunId,
     state: Mutex<State>,
     /// Bounded by [`BACKLOG_BYTES_MAX`].
     proposals: mpsc::UnboundedSender<Proposal>,
@@ -84,7 +85,12 @@ impl Leadership {
         let (proposals, queue) = mpsc::unbounded_channel();
         let outbox = Outbox { updates: Some(updates), following: Some(None) }.into();
         let state = Mutex::new(State::Following);
-        (Self { state, proposals, outbox }, queue)
+        (Self { run: RunId(rand::random()), state, proposals, outbox }, queue)
+    }
+
+    /// Names this run of the member.
+    pub fn run(&self) -> RunId {
+        self.run
     }
 
     /// The term in which this member leads, and the Raft term behind it.
@@ -149,7 +155,7 @@ impl Leadership {
             State::Claimed(raft_term) if raft_term == now => {}
             _ if has_quorum => {
                 *state = State::Claimed(now);
-                self.append(now, Record::Begin);
+                self.append(now, Record::Begin(self.run));
             }
             _ => *state = State::Following,
         }

@@ -10,14 +10,14 @@ use openraft::EntryPayload;
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::raft::leadership::Leadership;
 use crate::raft::store::Snapshots;
 use crate::raft::types::{
-    Entry, Image, Metrics, Record, Snapshot, SnapshotMeta, Types, entry_weight,
+    Entry, Image, Metrics, Record, Snapshot, SnapshotMeta, Types, entry_run, entry_weight,
 };
-use crate::rejoin::WitnessLists;
+use crate::rejoin::{History, WitnessLists};
 use crate::{LogId, Membership, SnapshotReply, Term, Update};
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
@@ -39,6 +39,9 @@ pub(crate) struct Machine {
     applied: Arc<Applied>,
     meta: SnapshotMeta,
     term: Term,
+    history: History,
+    /// The last entry that a lone voter may apply.
+    released: Option<watch::Receiver<Option<LogId>>>,
 }
 
 impl Machine {
@@ -48,16 +51,32 @@ impl Machine {
         snapshots: Arc<Snapshots>,
         applied: Arc<Applied>,
     ) -> Self {
-        let mut machine =
-            Self { leadership, snapshots, applied, meta: Default::default(), term: 0 };
+        let (meta, term, history, released) = Default::default();
+        let mut machine = Self { leadership, snapshots, applied, meta, term, history, released };
         if let Some(snapshot) = machine.snapshots.newest() {
             machine.restore(snapshot).await;
         }
         machine
     }
 
+    /// A lone voter commits with no message that could be held back. So this holds back what it
+    /// appends in this run, until `released` reaches it.
+    pub fn holding_lone_commits(self, released: watch::Receiver<Option<LogId>>) -> Self {
+        Self { released: Some(released), ..self }
+    }
+
+    async fn await_release(&mut self, log_id: LogId) -> io::Result<()> {
+        let is_own =
+            self.history.position(log_id).is_some_and(|it| it.run == self.leadership.run());
+        let is_lone = self.meta.last_membership.voter_ids().count() == 1;
+        if let Some(released) = self.released.as_mut().filter(|_| is_own && is_lone) {
+            released.wait_for(|last| *last >= Some(log_id)).await.map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+
     async fn restore(&mut self, Snapshot { meta, snapshot }: Snapshot) {
-        (self.meta, self.term) = (meta, snapshot.term);
+        (self.meta, self.term, self.history) = (meta, snapshot.term, snapshot.history);
         *self.applied.witnesses.lock() = snapshot.witnesses;
         self.applied.bytes_since_snapshot.store(0, Ordering::Relaxed);
         self.leadership.restore(snapshot.state).await;
@@ -79,7 +98,7 @@ impl Machine {
                 self.term = self.term.max(term_min);
                 self.leadership.apply(log_id.index(), command, weight).await;
             }
-            EntryPayload::Normal(Record::Begin) => {
+            EntryPayload::Normal(Record::Begin(_)) => {
                 self.term += 1;
                 self.leadership.begun(self.term, log_id.leader_id.term).await;
             }
@@ -104,6 +123,8 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
+            self.history.extend(entry.log_id, entry_run(&entry));
+            self.await_release(entry.log_id).await?;
             self.apply_entry(entry).await;
             if let Some(responder) = responder {
                 responder.send(());
@@ -117,7 +138,8 @@ impl RaftStateMachine<Types> for Machine {
         self.applied.bytes_since_snapshot.store(0, Ordering::Relaxed);
         self.leadership.deliver(Update::TakeSnapshot(SnapshotReply(reply))).await;
         let witnesses = self.applied.witnesses.lock().clone();
-        let image = Image { term: self.term, witnesses, state: Bytes::new() };
+        let history = self.history.clone();
+        let image = Image { term: self.term, witnesses, history, state: Bytes::new() };
         let draft = Snapshot { meta: self.meta.clone(), snapshot: image };
         PendingSnapshot { draft, state, snapshots: self.snapshots.clone() }
     }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::raft::leadership_transfer::Complaint;
 use crate::raft::types::{SnapshotMeta, Types, Vote};
-use crate::rejoin::WitnessLists;
-use crate::{Address, GroupId, LogId, MemberId, RunId, Term};
+use crate::rejoin::{History, Position, WitnessLists};
+use crate::{Address, GroupId, MemberId, RunId, Term};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -15,13 +15,13 @@ pub(crate) enum Request {
     Report,
     /// Answered at once with the [`RunId`].
     Run,
-    /// Asks the leader to commit an empty entry. Answered with its [`LogId`].
+    /// Asks the leader to commit an empty entry. Answered with its [`crate::LogId`].
     Fence,
     /// Asks the leader for the slot at `address`. Answered with [`Joined`].
     Join { id: MemberId, address: Address },
     /// For one identity only: its successor at the same address must not answer for it.
-    /// Answered with an [`Answer`].
-    Raft { to: MemberId, group_id: GroupId, message: Box<Message> },
+    /// Answered with an [`Answer`]. `history` is that of the sender's whole log.
+    Raft { to: MemberId, group_id: GroupId, history: History, message: Box<Message> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,23 +36,28 @@ pub(crate) enum Message {
         meta: SnapshotMeta,
         term: Term,
         witnesses: WitnessLists,
+        history: History,
     },
 }
 
 impl Message {
-    /// Whether this shows that the leader of `raft_term` or a later one lacks the entry `committed`:
-    /// its log has an entry of a later term at or before that index. Raft rules this out, unless
-    /// a majority of disks has forgotten the entry.
-    pub fn contradicts(&self, committed: LogId, raft_term: u64) -> bool {
-        let replaces = |id: LogId| id > committed && id.index() <= committed.index();
-        match self {
-            Self::Append(request) if request.vote.leader_id.term >= raft_term => {
-                let ids = request.entries.iter().map(|entry| entry.log_id);
-                ids.chain(request.prev_log_id).any(replaces)
-            }
-            Self::Snapshot { meta, .. } => meta.last_log_id.is_some_and(replaces),
-            _ => false,
-        }
+    /// Whether this is from a leader that would mix its entries with ours, or that lacks the entry
+    /// `committed` although it leads in `raft_term` or a later one. Raft rules both out, unless a
+    /// majority of disks has forgotten something.
+    pub fn contradicts(
+        &self,
+        theirs: &History,
+        (ours, committed): (&History, Option<Position>),
+        raft_term: u64,
+    ) -> bool {
+        let (Self::Append(AppendEntriesRequest { vote, .. }) | Self::Snapshot { vote, .. }) = self
+        else {
+            return false;
+        };
+        // Entries of its own term may have overtaken this message, on another connection.
+        let is_owed = |it: &Position| it.log_id.leader_id.term < vote.leader_id.term;
+        let lacks_commit = committed.filter(is_owed).is_some_and(|it| theirs.lacks(it));
+        theirs.rivals(ours) || lacks_commit && vote.leader_id.term >= raft_term
     }
 }
 

@@ -5,15 +5,15 @@ use derive_more::Display;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
-use crate::rejoin::WitnessLists;
-use crate::{MemberId, Term};
+use crate::rejoin::{History, WitnessLists};
+use crate::{MemberId, RunId, Term};
 
 /// What we put in the log.
 #[derive(Clone, Debug, Display, Serialize, Deserialize)]
 #[display("a record of {} bytes", self.weight())]
 pub(crate) enum Record {
-    /// Starts the next [`Term`].
-    Begin,
+    /// Starts the next [`Term`], which this run of a member leads.
+    Begin(RunId),
     /// The owner's command; void unless `term` is the one begun last.
     Command { term: Term, bytes: Bytes },
     /// The first of a cluster founded from one surviving log: raises the [`Term`] to at least
@@ -27,7 +27,7 @@ impl Record {
     /// Roughly the room it takes in memory.
     pub fn weight(&self) -> usize {
         match self {
-            Self::Begin | Self::Witnesses(_) => OVERHEAD_BYTES,
+            Self::Begin(_) | Self::Witnesses(_) => OVERHEAD_BYTES,
             Self::Command { bytes, .. } | Self::Recovered { command: bytes, .. } => {
                 OVERHEAD_BYTES + bytes.len()
             }
@@ -41,6 +41,14 @@ pub(crate) fn entry_weight(entry: &Entry) -> usize {
     match &entry.payload {
         openraft::EntryPayload::Normal(record) => record.weight(),
         _ => OVERHEAD_BYTES,
+    }
+}
+
+/// The run of the leader that appended `entry`, if the entry names it.
+pub(crate) fn entry_run(entry: &Entry) -> Option<RunId> {
+    match entry.payload {
+        openraft::EntryPayload::Normal(Record::Begin(run)) => Some(run),
+        _ => None,
     }
 }
 
@@ -63,5 +71,6 @@ pub(crate) type Snapshot = alias::SnapshotOf<Types, Image>;
 pub(crate) struct Image {
     pub term: Term,
     pub witnesses: WitnessLists,
+    pub history: History,
     pub state: Bytes,
 }

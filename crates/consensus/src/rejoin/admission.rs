@@ -1,16 +1,16 @@
 //! What a member that has just started may conclude from the others' reports.
 //!
 //! Any disk may be an old copy, which has forgotten votes and acknowledged entries. So a restarted
-//! member stays out of Raft until it has a [`CatchUpPoint`]. That comes from the reports of *all* the
-//! others, from a majority of reports together with the witnesses, or from a leader that commits a
-//! new entry without it.
+//! member stays out of Raft until it has a [`CatchUpPoint`]. That comes from a majority of reports
+//! together with the witnesses, from the reports of *all* the others if no witnesses are in reach, or
+//! from a leader that commits a new entry without it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::BasicNode;
 use serde::{Deserialize, Serialize};
 
-use crate::rejoin::{CatchUpPoint, WitnessLists, WitnessReplies};
+use crate::rejoin::{CatchUpPoint, History, Position, WitnessLists, WitnessReplies};
 use crate::{Address, GroupId, LogId, MemberId, Membership, Waiting};
 
 /// A member's account of itself. All of it was durable when sent.
@@ -23,12 +23,24 @@ pub struct Report {
     pub last_log_id: Option<LogId>,
     pub membership: Membership,
     pub witnesses: WitnessLists,
+    pub history: History,
+    /// The last entry that it knows to be committed.
+    pub committed: Option<Position>,
     /// It has set a damaged log aside, so a cluster has existed even if every member is blank.
     pub has_damaged_log: bool,
     /// The controllers that it was started with.
     pub listed: BTreeSet<Address>,
     /// It leads, and a quorum has answered it lately.
     pub leading: bool,
+}
+
+impl Report {
+    /// Whether neither log can be made a copy of the other without undoing commits.
+    fn has_forked_from(&self, other: &Self) -> bool {
+        let lacks = |a: &Self, b: &Self| b.committed.is_some_and(|it| a.history.lacks(it));
+        self.group_id == other.group_id
+            && (self.history.rivals(&other.history) || lacks(self, other) && lacks(other, self))
+    }
 }
 
 /// This member's report, and those that the others have given since it started.
@@ -39,11 +51,17 @@ pub struct PeerReports {
 }
 
 impl PeerReports {
-    /// The reports that concern our cluster, ours included.
+    /// The reports that concern our cluster and its history, ours included.
     fn kin(&self) -> impl Iterator<Item = &Report> {
         let ours = self.own.group_id;
         let others = self.others.values().filter(move |r| ours.is_none() || r.group_id == ours);
-        others.chain([&self.own])
+        others.filter(|report| !report.has_forked_from(&self.own)).chain([&self.own])
+    }
+
+    /// Whether at least half of the logs within reach have gone another way than ours.
+    pub fn has_diverged(&self) -> bool {
+        let forks = self.others.values().filter(|report| report.has_forked_from(&self.own));
+        forks.count() >= self.kin().count()
     }
 
     /// The report with the newest log.
@@ -74,7 +92,7 @@ impl PeerReports {
         *address == self.address || self.others.contains_key(address)
     }
 
-    /// Sound only if nobody is [absent](Self::absent), or if our own disk is intact.
+    /// Sound only if our own disk is intact, or if nobody is [absent](Self::absent) and most disks are.
     pub fn catch_up_point(&self) -> CatchUpPoint {
         CatchUpPoint {
             raft_term: self.kin().map(|report| report.raft_term).max().unwrap_or(0),
@@ -82,21 +100,27 @@ impl PeerReports {
         }
     }
 
-    /// The catch-up point that holds although some voters are absent, or else what this member must wait for.
-    /// `witness_replies` is from the witnesses of the [newest](Self::newest) log.
+    /// The catch-up point that holds whichever disks are old, or else what this member must wait for.
+    /// `witness_replies` is from the witnesses of the [newest](Self::newest) log, and
+    /// `more_may_answer` says that one of the others has not been out of reach for long.
     ///
-    /// A promise that Raft counted was made by every voter, and then a majority of reports includes
-    /// one that remembers it. Or else the witnesses recorded it, or every voter that is not excused made it.
+    /// A promise that Raft counted was recorded by the witnesses. Or else every voter that is not
+    /// excused made it, and then a majority of reports includes one that remembers it.
     pub fn witnessed_catch_up_point(
         &self,
         witness_replies: &WitnessReplies,
+        more_may_answer: bool,
         own_machine: &str,
     ) -> Result<CatchUpPoint, Waiting> {
+        if self.has_diverged() {
+            return Err(Waiting::Diverged);
+        }
         let Report { membership, witnesses, last_log_id, .. } = self.newest();
         let has_majority = membership.get_joint_config().iter().all(|voters| {
             2 * voters.iter().filter(|id| self.kin().any(|r| r.id == **id)).count() > voters.len()
         });
-        if !has_majority || witnesses.current.is_empty() {
+        let has_heard_all = self.absent().is_empty();
+        if !has_heard_all && (!has_majority || witnesses.current.is_empty()) {
             return Err(Waiting::ForControllers(self.absent()));
         }
         let catch_up_point =
@@ -108,11 +132,14 @@ impl PeerReports {
         let has_reported =
             |id: &MemberId| membership.get_node(id).is_some_and(|it| self.has_heard(&it.addr));
         let absent: Vec<_> = membership.voter_ids().filter(|id| !has_reported(id)).collect();
-        if !witnesses.is_read_quorum(witness_replies, &absent, own_machine) {
-            let machines = witnesses.absent_machines(|id| witness_replies.contains_key(&id));
-            return Err(Waiting::ForWitnesses { controllers: self.absent(), machines });
+        let machines = witnesses.absent_machines(|id| witness_replies.contains_key(&id));
+        match witnesses.is_read_quorum(witness_replies, &absent, own_machine) {
+            false if !has_heard_all => {
+                Err(Waiting::ForWitnesses { controllers: self.absent(), machines })
+            }
+            false if more_may_answer => Err(Waiting::ForNodes(machines)),
+            _ => Ok(catch_up_point),
         }
-        Ok(catch_up_point)
     }
 
     pub fn leader(&self) -> Option<&Address> {

@@ -18,7 +18,7 @@ pub struct Tally {
     certified: BTreeMap<MemberId, Promise>,
     /// Members at whose address another identity has answered.
     wiped: BTreeSet<MemberId>,
-    /// The greatest promise that a quorum of witnesses has recorded.
+    /// The greatest promise that the witnesses have recorded, or that may count without them.
     recorded: Option<Promise>,
 }
 
@@ -31,7 +31,6 @@ pub struct VoterSet {
 
 /// The grounds on which Raft may count a member's promises, up to the one named.
 pub enum Certificate {
-    Unanimous(Promise),
     /// It holds only if that member turns out, from now on, to be still in the same run.
     Witnessed(Promise),
     /// The term is over, or the member has restarted.
@@ -59,7 +58,7 @@ impl Tally {
     }
 
     /// Moves on to `raft_term` if that is later. Returns whether it is the present one now.
-    fn enter(&mut self, raft_term: u64) -> bool {
+    pub fn enter(&mut self, raft_term: u64) -> bool {
         if raft_term > self.raft_term {
             *self = Self { raft_term, ..Self::default() };
         }
@@ -91,6 +90,11 @@ impl Tally {
             let certified = self.certified.entry(member).or_insert(promise);
             *certified = promise.max(*certified);
         }
+    }
+
+    /// The greatest promise that is recorded. A lone voter needs no other certificate.
+    pub fn recorded(&self) -> Option<Promise> {
+        self.recorded
     }
 
     pub fn is_certified(&self, member: MemberId, promise: Promise) -> bool {
@@ -129,10 +133,8 @@ impl Tally {
     /// the one that they recorded last. Only what a quorum holds is recorded, so that any majority
     /// of intact disks can satisfy the record.
     pub fn unrecorded(&self, voter_set: &VoterSet) -> Option<(Promise, bool)> {
-        let unanimous = self.unanimous(voter_set);
-        let promise =
-            self.of_quorum(voter_set).filter(|p| Some(*p) > unanimous.max(self.recorded))?;
-        Some((promise, unanimous < self.recorded))
+        let promise = self.of_quorum(voter_set).filter(|it| Some(*it) > self.recorded)?;
+        Some((promise, self.unanimous(voter_set) < self.recorded))
     }
 
     /// `None` while `promise`, from this `run` of `member`, must still be held back.
@@ -141,16 +143,12 @@ impl Tally {
         member: MemberId,
         run: RunId,
         promise: Promise,
-        voter_set: &VoterSet,
     ) -> Option<Certificate> {
         let is_standing = |made: &Promise| made.raft_term == promise.raft_term && *made >= promise;
         let Some(made) = self.received_in(member, run).filter(is_standing) else {
             return Some(Certificate::Void);
         };
-        let reach =
-            |bound: Option<Promise>| bound.filter(|it| *it >= promise).map(|it| it.min(made));
-        let unanimous = reach(self.unanimous(voter_set)).map(Certificate::Unanimous);
-        unanimous.or_else(|| reach(self.recorded).map(Certificate::Witnessed))
+        self.recorded.filter(|it| *it >= promise).map(|it| Certificate::Witnessed(it.min(made)))
     }
 
     /// The voters that have not made `promise`, except those known to have lost their disks.

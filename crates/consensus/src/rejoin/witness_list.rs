@@ -10,7 +10,7 @@ use crate::{LogId, MemberId, WitnessId};
 /// The records that witnesses have given in answer to one query.
 pub type WitnessReplies = BTreeMap<WitnessId, CatchUpPoint>;
 
-/// Who vouches for a commit that leaves a voter out: either some nodes, with their machines' names,
+/// Who vouches for a commit: either some nodes, with their machines' names,
 /// or all the voters that are not excused.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessList {
@@ -21,7 +21,7 @@ pub struct WitnessList {
 }
 
 impl WitnessList {
-    /// While a controller is down, every witness syncs a record for every commit.
+    /// Every witness syncs a record for every commit.
     pub const SIZE_MAX: usize = 7;
     /// A list of this size can afford to assume that any one witness has an old disk.
     const SIZE_TO_DISTRUST_ONE: usize = 5;
@@ -133,7 +133,7 @@ impl WitnessLists {
         self.lists().flat_map(WitnessList::ids).collect()
     }
 
-    /// With no witnesses, nothing is recorded, and a restarted member needs all the others' reports.
+    /// With no witnesses, a restarted member needs all the others' reports.
     pub fn is_empty(&self) -> bool {
         self.lists().all(WitnessList::is_empty)
     }

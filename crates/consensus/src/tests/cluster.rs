@@ -2,10 +2,11 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use stencil_net::{Access, Listener};
+use stencil_net::{Access, Listener, Service};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
@@ -21,6 +22,7 @@ pub struct Slot {
     pub owner: Arc<Mutex<Owner>>,
     log: Arc<Mutex<Option<Log>>>,
     reader: Option<JoinHandle<()>>,
+    is_deaf_to_witnesses: Arc<AtomicBool>,
 }
 
 pub struct Cluster {
@@ -70,11 +72,21 @@ impl Cluster {
         let config =
             Config::new(dir, listener.local_addr().to_string(), vec![], self.access.clone());
         let log = Arc::new(Mutex::new(None::<Log>));
-        self.slots.push(Slot { config, owner: Arc::default(), log: log.clone(), reader: None });
+        let (owner, is_deaf) = (Arc::default(), Arc::new(AtomicBool::new(false)));
+        let is_deaf_to_witnesses = is_deaf.clone();
+        self.slots.push(Slot {
+            config,
+            owner,
+            log: log.clone(),
+            reader: None,
+            is_deaf_to_witnesses,
+        });
         tokio::spawn(async move {
             loop {
                 let connection = listener.accept().await;
-                if let Some(log) = &*log.lock() {
+                let is_ignored =
+                    connection.service() == Service::Witness && is_deaf.load(Ordering::Relaxed);
+                if let Some(log) = log.lock().as_ref().filter(|_| !is_ignored) {
                     log.serve(connection);
                 }
             }
@@ -167,6 +179,11 @@ impl Cluster {
     pub fn cut_one_way(&mut self, from: usize, to: usize) {
         self.cuts.push((from, to));
         self.apply_cuts();
+    }
+
+    /// Drops the connections that witnesses make to this member from now on.
+    pub fn deafen_to_witnesses(&self, i: usize) {
+        self.slots[i].is_deaf_to_witnesses.store(true, Ordering::Relaxed);
     }
 
     pub fn isolate(&mut self, i: usize) {

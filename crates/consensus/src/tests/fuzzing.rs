@@ -8,14 +8,15 @@ use crate::raft::messages::{Answer, Joined, Request};
 use crate::raft::store::{Identity, snapshots};
 use crate::raft::types::{Entry, Types, Vote};
 use crate::rejoin::Report;
-use crate::witness::{WitnessHello, WitnessQuery};
+use crate::witness::{WitnessHello, WitnessQuery, WitnessRecord};
 
-const DECODERS: [fn(&[u8]); 13] = [
+const DECODERS: [fn(&[u8]); 14] = [
     decode::<Request>,
     decode::<Report>,
     decode::<Joined>,
     decode::<WitnessHello>,
     decode::<WitnessQuery>,
+    decode::<WitnessRecord>,
     decode::<Answer<StreamAppendResult<Types>>>,
     decode::<VoteResponse<Types>>,
     decode::<SnapshotResponse<Types>>,

@@ -5,6 +5,7 @@ mod chaos;
 mod cluster;
 mod disks;
 mod node;
+mod old_majorities;
 mod owner;
 mod replication;
 mod storage;

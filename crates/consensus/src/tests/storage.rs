@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use openraft::StorageError;
+use openraft::storage::RaftLogStorage;
 use openraft::testing::log::{StoreBuilder, Suite};
 use stencil_net::Access;
 use tempfile::TempDir;
@@ -13,15 +14,15 @@ use super::cluster::Cluster;
 use crate::raft::leadership::Leadership;
 use crate::raft::machine::Machine;
 use crate::raft::store::{self, LogStore};
-use crate::raft::types::Types;
-use crate::{Compaction, Config, Log, OpenError, Update, Waiting};
+use crate::raft::types::{Types, Vote};
+use crate::{Compaction, Config, Log, MemberId, OpenError, Update, Waiting};
 
 struct Builder;
 
 impl StoreBuilder<Types, LogStore, Machine, TempDir> for Builder {
     async fn build(&self) -> Result<(TempDir, LogStore, Machine), StorageError<Types>> {
         let dir = TempDir::new().unwrap();
-        let (log, snapshots) = store::open(dir.path(), "cluster", "host:1").unwrap();
+        let (log, snapshots) = store::open(dir.path(), "cluster", "host:1", false).unwrap();
         let (updates, mut received) = tokio::sync::mpsc::channel(8);
         tokio::spawn(async move {
             while let Some(update) = received.recv().await {
@@ -92,6 +93,50 @@ async fn a_flipped_bit_is_noticed() {
         assert!(matches!(refusal(&config).await, OpenError::Damaged { .. }), "{path:?}");
         std::fs::write(&path, intact).unwrap();
     }
+}
+
+/// Each page is damaged in turn, in a copy that was made while the log was open.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_log_that_is_damaged_never_opens_without_its_last_write() {
+    let dir = TempDir::new().unwrap();
+    let open = || store::open(dir.path(), "cluster", "host:1", true).map(|(log, _)| log);
+    let mut log = open().unwrap();
+    for raft_term in 1..=3 {
+        log.save_vote(&Vote::new(raft_term, MemberId::from(1))).await.unwrap();
+    }
+    let file = dir.path().join("log.redb");
+    let intact = std::fs::read(&file).unwrap();
+    log.close().await;
+    let is_used = |at: &usize| intact[*at..][..4096].iter().any(|byte| *byte != 0);
+    for at in (4096..intact.len()).step_by(4096).filter(is_used) {
+        let mut broken = intact.clone();
+        broken[at + 20] ^= 1;
+        std::fs::write(&file, broken).unwrap();
+        // The caller takes a panic for damage too.
+        if let Ok(Ok(log)) = std::panic::catch_unwind(open) {
+            assert_eq!(log.raft_term(), 3, "the page at {at}");
+            log.close().await;
+        }
+    }
+    std::fs::write(&file, "").unwrap();
+    assert!(matches!(open(), Err(OpenError::Damaged { .. })));
+    std::fs::remove_file(&file).unwrap();
+    assert!(matches!(open(), Err(OpenError::Damaged { .. })));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_first_start_that_is_cut_short_leaves_no_damage() {
+    let mut cluster = Cluster::plan(3, Compaction::default()).await;
+    // One dies with its log half made.
+    let Config { dir, address, access, .. } = &cluster.slots[0].config;
+    let die = |file: &Path| std::fs::write(file, [0; 4096]).and(Err(std::io::Error::other("dead")));
+    assert!(store::folder::claim(dir, access.cluster_id(), address, die).is_err());
+    // Another dies just before its log gets its name.
+    let Config { dir, address, access, .. } = &cluster.slots[1].config;
+    store::open(dir, access.cluster_id(), address, false).unwrap().0.close().await;
+    std::fs::rename(dir.join("log.redb"), dir.join("log.redb.new")).unwrap();
+    cluster.start_all().await;
+    cluster.converge().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

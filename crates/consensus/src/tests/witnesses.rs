@@ -7,13 +7,13 @@ use super::disks::{forget_a_commit, wait_until_waiting};
 use super::owner::Command;
 use crate::{Compaction, Waiting};
 
-async fn witnessed(members: usize, witnesses: usize) -> Cluster {
+pub async fn witnessed(members: usize, witnesses: usize) -> Cluster {
     let mut cluster = Cluster::running(members).await;
     cluster.add_witnesses(witnesses).await;
     cluster
 }
 
-async fn wait_for_reason(cluster: &Cluster, members: &[usize], is: impl Fn(&Waiting) -> bool) {
+pub async fn wait_for_reason(cluster: &Cluster, members: &[usize], is: impl Fn(&Waiting) -> bool) {
     let holds = || members.iter().any(|&i| cluster.status(i).waiting.is_some_and(|it| is(&it)));
     cluster.until("the reason for waiting", holds).await;
 }

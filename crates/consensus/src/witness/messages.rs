@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::rejoin::CatchUpPoint;
+use crate::rejoin::{CatchUpPoint, History, Position};
 use crate::{Address, GroupId, WitnessId};
 
 /// A node's first message to a controller.
@@ -12,12 +12,31 @@ pub(crate) struct WitnessHello {
     pub machine: String,
 }
 
-/// A controller's only request. The witness raises its durable record for `group_id` to `mark`, and
-/// answers with that record. A mark that raises nothing makes it a read, or a ping.
+/// What a witness remembers of one cluster.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WitnessRecord {
+    /// It bounds the promises that were recorded here.
+    pub mark: CatchUpPoint,
+    /// An entry that no later leader may lack. Leaders of old logs raise the mark like any others,
+    /// so only this exposes them to a witness that was away when they restarted.
+    pub committed: Option<Position>,
+}
+
+impl WitnessRecord {
+    /// The least record that includes both.
+    pub fn merge(self, other: Self) -> Self {
+        Self { mark: self.mark.merge(other.mark), committed: self.committed.max(other.committed) }
+    }
+}
+
+/// A controller's only request. The witness raises its durable record for `group_id` to `record`, and
+/// answers with the result. One that raises nothing makes it a read, or a ping.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct WitnessQuery {
     pub group_id: GroupId,
-    pub mark: CatchUpPoint,
+    pub record: WitnessRecord,
+    /// That of the controller's log. The witness keeps its committed entry if this lacks it.
+    pub history: History,
     /// The members' addresses, from which the witness learns of replacements.
     pub controllers: Vec<Address>,
     /// If no further query comes within this time, the witness should dial again.

@@ -1,6 +1,7 @@
 //! Witnesses: a few nodes that remember how far the log has come.
 //!
-//! A witness stores no entries, only the highest Raft term and log position that it has been told.
+//! A witness stores no entries, only the highest Raft term and log position that it has been told,
+//! and the last entry that it knows to be committed.
 //! That is enough for a restarted controller to find out whether the logs within its reach are
 //! complete. `journal/witnesses.md` has the safety argument.
 //!
@@ -10,6 +11,6 @@ mod messages;
 mod pool;
 mod service;
 
-pub(crate) use messages::{WitnessHello, WitnessQuery};
+pub(crate) use messages::{WitnessHello, WitnessQuery, WitnessRecord};
 pub(crate) use pool::WitnessPool;
 pub use service::{WitnessConfig, serve_witness};

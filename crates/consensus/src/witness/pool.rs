@@ -11,19 +11,25 @@ use tokio::time::timeout;
 use crate::WitnessId;
 use crate::error::Fault;
 use crate::raft::link::DISK_TIMEOUT;
-use crate::rejoin::{CatchUpPoint, WitnessLists, WitnessReplies};
-use crate::witness::{WitnessHello, WitnessQuery};
+use crate::rejoin::{Position, WitnessReplies};
+use crate::witness::{WitnessHello, WitnessQuery, WitnessRecord};
 
 /// Nodes dial every controller, because a node's own address changes when it restarts. Only the
 /// connections of listed witnesses carry any traffic.
-#[derive(Default)]
 pub(crate) struct WitnessPool {
     state: watch::Sender<Connected>,
+    made_at: Instant,
+    /// How long a node may be out of reach before nobody waits for it any more.
+    patience: Duration,
 }
 
 #[derive(Default)]
 struct Connected {
     nodes: BTreeMap<WitnessId, Node>,
+    /// When each node hung up or was sent a query, unless it has since answered one in good time.
+    silent_since: BTreeMap<WitnessId, Instant>,
+    /// The committed entry that each machine has last named. It stays true when the node has gone.
+    committed: BTreeMap<String, Position>,
     /// The latest query. Marks only rise, so it can stand in for any earlier one.
     query: Option<WitnessQuery>,
     /// The number of that query.
@@ -40,18 +46,22 @@ struct Node {
 #[derive(Clone, Copy)]
 struct Answer {
     round: u64,
-    record: CatchUpPoint,
+    record: WitnessRecord,
     at: Instant,
 }
 
 impl Connected {
     fn witness_replies(&self, ids: &[WitnessId], round: u64) -> WitnessReplies {
         let answers = ids.iter().filter_map(|id| Some((*id, self.nodes.get(id)?.answer?)));
-        answers.filter(|(_, answer)| answer.round >= round).map(|(id, a)| (id, a.record)).collect()
+        answers.filter(|(_, it)| it.round >= round).map(|(id, it)| (id, it.record.mark)).collect()
     }
 }
 
 impl WitnessPool {
+    pub fn new(patience: Duration) -> Self {
+        Self { state: Default::default(), made_at: Instant::now(), patience }
+    }
+
     /// Serves one node's connection until it fails, or the node makes another.
     pub async fn serve(&self, mut connection: Connection) -> Result<(), Fault> {
         let WitnessHello { id, machine } = timeout(DISK_TIMEOUT, connection.recv()).await??;
@@ -64,6 +74,7 @@ impl WitnessPool {
         self.state.send_modify(|state| {
             if state.nodes.get(&id).is_some_and(|node| Arc::ptr_eq(&node.asked, &asked)) {
                 state.nodes.remove(&id);
+                state.silent_since.entry(id).or_insert_with(Instant::now);
             }
         });
         outcome
@@ -85,11 +96,20 @@ impl WitnessPool {
                 let node = state.nodes.get(&id).filter(|node| Arc::ptr_eq(&node.asked, asked));
                 (node.and(state.query.clone()).ok_or("the node has dialled again")?, state.round)
             };
+            let asked_at = Instant::now();
+            self.state.send_if_modified(|state| {
+                state.silent_since.entry(id).or_insert(asked_at);
+                false
+            });
             timeout(DISK_TIMEOUT, connection.send(&query)).await??;
-            let record = timeout(DISK_TIMEOUT, connection.recv()).await??;
+            let record: WitnessRecord = timeout(DISK_TIMEOUT, connection.recv()).await??;
             self.state.send_modify(|state| {
-                let answer = Some(Answer { round, record, at: Instant::now() });
-                state.nodes.entry(id).and_modify(|node| node.answer = answer);
+                let Some(node) = state.nodes.get_mut(&id) else { return };
+                node.answer = Some(Answer { round, record, at: Instant::now() });
+                if asked_at.elapsed() < self.patience {
+                    state.silent_since.remove(&id);
+                }
+                state.committed.extend(record.committed.map(|it| (node.machine.clone(), it)));
             });
         }
     }
@@ -98,7 +118,8 @@ impl WitnessPool {
     pub fn ask(&self, ids: &[WitnessId], mut query: WitnessQuery) -> u64 {
         let mut round = 0;
         self.state.send_if_modified(|state| {
-            query.mark = query.mark.merge(state.query.take().map_or(query.mark, |q| q.mark));
+            query.record =
+                query.record.merge(state.query.take().map_or(query.record, |q| q.record));
             (state.query, round) = (Some(query), state.round + 1);
             state.round = round;
             ids.iter().filter_map(|id| state.nodes.get(id)).for_each(|n| n.asked.notify_one());
@@ -107,32 +128,47 @@ impl WitnessPool {
         round
     }
 
-    /// Records the mark of `query` on a quorum.
-    pub async fn record(&self, lists: &WitnessLists, query: WitnessQuery) -> bool {
-        let is_enough = |witness_replies: &WitnessReplies| {
-            lists.is_write_quorum(|id| witness_replies.contains_key(&id))
-        };
-        is_enough(&self.gather(&lists.ids(), query, DISK_TIMEOUT, is_enough).await)
+    /// Completes when a node next answers, connects or hangs up.
+    pub fn next_change(&self) -> impl Future<Output = ()> + use<> {
+        let mut changes = self.state.subscribe();
+        async move { drop(changes.changed().await) }
     }
 
-    /// Collects answers until they are enough, all who were asked have answered, or time is up.
+    /// Collects answers until all who were asked have answered, or time is up.
     pub async fn gather(
         &self,
         ids: &[WitnessId],
         query: WitnessQuery,
         timeout: Duration,
-        is_enough: impl Fn(&WitnessReplies) -> bool,
     ) -> WitnessReplies {
         let asked: Vec<_> = ids.iter().copied().filter(|&id| self.is_connected(id)).collect();
         let round = self.ask(&asked, query);
         let is_over = |state: &Connected| {
             let witness_replies = state.witness_replies(ids, round);
             let is_done = |id| witness_replies.contains_key(id) || !state.nodes.contains_key(id);
-            is_enough(&witness_replies) || asked.iter().all(is_done)
+            asked.iter().all(is_done)
         };
         let mut changes = self.state.subscribe();
         let _ = tokio::time::timeout(timeout, changes.wait_for(is_over)).await.map(drop);
         self.state.borrow().witness_replies(ids, round)
+    }
+
+    /// Whether `id` has answered that it has `record` on its disk.
+    pub fn has_recorded(&self, id: WitnessId, record: WitnessRecord) -> bool {
+        let answer = self.state.borrow().nodes.get(&id).and_then(|node| node.answer);
+        answer.is_some_and(|answer| answer.record.merge(record) == answer.record)
+    }
+
+    /// Whether `id` is within reach, or was so lately that it is still worth waiting for.
+    pub fn may_answer(&self, id: WitnessId) -> bool {
+        let state = self.state.borrow();
+        let never_seen = (!state.nodes.contains_key(&id)).then_some(&self.made_at);
+        state.silent_since.get(&id).or(never_seen).is_none_or(|at| at.elapsed() < self.patience)
+    }
+
+    /// The committed entry that each machine has last named.
+    pub fn committed(&self) -> BTreeMap<String, Position> {
+        self.state.borrow().committed.clone()
     }
 
     pub fn is_connected(&self, id: WitnessId) -> bool {

@@ -17,8 +17,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::error::Fault;
 use crate::raft::store::SmallFile;
-use crate::rejoin::CatchUpPoint;
-use crate::witness::{WitnessHello, WitnessQuery};
+use crate::rejoin::History;
+use crate::witness::{WitnessHello, WitnessQuery, WitnessRecord};
 use crate::{Address, GroupId, WitnessId};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,8 +44,8 @@ pub struct WitnessConfig {
 
 /// Offers this node as a witness to every controller, until the future is dropped.
 ///
-/// It writes to its disk only if the leader has chosen it as one of a few witnesses: about twice a
-/// second while the log grows, and for every commit while some controller lags or is down.
+/// It writes to its disk only if the leader has chosen it as one of a few witnesses, and then for
+/// every commit.
 pub async fn serve_witness(config: WitnessConfig) -> Infallible {
     loop {
         let Err(error) = serve_until_disk_fault(&config).await;
@@ -110,10 +110,10 @@ impl Witness {
         let mut query: WitnessQuery = connection.recv().await?;
         *delay = REDIAL_MIN;
         loop {
-            let WitnessQuery { group_id, mark, controllers, silence_max_ms } = query;
+            let WitnessQuery { group_id, record, history, controllers, silence_max_ms } = query;
             controllers.into_iter().for_each(|address| self.learn(address));
             let records = self.records.clone();
-            match spawn_blocking(move || records.lock().raise(group_id, mark)).await? {
+            match spawn_blocking(move || records.lock().raise(group_id, record, &history)).await? {
                 Ok(record) => connection.send(&record).await?,
                 Err(disk_fault) => return Ok(disk_fault),
             }
@@ -126,7 +126,7 @@ impl Witness {
 struct WitnessFile {
     id: WitnessId,
     /// Oldest first.
-    marks: Vec<(GroupId, CatchUpPoint)>,
+    marks: Vec<(GroupId, WitnessRecord)>,
 }
 
 struct Records {
@@ -147,10 +147,18 @@ impl Records {
         Ok(Self { file, stored })
     }
 
-    fn raise(&mut self, group_id: GroupId, mark: CatchUpPoint) -> io::Result<CatchUpPoint> {
+    fn raise(
+        &mut self,
+        group_id: GroupId,
+        record: WitnessRecord,
+        history: &History,
+    ) -> io::Result<WitnessRecord> {
         let known = self.stored.marks.iter().find(|(of, _)| *of == group_id);
-        let known = known.map_or_else(CatchUpPoint::default, |(_, record)| *record);
-        let raised = known.merge(mark);
+        let known = known.map_or_else(WitnessRecord::default, |(_, record)| *record);
+        let mut raised = known.merge(record);
+        if known.committed.is_some_and(|it| history.lacks(it)) {
+            raised.committed = known.committed;
+        }
         if raised != known {
             let mut new = self.stored.clone();
             new.marks.retain(|(of, _)| *of != group_id);

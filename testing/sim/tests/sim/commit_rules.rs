@@ -22,6 +22,9 @@ const STEPS: usize = 4000;
 const EXCUSING_SEEDS: u64 = 1_000_000;
 /// From this seed on, all members but one come back on old disks together, and no voter is excused.
 const OLD_MAJORITY_SEEDS: u64 = 2_000_000;
+/// From this seed on, any members come back on old disks at any moment, and nobody goes on without
+/// the witnesses. Before it, they always do so when all voters answer, as if no node were in reach.
+const ANY_OLD_SEEDS: u64 = 3_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
@@ -32,6 +35,8 @@ enum Flaw {
     ListsChangeInOneStep,
     AnyVoterMayBeLeftOut,
     UnanimousCommitsAreNotMarked,
+    UnanimousCommitsDoNotWaitForWitnesses,
+    WitnessesAreNotReadIfAllReport,
 }
 
 #[derive(Clone, PartialEq)]
@@ -129,6 +134,10 @@ struct Model {
     excuses_voters: bool,
     /// Whether a majority forgets at once, instead of a minority at any time.
     majority_forgets: bool,
+    /// Whether any members forget at any time, and everyone waits for the witnesses.
+    any_forget: bool,
+    /// The disks that backups have replaced, which the operator may put back.
+    displaced: Vec<Disk>,
     /// The witnesses that the leader has reached, in the background, since a commit that no backup has.
     told_since_backup: BTreeSet<WitnessId>,
     old_majorities: usize,
@@ -142,7 +151,11 @@ struct Model {
 
 impl Model {
     fn new(seed: u64, flaw: Option<Flaw>) -> Self {
-        let size = if seed % 4 == 3 { 5 } else { 3 };
+        let size = match seed % 4 {
+            3 => 5,
+            2 if seed >= ANY_OLD_SEEDS => 1,
+            _ => 3,
+        };
         let nodes = (0..size).map(|i| (MemberId::from(i as u64), BasicNode::new(format!("c{i}"))));
         let mut model = Self {
             random: StdRng::seed_from_u64(seed),
@@ -155,7 +168,9 @@ impl Model {
             witness_backups: Default::default(),
             shares_machine: seed.is_multiple_of(2) && seed < OLD_MAJORITY_SEEDS,
             excuses_voters: (EXCUSING_SEEDS..OLD_MAJORITY_SEEDS).contains(&seed),
-            majority_forgets: seed >= OLD_MAJORITY_SEEDS,
+            majority_forgets: (OLD_MAJORITY_SEEDS..ANY_OLD_SEEDS).contains(&seed),
+            any_forget: seed >= ANY_OLD_SEEDS,
+            displaced: Vec::new(),
             told_since_backup: BTreeSet::new(),
             old_majorities: 0,
             is_cut_off: vec![false; size + WITNESSES],
@@ -191,9 +206,13 @@ impl Model {
         let size = self.disks.len();
         let (i, w) = (self.random.random_range(0..size), self.random.random_range(0..WITNESSES));
         // Only a minority of members may forget, and one witness.
-        let frail = i % (size / 2);
+        let frail = i % (size / 2).max(1);
         let frail_witness = if self.flaw == Some(Flaw::EveryWitnessMayBeOld) { w } else { 0 };
         match self.random.random_range(0..200) {
+            0 if self.any_forget => self.backups = self.disks.clone(),
+            1 if self.any_forget => self.restore_any(),
+            2..=3 if self.any_forget => self.put_disks_back(),
+            72..=75 if self.any_forget => self.mark_in_background(i),
             0 if self.majority_forgets && w < 3 => {
                 (self.backups, self.told_since_backup) = (self.disks.clone(), BTreeSet::new());
             }
@@ -213,6 +232,7 @@ impl Model {
             20..=31 => self.lead(i),
             32..=61 => self.seek_admission(i, w),
             62..=71 => self.begin_recording(i),
+            76..=85 if size == 1 => return self.count_alone(),
             _ => return self.deliver(),
         }
         Ok(())
@@ -255,6 +275,30 @@ impl Model {
         }
     }
 
+    /// Gives most members their backups, however recent. The others may well be running.
+    fn restore_any(&mut self) {
+        if self.displaced.is_empty() {
+            self.displaced = self.disks.clone();
+        }
+        for i in 0..self.disks.len() {
+            if self.random.random_bool(0.8) {
+                self.disks[i] = self.backups[i].clone();
+                self.restart(i);
+            }
+        }
+        self.old_majorities += 1;
+    }
+
+    /// Ends a wait for lost entries, so that the run goes on.
+    fn put_disks_back(&mut self) {
+        for (i, disk) in std::mem::take(&mut self.displaced).into_iter().enumerate() {
+            if disk.last() > self.disks[i].last() {
+                self.disks[i] = disk;
+                self.restart(i);
+            }
+        }
+    }
+
     fn report(&self, i: usize) -> Report {
         let disk = &self.disks[i];
         Report {
@@ -274,10 +318,10 @@ impl Model {
         if self.memories[i].catch_up_point.is_some() || self.is_cut_off[i] {
             return;
         }
-        let other = (i + 1 + w % (size - 1)) % size;
+        let other = (i + 1 + w % (size - 1).max(1)) % size;
         let (own, report) = (self.report(i), self.report(other));
         let memory = &mut self.memories[i];
-        if !self.is_cut_off[other] {
+        if other != i && !self.is_cut_off[other] {
             memory.reports.insert(format!("c{other}"), report);
         }
         for w in
@@ -290,12 +334,14 @@ impl Model {
         let (mut witness_replies, asked) =
             (memory.witness_replies.clone(), peer_reports.newest().witnesses.ids());
         witness_replies.retain(|id, _| asked.contains(id));
-        memory.catch_up_point = match peer_reports.absent().is_empty() {
-            true => Some(peer_reports.catch_up_point()),
-            false => {
-                peer_reports.witnessed_catch_up_point(&witness_replies, &peer_reports.address).ok()
-            }
-        };
+        let skips_witnesses =
+            !self.any_forget || self.flaw == Some(Flaw::WitnessesAreNotReadIfAllReport);
+        if skips_witnesses && peer_reports.absent().is_empty() {
+            witness_replies.clear();
+        }
+        memory.catch_up_point = peer_reports
+            .witnessed_catch_up_point(&witness_replies, !skips_witnesses, &peer_reports.address)
+            .ok();
         if let Some(catch_up_point) = memory.catch_up_point {
             self.witnessed_restarts += usize::from(!peer_reports.absent().is_empty());
             let disk = &mut self.disks[i];
@@ -457,27 +503,35 @@ impl Model {
         let Envelope { from, to, .. } = envelope;
         let (id, run_id) = (MemberId::from(from as u64), RunId(run));
         self.memories[to].tally.on_promise(id, run_id, promise);
+        if !self.any_forget || self.flaw == Some(Flaw::UnanimousCommitsDoNotWaitForWitnesses) {
+            let unanimous = self.memories[to].tally.unanimous(&self.voter_set(to));
+            unanimous.into_iter().for_each(|it| self.memories[to].tally.on_recorded(it));
+        }
         let unchecked = match promise.last_log_id {
             None => Flaw::VotesAreNotCertified,
             Some(_) => Flaw::AcknowledgementsAreNotCertified,
         };
         let is_same_run =
             self.memories[from].run == run || self.flaw == Some(Flaw::RestartsAreNotCheckedFor);
-        let promise =
-            match self.memories[to].tally.certificate(id, run_id, promise, &self.voter_set(to)) {
-                _ if self.disks[to].lists().is_empty() || self.flaw == Some(unchecked) => promise,
-                Some(Certificate::Unanimous(reach)) => reach,
-                Some(Certificate::Witnessed(reach)) if is_same_run => reach,
-                Some(_) => return,
-                None => return self.network.push(envelope),
-            };
+        let promise = match self.memories[to].tally.certificate(id, run_id, promise) {
+            _ if self.disks[to].lists().is_empty() || self.flaw == Some(unchecked) => promise,
+            Some(Certificate::Witnessed(reach)) if is_same_run => reach,
+            Some(_) => return,
+            None => return self.network.push(envelope),
+        };
         self.network.push(Envelope { message: Message::Certified { promise }, ..envelope });
+    }
+
+    /// A lone voter counts whatever its witnesses have recorded.
+    fn count_alone(&mut self) -> Result<(), String> {
+        self.memories[0].tally.enter(self.disks[0].raft_term);
+        self.memories[0].tally.recorded().map_or(Ok(()), |promise| self.count(0, 0, promise))
     }
 
     /// Raft's rules for a candidate or a leader, and the invariants.
     fn count(&mut self, from: usize, i: usize, promise: Promise) -> Result<(), String> {
         let (others_needed, disk, memory) =
-            (self.disks.len() / 2, &self.disks[i], &mut self.memories[i]);
+            ((self.disks.len() / 2).max(1), &self.disks[i], &mut self.memories[i]);
         if promise.raft_term != disk.raft_term || !(memory.is_campaigning || memory.is_leading) {
             return Ok(());
         }
@@ -520,6 +574,11 @@ fn nor_does_a_majority_of_old_disks_while_one_is_intact() {
     assert!(check_seeds_from(OLD_MAJORITY_SEEDS) as u64 > runs() / 2);
 }
 
+#[test]
+fn nor_do_any_old_disks_while_the_witnesses_are_in_reach() {
+    assert!(check_seeds_from(ANY_OLD_SEEDS) as u64 > runs());
+}
+
 /// Returns how often a majority came back on old disks.
 fn check_seeds_from(first: u64) -> usize {
     let (mut commits, mut terms, mut restarts, mut old_majorities) = (0, 0, 0, 0);
@@ -549,6 +608,8 @@ fn the_check_fails_without_any_one_rule() {
         (ListsChangeInOneStep, 3452),
         (AnyVoterMayBeLeftOut, EXCUSING_SEEDS + 809),
         (UnanimousCommitsAreNotMarked, OLD_MAJORITY_SEEDS + 13),
+        (UnanimousCommitsDoNotWaitForWitnesses, ANY_OLD_SEEDS + 32),
+        (WitnessesAreNotReadIfAllReport, ANY_OLD_SEEDS + 614),
     ] {
         let violation = (first_seed..first_seed + 100_000).find_map(|seed| {
             let mut model = Model::new(seed, Some(flaw));

@@ -13,7 +13,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::folder::{LOG_FILE, damaged, io_error};
 use crate::error::Fault;
-use crate::raft::types::{Entry, Record, Types, Vote};
+use crate::raft::types::{Entry, Record, Types, Vote, entry_run};
 use crate::{GroupId, LogId, MemberId, OpenError};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -35,11 +35,15 @@ pub(super) struct Contents {
     pub identity: Option<Identity>,
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
-    /// The last entry known to be committed. It reaches the disk with the next entry.
+    /// The last entry known to be committed. It reaches the disk with the next entry, or after a lull.
     pub committed: Option<LogId>,
+    /// The value of `committed` that was last given to the disk.
+    pub committed_on_disk: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
     /// The indices of the entries that change members or witnesses.
     pub reconfigurations: BTreeSet<u64>,
+    /// The indices of the entries that name their leader's run, or that end a term.
+    pub landmarks: BTreeSet<u64>,
 }
 
 impl Contents {
@@ -49,6 +53,10 @@ impl Contents {
         {
             self.reconfigurations.insert(entry.log_id.index());
         }
+        self.landmarks.extend(entry_run(&entry).map(|_| entry.log_id.index()));
+        let ends_term = |last: &LogId| last.leader_id != entry.log_id.leader_id;
+        let last = self.entries.last_key_value().map(|(_, last)| last.log_id);
+        self.landmarks.extend(last.filter(ends_term).map(|last| last.index()));
         self.entries.insert(entry.log_id.index(), entry);
     }
 
@@ -77,22 +85,32 @@ pub(super) enum Work {
 
 pub(super) struct Disk {
     database: Database,
+    /// No other member has a copy of this log.
+    is_lone: bool,
     #[cfg(test)]
     delay: std::time::Duration,
 }
 
 impl Disk {
-    pub fn open(dir: &Path) -> Result<(Self, Contents), OpenError> {
+    /// Makes an empty database in `file`, which must not exist.
+    pub fn create(file: &Path) -> io::Result<()> {
+        drop(Database::create(file).map_err(io::Error::other)?);
+        std::fs::File::open(file)?.sync_all()
+    }
+
+    pub fn open(dir: &Path, is_lone: bool) -> Result<(Self, Contents), OpenError> {
         let opened = Database::builder()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
-            .create(dir.join(LOG_FILE));
+            .open(dir.join(LOG_FILE));
         let database = opened.map_err(|error| match error {
             redb::DatabaseError::DatabaseAlreadyOpen => OpenError::InUse(dir.into()),
             redb::DatabaseError::Storage(redb::StorageError::Io(error))
                 if !matches!(
                     error.kind(),
-                    io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof
+                    io::ErrorKind::InvalidData
+                        | io::ErrorKind::UnexpectedEof
+                        | io::ErrorKind::NotFound
                 ) =>
             {
                 io_error(dir, error)
@@ -101,6 +119,7 @@ impl Disk {
         })?;
         let disk = Self {
             database,
+            is_lone,
             #[cfg(test)]
             delay: crate::tests::sync_delay(dir),
         };
@@ -162,11 +181,13 @@ impl Disk {
         drop(closers);
     }
 
-    /// One sync, not redb's optional two: its checksums detect a torn commit and roll it back.
+    /// With one sync, redb takes a damaged commit for a torn one, and rolls it back. That makes an old
+    /// disk, for which the other members allow. A lone member syncs twice, so that damage is an error.
     fn commit(&self, changes: Vec<Change>) -> Result<(), Fault> {
         #[cfg(test)]
         std::thread::sleep(self.delay);
-        let transaction = self.database.begin_write()?;
+        let mut transaction = self.database.begin_write()?;
+        transaction.set_two_phase_commit(self.is_lone);
         let mut entries = transaction.open_table(ENTRIES)?;
         let mut state = transaction.open_table(STATE)?;
         for change in changes {

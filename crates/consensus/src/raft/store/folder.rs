@@ -7,12 +7,20 @@ use std::path::{Path, PathBuf};
 use crate::OpenError;
 
 pub(super) const LOG_FILE: &str = "log.redb";
+/// The log's file is made under this name, and renamed once the folder has its `format` file. So a
+/// log that is missing or half made is damage, and never the work of a start that was cut short.
+const NEW_LOG_FILE: &str = "log.redb.new";
 /// The version of every record in the folder.
 const FORMAT: u32 = stencil_formats::LOG;
 const HEADING: &str = "stencil controller log, format ";
 
 /// Marks a new folder as ours, or checks that an existing one is.
-pub(super) fn claim(dir: &Path, cluster: &str, address: &str) -> Result<(), OpenError> {
+pub(crate) fn claim(
+    dir: &Path,
+    cluster: &str,
+    address: &str,
+    create_log: fn(&Path) -> io::Result<()>,
+) -> Result<(), OpenError> {
     match fs::read_to_string(dir.join("format")) {
         Ok(text) => check(dir, &text, cluster, address),
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(damaged(dir, error)),
@@ -20,9 +28,13 @@ pub(super) fn claim(dir: &Path, cluster: &str, address: &str) -> Result<(), Open
         Err(_) if dir.join(LOG_FILE).exists() => Err(damaged(dir, "no format file")),
         Err(_) => {
             let text = format!("{HEADING}{FORMAT}\n{cluster}\n{address}\n");
-            create(dir, &text).map_err(|error| io_error(dir, error))
+            create(dir, &text, create_log).map_err(|error| io_error(dir, error))
         }
+    }?;
+    if !dir.join(LOG_FILE).exists() && dir.join(NEW_LOG_FILE).exists() {
+        fs::rename(dir.join(NEW_LOG_FILE), dir.join(LOG_FILE)).map_err(|e| io_error(dir, e))?;
     }
+    Ok(())
 }
 
 /// The address of the controller that the folder belongs to.
@@ -47,8 +59,14 @@ fn damaged_path(dir: &Path, number: u32) -> PathBuf {
     dir.with_added_extension(format!("damaged-{number}"))
 }
 
-fn create(dir: &Path, text: &str) -> io::Result<()> {
+fn create(dir: &Path, text: &str, create_log: fn(&Path) -> io::Result<()>) -> io::Result<()> {
     fs::create_dir_all(dir)?;
+    let new_log = dir.join(NEW_LOG_FILE);
+    if new_log.exists() {
+        fs::remove_file(&new_log)?;
+    }
+    create_log(&new_log)?;
+    File::open(dir)?.sync_all()?;
     replace_file(dir, "format", &[text.as_bytes()])?;
     File::open(dir.join(".."))?.sync_all()
 }

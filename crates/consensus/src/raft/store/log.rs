@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use super::disk::{Change, Contents, Disk, Identity, Work};
-use crate::raft::types::{Entry, Record, Types, Vote, entry_weight};
+use crate::raft::types::{Entry, Record, Types, Vote, entry_run, entry_weight};
 use crate::rejoin::WitnessLists;
-use crate::{LogId, Membership};
+use crate::{LogId, Membership, RunId};
 
 /// A replication message stops growing at this size.
 const BATCH_BYTES: usize = 4 << 20;
@@ -74,6 +74,21 @@ impl LogStore {
         self.0.contents.lock().committed
     }
 
+    /// Writes [`Self::committed`] to the disk, unless an entry has already taken it there.
+    pub fn write_committed(&self) {
+        let mut contents = self.0.contents.lock();
+        if contents.committed > contents.committed_on_disk {
+            self.queue_append(&mut contents, Vec::new());
+        }
+    }
+
+    /// The entries from which a history can be made, in order, and the runs that they name.
+    pub fn landmarks(&self) -> Vec<(LogId, Option<RunId>)> {
+        let Contents { entries, landmarks, .. } = &*self.0.contents.lock();
+        let found = landmarks.iter().filter_map(|index| entries.get(index));
+        found.chain(entries.values().next_back()).map(|it| (it.log_id, entry_run(it))).collect()
+    }
+
     /// The last entry that has been appended and synced since the log was opened.
     pub fn durable(&self) -> watch::Receiver<Option<LogId>> {
         self.0.durable.clone()
@@ -115,6 +130,11 @@ impl LogStore {
         let (closer, closed) = oneshot::channel();
         self.queue(Work::Close(closer));
         let _ = closed.await;
+    }
+
+    fn queue_append(&self, contents: &mut Contents, entries: Vec<Entry>) {
+        contents.committed_on_disk = contents.committed;
+        self.queue(Work::Write(Change::Append { entries, committed: contents.committed }));
     }
 
     fn queue(&self, work: Work) {
@@ -199,7 +219,7 @@ impl RaftLogStorage<Types> for LogStore {
         let batch: Vec<Entry> = entries.into_iter().collect();
         let mut contents = self.0.contents.lock();
         batch.iter().for_each(|entry| contents.insert(entry.clone()));
-        self.queue(Work::Write(Change::Append { entries: batch, committed: contents.committed }));
+        self.queue_append(&mut contents, batch);
         self.queue(Work::Notify(flushed));
         Ok(())
     }
@@ -215,6 +235,7 @@ impl RaftLogStorage<Types> for LogStore {
         let mut contents = self.0.contents.lock();
         contents.entries = contents.entries.split_off(&(last.index() + 1));
         contents.reconfigurations.retain(|&index| index > last.index());
+        contents.landmarks.retain(|&index| index > last.index());
         contents.purged = Some(last);
         self.queue(Work::Write(Change::Purge(last)));
         Ok(())

@@ -16,14 +16,15 @@ pub(crate) use snapshots::Snapshots;
 
 use crate::OpenError;
 
-/// Opens and locks `dir`, for the controller at `address` in `cluster`.
+/// Opens and locks `dir`, for the controller at `address` in `cluster`, which may be its only one.
 pub(crate) fn open(
     dir: &Path,
     cluster: &str,
     address: &str,
+    is_lone: bool,
 ) -> Result<(LogStore, Arc<Snapshots>), OpenError> {
-    folder::claim(dir, cluster, address)?;
-    let (disk, contents) = disk::Disk::open(dir)?;
+    folder::claim(dir, cluster, address, disk::Disk::create)?;
+    let (disk, contents) = disk::Disk::open(dir, is_lone)?;
     let snapshots = Snapshots::open(dir)?;
     let covered = snapshots.meta().last_log_id;
     if contents.purged > covered {

@@ -10,8 +10,8 @@ use xxhash_rust::xxh3::Xxh3;
 
 use super::folder::{damaged, io_error, replace_file};
 use crate::raft::types::{Image, Snapshot, SnapshotMeta};
-use crate::rejoin::WitnessLists;
-use crate::{OpenError, Term};
+use crate::rejoin::{History, WitnessLists};
+use crate::{LogId, OpenError, Term};
 
 const FILE: &str = "snapshot";
 
@@ -46,6 +46,12 @@ impl Snapshots {
         self.newest.lock().as_ref().map(|it| it.snapshot.witnesses.clone()).unwrap_or_default()
     }
 
+    /// Where it ends, and the history up to there.
+    pub fn history(&self) -> (Option<LogId>, History) {
+        let of = |it: &Snapshot| (it.meta.last_log_id, it.snapshot.history.clone());
+        self.newest.lock().as_ref().map(of).unwrap_or_default()
+    }
+
     /// Stores `snapshot`, unless a newer one got there first.
     pub async fn save(self: &Arc<Self>, snapshot: Snapshot) -> io::Result<()> {
         let this = self.clone();
@@ -64,9 +70,9 @@ impl Snapshots {
         if snapshot.meta.last_log_id < self.meta().last_log_id {
             return Ok(());
         }
-        let Image { term, witnesses, state } = &snapshot.snapshot;
-        let header =
-            postcard::to_stdvec(&(&snapshot.meta, term, witnesses)).map_err(io::Error::other)?;
+        let Image { term, witnesses, history, state } = &snapshot.snapshot;
+        let header = postcard::to_stdvec(&(&snapshot.meta, term, witnesses, history))
+            .map_err(io::Error::other)?;
         replace_file(dir, FILE, &[&header, state, &checksum(&[&header, state])])?;
         let _freed_outside_the_lock = self.newest.lock().replace(snapshot);
         Ok(())
@@ -84,7 +90,8 @@ pub(crate) fn decode(file: Bytes) -> Option<Snapshot> {
     if *sum != checksum(&[body]) {
         return None;
     }
-    let ((meta, term, witnesses), state) =
-        postcard::take_from_bytes::<(SnapshotMeta, Term, WitnessLists)>(body).ok()?;
-    Some(Snapshot { meta, snapshot: Image { term, witnesses, state: file.slice_ref(state) } })
+    let ((meta, term, witnesses, history), state) =
+        postcard::take_from_bytes::<(SnapshotMeta, Term, WitnessLists, History)>(body).ok()?;
+    let state = file.slice_ref(state);
+    Some(Snapshot { meta, snapshot: Image { term, witnesses, history, state } })
 }

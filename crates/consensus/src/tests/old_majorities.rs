@@ -1,0 +1,236 @@
+//! Most members, or all of them, come back on old disks.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use super::cluster::{A_WHILE, Cluster};
+use super::disks::wait_until_waiting;
+use super::witnesses::{wait_for_reason, witnessed};
+use crate::rejoin::History;
+use crate::{Compaction, LogId, RunId, Waiting, recover};
+
+/// Copies every member's folder, and starts them again.
+async fn back_up_all(cluster: &mut Cluster) -> Vec<PathBuf> {
+    cluster.stop_all().await;
+    let copies = (0..cluster.slots.len()).map(|i| cluster.copy_folder_of(i)).collect();
+    cluster.start_all().await;
+    cluster.converge().await;
+    copies
+}
+
+async fn restore(cluster: &mut Cluster, members: &[usize], copies: &[PathBuf]) {
+    cluster.stop_all().await;
+    for &i in members {
+        cluster.restore(i, &copies[i]).await;
+    }
+}
+
+/// The witnesses' files are copied at the moment of the commit, so they hold only what it waited for.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_from_just_before_a_commit_wait_for_the_intact_member() {
+    let mut cluster = witnessed(3, 1).await;
+    cluster.converge().await;
+    tokio::time::sleep(A_WHILE / 3).await;
+    let copies: Vec<_> = (0..3).map(|i| cluster.copy_folder_of(i)).collect();
+    let x = cluster.commit(1, 0).await;
+    let (intact, file) = (cluster.leader().await, cluster.witnesses[0].back_up());
+    let old = cluster.others(intact);
+    restore(&mut cluster, &old, &copies).await;
+    cluster.witnesses[0].restore(Some(&file));
+    cluster.start(old[0]).await;
+    cluster.start(old[1]).await;
+    cluster.assert_no_leader_among(&old).await;
+    cluster.start(intact).await;
+    cluster.converge().await;
+    assert!((0..3).all(|i| cluster.has(i, x)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_member_applies_nothing_while_its_witness_may_be_about_to_answer() {
+    let mut cluster = witnessed(1, 1).await;
+    cluster.stop(0).await;
+    cluster.slots[0].config.timing.failure = Duration::from_secs(60);
+    cluster.start(0).await;
+    cluster.converge().await;
+    cluster.witnesses[0].stop();
+    cluster.until("it to hang up", || cluster.log(0).member.witnesses.connected_count() == 0).await;
+    let x = cluster.propose(0, 0).unwrap();
+    tokio::time::sleep(A_WHILE / 3).await;
+    assert!(!cluster.has(0, x));
+    cluster.witnesses[0].start();
+    cluster.until("the commit", || cluster.has(0, x)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_logs_wait_although_no_member_is_absent() {
+    let case = async |size: usize, old: &[usize]| {
+        let mut cluster = witnessed(size, 4).await;
+        let copies = back_up_all(&mut cluster).await;
+        let x = cluster.commit(1, 0).await;
+        cluster.stop_all().await;
+        let intact: Vec<_> = (0..size).map(|i| cluster.copy_folder_of(i)).collect();
+        restore(&mut cluster, old, &copies).await;
+        for i in old.len()..size {
+            cluster.wipe(i).await;
+        }
+        cluster.slots[0].config.timing.failure = Duration::from_secs(60);
+        cluster.start_all().await;
+        wait_until_waiting(&cluster, 0, Waiting::ForLostEntries(vec![])).await;
+        (0..size).for_each(|i| cluster.log(i).trust_disk());
+        cluster.assert_no_leader_among(&cluster.up()).await;
+        restore(&mut cluster, &Vec::from_iter(0..size), &intact).await;
+        cluster.start_all().await;
+        cluster.converge().await;
+        assert!(cluster.has(0, x));
+    };
+    tokio::join!(case(1, &[0]), case(3, &[0, 1]), case(3, &[0, 1, 2]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn all_members_commit_and_restart_while_every_node_is_down() {
+    let case = async |size| {
+        let mut cluster = witnessed(size, 3).await;
+        cluster.witnesses.iter_mut().for_each(|witness| witness.stop());
+        cluster.commit(1, 0).await;
+        cluster.stop_all().await;
+        cluster.start_all().await;
+        let x = cluster.commit(1, 0).await;
+        // The nodes return with records that are out of date, and do not object.
+        cluster.witnesses.iter_mut().for_each(|witness| witness.start());
+        cluster.add_witnesses(1).await;
+        cluster.converge().await;
+        assert!(cluster.has(0, x));
+    };
+    tokio::join!(case(1), case(3));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_majority_comes_back_although_the_nodes_stopped_before_the_members() {
+    let mut cluster = witnessed(3, 4).await;
+    cluster.witnesses.iter_mut().for_each(|witness| witness.stop());
+    tokio::time::sleep(cluster.slots[0].config.timing.failure + A_WHILE / 3).await;
+    cluster.converge().await;
+    cluster.stop_all().await;
+    cluster.witnesses.iter_mut().for_each(|witness| witness.start());
+    cluster.start(0).await;
+    cluster.start(1).await;
+    cluster.converge().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_that_comes_late_stops_old_logs_until_they_are_recovered_from() {
+    let case = async |size| {
+        let mut cluster = witnessed(size, 3).await;
+        let (all, copies) = (cluster.up(), back_up_all(&mut cluster).await);
+        cluster.commit(1, 0).await;
+        cluster.witnesses.iter_mut().for_each(|witness| witness.stop());
+        restore(&mut cluster, &all, &copies).await;
+        *cluster.history.lock() = Default::default();
+        cluster.start_all().await;
+        cluster.commit(20, 0).await;
+        cluster.witnesses.iter_mut().for_each(|witness| witness.start());
+        // The new history is now the longer, and a restart does not make the witnesses accept it.
+        let objects = |it: &_| matches!(it, Waiting::Contradicted(_) | Waiting::ForLostEntries(_));
+        for _ in 0..2 {
+            wait_for_reason(&cluster, &all, objects).await;
+            cluster
+                .until("a lapse", || all.iter().all(|&i| cluster.term_led_by(i).is_none()))
+                .await;
+            cluster.stop_all().await;
+            cluster.start_all().await;
+        }
+        cluster.stop_all().await;
+        let config = &cluster.slots[0].config;
+        let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
+        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        for i in 1..size {
+            cluster.wipe(i).await;
+        }
+        *cluster.history.lock() = Default::default();
+        cluster.start_all().await;
+        cluster.add_witnesses(1).await;
+        cluster.converge().await;
+    };
+    tokio::join!(case(1), case(3));
+}
+
+/// Members 1 and 2 go on from old copies, with old witnesses, which miss this many `elections`. Then
+/// member 0 returns with its intact log. If it has `kept_running`, only Raft's messages can warn it.
+async fn return_with_an_intact_log(compaction: Compaction, elections: usize, kept_running: bool) {
+    let mut cluster = Cluster::plan(3, compaction).await;
+    cluster.start_all().await;
+    cluster.add_witnesses(4).await;
+    cluster.stop_all().await;
+    let witness_copies: Vec<_> = cluster.witnesses.iter().map(|it| it.back_up()).collect();
+    let copies = back_up_all(&mut cluster).await;
+    for _ in 1..elections {
+        back_up_all(&mut cluster).await;
+    }
+    cluster.converge().await;
+    cluster.witnesses.iter_mut().for_each(|witness| witness.stop());
+    if kept_running {
+        cluster.isolate(0);
+        for i in [1, 2] {
+            cluster.stop(i).await;
+        }
+        cluster.until("a lapse", || cluster.term_led_by(0).is_none()).await;
+    } else {
+        cluster.stop_all().await;
+    }
+    for i in [1, 2] {
+        cluster.restore(i, &copies[i]).await;
+    }
+    if kept_running {
+        cluster.deafen_to_witnesses(0);
+    }
+    for (witness, copy) in cluster.witnesses.iter_mut().zip(&witness_copies) {
+        witness.restore(Some(copy));
+    }
+    *cluster.history.lock() = Default::default();
+    cluster.start(1).await;
+    cluster.start(2).await;
+    for _ in 0..20 {
+        cluster.commit(10, 0).await;
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+    cluster.heal();
+    cluster.start_all().await;
+    let intact = cluster.log(0).member.last_log_id();
+    let is_overwritten = || cluster.log(0).member.last_log_id() != intact;
+    let objects = || cluster.status(0).waiting == Some(Waiting::Diverged);
+    cluster.until("the leader to reach it", || is_overwritten() || objects()).await;
+    cluster.commit(1, 0).await;
+    assert!(objects() && !is_overwritten());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_intact_log_is_kept_whatever_its_term_and_although_the_others_have_compacted_theirs() {
+    let often = Compaction { entries: 40, bytes: 1 << 20 };
+    let cases = [(Compaction::default(), 1), (Compaction::default(), 3), (often, 1)];
+    for kept_running in [false, true] {
+        let run = |(compaction, elections)| {
+            return_with_an_intact_log(compaction, elections, kept_running)
+        };
+        futures_util::future::join_all(cases.map(run)).await;
+    }
+}
+
+#[test]
+fn a_history_tells_leaders_of_one_term_apart_and_trusts_what_it_has_forgotten() {
+    let at = LogId::new_term_index;
+    let led_by = |run| {
+        let mut history = History::default();
+        history.extend(at(1, 2), Some(RunId(run)));
+        history.extend(at(1, 9), None);
+        history
+    };
+    let (mut ours, theirs) = (led_by(1), led_by(2));
+    let position = theirs.position(at(1, 5)).unwrap();
+    assert!(ours.rivals(&theirs) && ours.lacks(position) && !theirs.lacks(position));
+    assert_eq!([ours.position(at(1, 1)), ours.position(at(1, 10))], [None; 2]);
+    let own = ours.position(at(1, 9)).unwrap();
+    for raft_term in 2..1000 {
+        ours.extend(at(raft_term, 10 * raft_term), Some(RunId(raft_term)));
+        assert!(!ours.lacks(own));
+    }
+}
