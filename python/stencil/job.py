@@ -437,11 +437,11 @@ class Job(JobCore):
 
     def _end_by_exit_code(self) -> None:
         """Does all that finishing does but the last step, which the exit code must decide."""
-        if self._cluster is None:
+        if self._cluster is None or not self._is_open:
             return self.finish()
         try:
             for output in self._outputs:
-                output.flush()
+                output._finish()
             self._native.wait()
         except BaseException as error:
             self._leave(error)

@@ -4,6 +4,8 @@ import errno
 import json
 import os
 import shutil
+import subprocess
+import sys
 from dataclasses import replace
 from pathlib import Path
 
@@ -437,3 +439,17 @@ def test_an_output_that_xarray_could_not_open_is_refused(tmp_path):
             with pytest.raises(stencil.BadInput, match=phrase):
                 job.output(tmp_path / "out", *fields, **options)
     assert not (tmp_path / "out").exists()
+
+
+def test_a_script_that_ends_with_an_unseen_code_drops_anothers_later_records(cluster, tmp_path):
+    script = """
+import stencil
+left, job = (stencil.Job(workers=1) for _ in range(2))
+left._is_open = False
+left._native.leave("it was left")
+job.output("out", job.grid((1,), (1,)).field("u"))._store.end_at = print
+raise SystemExit
+"""
+    where = os.environ | {"STENCIL_CLUSTER": str(cluster.folder)}
+    options = {"env": where, "cwd": tmp_path, "capture_output": True, "timeout": PATIENCE_S}
+    assert subprocess.run([sys.executable, "-c", script], check=True, **options).stdout == b"0\n"
