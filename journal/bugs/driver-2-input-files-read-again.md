@@ -22,4 +22,4 @@ Where proving a checkpoint is slow, most of these are interim ones, which are no
 **What remains.** A driver that is run again can still harm its job in two ways, both by writing other contents to an input: before it opens the job, while its predecessor's last launches are unsaved; or in its set-up,
 if it then skips steps in which a compiled library or another program changed that file.
 
-**Test.** `python/tests/test_input_files.py`.
+**Test.** `python/tests/test_input_files.py`, and `crates/controller/src/tests/input_files.rs`.

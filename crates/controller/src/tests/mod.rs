@@ -9,6 +9,7 @@ mod faults;
 mod forgetting;
 pub mod fuzzing;
 mod hostile;
+mod input_files;
 mod jobs;
 mod lifecycle;
 mod machine;
