@@ -168,13 +168,24 @@ export_periodically() {
     until "$STENCIL" export "$STENCIL_JOB" "$restart" --every "$1" >/dev/null 2>&1; do sleep 5; done
 }
 
+# Exports the job. While no controller leads the outcome is unknown, so it asks again under one key.
+export_job() {
+    local key=export-$SLURM_JOB_ID-$RANDOM$RANDOM code
+    for _ in {1..20}; do
+        "$STENCIL" export "$STENCIL_JOB" "$restart" --key "$key" >&2 && return 0
+        code=$?
+        ((code == 4)) || break
+    done
+    return 1
+}
+
 # Exports the job unless it has finished or was cancelled. Fails if the stores may still hold work.
 export_work() {
     local jobs ours="\"name\":\"$STENCIL_JOB\""
     # An answer without a leader may be out of date.
-    "$STENCIL" status --json | grep '"leader":true' >/dev/null && jobs=$("$STENCIL" jobs --json) || return
+    "$STENCIL" status --json | grep '"leader":true' >/dev/null && jobs=$("$STENCIL" jobs --json) || return 1
     jobs=$(grep -vE '"state":"(finished|cancelled)"' <<<"$jobs")
-    if [[ $jobs == *"$ours"* ]] && "$STENCIL" export "$STENCIL_JOB" "$restart" >&2; then
+    if [[ $jobs == *"$ours"* ]] && export_job; then
         is_exported=1
         jobs=$(grep -vF "$ours" <<<"$jobs")
     fi

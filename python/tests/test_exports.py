@@ -2,8 +2,10 @@
 
 import json
 import os
+import re
 import shutil
 import socket
+import subprocess
 import tempfile
 import threading
 from contextlib import contextmanager, suppress
@@ -258,3 +260,25 @@ def test_a_submitted_script_is_told_which_of_its_jobs_is_resumed(cluster, name):
     line = "submit", "model.py", "--name", name, *RESUME, "--job-number", 2, "--wait"
     cluster.run(*line, "--", 5, -1, 1, 100)
     wait_for(lambda: "3200" in cluster.run("logs", name)[0])
+
+
+def call_in_slurm_trap(name, codes, exit_code):
+    """Calls a function of the Slurm script as that exits. Its commands exit with these digits."""
+    script = (HERE.parents[1] / "deploy/slurm/stencil.sbatch").read_text()
+    function = re.search(rf"^{name}\(\) \{{.*?^\}}", script, re.MULTILINE | re.DOTALL)[0]
+    stand_in = f'codes={codes}; stand_in() {{ echo "$@"; return ${{codes:tries++:1}}; }}'
+    trap = f"trap 'STENCIL=stand_in {name}; exit $?' EXIT; exit {exit_code}"
+    line = "\n".join([stand_in, function, trap])
+    return subprocess.run(["bash", "-c", line], capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize(("codes", "is_exported"), [("440", True), ("41", False)])
+def test_the_slurm_script_repeats_an_export_whose_outcome_is_unknown(codes, is_exported):
+    done = call_in_slurm_trap("export_job", codes, 75)
+    tries = done.stderr.splitlines()
+    assert (done.returncode == 0) == is_exported
+    assert tries == tries[:1] * len(codes) and "--key" in tries[0]
+
+
+def test_the_slurm_script_keeps_the_stores_without_a_leader_although_the_driver_succeeded():
+    assert call_in_slurm_trap("export_work", "3", 0).returncode == 1
