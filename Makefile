@@ -1,7 +1,7 @@
 STENCIL := target/release/stencil
 PYTHON_SOURCES := python testing/faults/src crates/dashboard/tests examples bench docs/site
 
-.PHONY: g++ gdb docs wheel test-wheel audit clean demo formats test test-quick debug-build lint test-rust test-planted test-root test-slurm toolchain test-python test-python-under test-dashboard chromium fuzz python gfortran network-tools mpi
+.PHONY: g++ gdb docs wheel test-wheel audit clean demo formats test test-quick debug-build lint test-rust test-planted test-root test-slurm toolchain test-python test-python-under test-newer-python test-dashboard chromium fuzz python gfortran network-tools mpi
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
@@ -56,6 +56,24 @@ test-python-under: toolchain gfortran gdb mpi
 	$(OTHER)/bin/pip install -q --group dev
 	. $(OTHER)/bin/activate && maturin develop --locked
 	$(OTHER)/bin/pytest -q --numprocesses auto --maxprocesses 6 --dist worksteal
+
+# Runs the tests of capture, state and loops under Python 3.13, since they depend on its bytecode.
+# The package's compiled half serves every version. A shim of pyenv may exist, and yet fail.
+NEWER := target/venv-newer
+NEWER_PACKAGES := "cloudpickle>=3,<4" "numpy>=2" "pytest>=9" pytest-timeout pytest-xdist \
+	jax meson netCDF4 ninja numba pandas scipy tqdm xarray "zarr>=3"
+NEWER_TESTS := branches capture contract effects repeat reruns restart shipping
+test-newer-python: python
+	@set -e; \
+	for newer in python3.13 "$${PYENV_ROOT:-$$HOME/.pyenv}"/versions/3.13*/bin/python3.13 ""; do \
+		if "$$newer" -c "import ensurepip" 2>/dev/null; then break; fi; \
+	done; \
+	if [ -z "$$newer" ]; then echo "WARNING: install Python 3.13, or it goes untested"; exit 0; fi; \
+	"$$newer" -m venv $(NEWER); \
+	$(NEWER)/bin/pip install -q --disable-pip-version-check $(NEWER_PACKAGES); \
+	echo "$(CURDIR)/python" > $(NEWER)/lib/python3.13/site-packages/stencil.pth; \
+	$(NEWER)/bin/pytest -q --maxfail 3 --numprocesses auto --maxprocesses 6 --dist worksteal \
+		$(NEWER_TESTS:%=python/tests/test_%.py)
 
 test-dashboard: debug-build chromium .venv/ready
 	.venv/bin/pytest -q crates/dashboard/tests

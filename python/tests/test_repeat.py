@@ -29,6 +29,11 @@ def count_step():
     STEPS += 1
 
 
+def count_step_beside_a_comprehension():
+    global STEPS
+    STEPS += len([STEPS for STEPS in range(2)])
+
+
 class Model:
     def __init__(self, job, old, new):
         self.job, self.old, self.new, self.time, self.previous = job, old, new, 0.0, None
@@ -53,6 +58,9 @@ class Model:
 BODIES = {
     "a, b = b, a": "job.swap",
     "k += 1": "`k`",
+    "peaks = [k.max() for k in pair]; k += 1": "`k`",
+    "peaks = {k: first for k, first in enumerate(pair)}; first = not first": "`first`",
+    "count_step_beside_a_comprehension()": "`STEPS`",
     "total = total + a.sum()": "job.variable",
     "before, total = total, a.sum()": "`total`",
     "rounds = rounds + 1": "`rounds`",
@@ -91,6 +99,7 @@ BODIES = {
     "k = 3; k += 1": None,
     "for k in range(2): job.launch(add, write(a), k)": None,
     "job.launch(add, write(a), sum([k for k in range(3)]))": None,
+    "sizes = [k for k in range(3)]; k = 3; k += 1": None,
     "model.measure(); job.launch(add, write(a), model.error)": None,
     "nested['error'] = a.sum(); options.rate = 0.25": None,
     "job.launch(add, write(pair[0]), weights[0] * model.time)": None,

@@ -213,6 +213,9 @@ def test_every_layout_and_an_edited_graph_come_back_from_an_export(cluster, tmp_
     np.testing.assert_equal(drive(first[0] + 1), first)
 
 
+clock = 0
+
+
 class Model:
     count = 0
 
@@ -224,6 +227,19 @@ def rebinds(job):
     total = 0
     for step in job.steps(3, stencil.State()):
         total += step
+
+
+def reuses_the_name_in_a_comprehension(job):
+    t = 0.0
+    for _ in job.steps(3, stencil.State()):
+        print([t for t in job.partitions], {k: t for k, t in enumerate("ab")})
+        t += 1.0
+
+
+def reuses_a_global_name_in_a_comprehension(job):
+    global clock
+    for _ in job.steps(3, stencil.State()):
+        clock += len([clock for clock in "ab"])
 
 
 def assigns_now_and_then(job):
@@ -315,6 +331,8 @@ def enumerates(job):
     ("script", "named"),
     [
         (rebinds, "`total`"),
+        (reuses_the_name_in_a_comprehension, "`t`"),
+        (reuses_a_global_name_in_a_comprehension, "`clock`"),
         (assigns_now_and_then, "`first`"),
         (mutates, "`model`"),
         (mutates_a_class, "`Model`"),

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 _IDENTIFIER = re.compile(r"[^\W\d]\w*")
 _NAMES_A_VARIABLE = re.compile(r"(LOAD|STORE|DELETE)_(?:FAST|NAME|GLOBAL|DEREF|CLOSURE|FROM_DICT)")
+_NAMES_A_GLOBAL = re.compile(r"(LOAD|STORE|DELETE)_(NAME|GLOBAL)")
 _OUTER_LOADS = {"LOAD_DEREF", "LOAD_GLOBAL", "LOAD_NAME"}
 _ATTRIBUTE_LOADS = {"LOAD_ATTR", "LOAD_METHOD"}
 _GLOBAL_READS = {"LOAD_GLOBAL", "LOAD_NAME", "DELETE_GLOBAL"}
@@ -53,11 +54,42 @@ def instructions(code: CodeType) -> list[dis.Instruction]:
     ]
 
 
-def variables(step: dis.Instruction) -> list[tuple[bool, str]]:
-    """The variables that an instruction reads (True) and assigns (False), in order.
+@lru_cache(maxsize=8192)
+def variables(code: CodeType) -> dict[int, list[tuple[bool, str]]]:
+    """By its offset, the variables that each instruction reads (True) and assigns (False).
 
-    From Python 3.13, one instruction may name two.
+    From Python 3.12, a comprehension is part of the code around it. It sets aside the variables
+    that are named as its own are, and puts them back when it ends or raises. All that is left out.
     """
+    steps = instructions(code)
+    found = {step.offset: _named_by(step) for step in steps}
+    for at, step in enumerate(steps):
+        if step.opname == "LOAD_FAST_AND_CLEAR":
+            loop = next(it for it in steps[at:] if it.opname in ("FOR_ITER", "GET_ANEXT"))
+            end = loop.argval if loop.opname == "FOR_ITER" else loop.offset
+            for later in steps[at:]:
+                uses = found[later.offset]
+                if later.offset <= end:
+                    uses[:] = [use for use in uses if use[1] != step.argval]
+                elif "STORE_FAST" in later.opname and (False, step.argval) in uses:
+                    uses.remove((False, step.argval))
+                    break
+        elif step.opname == "RERAISE":
+            before = reversed(steps[:at])
+            for earlier in itertools.takewhile(lambda it: "STORE_FAST" in it.opname, before):
+                found[earlier.offset] = []
+    return found
+
+
+@lru_cache(maxsize=8192)
+def own_variables(code: CodeType) -> frozenset[str]:
+    """The local variables of `code`, without outer ones whose names a comprehension has too."""
+    outer = {it.argval for it in instructions(code) if _NAMES_A_GLOBAL.fullmatch(it.opname)}
+    return frozenset({*code.co_varnames, *code.co_cellvars} - outer - {*code.co_freevars})
+
+
+def _named_by(step: dis.Instruction) -> list[tuple[bool, str]]:
+    """From Python 3.13, one instruction may name two variables."""
     verbs = [] if step.opname == "LOAD_FAST_AND_CLEAR" else _NAMES_A_VARIABLE.findall(step.opname)
     names = step.argval if isinstance(step.argval, tuple) else [step.argval]
     return [(verb != "STORE", name) for verb, name in zip(verbs, names, strict=False)]

@@ -32,7 +32,7 @@ class Names:
 @lru_cache(maxsize=4096)
 def of_function(code: CodeType) -> Names:
     """What a function uses from outside itself."""
-    names, own = _scan(dis.get_instructions(code)), {*code.co_varnames, *code.co_cellvars}
+    names, own = _scan(code, code_names.instructions(code)), code_names.own_variables(code)
     return Names(names.assigned - own, names.read_first - own)
 
 
@@ -53,7 +53,7 @@ def of_with_block(code: CodeType, entered_at: int) -> Names:
 
     # The block is the code whose exceptions reach the handler that calls `__exit__`.
     own = handlers(later[0].offset)[:1]
-    return _scan(each for each in later if not own or own[0] in handlers(each.offset))
+    return _scan(code, (each for each in later if not own or own[0] in handlers(each.offset)))
 
 
 @lru_cache(maxsize=4096)
@@ -108,7 +108,7 @@ def _steps(code: CodeType) -> list[_Step]:
             steps.append(_Step("APPEND", "", *place))
         elif verb and steps[-1].verb == "LOAD":
             steps[-1] = _Step(verb, f"{steps[-1].name}.{step.argval}", *place)
-        elif variables := code_names.variables(step):
+        elif variables := code_names.variables(code)[step.offset]:
             steps += (
                 _Step("LOAD" if is_read else "STORE", it, *place) for is_read, it in variables
             )
@@ -123,14 +123,14 @@ def _attribute_verb(step: dis.Instruction) -> str:
     return match[1] if match else ""
 
 
-def _scan(instructions: Iterable[dis.Instruction]) -> Names:
-    names = Names()
+def _scan(code: CodeType, instructions: Iterable[dis.Instruction]) -> Names:
+    names, variables = Names(), code_names.variables(code)
     for step in instructions:
         if isinstance(step.argval, CodeType):
             for name in of_function(step.argval).read_first:
                 names.note(name, False)
         elif verb := _attribute_verb(step):
             names.note(f".{step.argval}", verb == "STORE")
-        for is_read, name in code_names.variables(step):
+        for is_read, name in variables.get(step.offset, ()):
             names.note(name, not is_read)
     return names

@@ -47,11 +47,11 @@ _HOLD_DATA = ("State", "History", "Vector")
 """Stencil's classes whose objects are compared by what they hold."""
 
 
-def _uses(instruction: dis.Instruction) -> list[tuple[bool, str]]:
+def _uses(code: CodeType, instruction: dis.Instruction) -> list[tuple[bool, str]]:
     """The variables that an instruction reads (True) and assigns (False), in order."""
     if isinstance(instruction.argval, CodeType):
         return [(True, name) for name in globals_read(instruction.argval)]
-    return code_names.variables(instruction)
+    return code_names.variables(code)[instruction.offset]
 
 
 def globals_read(code: CodeType) -> frozenset[str]:
@@ -108,7 +108,7 @@ def _live_after(code: CodeType, offset: int) -> frozenset[str]:
         has_grown = False
         for index in reversed(range(len(instructions))):
             names = set().union(*(live[successor] for successor in successors[index]))
-            for is_read, name in reversed(_uses(instructions[index])):
+            for is_read, name in reversed(_uses(code, instructions[index])):
                 (names.add if is_read else names.discard)(name)
             has_grown |= names != live[index]
             live[index] = names
@@ -116,7 +116,7 @@ def _live_after(code: CodeType, offset: int) -> frozenset[str]:
     if instructions[current].opname != "FOR_ITER":
         return frozenset().union(*(live[successor] for successor in successors[current]))
     # The loop's own variable is assigned next, which cannot raise.
-    targets = {name for is_read, name in _uses(instructions[current + 1])[:1] if not is_read}
+    targets = {name for is_read, name in _uses(code, instructions[current + 1])[:1] if not is_read}
     return frozenset(live[current + 1] - targets)
 
 
@@ -124,7 +124,7 @@ def is_temporary(frame: FrameType, name: str) -> bool:
     """Whether `name` will be assigned before anything reads it again, from where `frame` is now."""
     code = frame.f_code
     # In a function, only other variables than these can be seen from outside it.
-    is_private = name in code.co_varnames and name not in code.co_cellvars
+    is_private = name in code_names.own_variables(code) and name not in code.co_cellvars
     if not code.co_flags & inspect.CO_OPTIMIZED:
         functions = (it for it in code.co_consts if isinstance(it, CodeType))
         is_private = all(name not in globals_read(it) for it in functions)
@@ -275,7 +275,8 @@ class Surroundings:
         self._loop = range(following[loop].offset, following[loop + 1].offset) if loop else range(0)
         # As in `for step in tqdm(job.steps(...))`, which `obstacle` confirms.
         self._is_wrapped_once = loop > 0 and sum(it.startswith("CALL") for it in verbs[:loop]) == 1
-        targets = _uses(following[loop + 1])[:1] if self._is_direct or self._is_wrapped_once else []
+        is_looped_over = self._is_direct or self._is_wrapped_once
+        targets = _uses(caller.f_code, following[loop + 1])[:1] if is_looped_over else []
         is_global = caller.f_locals is caller.f_globals
         # Kernels may read the loop's own variable as a global, which each step assigns first.
         self._ignored_globals = {(id(caller.f_globals), name) for _, name in targets if is_global}
@@ -347,7 +348,7 @@ class Surroundings:
             if names & _REFLECTIVE:
                 names |= {name for name in (*own, *frame.f_globals) if name[:2] != "__"}
             for name in names:
-                is_local = name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars)
+                is_local = name in code_names.own_variables(code) or name in code.co_freevars
                 value = own.get(name, ABSENT if is_local else frame.f_globals.get(name, ABSENT))
                 yield depth, name, value
             for name, module in _users_modules(_imports(code, frame.f_lasti)).items():
