@@ -74,6 +74,15 @@ class Library:
         files = [("its library", code), *shipped.items()]
         self._code, *self._habits = _native.pack_library(files, compared, compares_machines())
 
+    @staticmethod
+    def _of(item: Library | NativeKernel) -> Library:
+        """A library with the same code as `item`."""
+        if isinstance(item, Library):
+            return item
+        library = Library.__new__(Library)
+        library._code, library._habits = item.code, [item.reads_environment, item.opens_files]
+        return library
+
     def __getattr__(self, name: str) -> NativeKernel:
         if name.startswith("_"):
             raise AttributeError(name)

@@ -18,6 +18,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from stencil._capture.introspect import is_plain, root, slots
+from stencil._driver import saved_code
 from stencil._driver.core import JobCore
 from stencil._lints import edits
 from stencil._lints.carried import Surroundings
@@ -183,8 +184,9 @@ class _Codec:
             arrays = [it for it in self._restorable.values() if isinstance(it, np.ndarray)]
             shared |= _shares_memory(arrays) | {id(it) for it in arrays if id(root(it)) in shared}
             self.holders |= {path: it for path, it in self._restorable.items() if id(it) in shared}
-        inputs = [(f"state.{name}", it) for name, it in vars(state).items()] + around.inputs()
-        self._inputs = edits.describe(inputs)
+        inputs = self._named() + around.inputs()
+        self._inputs = edits.describe(around.globals_of_state() + inputs)
+        self._code = saved_code.ScriptsCode(inputs)
         self._names = {id(holder): name for name, holder in self.holders.items()}
         self._find_outside = partial(self._objects_outside, around)
         self._outside = self._find_outside()
@@ -194,8 +196,13 @@ class _Codec:
         self._first_attributes = {name: _contents(self.holders[name]) for name in plain}
         self._generators = _global_generators()
 
+    def _named(self) -> list[tuple[str, Any]]:
+        return [(f"state.{name}", it) for name, it in vars(self._state).items()]
+
     def _objects_outside(self, around: Surroundings) -> dict[str, Any]:
-        return _restorable(around.inputs(), avoided=self._restorable.values())
+        near = _restorable(around.inputs(), avoided=self._restorable.values())
+        avoided = *self._restorable.values(), *near.values()
+        return _restorable(around.globals_of_state(), avoided) | near
 
     def _saved_contents(self, name: str) -> Any:
         contents, first = _contents(self.holders[name]), self._first_attributes.get(name)
@@ -225,7 +232,7 @@ class _Codec:
             if isinstance(item, Value):
                 scalars.append(item._operand())
                 return "value", len(scalars) - 1
-            return ("field", item.name) if isinstance(item, Field) else None
+            return ("field", item.name) if isinstance(item, Field) else self._code.reference(item)
 
         generators = _global_generators()
         contents = {name: self._saved_contents(name) for name in self.holders}
@@ -234,6 +241,7 @@ class _Codec:
             "step": step,
             "inputs": self._inputs,
             "variables": vars(self._state),
+            saved_code.MARK: True,
             "contents": contents,
             "generators": None if generators == self._generators else generators,
             "files": sorted(files.in_use(self._job._native)),
@@ -263,6 +271,8 @@ class _Codec:
                 if key not in variables:
                     variables[key] = Variable(native, more[0])
                 return variables[key]
+            if kind == "code":
+                return self._code.resolve(key, *more)
             places = {"declared": self._restorable, "outside": self._outside}
             found = places.get(kind, self._job._fields).get(key)
             if found is None or (more and type(found).__name__ != more[0]):
@@ -270,7 +280,7 @@ class _Codec:
                 raise BadInput(f"the saved state holds {what}; declare that before the loop")
             return found
 
-        saved = _Unpickler(io.BytesIO(data), resolve).load()
+        saved = (unpickler := _Unpickler(io.BytesIO(data), resolve)).load()
         for name in vars(self._state).keys() - saved["variables"].keys():
             print(f"`state.{name}` was not saved, and keeps its first value", file=sys.stderr)
         for change in edits.changes(saved.get("inputs", {}), self._inputs, saved["step"]):
@@ -278,6 +288,8 @@ class _Codec:
         for name in saved["contents"].keys() & self._restorable.keys():
             _refill(name, self._restorable[name], saved["contents"][name])
         vars(self._state).update(saved["variables"])
+        if unpickler.has_code and (saved_code.MARK in saved or not self._code.renew(self._named())):
+            print(saved_code.NOTICE, file=sys.stderr)
         if saved["generators"] is not None:
             python, numpy = pickle.loads(saved["generators"])
             random.setstate(python)
@@ -307,7 +319,11 @@ class _Pickler(pickle.Pickler):
 class _Unpickler(pickle.Unpickler):
     def __init__(self, file: io.BytesIO, resolve: Any) -> None:
         super().__init__(file)
-        self._resolve = resolve
+        self._resolve, self.has_code = resolve, False
+
+    def find_class(self, module: str, name: str) -> Any:
+        self.has_code |= module in saved_code.MODULES
+        return super().find_class(module, name)
 
     def persistent_load(self, reference: Any) -> Any:
         return self._resolve(reference)
@@ -338,7 +354,7 @@ def resumable_steps(
     """The steps of a loop with restart points. `caller` is the frame that asked for them."""
     if not isinstance(state, State):
         raise BadInput(f"steps takes a stencil.State, not {type(state).__name__}")
-    return _steps(job, count, state, Surroundings(caller))
+    return _steps(job, count, state, Surroundings(caller, state))
 
 
 def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) -> Iterator[int]:

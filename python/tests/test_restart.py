@@ -11,7 +11,9 @@ import warnings
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import redirect_stderr
 from time import sleep
+from types import SimpleNamespace
 
+import numba
 import numpy as np
 import pytest
 import xarray
@@ -21,6 +23,7 @@ from support import start as start_command
 
 import stencil
 from stencil import write
+from stencil._driver import saved_code
 
 SCRIPT, STEPS, HOLD = HERE / "restartable_job.py", 1000, 120
 
@@ -284,6 +287,53 @@ def draws(job):
         rng.random()
 
 
+shared_rng, PHASES = np.random.default_rng(0), [{"rate": 1}, {"rate": 2}]
+
+
+class Ocean:
+    steps = 0
+
+    def __init__(self):
+        self.rng, self.phase = shared_rng, None
+
+    def tick(self):
+        global clock
+        clock += 1
+
+    def count(self):
+        type(self).steps += 1
+
+    def draw(self):
+        self.phase = self.phase or PHASES[1]
+        return shared_rng.random(), self.rng.random(), self.phase is PHASES[1]
+
+
+class Sea(Ocean):
+    pass
+
+
+def ticks_in_a_declared_model(job):
+    model = Ocean()
+    for _ in job.steps(3, stencil.State(model=model)):
+        model.tick()
+
+
+def counts_in_the_class_of_a_component(job):
+    state = stencil.State(parts={"sea": [Sea()]})
+    for _ in job.steps(3, state):
+        state.parts["sea"][0].count()
+
+
+def tick():
+    Ocean.tick(None)
+
+
+def ticks_in_a_declared_function(job):
+    state = stencil.State(hook=functools.partial(tick))
+    for _ in job.steps(3, state):
+        state.hook()
+
+
 def sets_a_variable(job):
     time = job.variable(0)
     for _ in job.steps(3, stencil.State()):
@@ -339,6 +389,9 @@ def enumerates(job):
         (mutates_an_array_through_a_closure, "`note`"),
         (mutates_its_callers, "`notes`"),
         (draws, "`rng`"),
+        (ticks_in_a_declared_model, "`clock`"),
+        (counts_in_the_class_of_a_component, "`Sea`"),
+        (ticks_in_a_declared_function, "`tick`"),
         (sets_a_variable, "`time`"),
         (consumes, "`forcing`"),
         (changes_a_setting, "the settings of numpy"),
@@ -449,6 +502,94 @@ def test_an_object_of_the_script_that_the_loop_puts_in_the_state_keeps_its_ident
         return state.phase is phases[1], state.batch
 
     assert run_twice(cluster, "identity", loop) == (True, [7])
+
+
+def test_globals_that_a_declared_model_shares_with_its_methods_keep_their_identity(cluster):
+    def loop(job, steps):
+        global shared_rng
+        shared_rng = np.random.default_rng(0)
+        state = stencil.State(model=Ocean())
+        for _ in job.steps(steps, state):
+            last = state.model.draw()
+            sleep(0.02)
+        return last
+
+    with warnings.catch_warnings(action="error"):
+        last = run_twice(cluster, "methods", loop)
+    assert last == (*np.random.default_rng(0).random(80)[-2:], True)
+
+
+STAMP = """#include "stencil.h"
+int first(stencil_task *t) { stencil_contribute(t, 0, VERSION); return STENCIL_OK; }
+int second(stencil_task *t) { stencil_contribute(t, 0, 10 * VERSION); return STENCIL_OK; }
+"""
+
+
+def resumed_with_other_code(cluster, name, folder, loop):
+    """Exports `loop` after 3 steps of version 1, and returns what version 2 has after 5."""
+    job = stencil.Job(name, cluster=cluster.folder)
+    job.graph(1)
+    loop(job, 3, 1)
+    job.wait()
+    abandon(job)
+    cluster.run("export", name, folder)
+    cluster.run("cancel", name)
+    cluster.run("resume", folder)
+    with stencil.Job(name, cluster=cluster.folder) as job:
+        job.graph(1)
+        return loop(job, 5, 2)
+
+
+@pytest.mark.parametrize("is_saved_whole", [False, True])
+def test_a_resumed_job_runs_the_new_scripts_compiled_code(
+    cluster, tmp_path, monkeypatch, capfd, is_saved_whole
+):
+    def loop(job, steps, version):
+        def build(scale):
+            return stencil.build(tmp_path / "stamp.c", flags=[f"-DVERSION={version * scale}"])
+
+        model, later = Model(), build(3)
+        model.part = SimpleNamespace(kernels=build(1))
+        model.stages = [build(2).second, model.part.kernels.first]
+        state = stencil.State(model=model, chosen=later.first)
+        with monkeypatch.context() as patch:
+            if is_saved_whole and version == 1:
+                # That is how earlier releases have saved it.
+                patch.setattr(saved_code.ScriptsCode, "reference", lambda *_: None)
+                patch.setattr(saved_code, "MARK", "unmarked")
+            elif not is_saved_whole:
+                model.jitted = numba.njit(lambda: version * 7)
+            for step in job.steps(steps, state):
+                if step == 0 and not is_saved_whole:
+                    state.chosen = later.second
+                    model.stages.reverse()
+        kernels = model.part.kernels.first, *model.stages, state.chosen
+        jitted = [] if is_saved_whole else [model.jitted()]
+        return [float(job.launch(it, reduce="max")) for it in kernels] + jitted
+
+    stencil.scratch(capfd)
+    (tmp_path / "stamp.c").write_text(STAMP)
+    monkeypatch.setattr(stencil.state._Pacer, "is_due", lambda *_: True)
+    got = resumed_with_other_code(cluster, f"rebuilt{is_saved_whole}", tmp_path / "exports", loop)
+    assert got == ([2, 40, 2, 6] if is_saved_whole else [2, 2, 40, 60, 14])
+    assert "as it was saved" not in capfd.readouterr().err
+
+
+def test_a_library_that_the_loop_has_built_comes_back_with_a_notice(
+    cluster, tmp_path, monkeypatch, capfd
+):
+    def loop(job, steps, _):
+        state = stencil.State(kernels=stencil.build(tmp_path / "stamp.c", flags=["-DVERSION=1"]))
+        for step in job.steps(steps, state):
+            if step == 0:
+                state.kernels = stencil.build(tmp_path / "stamp.c", flags=["-DVERSION=5"])
+        return float(job.launch(state.kernels.first, reduce="max"))
+
+    stencil.scratch(capfd)
+    (tmp_path / "stamp.c").write_text(STAMP)
+    monkeypatch.setattr(stencil.state._Pacer, "is_due", lambda *_: True)
+    assert resumed_with_other_code(cluster, "built late", tmp_path / "exports", loop) == 5
+    assert "as it was saved" in capfd.readouterr().err
 
 
 def test_a_driver_that_skips_steps_says_which_parameters_have_changed(cluster):

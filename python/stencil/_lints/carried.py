@@ -6,7 +6,8 @@ must either still have that value at the point, or be assigned again before it i
 point is made only where that has been checked.
 
 Which variables may still be read follows from the bytecode of the script's running functions. Their
-values are compared by a hash of all that can be reached from them.
+values are compared by a hash of all that can be reached from them. So are the classes and functions
+that the `State` holds, since those are saved only by name.
 
 Progress bars are left out, and so is what xarray reads on demand or the script has declared to be
 scratch. But scratch that a kernel captures is compared, unless it is an array: a solver that is
@@ -35,7 +36,7 @@ import numpy as np
 
 from stencil._capture import code_names, datasets, introspect, scratch, settings
 from stencil._capture.introspect import ABSENT
-from stencil._capture.origin import is_users_file
+from stencil._capture.origin import is_users, is_users_class, is_users_file
 from stencil._driver.core import JobCore
 from stencil.fields import Field
 from stencil.values import Value, Variable
@@ -200,7 +201,7 @@ class _Hasher(pickle.Pickler):
             return self._function(item) if is_users_file(item.__code__.co_filename) else id(item)
         if isinstance(item, types.ModuleType | type):
             home = item if isinstance(item, types.ModuleType) else sys.modules.get(item.__module__)
-            if not is_users_file(getattr(home, "__file__", None)):
+            if not (is_users_file(getattr(home, "__file__", None)) or is_users(home)):
                 return id(item)
             # Dunder names are caches and bookkeeping, but for a class's methods.
             members = (each for each in vars(item).items() if not self.skips(each[0], vars(item)))
@@ -211,7 +212,7 @@ class _Hasher(pickle.Pickler):
         if isinstance(item, staticmethod | classmethod):
             return item.__func__
         if isinstance(item, property):
-            return item.fget
+            return item.fget, item.fset
         if isinstance(item, types.GeneratorType):
             # The iterators of a generator's loops cannot be inspected, so one that is suspended
             # counts as changed.
@@ -251,6 +252,22 @@ class _Hasher(pickle.Pickler):
         return id(function.__code__), read, defaults, vars(function), imported
 
 
+class _CodeFinder(_Hasher):
+    """Finds the user's classes and functions in an object, without looking into them."""
+
+    def __init__(self) -> None:
+        super().__init__(set(), set(), {})
+        self.found: dict[int, Any] = {}
+
+    def persistent_id(self, item: Any) -> Any:
+        if isinstance(item, type) and is_users_class(item):
+            self.found.update((id(it), it) for it in item.__mro__ if is_users_class(it))
+        elif isinstance(item, types.FunctionType) and is_users_file(item.__code__.co_filename):
+            self.found[id(item)] = item
+        is_numbers = type(item) is np.ndarray and not item.dtype.hasobject
+        return 0 if is_numbers or isinstance(item, introspect.CODE) else super().persistent_id(item)
+
+
 def _position(file: io.IOBase) -> Any:
     """How far a file has been read or written. Appending to it, or printing, carries nothing."""
     if file.closed or file in (sys.stdout, sys.stderr) or "a" in str(getattr(file, "mode", "")):
@@ -264,8 +281,12 @@ def _position(file: io.IOBase) -> Any:
 class Surroundings:
     """The script's variables around its resumable loop."""
 
-    def __init__(self, caller: FrameType) -> None:
-        self._caller = caller
+    def __init__(self, caller: FrameType, state: Any) -> None:
+        self._caller, finder = caller, _CodeFinder()
+        for value in (type(state), *vars(state).values()):
+            with suppress(Exception):
+                finder.dump(value)
+        self._code_of_state = [*finder.found.values()]
         following = [
             it for it in code_names.instructions(caller.f_code) if it.offset > caller.f_lasti
         ]
@@ -290,13 +311,13 @@ class Surroundings:
         self._libraries = settings.libraries_with_settings()
         self._before = {
             key: (self._hash(name, value, None), self._hash(name, value, set()))
-            for key, name, value in self._carried()
+            for key, name, value in (*self._carried(), *self._suspects())
         }
 
     def reachable(self, declared: list[Any]) -> set[int]:
         """The ids of the objects that the script can reach without going through `declared`."""
         reached: set[int] = set()
-        for _, _, value in self._variables():
+        for value in (*(it[2] for it in self._variables()), *self._code_of_state):
             hasher = _Hasher({id(item) for item in declared}, self._ignored_globals, {})
             hasher.reached = reached
             with suppress(Exception):
@@ -311,6 +332,20 @@ class Surroundings:
             *sorted(named, key=itemgetter(0)),
         ]
 
+    def globals_of_state(self) -> list[tuple[str, Any]]:
+        """The global data that the state's functions and methods read, by name."""
+        found = {}
+        for code in self._code_of_state:
+            for member in vars(code).values() if isinstance(code, type) else [code]:
+                if isinstance(member, types.FunctionType):
+                    space = member.__globals__
+                    module = "" if space is self._caller.f_globals else f"{member.__module__}."
+                    for name in globals_read(member.__code__) & space.keys():
+                        is_ignored = (id(space), name) in self._ignored_globals
+                        if not (is_ignored or isinstance(space[name], introspect.CODE)):
+                            found[module + name] = space[name]
+        return sorted(found.items(), key=itemgetter(0))
+
     def obstacle(self) -> str | None:
         """Why a driver could not skip to here, and the fix; or None if it could."""
         is_in_generator = any(it.f_code.co_flags & inspect.CO_GENERATOR for it in self._frames())
@@ -319,9 +354,10 @@ class Surroundings:
                 "the loop's steps pass through another iterator, whose position cannot be saved; "
                 "write `for step in job.steps(count, state):` in an ordinary function"
             )
-        changed = sorted({it[0][1] for it in self._carried() if self._has_changed(*it)})
-        if changed:
-            return f"the loop changes {', '.join(changed)}; keep what changes in its stencil.State"
+        if changed := {it[0][1] for it in self._carried() if self._has_changed(*it)}:
+            changed |= {it[0][1] for it in self._suspects() if self._has_changed(*it)}
+            names = ", ".join(sorted(changed))
+            return f"the loop changes {names}; keep what changes in its stencil.State"
         return None
 
     def _is_in_progress_bar(self) -> bool:
@@ -358,12 +394,18 @@ class Surroundings:
         """For all that the loop could carry: its depth and description, its name, and its value."""
         for depth, name, value in self._variables():
             yield (depth, f"`{name}`"), name, value
+        for code in self._code_of_state:
+            yield (id(code), f"something that `{code.__name__}` holds or uses"), "", code
         others = {f"the settings of {name}": read() for name, read in self._libraries.items()}
         others["the working directory"] = os.getcwd()
         others["the environment"] = dict(os.environ)
         others["the set of the job's fields"] = len(self._job._fields)
         others["a library's set-up"] = self._job._launcher.setup_count
         yield from (((0, description), "", value) for description, value in others.items())
+
+    def _suspects(self) -> Iterator[tuple[tuple[int, str], str, Any]]:
+        """Like `_carried`, for variables that serve only to say what a class's methods change."""
+        return (((-2, f"`{name}`"), name, value) for name, value in self.globals_of_state())
 
     def _has_changed(self, key: tuple[int, str], name: str, value: Any) -> bool:
         skipped: set[int | str] = set()
