@@ -1,6 +1,7 @@
 """Scripts of the kind that scientists write, held to `docs/kernel-contract.md`."""
 
 import collections
+import ctypes
 import dataclasses
 import functools
 import io
@@ -497,6 +498,67 @@ def test_each_launch_follows_the_set_up_calls_before_it(job):
     before += 1
     with pytest.raises(stencil.BadInput, match=r"changed since it was given to job\.setup"):
         job.launch(lambda: None)
+
+
+def test_a_set_up_function_does_not_undo_what_the_driver_does_after_it(job):
+    class Clock:
+        def __init__(self):
+            self.ticks = 0.0
+
+    class Model:
+        def initialise(self):
+            self.time, self.history, self.forcing, self.clock = 0.0, [], np.zeros(2000), Clock()
+            self.noise, Model.days = np.random.default_rng().random(3), 0
+            options.rate = 1.0
+
+        def total(self):
+            parts = self.time, *self.history, self.forcing[9], self.clock.ticks, self.noise[0]
+            return sum(parts) + self.days + options.rate
+
+    model, options, got, wanted = Model(), Model(), [], []
+    job.graph(2)
+    job.setup(model.initialise)
+    for step in range(1, 4):
+        model.time = model.forcing[9] = model.clock.ticks = Model.days = options.rate = float(step)
+        model.history.append(step)
+        got.append(job.launch(model.total, reduce="min"))
+        wanted.append(model.total())
+    assert [*map(float, got)] == wanted
+
+
+def test_nor_does_one_change_an_array_a_second_time(job):
+    table = np.ones(2000)
+    job.graph(2)
+    job.setup(lambda: np.multiply(table, 2, out=table))
+    assert job.launch(lambda: table[7], reduce="min") == 2
+
+
+def test_but_what_ties_a_variable_to_compiled_code_is_made_in_each_process(job):
+    class Plan:
+        def __init__(self):
+            malloc = ctypes.CDLL(None).malloc
+            malloc.restype = ctypes.c_void_p
+            self.handle, self.work = malloc(8), np.empty(1)
+            self.address = self.work.ctypes.data
+            ctypes.c_double.from_address(self.handle).value = 3.0
+
+    class Model:
+        def initialise(self):
+            self.plan, self.time = Plan(), 0.0
+
+        def total(self):
+            self.plan.work[0] = self.time
+            return sum(
+                ctypes.c_double.from_address(it).value
+                for it in (self.plan.handle, self.plan.address)
+            )
+
+    model = Model()
+    job.graph(2)
+    job.setup(model.initialise)
+    stencil.scratch(model.plan.work)
+    for model.time in (1.0, 2.0):
+        assert job.launch(model.total, reduce="min") == 3 + model.time
 
 
 def test_what_is_only_for_show_prevents_no_restart_point(tmp_path):

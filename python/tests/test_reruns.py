@@ -14,6 +14,8 @@ from test_restart import abandon
 
 import stencil
 from stencil import write
+from stencil._shipping import contents
+from stencil.state import _Pacer
 
 
 def add(u, amount):
@@ -227,6 +229,91 @@ def test_a_driver_that_skips_steps_is_not_refused_for_shipping_the_same_data_oth
         with job:
             results.append(u.fetch().tolist())
     assert results[0] == results[1]
+
+
+def through_a_cache(_):
+    @functools.cache
+    def read():
+        return {"tau": xr.load_dataset("forcing.nc").tau.values[0], "path": os.getcwd()}
+
+    read()
+    return lambda: read()["tau"]
+
+
+def held(array):
+    return lambda: array.values
+
+
+FORCINGS = {
+    "loaded": lambda _: held(xr.load_dataset("forcing.nc").tau[0]),
+    "on demand": lambda folder: held(xr.open_dataset(folder / "forcing.nc").tau[0]),
+    "another year": lambda folder: held(xr.open_dataset("years.nc").tau[int(folder.name == "b")]),
+    "zarr": lambda folder: held(xr.open_zarr(folder / "forcing.zarr", chunks=None).tau[0]),
+    "sampled": lambda folder: held(xr.open_dataset(folder / "forcing.nc").tau[0]),
+    "cached": through_a_cache,
+}
+
+
+@pytest.mark.parametrize("has_state", [False, True])
+@pytest.mark.parametrize("kind", FORCINGS)
+@pytest.mark.filterwarnings("ignore:the loop changes", "ignore:Consolidated metadata")
+def test_a_rerun_is_refused_for_other_forcing_but_not_for_another_folder(
+    cluster, tmp_path, monkeypatch, kind, has_state
+):
+    def drive(steps, folder, stress, is_read=False):
+        (folder := tmp_path / folder).mkdir()
+        monkeypatch.chdir(folder)
+        data = xr.Dataset({"tau": (("year", "x"), [[1.0, stress]])})
+        data.to_netcdf("forcing.nc")
+        data.to_zarr("forcing.zarr")
+        xr.Dataset({"tau": (("year", "x"), [[1.0, 2.0], [1.0, 3.0]])}).to_netcdf("years.nc")
+        tau, undeclared = FORCINGS[kind](folder), []
+        if is_read:
+            tau()
+        job = stencil.Job(f"{kind}{has_state}", cluster=cluster.folder)
+        try:
+            u = job.grid((4,), (2,)).field("u")
+            for step in job.steps(steps, stencil.State() if has_state else None):
+                job.launch(lambda u: add(u, tau()), write(u))
+                if step >= 2:
+                    undeclared.append(step)
+            return u.fetch()[1] if steps == 8 else job.wait()
+        finally:
+            job._launcher.close()
+            abandon(job)
+
+    monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
+    if kind == "sampled":
+        monkeypatch.setattr(contents, "_WHOLE_BYTES_MAX", 8)
+        monkeypatch.setattr(contents, "_SAMPLE_BYTES", 8)
+    drive(5, "a", 2.0)
+    with pytest.raises(stencil.Error, match="diverged"):
+        drive(8, "b", 3.0)
+    assert drive(8, "c", 2.0, is_read=has_state and kind != "sampled") == 16
+
+
+def test_a_rerun_is_not_refused_for_what_a_cache_holds_or_has_held(cluster, tmp_path):
+    def drive(steps, early):
+        @functools.cache
+        def read(day):
+            return np.load(tmp_path / f"{day}.npy")
+
+        job = stencil.Job("caches", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for step in job.steps(steps):
+            np.save(tmp_path / "0.npy", float(step))
+            read.cache_clear()
+            read(0), read(early)
+            job.launch(lambda u: add(u, read(0)), write(u))
+        total = u.fetch()[0] if steps == 6 else job.wait()
+        job._launcher.close()
+        abandon(job)
+        return total
+
+    for day in (1, 2):
+        np.save(tmp_path / f"{day}.npy", float(day))
+    drive(3, 1)
+    assert drive(6, 2) == 15
 
 
 RETRIED = """

@@ -24,6 +24,7 @@ from support import start as start_command
 import stencil
 from stencil import write
 from stencil._driver import saved_code
+from stencil.state import _Pacer
 
 SCRIPT, STEPS, HOLD = HERE / "restartable_job.py", 1000, 120
 
@@ -528,7 +529,7 @@ int second(stencil_task *t) { stencil_contribute(t, 0, 10 * VERSION); return STE
 def resumed_with_other_code(cluster, name, folder, loop):
     """Exports `loop` after 3 steps of version 1, and returns what version 2 has after 5."""
     job = stencil.Job(name, cluster=cluster.folder)
-    job.graph(1)
+    job.grid((1,), (1,)).field("u")
     loop(job, 3, 1)
     job.wait()
     abandon(job)
@@ -536,7 +537,7 @@ def resumed_with_other_code(cluster, name, folder, loop):
     cluster.run("cancel", name)
     cluster.run("resume", folder)
     with stencil.Job(name, cluster=cluster.folder) as job:
-        job.graph(1)
+        job.grid((1,), (1,)).field("u")
         return loop(job, 5, 2)
 
 
@@ -563,13 +564,15 @@ def test_a_resumed_job_runs_the_new_scripts_compiled_code(
                 if step == 0 and not is_saved_whole:
                     state.chosen = later.second
                     model.stages.reverse()
+        if version == 1:
+            return None
         kernels = model.part.kernels.first, *model.stages, state.chosen
         jitted = [] if is_saved_whole else [model.jitted()]
         return [float(job.launch(it, reduce="max")) for it in kernels] + jitted
 
     stencil.scratch(capfd)
     (tmp_path / "stamp.c").write_text(STAMP)
-    monkeypatch.setattr(stencil.state._Pacer, "is_due", lambda *_: True)
+    monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
     got = resumed_with_other_code(cluster, f"rebuilt{is_saved_whole}", tmp_path / "exports", loop)
     assert got == ([2, 40, 2, 6] if is_saved_whole else [2, 2, 40, 60, 14])
     assert "as it was saved" not in capfd.readouterr().err
@@ -578,16 +581,16 @@ def test_a_resumed_job_runs_the_new_scripts_compiled_code(
 def test_a_library_that_the_loop_has_built_comes_back_with_a_notice(
     cluster, tmp_path, monkeypatch, capfd
 ):
-    def loop(job, steps, _):
+    def loop(job, steps, version):
         state = stencil.State(kernels=stencil.build(tmp_path / "stamp.c", flags=["-DVERSION=1"]))
         for step in job.steps(steps, state):
             if step == 0:
                 state.kernels = stencil.build(tmp_path / "stamp.c", flags=["-DVERSION=5"])
-        return float(job.launch(state.kernels.first, reduce="max"))
+        return version == 2 and float(job.launch(state.kernels.first, reduce="max"))
 
     stencil.scratch(capfd)
     (tmp_path / "stamp.c").write_text(STAMP)
-    monkeypatch.setattr(stencil.state._Pacer, "is_due", lambda *_: True)
+    monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
     assert resumed_with_other_code(cluster, "built late", tmp_path / "exports", loop) == 5
     assert "as it was saved" in capfd.readouterr().err
 

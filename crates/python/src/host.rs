@@ -185,6 +185,10 @@ impl Host {
         self.mailbox.post(&Reply::Unlike { difference, variables }).map_err(broken)
     }
 
+    fn outdated(&mut self) -> PyResult<()> {
+        self.mailbox.post(&Reply::Outdated).map_err(broken)
+    }
+
     /// Gets a piece of the job's code from the worker, in the middle of a task.
     fn piece<'py>(&mut self, py: Python<'py>, hash: [u8; 32]) -> PyResult<Bound<'py, PyBytes>> {
         self.mailbox.post(&Reply::NeedsCode(CodeHash(hash))).map_err(broken)?;

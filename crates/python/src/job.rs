@@ -296,6 +296,10 @@ impl Job {
         Ok(PyBytes::new(py, &hash.0))
     }
 
+    fn has_piece(&self, piece: &[u8]) -> PyResult<bool> {
+        Ok(self.driver()?.job.has_shipped(piece))
+    }
+
     fn discard(&self, hashes: Vec<[u8; 32]>) -> PyResult<()> {
         self.call(|job| job.discard(hashes.into_iter().map(CodeHash).collect()))
     }

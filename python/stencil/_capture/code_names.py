@@ -14,7 +14,7 @@ _NAMES_A_GLOBAL = re.compile(r"(LOAD|STORE|DELETE)_(NAME|GLOBAL)")
 _OUTER_LOADS = {"LOAD_DEREF", "LOAD_GLOBAL", "LOAD_NAME"}
 _ATTRIBUTE_LOADS = {"LOAD_ATTR", "LOAD_METHOD"}
 _GLOBAL_READS = {"LOAD_GLOBAL", "LOAD_NAME", "DELETE_GLOBAL"}
-_SETTERS = {"setattr", "patch", "__dict__", "vars"}
+SETTERS = {"setattr", "patch", "__dict__", "vars"}
 _CONSTANTS = {"LOAD_CONST", "LOAD_SMALL_INT"}
 _CALLS = {"PRECALL", "CALL"}
 
@@ -33,6 +33,8 @@ class Names(NamedTuple):
     """The attributes that it reads with a dot."""
     assigned: frozenset[str]
     """The attributes that it assigns."""
+    stores: frozenset[tuple[str, str]]
+    """The last two names of each target such as `ocean.eos.table`."""
     imports: tuple[tuple[str, int, tuple[str, ...]], ...]
     """Each import statement's module, level and imported names."""
     reads_any_variable: bool
@@ -120,12 +122,17 @@ def names(code: CodeType) -> Names:
                 reads_any |= not _is_literal_lookup(steps[at + 1 : at + 6])
     for each in nested(code):
         words.update(_identifiers(each.co_consts))
-        if not _SETTERS.isdisjoint(each.co_names):
+        if not SETTERS.isdisjoint(each.co_names):
             assigned.update(_identifiers(each.co_consts))
     globals_read, stored = named_by(*_GLOBAL_READS), named_by("STORE_GLOBAL")
     rebound = stored | (named_by("STORE_DEREF") & {*code.co_freevars})
     sets = globals_read, rebound, frozenset(words), named_by(*_ATTRIBUTE_LOADS), frozenset(assigned)
-    return Names(tuple(sorted(globals_read | stored)), *sets, tuple(imports), reads_any)
+    stores = frozenset(
+        (owner.argval[-1] if type(owner.argval) is tuple else owner.argval, step.argval)
+        for owner, step in itertools.pairwise(steps)
+        if step.opname == "STORE_ATTR" and "LOAD" in owner.opname and "CONST" not in owner.opname
+    )
+    return Names(tuple(sorted(globals_read | stored)), *sets, stores, tuple(imports), reads_any)
 
 
 @lru_cache(maxsize=8192)

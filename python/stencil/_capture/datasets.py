@@ -3,9 +3,14 @@
 from typing import Any
 
 
+def is_variable(thing: Any) -> bool:
+    """Whether `thing` is a variable of xarray."""
+    return type(thing).__module__ == "xarray.core.variable" and hasattr(type(thing), "dims")
+
+
 def is_read_on_demand(thing: Any) -> bool:
     """Whether `thing` is a variable of xarray that will keep what it reads from its file."""
-    return type(thing).__module__ == "xarray.core.variable" and not thing._in_memory
+    return is_variable(thing) and not thing._in_memory
 
 
 def contents(thing: Any) -> Any:
@@ -18,10 +23,3 @@ def contents(thing: Any) -> Any:
         case "xarray.core.variable":
             return thing.dims, thing.attrs, None if is_read_on_demand(thing) else thing.data
     return None
-
-
-def stored_form(thing: Any) -> Any:
-    """Like `contents`, but a variable from a file is the same before and after it is read."""
-    if type(thing).__module__ == "xarray.core.variable" and "source" in thing.encoding:
-        return thing.dims, thing.attrs, thing.shape
-    return contents(thing)

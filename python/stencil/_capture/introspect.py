@@ -14,6 +14,8 @@ from typing import Any
 
 import numpy as np
 
+from stencil._capture.origin import is_users_class
+
 ABSENT: Any = object()
 """Stands for the value of a variable that is not set."""
 CODE = (FunctionType, ModuleType, type)
@@ -50,6 +52,20 @@ def is_numba(obj: object) -> bool:
     return isinstance(obj, getattr(sys.modules.get("numba.core.registry"), "CPUDispatcher", ()))
 
 
+def body_of_compiled(obj: Any) -> Any:
+    """The Python function that Numba or JAX compiles for `obj`; or else None."""
+    if is_numba(obj):
+        return obj.py_func
+    match type(obj).__name__:
+        case "PjitFunction":
+            return getattr(obj, "__wrapped__", None)
+        case "DUFunc":
+            return obj._dispatcher.py_func
+        case "GUFunc":
+            return obj.gufunc_builder.py_func
+    return None
+
+
 def is_cache(attribute: object) -> bool:
     """Whether a library's attribute of this name holds only what it can compute again."""
     return isinstance(attribute, str) and attribute.startswith("_") and "cache" in attribute
@@ -78,6 +94,11 @@ def is_plain(kind: type) -> bool:
     if kind in copyreg.dispatch_table or any(_PICKLING & vars(base).keys() for base in bases):
         return False
     return has_only_attributes(kind)
+
+
+def has_variables(kind: type) -> bool:
+    """Whether the attributes of its instances are the user's own variables."""
+    return is_users_class(kind) or kind.__name__ in ("SimpleNamespace", "Namespace", "State")
 
 
 def has_only_attributes(kind: type) -> bool:

@@ -76,7 +76,15 @@ class Withheld:
         self.__dict__["_name"] = name
 
     def _refuse(self, *_: object, **__: object) -> NoReturn:
-        raise BadInput(_withheld(self._name))
+        raise BadInput(self._why())
+
+    def _why(self) -> str:
+        return (
+            f"the attribute `{self._name}` was not sent with the kernel, because it cannot be "
+            "pickled, or none of the kernel's own code names it; pass a field or a value as an "
+            "argument, and if only a library reads the attribute, add the line "
+            f"`_ = {self._name!r}` to the kernel"
+        )
 
     def __getattr__(self, name: str) -> NoReturn:
         if name in ("__isabstractmethod__", "__set_name__"):
@@ -90,12 +98,23 @@ for _method in _OPERATIONS.split():
     setattr(Withheld, f"__{_method}__", Withheld._refuse)
 
 
-def _withheld(name: str) -> str:
-    return (
-        f"the attribute `{name}` was not sent with the kernel, because it cannot be pickled, or "
-        "none of the kernel's own code names it; pass a field or a value as an argument, and if "
-        f"only a library reads the attribute, add the line `_ = {name!r}` to the kernel"
-    )
+class Unsent(Withheld):
+    """Stands for a variable of an installed package whose value cannot be pickled.
+
+    With `kind`, a value of a class of that name will do, which the package has then made itself.
+    """
+
+    def __init__(self, name: str, kind: str | None) -> None:
+        self.__dict__.update(_name=name, kind=kind)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Unsent, (self._name, self.kind)
+
+    def _why(self) -> str:
+        return (
+            f"it uses `{self._name}`, which the script has set to something that cannot be "
+            "pickled; set it in a function that is given to job.setup, so that each process does"
+        )
 
 
 def itself(thing: Any) -> Any:

@@ -41,8 +41,12 @@ KNOWN_PACKAGES = {
 """Packages whose settings are in `LIBRARIES`, if they have any that change results."""
 SIMPLE = (type(None), bool, int, float, complex, str, bytes, np.number, np.bool_, np.dtype)
 
-Assignment = tuple[str, tuple[str, ...], Any]
-"""An installed module, a path of attributes in it, and the value there."""
+Step = str | tuple[str]
+"""An attribute, or in a tuple the key of a dictionary's entry."""
+Assignment = tuple[str, tuple[Step, ...], Any]
+"""An installed module, a path in it, and the value there."""
+Stamps = tuple[tuple[str, int | bytes], ...]
+"""Names of things that a process can load or compile only once, and which version each is."""
 
 
 class Settings(NamedTuple):
@@ -193,6 +197,11 @@ def libraries_with_settings() -> dict[str, Callable[[], Any]]:
 def is_sent_unasked(name: str) -> bool:
     """Whether a kernel that may read any environment variable is sent this one."""
     return not (_OF_THE_HOST.fullmatch(name) or _OF_THE_SESSION.fullmatch(name))
+
+
+def is_private(path: tuple[Step, ...]) -> bool:
+    """Whether a path in a package leads through one of its private names."""
+    return any(type(step) is str and step.startswith("_") for step in path)
 
 
 def is_record(value: Any) -> bool:

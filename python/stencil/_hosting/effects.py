@@ -145,7 +145,7 @@ class Watch:
         elif isinstance(thing, SeedSequence):
             self._guards.returns(thing, lambda: thing.n_children_spawned, thing.n_children_spawned)
         elif _needs_guards(thing):
-            if has_variables := _has_variables(kind):
+            if has_variables := introspect.has_variables(kind):
                 for name in introspect.slots(kind):
                     self._watch_variable(name, thing, thing, False)
                 if kind.__dictoffset__:
@@ -243,7 +243,11 @@ def _caches(objects: list[Any]) -> Iterator[Any]:
         kind = type(thing)
         if kind is introspect.CACHED_FUNCTION or is_read_on_demand(thing):
             yield thing
-        elif not (kind.__module__ == "builtins" or isinstance(thing, type) or _has_variables(kind)):
+        elif not (
+            kind.__module__ == "builtins"
+            or isinstance(thing, type)
+            or introspect.has_variables(kind)
+        ):
             for name, value in introspect.attributes(thing).items():
                 is_unfilled = name.startswith("_") and type(value) is dict and not value
                 if is_unfilled or introspect.is_cache(name):
@@ -265,8 +269,3 @@ def _is_lazy(holder: Any, name: str) -> bool:
     """Whether Python adds a variable of this name to `holder` as that is used."""
     member = inspect.getattr_static(type(holder), name, None)
     return type(member) is functools.cached_property or name[:2] == name[-2:] == "__"
-
-
-def _has_variables(kind: type) -> bool:
-    """Whether the attributes of its instances are the user's own variables."""
-    return is_users_class(kind) or kind.__name__ in ("SimpleNamespace", "Namespace", "State")

@@ -21,6 +21,7 @@ from stencil._capture.origin import PACKAGE_FOLDER
 from stencil._capture.platform import UnlikeMachine
 from stencil._hosting import debugger, open_files
 from stencil._hosting.loading import Kernels, Loaded
+from stencil._hosting.process import Outdated
 from stencil.errors import BadInput
 from stencil.task import Task, Terms
 
@@ -75,6 +76,8 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
         host.done(terms(result, bins), any(uses_of_sea) if uses_of_sea else None, outputs)
     except UnlikeMachine as unlike:
         host.unlike(unlike.difference, unlike.variables)
+    except Outdated:
+        host.outdated()
     except BdbQuit:
         host.failed("its debugger was quit, or has no input")
     except BadInput as mistake:

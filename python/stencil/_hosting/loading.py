@@ -18,6 +18,7 @@ from stencil._capture.restoring import PYTHON, Manifest, Unpickler
 from stencil._capture.settings import Settings
 from stencil._hosting.effects import GlobalGenerators, Watch
 from stencil._hosting.process import PackageVariables, Process, is_scratch
+from stencil._hosting.setting_up import Launched
 from stencil.errors import BadInput
 from stencil.task import Array
 
@@ -38,21 +39,35 @@ class Loaded:
         self.folder, self.settings = folder, settings
         self.function: Callable[..., Any]
         self.function, setups = unpickler.load()
-        self.assignments = unpickler.load()
-        self._source, modules, self._scratch, names, keys = unpickler.load()
+        meant, spare = unpickler.load(), unpickler.load()
+        self._source, modules, self._scratch, names, keys, *setting_up = unpickler.load()
+        self._addresses, self.recompiled = setting_up
         self.objects = unpickler.objects()
         self.modules = {module.__name__: module for module in modules}
         self.scratch_names = frozenset(names)
         """The variables that are declared to be scratch, each with the name of its module."""
+        self.kept_variables = tuple(it for it in meant if not is_scratch(it, self.scratch_names))
+        """The variables of installed packages to set, which tasks must keep."""
+        self.free_variables = (*(it for it in meant if is_scratch(it, self.scratch_names)), *spare)
+        """Those that tasks may change."""
+        self._replaced: list[Any] = []
         self.own_setups = [it for key, it in zip(keys, setups, strict=True) if key is None]
         """The set-up functions that reach this snapshot's copies of the user's classes."""
         self.shared_setups = {key: it for key, it in zip(keys, setups, strict=True) if key}
         """The others, whose effects serve every snapshot that has the same ones, by key."""
 
+    def call(self, setups: Sequence[Callable[[], object]]) -> None:
+        """Calls set-up functions, and keeps its objects as they were at the launch."""
+        launched = Launched(self.objects, self._scratch, self._addresses)
+        self._replaced.append(launched.replaced)
+        for function in setups:
+            function()
+            launched.put_back()
+
     def watch_again(self) -> None:
         """Takes the present state of its objects as the one that tasks must keep."""
-        private = (it[2] for it in self.assignments if is_scratch(it, self.scratch_names))
-        self.watch = Watch(self.objects, (*self._scratch, *private), self.scratch_names)
+        free = (value for _, _, value in self.free_variables)
+        self.watch = Watch(self.objects, (*self._scratch, *free), self.scratch_names)
 
     def show_source(self) -> None:
         """Lets tracebacks quote the source, whose files are not on this machine."""
@@ -60,6 +75,12 @@ class Loaded:
             lines = dict(numbered)
             text = [lines.get(number + 1, "\n") for number in range(max(lines, default=0))]
             linecache.cache[name] = (0, None, text, name)
+
+
+@functools.cache
+def _recompile_once(function: Any) -> None:
+    """Once is enough, since a process is replaced when what it has frozen changes."""
+    function.recompile()
 
 
 class _Declared:
@@ -151,7 +172,10 @@ class Kernels:
         return self._declared[key]
 
     def _load_settings(self, header: bytes) -> Settings:
-        return Settings(*Unpickler(header, self._fetch, {}).load())
+        unpickler = Unpickler(header, self._fetch, {})
+        settings = Settings(*unpickler.load())
+        self._process.require(unpickler.load())
+        return settings
 
     def _load(self, declared: _Declared, identity: tuple[bytes, Sequence[int]]) -> Loaded:
         manifest, words = declared.manifest, np.array(identity[1], np.int64)
@@ -187,7 +211,9 @@ class Kernels:
         sys.modules.update(loaded.modules)
         self._process.folder.enter(loaded.folder)
         self._process.adopt(loaded.settings)
-        self._packages.assign(loaded.assignments, loaded.scratch_names)
+        self._packages.assign(loaded.kept_variables, loaded.free_variables)
+        for function in loaded.recompiled if is_new else ():
+            _recompile_once(function)
         if is_new or (loaded.shared_setups and self._setups_done != [*loaded.shared_setups]):
             self._set_up(loaded, is_new)
 
@@ -197,11 +223,10 @@ class Kernels:
         # A task may run after others that were launched later, with set-up calls in between.
         due = [*loaded.shared_setups.values()][done if keys[:done] == self._setups_done else 0 :]
         functions = due + (loaded.own_setups if is_new else [])
-        for function in functions:
-            function()
         if functions:
+            loaded.call(functions)
             self._setups_done = keys
             self._process.restore()
-            self._packages.assign(loaded.assignments, loaded.scratch_names)
+            self._packages.assign(loaded.kept_variables, loaded.free_variables)
         self._generators.watch_again()
         loaded.watch_again()

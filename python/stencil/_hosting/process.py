@@ -15,12 +15,16 @@ import numpy as np
 
 from stencil._capture import platform, settings
 from stencil._capture.guards import Guards, are_equal
-from stencil._capture.introspect import attributes
-from stencil._capture.restoring import fill_instance
+from stencil._capture.introspect import ABSENT, attributes
+from stencil._capture.restoring import Unsent, fill_instance
 from stencil._capture.scratch import EVERY_VARIABLE
-from stencil._capture.settings import LIBRARIES, Assignment, Settings, module_of
+from stencil._capture.settings import LIBRARIES, Assignment, Settings, Stamps, Step, module_of
 from stencil._hosting.effects import refuse
 from stencil._hosting.folder import WorkingDirectory
+
+
+class Outdated(Exception):
+    """This process holds another version of something that it can load or compile only once."""
 
 
 class Process:
@@ -36,6 +40,12 @@ class Process:
         self._reported: dict[str, Any] = {}
         self._checked: set[platform.Facts] = set()
         self._guards = Guards()
+        self._stamps: dict[str, int | bytes] = {}
+
+    def require(self, stamps: Stamps) -> None:
+        """Notes the versions that a kernel is about to use, or else raises `Outdated`."""
+        if any(self._stamps.setdefault(name, stamp) != stamp for name, stamp in stamps):
+            raise Outdated
 
     def adopt(self, new: Settings) -> None:
         """Writes only what differs, since a process changes kernels at nearly every task."""
@@ -107,26 +117,30 @@ class PackageVariables:
         self._undo: list[tuple[Any, str, Any]] = []
         self._guards = Guards()
 
-    def assign(self, assignments: tuple[Assignment, ...], scratch: Collection[Any]) -> None:
+    def assign(self, kept: tuple[Assignment, ...], free: tuple[Assignment, ...]) -> None:
         """Sets these variables, and restores those that were set for the last kernel."""
-        if not (assignments or self._undo):
+        if not (kept or free or self._undo):
             return
         while self._undo:
             _set(*self._undo.pop())
         self._guards = Guards()
-        for assignment in assignments:
-            module, (*path, name), value = assignment
-            owner: Any = importlib.import_module(module)
+        for at, (module, (*path, name), value) in enumerate((*kept, *free)):
+            owner: Any = _installed(module, is_needed=at < len(kept))
             for step in path:
-                owner = getattr(owner, step, None)
-            if settings.is_fortran(owner):
+                owner = _member(owner, step)
+            if isinstance(name, tuple):
+                if type(owner) is dict:
+                    self._assign(owner, name[0], value)
+                    if at < len(kept):
+                        self._guard_entry((module, name[0]), owner, name[0])
+            elif settings.is_fortran(owner):
                 # A Fortran parameter cannot be written, but it never differs either.
                 if not np.array_equal(getattr(owner, name), value):
                     setattr(owner, name, value)
             # A package may make the owner on demand, and not have done so here.
             elif hasattr(owner, "__dict__"):
                 self._assign(owner, name, value)
-                if not is_scratch(assignment, scratch):
+                if at < len(kept) and type(value) is not Unsent:
                     self._guards.equals((module, name), owner, name)
 
     def check(self) -> None:
@@ -135,8 +149,15 @@ class PackageVariables:
             module, name = self._guards.take_broken()[0]
             refuse(f"assigned to `{name}` of the package `{module}`", module)
 
+    def _guard_entry(self, subject: object, owner: dict[str, Any], key: str) -> None:
+        value = owner[key]
+        self._guards.returns(subject, lambda: are_equal(owner.get(key), value), True)
+
     def _assign(self, owner: Any, name: str, value: Any) -> None:
-        present: Any = vars(owner).get(name)
+        scope = owner if type(owner) is dict else vars(owner)
+        present: Any = scope.get(name)
+        if type(value) is Unsent and value.kind == type(present).__name__:
+            return
         is_mutable = type(value) in (dict, list, set) or settings.is_record(value)
         if type(present) is type(value) and is_mutable:
             # Other modules may have imported this very object.
@@ -144,15 +165,28 @@ class PackageVariables:
                 self._undo.append((present, "", copy.copy(present)))
                 _set(present, "", value)
         else:
-            self._undo.append((owner, name, present))
-            if not are_equal(present, value) or name not in vars(owner):
+            self._undo.append((owner, name, scope.get(name, ABSENT if scope is owner else None)))
+            if not are_equal(present, value) or name not in scope:
                 _set(owner, name, value)
 
 
 def is_scratch(assignment: Assignment, declared: Collection[Any]) -> bool:
     """Whether a task may change this variable. A package's private ones are its own business."""
     module, path, _ = assignment
-    return (module, EVERY_VARIABLE) in declared or any(name.startswith("_") for name in path)
+    return (module, EVERY_VARIABLE) in declared or settings.is_private(path)
+
+
+def _installed(name: str, is_needed: bool) -> Any:
+    """A module; or None, if this machine lacks one that the kernel may never come to use."""
+    with suppress(*(() if is_needed else (ImportError,))):
+        return importlib.import_module(name)
+    return None
+
+
+def _member(owner: Any, step: Step) -> Any:
+    if isinstance(step, tuple):
+        return owner.get(step[0]) if type(owner) is dict else None
+    return getattr(owner, step, None)
 
 
 def _set(owner: Any, name: str, value: Any) -> None:
@@ -163,6 +197,10 @@ def _set(owner: Any, name: str, value: Any) -> None:
         contents = value.copy()
         owner.clear()
         (owner.extend if type(owner) is list else owner.update)(contents)
+    elif value is ABSENT:
+        owner.pop(name, None)
+    elif type(owner) is dict:
+        owner[name] = value
     elif isinstance(owner, type):
         with suppress(TypeError, AttributeError):
             setattr(owner, name, value)

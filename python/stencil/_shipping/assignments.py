@@ -1,65 +1,259 @@
-"""Finds the variables of installed packages that the driver may have set."""
+"""Finds the variables of installed packages that the driver may have set.
 
+Nothing tells what a package held when it was imported. So the plain data that the driver's code can
+name is sent, whether or not it has changed, and so is what the kernel can read of other values that
+a copy can stand for. Anything else goes only if some code that the driver may run assigns it.
+"""
+
+import collections
 import datetime
 import enum
 import functools
+import numbers
 import os
 import pathlib
 import re
 import sys
 from collections.abc import Iterable, Iterator
-from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil._capture import code_names, settings
+from stencil._capture import code_names, introspect, settings
 from stencil._capture.guards import Guards
 from stencil._capture.introspect import attributes, class_scope
-from stencil._capture.origin import is_users, is_users_class, is_users_file
-from stencil._capture.restoring import ANY_VARIABLE
-from stencil._capture.settings import Assignment
+from stencil._capture.origin import is_importable, is_users, is_users_class, is_users_file
+from stencil._capture.restoring import ANY_VARIABLE, Unsent
+from stencil._capture.settings import KNOWN_PACKAGES, Assignment, Step
+from stencil._shipping.calls import Calls
+from stencil._shipping.pickler import Pickler
 
-_RUNS_OTHER_CODE = {"subprocess", "Popen", "popen", "CDLL", "cdll", "load_library", "dlopen"}
-_CALL_DEPTH = 4
+LOADS_LIBRARIES = {"CDLL", "cdll", "load_library", "dlopen"}
+_RUNS_OTHER_CODE = {"subprocess", "Popen", "popen", *LOADS_LIBRARIES}
+_NEVER_SET = {"stencil", "builtins", "cloudpickle", "sys", "os", ""}
 _ATTRIBUTE_DEPTH = 3
 _VALUES = (*settings.SIMPLE, enum.Enum, pathlib.PurePath, datetime.date, datetime.timedelta)
-_WRAPPERS = (classmethod, staticmethod)
+_CONTAINERS = (tuple, list, set, frozenset, dict)
+_TABLES = re.compile(r"(pandas|xarray\.core|numpy\.(ma|polynomial)|scipy\.(sparse|interpolate))\b")
+"""The modules of the libraries' classes in which packages keep their data."""
 
 
-def assignments(
-    packages: set[str], words: set[str], driver: Iterable[CodeType], guards: Guards
-) -> tuple[Assignment, ...]:
-    """The variables of installed packages that the driver's code may have set.
+class Assignments(NamedTuple):
+    """The variables that a kernel's process is to set."""
 
-    Those are the ones that it names, and the ones that the functions which it names assign. Adds
-    the words of the packages' functions that the kernel calls to `words`.
+    meant: tuple[Assignment, ...]
+    """Those that belong to the kernel's data: a task must keep them, and a rerun repeat them."""
+    spare: tuple[Assignment, ...]
+    """Those that are sent in case they have changed. They may be the package's own business."""
+    compiled: list[Any]
+    """The functions of Numba and JAX that the kernel may call, and that may read any of them."""
+    words: set[str]
+    """The words of the script, and of the installed functions that it may call."""
+
+
+def assignments(pickler: Pickler, words: set[str], driver: Iterable[CodeType]) -> Assignments:
+    """The variables of installed packages for the kernel that `pickler` has just pickled.
+
+    Adds to `words` the environment variables that those packages may read.
     """
-    packages = packages - {"stencil", "builtins", "cloudpickle", "sys", "os", ""}
-    known = settings.KNOWN_PACKAGES
-    found = [code_names.names(code) for code in driver]
-    assigned = set().union(*(names.assigned for names in found))
-    named = assigned.union(*(names.words for names in found))
-    modules = _loaded(packages) if packages - known or assigned else []
-    unknown = [it for it in modules if it.__name__.partition(".")[0] not in known]
-    for _ in range(_CALL_DEPTH):
-        for names in [code_names.names(f.__code__) for f in _functions(unknown, named)]:
-            named |= names.words | names.assigned
-            if names.words & {"environ", "getenv"}:
-                words |= {ANY_VARIABLE} if names.reads_any_variable else names.words
-    for module in unknown:
+    packages = pickler.packages - _NEVER_SET
+    script = [code_names.names(code) for code in driver]
+    is_installed = bool(packages - KNOWN_PACKAGES)
+    imported = [sys.modules.get(name) for name in sorted(packages) if name in words]
+    kernel = Calls([*pickler.trace, *imported] if is_installed else (), words)
+    chooser = _Chooser(pickler, packages, script, kernel)
+    for function in chooser.driver.functions:
+        names = code_names.names(function.__code__)
+        is_named = _package(function.__globals__["__name__"]) in packages
+        if is_named and names.words & {"environ", "getenv"}:
+            words |= {ANY_VARIABLE} if names.reads_any_variable else names.words
+    for module in _loaded(packages - KNOWN_PACKAGES):
         words |= _variables_in(vars(module).get("__file__") or "") & os.environ.keys()
     if words & _RUNS_OTHER_CODE:
         words.add(ANY_VARIABLE)
-    chosen: list[Assignment] = []
-    for module in modules:
-        if module in unknown:
-            members = _members(vars(module), named, (), guards)
+    if is_installed or any(names.assigned for names in script):
+        for module in _loaded((packages | kernel.packages) - _NEVER_SET):
+            chooser.add(module)
+    return Assignments(
+        tuple(chooser.meant), tuple(chooser.spare), kernel.compiled, chooser.driver.words
+    )
+
+
+class _Place(NamedTuple):
+    """A variable of a module, or a member of something that one holds."""
+
+    module: str
+    path: tuple[Step, ...]
+    is_readable: bool
+    """Whether the kernel's calls lead to the module's variable."""
+    is_set: bool = False
+    """Whether the script itself assigns it."""
+
+
+class _Chooser:
+    """Decides which variables to send, and guards those."""
+
+    def __init__(
+        self, pickler: Pickler, packages: set[str], script: list[code_names.Names], kernel: Calls
+    ) -> None:
+        self.meant: list[Assignment] = []
+        self.spare: list[Assignment] = []
+        self._pickler, self._guards, self._kernel = pickler, pickler.guards, kernel
+        self._packages = packages
+        self._assigned = set().union(*(names.assigned for names in script))
+        self._said = self._assigned.union(*(names.words for names in script))
+        self._stores: dict[str, set[str]] = collections.defaultdict(set)
+        for owner, name in set().union(*(names.stores for names in script)):
+            self._stores[name].add(owner)
+        # A set-up function is the kernel's code, and makes its assignments again in each process.
+        for code in pickler.codes:
+            for owner, name in code_names.names(code).stores:
+                self._stores[name].discard(owner)
+        reached = (packages | kernel.packages) - KNOWN_PACKAGES
+        roots = [*_loaded(packages - KNOWN_PACKAGES), *map(sys.modules.get, reached)]
+        self.driver = Calls([*roots, *kernel.functions], self._said | kernel.words, reached)
+        """What the driver may call in the packages that the kernel reaches."""
+        self._named = self.driver.words
+        # What the functions that prepare for the kernel name and assign, and where they may assign
+        # any name.
+        self._prepared, self._open = set(self._said), set[str]()
+        self._rebound: dict[tuple[str, str], bool] = {}
+        in_tasks = {it for it in kernel.functions if not it.__name__.endswith("init__")}
+        for function in self.driver.functions:
+            self._note(function, function in in_tasks)
+        for function in in_tasks:
+            for name in code_names.names(function.__code__).rebound:
+                self._rebound.pop((function.__globals__["__name__"], name), None)
+
+    def _note(self, function: FunctionType, is_in_tasks: bool) -> None:
+        names, scope = code_names.names(function.__code__), function.__globals__
+        self._prepared |= names.assigned | names.rebound
+        if is_in_tasks:
+            return
+        self._prepared |= names.words
+        read = {name: scope.get(name) for name in names.globals_read}
+        modules = {name: it.__name__ for name, it in read.items() if type(it) is ModuleType}
+        targets = [(scope["__name__"], name) for name in names.rebound]
+        targets += [(modules[owner], name) for owner, name in names.stores if owner in modules]
+        for target in targets:
+            self._rebound[target] = self._rebound.get(target) or function.__name__ in self._said
+        if names.words & {"globals", "exec", "modules"}:
+            self._open.add(_package(scope["__name__"]))
+        if names.words & code_names.SETTERS:
+            self._open.update(map(_package, modules.values()))
+
+    @functools.cached_property
+    def _held(self) -> dict[int, set[str]]:
+        """By id, the names under which the user's modules hold objects."""
+        held = collections.defaultdict(set)
+        for module in filter(is_users, [*sys.modules.values()]):
+            for name, value in [*vars(module).items()]:
+                held[id(value)].add(name)
+        return held
+
+    def add(self, module: ModuleType) -> None:
+        """Chooses among the variables of `module`."""
+        name, scope = module.__name__, vars(module)
+        if _package(name) in KNOWN_PACKAGES:
+            chosen = {
+                it for it in self._assigned & self._kernel.words & scope.keys() if it[0] != "_"
+            }
+            if _package(name) not in self._packages:
+                chosen = {it for it in chosen if self._is_set(module, name.rpartition(".")[2], it)}
+            self._add_members(module, _Place(name, (), True), chosen, chosen)
+        elif _package(name) in self._packages:
+            self._add_members(module, _Place(name, (), False), self._named, self._named)
+        elif read := {it for it in scope if (name, it) in self._kernel.variables}:
+            chosen = {it for it in read if self._may_have_changed(module, it)}
+            self._add_members(module, _Place(name, (), True), chosen, self._kernel.words)
+            for variable in read - chosen:
+                if variable[0] != "_":
+                    self._guards.entry(scope, variable)
+
+    def _may_have_changed(self, module: ModuleType, name: str) -> bool:
+        """For a variable of a package that the kernel reaches only through another."""
+        home, package = module.__name__, _package(module.__name__)
+        if name[0] == "_":
+            is_set = self._is_set(module, home.rpartition(".")[2], name)
+            return is_set or self._rebound.get((home, name), False)
+        is_held = id(module) in self._held or id(sys.modules.get(package)) in self._held
+        return is_held or package in self._open or package in self._said or name in self._prepared
+
+    def _is_set(self, holder: Any, known_as: Step, name: str) -> bool:
+        """Whether the script has a statement that assigns this attribute of this very object."""
+        owners = self._stores.get(name)
+        return bool(owners and (known_as in owners or owners & self._held.get(id(holder), set())))
+
+    def _add_members(self, holder: Any, at: _Place, chosen: set[str], named: set[str]) -> None:
+        """Adds the `chosen` members of a module, class or record, and the `named` within those."""
+        scope = class_scope(holder) if isinstance(holder, type) else vars(holder)
+        if chosen:
+            for name in sorted(name for name in scope if settings.is_fortran(scope[name])):
+                for variable, value in _fortran_variables(scope[name], named, self._guards):
+                    self.meant.append((at.module, (*at.path, name, variable), value))
+        known_as = at.path[-1] if at.path else at.module.rpartition(".")[2]
+        for name in sorted(name for name in chosen & scope.keys() if not name.startswith("__")):
+            self._guards.entry(scope, name)
+            is_readable = at.is_readable or (at.module, name) in self._kernel.variables
+            is_set = self._is_set(holder, known_as, name)
+            self._add(_Place(at.module, (*at.path, name), is_readable, is_set), scope[name], named)
+
+    def _add(self, at: _Place, value: Any, named: set[str]) -> None:
+        if settings.is_fortran(value):
+            return
+        is_named_by_kernel = _package(at.module) in self._packages
+        is_public = not settings.is_private(at.path)
+        is_rebound = len(at.path) == 1 and (at.module, *at.path) in self._rebound
+        if _is_data(value, _ATTRIBUTE_DEPTH):
+            is_meant = is_named_by_kernel and (is_public or type(at.path[-1]) is str)
+            is_number = is_public and type(value) in (float, np.ndarray)
+            self._send(at, value, is_meant or is_number or at.is_set)
+        elif at.is_set or (at.is_readable and is_rebound and not _is_at_home(value, at.path[-1])):
+            self._send_or_bar(at, value)
+        elif self._is_worth_a_copy(at, value):
+            self._send(at, value, False)
+        elif len(at.path) < _ATTRIBUTE_DEPTH:
+            self._add_parts(at, value, named)
+
+    def _is_worth_a_copy(self, at: _Place, value: Any) -> bool:
+        is_wanted = at.is_readable and _package(at.module) not in KNOWN_PACKAGES
+        if not is_wanted or _is_at_home(value, at.path[-1]) or settings.is_record(value):
+            return False
+        is_touched = not settings.is_private(at.path) or at.path[0] in self._prepared
+        return is_touched and _is_value(value, _ATTRIBUTE_DEPTH) and self._pickler.can_pickle(value)
+
+    def _add_parts(self, at: _Place, value: Any, named: set[str]) -> None:
+        owner = value if isinstance(value, type) else type(value)
+        if owner is dict and at.is_readable and _package(at.module) not in KNOWN_PACKAGES:
+            self._guards.items(value)
+            for key in sorted(key for key in value if type(key) is str and key):
+                self._add(_Place(at.module, (*at.path, (key,)), True), value[key], named)
+        elif _package(owner.__module__) in KNOWN_PACKAGES - {"types", "argparse"}:
+            return
+        elif isinstance(value, type):
+            self._add_members(value, at, named, named)
+        elif settings.is_record(value) and owner.__dictoffset__:
+            self._guards.keys(vars(value))
+            self._add_members(value, at, named, named)
+
+    def _send(self, at: _Place, value: Any, is_meant: bool) -> None:
+        (self.meant if is_meant else self.spare).append((at.module, at.path, value))
+
+    def _send_or_bar(self, at: _Place, value: Any) -> None:
+        """Sends what the driver's code assigns. If it cannot, any use of that fails the job."""
+        is_value = _is_value(value, _ATTRIBUTE_DEPTH)
+        if not (at.is_readable or is_value):
+            return
+        if self._pickler.can_pickle(value):
+            self._send(at, value, at.is_set or is_value)
         else:
-            public = {name for name in assigned & words if not name.startswith("_")}
-            members = _members(vars(module), public, (), guards) if public else iter(())
-        chosen += [(module.__name__, path, value) for path, value in members]
-    return tuple(chosen)
+            name = ".".join((at.module, *map(str, at.path)))
+            self._send(at, Unsent(name, None if at.is_set else type(value).__name__), False)
+
+
+def _package(module: str) -> str:
+    return module.partition(".")[0]
 
 
 @functools.cache
@@ -71,48 +265,11 @@ def _variables_in(path: str) -> frozenset[str]:
 
 
 def _loaded(packages: set[str]) -> list[ModuleType]:
+    if not packages:
+        return []
     named = [(n, m) for n, m in [*sys.modules.items()] if n.partition(".")[0] in packages]
     found = [(n, m) for n, m in named if type(m) is ModuleType]
     return [m for n, m in sorted(found) if m.__name__ == n and not is_users(m)]
-
-
-def _functions(modules: list[ModuleType], named: set[str]) -> Iterator[FunctionType]:
-    for module in modules:
-        members = [*vars(module).items()]
-        for _, kind in members[:]:
-            if isinstance(kind, type) and kind.__module__ == module.__name__:
-                members += vars(kind).items()
-        for name, member in members:
-            if name in named or name in ("__call__", "__setattr__", "__setitem__", "__init__"):
-                member = getattr(member, "__func__", None) if type(member) in _WRAPPERS else member
-                if type(member) is FunctionType:
-                    yield member
-
-
-def _members(
-    scope: dict[str, Any], named: set[str], path: tuple[str, ...], guards: Guards
-) -> Iterator[tuple[tuple[str, ...], Any]]:
-    """The named data in `scope`, and in the settings objects and classes that it holds."""
-    for name in sorted(name for name in scope if settings.is_fortran(scope[name])):
-        for variable, value in _fortran_variables(scope[name], named, guards):
-            yield (*path, name, variable), value
-    for name in sorted(name for name in named & scope.keys() if not name.startswith("__")):
-        value, kind = scope[name], type(scope[name])
-        guards.entry(scope, name)
-        if _is_data(value, _ATTRIBUTE_DEPTH):
-            yield (*path, name), value
-        elif len(path) < _ATTRIBUTE_DEPTH - 1:
-            owner = value if isinstance(value, type) else kind
-            if owner.__module__.partition(".")[0] in settings.KNOWN_PACKAGES - {
-                "types",
-                "argparse",
-            }:
-                continue
-            if isinstance(value, type):
-                yield from _members(class_scope(value), named, (*path, name), guards)
-            elif settings.is_record(value) and kind.__dictoffset__:
-                guards.keys(vars(value))
-                yield from _members(vars(value), named, (*path, name), guards)
 
 
 def _fortran_variables(block: Any, named: set[str], guards: Guards) -> Iterator[tuple[str, Any]]:
@@ -126,6 +283,39 @@ def _fortran_variables(block: Any, named: set[str], guards: Guards) -> Iterator[
             yield name, kept
 
 
+def _is_at_home(value: Any, name: Step) -> bool:
+    """Whether it is a function, class or module under its own name, as `def` left it."""
+    if isinstance(value, ModuleType):
+        return True
+    body = value if (compiled := introspect.body_of_compiled(value)) is None else compiled
+    is_code = isinstance(body, FunctionType | BuiltinFunctionType | type | np.ufunc)
+    return (is_code or isinstance(body, introspect.IMMUTABLE)) and getattr(
+        body, "__name__", name
+    ) == name
+
+
+def _is_value(value: Any, depth: int) -> bool:
+    """Whether a copy of `value` would do as well, unlike one of a registry or a marker."""
+    kind = type(value)
+    if _is_data(value, 0) or isinstance(value, numbers.Number | np.ndarray | np.ufunc):
+        return True
+    if isinstance(value, type | FunctionType | BuiltinFunctionType):
+        return is_importable(value)
+    if kind is type(np.sum) or _TABLES.match(kind.__module__) or introspect.is_compiled(value):
+        return True
+    if kind is functools.partial:
+        items = (value.func, *value.args, *value.keywords.values())
+    elif isinstance(value, dict):
+        items = (*value, *value.values())
+    elif isinstance(value, (*_CONTAINERS, collections.deque)):
+        items = tuple(value)
+    elif settings.is_record(value) and attributes(value):
+        items = tuple(attributes(value).values())
+    else:
+        return _is_data(value, depth)
+    return depth > 0 and all(_is_value(item, depth - 1) for item in items)
+
+
 def _is_data(value: Any, depth: int) -> bool:
     """Whether `value` is plain data, or a function of the user's that replaces a package's own."""
     if type(value) is np.ndarray:
@@ -136,7 +326,7 @@ def _is_data(value: Any, depth: int) -> bool:
         return True
     if type(value) is FunctionType:
         return is_users_file(value.__code__.co_filename) and value.__code__.co_filename[0] != "<"
-    if depth and type(value) in (tuple, list, set, frozenset, dict):
+    if depth and type(value) in _CONTAINERS:
         items = (*value, *value.values()) if type(value) is dict else value
         return all(_is_data(item, depth - 1) for item in items)
     if depth and settings.is_record(value):

@@ -1,11 +1,13 @@
-"""Finds the file behind a read-only `np.memmap`, so that workers can map it too."""
+"""What this process has mapped: the file behind a read-only `np.memmap`, and its own memory."""
 
 import functools
+import gc
 import os
 from typing import Any
 
 import numpy as np
 
+from stencil._capture import introspect
 from stencil._capture.guards import Guards
 
 _COPIED_BYTES_MAX = 1 << 20
@@ -24,6 +26,16 @@ def file_of(array: Any, guards: Guards) -> str | None:
         return None
     guards.returns(array, functools.partial(_version, path), _version(path))
     return path
+
+
+def addresses(objects: list[Any]) -> frozenset[int]:
+    """The integers in `objects` and their data that are addresses of this process's memory."""
+    held = (*objects, *gc.get_referents(*introspect.parts(objects).values()))
+    with open("/proc/self/maps") as maps:
+        lines = [line.split() for line in maps]
+    spans = [range(*(int(it, 16) for it in line[0].split("-"))) for line in lines]
+    numbers = {it for it in held if type(it) is int and it >= spans[0].start}
+    return frozenset(it for it in numbers if any(it in span for span in spans))
 
 
 def _version(path: str) -> tuple[int, ...]:

@@ -39,7 +39,7 @@ from stencil._capture import caches, code_names, datasets, introspect, restoring
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import is_importable, is_users, is_users_class
 from stencil._capture.settings import is_fortran
-from stencil._shipping import mapped
+from stencil._shipping import contents, mapped
 from stencil._shipping.fingerprints import BEGIN, END
 from stencil._shipping.floats import Floats
 
@@ -102,6 +102,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Every object that has been visited, for the kernel's fingerprint."""
         self.has_caches = False
         """Whether it has met a cache that holds anything."""
+        self.cached: list[Any] = []
+        """The functions of `functools.lru_cache` that it has met."""
         self.source: dict[str, dict[int, str]] = {}
         self.codes: set[CodeType] = set()
         self.packages: set[str] = set()
@@ -252,10 +254,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if is_fortran(obj) and (home := _fortran_home(obj)):
             self.packages.add(home[0].partition(".")[0])
             return restoring.installed, home
-        if (stored := datasets.stored_form(obj)) is not None:
+        if datasets.is_variable(obj) or datasets.contents(obj) is not None:
             self.has_caches = True
             if not self.reach.sends_caches:
-                return restoring.itself, (stored,)
+                return restoring.itself, (_stored_form(obj),)
         if kind is functools.cached_property:
             return restoring.cached_property, (obj.func, obj.attrname)
         if introspect.is_numba(obj):
@@ -295,6 +297,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """A function of `functools.lru_cache` travels with the results that it holds."""
         table, entries = caches.entries(function)
         self.guards.items(table)
+        self.cached.append(function)
         state = tuple(each for each in entries if self._is_trial or self.can_pickle(each))
         state = state if self.reach.sends_caches else ()
         self.has_caches |= bool(state)
@@ -542,6 +545,15 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 def _no_data(item: Any) -> _Call:
     """Pickles as `item`, which is left out of the data of the kernel's fingerprint."""
     return _Call((restoring.between, (BEGIN, item, END)))
+
+
+def _stored_form(thing: Any) -> Any:
+    """What an object of xarray holds, in a form that is the same before and after it is read."""
+    if not datasets.is_variable(thing):
+        return datasets.contents(thing)
+    values = contents.of_variable(thing)
+    is_scratch = not datasets.is_read_on_demand(thing) and scratch.is_declared(thing._data)
+    return thing.dims, thing.attrs, thing.shape, None if is_scratch else values
 
 
 def _in_order(members: Any) -> list[Any]:

@@ -22,12 +22,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stencil import _native
-from stencil._capture import code_names, platform, scratch
+from stencil._capture import code_names, introspect, platform, scratch
 from stencil._capture.guards import Guards
 from stencil._capture.restoring import PYTHON, Manifest
 from stencil._driver import venue
-from stencil._shipping import frozen, reading, surroundings
-from stencil._shipping.assignments import assignments
+from stencil._shipping import frozen, mapped, reading, surroundings
+from stencil._shipping.assignments import Assignments, assignments
+from stencil._shipping.cached_inputs import CachedInputs
 from stencil._shipping.driver_code import driver_code
 from stencil._shipping.fingerprints import Fingerprint, fingerprint
 from stencil._shipping.floats import Floats
@@ -52,8 +53,14 @@ _FILE_WORDS = re.compile(r"open.*|load.*|save.*|.*file|.*txt|fromregex|memmap|du
 """The names by which such packages are asked to."""
 
 
-Setup = tuple[Callable[[], object], bytes]
-"""A function that was given to `job.setup`, and a digest of all that it reached at that time."""
+class Setup(NamedTuple):
+    """A function that was given to `job.setup`."""
+
+    function: Callable[[], object]
+    digest: bytes
+    """Of all that it reached at that time."""
+    addresses: frozenset[int]
+    """The numbers that it left in Python's objects, and that point into this process's memory."""
 
 
 class Image(NamedTuple):
@@ -102,6 +109,7 @@ class Shipper:
         self._families: dict[tuple[int, int], _Family] = {}
         self._manifests: defaultdict[int, set[Manifest]] = defaultdict(set)
         self.setups: list[Setup] = []
+        self._cached_inputs = CachedInputs(job)
         self._reached: dict[Any, tuple[set[str], set[CodeType]]] = {}
         self._arrays: weakref.WeakKeyDictionary[_native.Memory, list[bytes]]
         self._arrays = weakref.WeakKeyDictionary()
@@ -123,13 +131,18 @@ class Shipper:
             image, pickler = image_of(name, kernel, reach := Reach(), ship, self.setups)
         if code is not None:
             self._reached[code] = reach.words, pickler.codes
+        if self._cached_inputs.differ(pickler.cached):
+            # The comparison with the record then refuses this driver, and leaves the job unharmed.
+            other = image.fingerprint._replace(data=image.fingerprint.data + b"other inputs")
+            image = image._replace(fingerprint=other)
         return self._send(name, image, frozenset(used))
 
     def add_setup(self, name: str, function: Callable[[], object]) -> None:
         """Makes every later snapshot carry `function`, which has just been called."""
         ship = functools.partial(self._ship_array, name, set())
-        pickler, _, _ = _pickle(name, function, Reach(), ship)
-        self.setups.append((function, pickler.digest(function)[0]))
+        pickler = _pickle(name, function, Reach(), ship).pickler
+        addresses = mapped.addresses(pickler.trace)
+        self.setups.append(Setup(function, pickler.digest(function)[0], addresses))
 
     def refresh(self, stale: Snapshot) -> Snapshot | None:
         """A current snapshot, if that takes only new values of floats. `stale` is used up."""
@@ -224,13 +237,13 @@ def image_of(
     name: str, kernel: Callable[..., Any], reach: Reach, ship: Ship, setups: Sequence[Setup] = ()
 ) -> tuple[Image, Pickler]:
     """Pickles the working directory, the settings, and the kernel with what its host must know."""
-    roots = kernel, tuple(function for function, _ in setups)
-    pickler, driver, words = _pickle_for_libraries(name, roots, reach, ship)
+    roots = kernel, tuple(setup.function for setup in setups)
+    pickler, driver, words, sent = _pickle_for_libraries(name, roots, reach, ship)
     trace = [*pickler.trace]
     if pickler.has_caches:
         # What a cache holds depends on the steps that the driver has skipped.
         trace = _pickle_for_libraries(name, roots, Reach(sends_caches=False), ship)[0].trace
-    frozen.check(pickler.compiled, driver)
+    frozen_variables = frozen.check(pickler.compiled, sent, driver)
     may_use_files = pickler.packages - _ARITHMETIC or any(map(_FILE_WORDS.fullmatch, words))
     files = pickler.file_names() if may_use_files else frozenset()
     reads_files = reading.may_read_files(pickler, _ARITHMETIC)
@@ -238,36 +251,46 @@ def image_of(
     read = surroundings.read(words, pickler.packages, pickler.guards)
     header = Pickler(Reach(), ship, Guards())
     header.dump(tuple(read._replace(machine=platform.facts(uses))))
-    _add_facts(pickler, words, setups)
-    data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue()
-    # A driver may be run again from another folder, so that is no part of the fingerprint.
+    # A driver may be run again from another folder or machine, so neither the working directory nor
+    # the stamps are part of the fingerprint.
     marks = fingerprint(trace, header.out.getvalue())
+    stamps = surroundings.stamps(words, pickler.packages) | frozen_variables
+    header.dump(tuple(sorted(stamps.items())))
+    _add_facts(pickler, words, setups, frozen.to_recompile(sent))
+    data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue()
     code = zlib.crc32(b"".join([name.encode(), *sorted(it.co_code for it in pickler.codes)]))
-    # The digest of a compiled or set-up function depends on the floats that it reaches.
-    floats = None if pickler.compiled or setups else pickler.floats
+    # The digest of a compiled or set-up function depends on the floats that it reaches. Unlike
+    # Numba, JAX can reach an object of the user's in a package's variable.
+    has_frozen_objects = frozen_variables and not all(map(introspect.is_numba, sent.compiled))
+    floats = None if pickler.compiled or setups or has_frozen_objects else pickler.floats
     # Hosts must not take an earlier image's view of a file for this one's, however alike they are.
     nonce = os.urandom(16) if reads_files and reading.holds_a_file(pickler) else b""
     whole = pickle.dumps(data, 5) + nonce
     return Image(whole, marks, code, files, reads_files, pickler.guards.hold, floats), pickler
 
 
-def _add_facts(pickler: Pickler, words: set[str], setups: Sequence[Setup]) -> None:
-    """Pickles the kernel's source lines and modules, its scratch, and the keys of its set-ups."""
+def _add_facts(pickler: Pickler, words: set[str], setups: Sequence[Setup], recompiled: Any) -> None:
+    """Pickles the kernel's source lines and modules, its scratch, and what sets it up."""
     source = tuple((file, *sorted(lines.items())) for file, lines in pickler.source.items())
     declared = tuple(pickler.scratch.values()), tuple(sorted(scratch.variables))
-    keys = tuple(_key(at, *setup, pickler) for at, setup in enumerate(setups))
+    keys = tuple(_key(at, it.function, it.digest, pickler) for at, it in enumerate(setups))
+    addresses = frozenset[int]().union(*(setup.addresses for setup in setups))
     # Source lines can look like format strings, and must not add to the names that the kernel
     # reaches.
     pickler.reach = Reach()
-    pickler.dump((source, tuple(pickler.modules.values()), *declared, keys))
+    pickler.dump((source, tuple(pickler.modules.values()), *declared, keys, addresses, recompiled))
     scratch.captured.update(pickler.scratch, (name for _, name in declared[1] if name in words))
     pickler.guards.keys(scratch.objects)
     pickler.guards.items(scratch.variables)
 
 
-_Pickled = tuple[Pickler, set[CodeType], set[str]]
-"""A finished pickler; the user's code that the driver may run; and the words of the kernel, with
-those of the installed functions that it calls."""
+class _Pickled(NamedTuple):
+    pickler: Pickler
+    driver: set[CodeType]
+    """The user's code that the driver may run."""
+    words: set[str]
+    """Those of the kernel, and the environment variables that installed functions may read."""
+    sent: Assignments
 
 
 def _pickle_for_libraries(name: str, roots: Any, reach: Reach, ship: Ship) -> _Pickled:
@@ -276,17 +299,17 @@ def _pickle_for_libraries(name: str, roots: Any, reach: Reach, ship: Ship) -> _P
     A member that the driver's code names, and the kernel's does not, stays with the driver. It
     would bring along the histories and timers that a model's object has for the driver's sake.
     """
-    pickler, driver, words = _pickle(name, roots, reach, ship)
+    pickled = _pickle(name, roots, reach, ship)
     with suppress(BadInput):
-        while pickler.packages - _ARITHMETIC:
-            named = pickler.reach.words.union(*(code_names.names(code).read for code in driver))
+        while (pickler := pickled.pickler).packages - _ARITHMETIC:
+            named = pickler.reach.words.union(*(code_names.names(it).read for it in pickled.driver))
             withheld = pickler.withheld_members
             more = {it for it in withheld.keys() - named if pickler.can_pickle(withheld[it])}
             if not more:
                 break
             wider = Reach(pickler.reach.words | more, sends_caches=reach.sends_caches)
-            pickler, driver, words = _pickle(name, roots, wider, ship)
-    return pickler, driver, words
+            pickled = _pickle(name, roots, wider, ship)
+    return pickled
 
 
 def _pickle(name: str, roots: Any, reach: Reach, ship: Ship) -> _Pickled:
@@ -298,13 +321,17 @@ def _pickle(name: str, roots: Any, reach: Reach, ship: Ship) -> _Pickled:
             if not pickler.is_final():
                 continue
             driver, words = driver_code(pickler.globals), set(reach.words)
-            pickler.dump(assignments(pickler.packages, words, driver, pickler.guards))
+            sent = assignments(pickler, words, driver)
+            pickler.dump(sent.meant)
+            fingerprinted = len(pickler.trace)
+            pickler.dump(sent.spare)
+            del pickler.trace[fingerprinted:]
         except Error:
             raise
         except Exception as error:
             raise BadInput(f"cannot ship the kernel `{name}`: {_why(error, pickler)}") from error
         if pickler.is_final():
-            return pickler, driver, words | reach.words
+            return _Pickled(pickler, driver, words | reach.words, sent)
 
 
 def _why(error: Exception, pickler: Pickler) -> str:

@@ -6,6 +6,8 @@ import os
 import pathlib
 import sys
 import time
+import zlib
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -15,6 +17,11 @@ from stencil._capture.guards import Guards
 from stencil._capture.origin import is_users_file
 from stencil._capture.restoring import ANY_VARIABLE
 from stencil._capture.settings import Settings
+from stencil._libraries import linking
+from stencil._shipping.assignments import LOADS_LIBRARIES
+from stencil.errors import BadInput
+
+_THIS_DRIVER = os.urandom(8)
 
 
 def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
@@ -65,8 +72,45 @@ def _environment(
     return tuple((name, os.environ.get(name)) for name in sorted(names - {"STENCIL_WORKER"}))
 
 
+def stamps(words: set[str], packages: set[str]) -> dict[str, int | bytes]:
+    """Which version the driver has of the code that a process can load only once.
+
+    A driver that is run again may have another, after a module was rebuilt or installed anew.
+    """
+    found: dict[str, int | bytes] = {}
+    for name, path in _files(packages):
+        if _is_own_extension(path):
+            found[name] = _checksum_with_dependencies(path)
+        elif name in packages and not is_users_file(path):
+            found[name] = _time_of(path)
+    # Which library such a kernel loads is not known.
+    return found | ({"ctypes": _THIS_DRIVER} if words & LOADS_LIBRARIES else {})
+
+
+@functools.cache
+def _checksum_with_dependencies(path: str) -> int:
+    libraries: dict[str, bytes] = {}
+    with suppress(BadInput):
+        libraries, _ = linking.dependencies(pathlib.Path(path), ())
+    return zlib.crc32(b"".join((_contents(path).tobytes(), *libraries.values())))
+
+
+@functools.cache
+def _time_of(path: str) -> int:
+    return os.stat(path).st_mtime_ns if os.path.isfile(path) else 0
+
+
 def _extensions(packages: set[str]) -> tuple[tuple[str, Any], ...]:
     """The compiled modules in these packages that are not installed, with their bytes."""
+    return tuple((name, _contents(it)) for name, it in _files(packages) if _is_own_extension(it))
+
+
+def _is_own_extension(path: str) -> bool:
+    return path.endswith(".so") and is_users_file(path)
+
+
+def _files(packages: set[str]) -> list[tuple[str, str]]:
+    """The modules of those of `packages` that are not known, with their paths."""
     paths = {}
     for package in packages - settings.KNOWN_PACKAGES - {""}:
         if package not in sys.modules:
@@ -74,8 +118,7 @@ def _extensions(packages: set[str]) -> tuple[tuple[str, Any], ...]:
         for name, module in [*sys.modules.items()]:
             if name.partition(".")[0] == package:
                 paths[name] = getattr(module, "__dict__", {}).get("__file__")
-    own = (each for each in sorted(paths.items()) if str(each[1]).endswith(".so"))
-    return tuple((name, _contents(path)) for name, path in own if is_users_file(path))
+    return sorted((name, path) for name, path in paths.items() if isinstance(path, str))
 
 
 @functools.cache

@@ -134,6 +134,11 @@ impl Job {
         Ok(hash)
     }
 
+    /// Whether the job keeps `code`, from this driver or an earlier one.
+    pub fn has_shipped(&self, code: &[u8]) -> bool {
+        self.structure.schema().code.contains_key(&CodeHash::of(code))
+    }
+
     /// Drops shipped data that only earlier launches read. It cannot be a kernel's own source.
     pub fn discard(&mut self, hashes: Vec<CodeHash>) -> Result<()> {
         // A driver that skips to a restart point discards at other times, and must cut its blocks

@@ -129,6 +129,7 @@ fn ask<T>(
                 {
                     adjustments = [&host.adjustments[..], &[variables]].concat();
                 }
+                Reply::Outdated if !is_new => adjustments = host.adjustments.clone(),
                 reply => {
                     let answer = accept(reply);
                     host.mailbox.discard();

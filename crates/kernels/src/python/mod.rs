@@ -53,6 +53,7 @@ impl PythonKernel {
             Reply::Unlike { difference, .. } => {
                 return Err(KernelError::unlike_machine(difference.to_owned()));
             }
+            Reply::Outdated => return Err("a new Python process refused its code".into()),
             Reply::Failed(why) => return Err(why.into()),
             Reply::Ambiguous(why) => return Err(KernelError::ambiguous(why.to_owned())),
             Reply::Done(reductions, outputs) => (reductions, outputs),

@@ -97,6 +97,9 @@ pub enum Reply<'a> {
     Ambiguous(&'a str),
     /// With these contributions, and these results that could not be written in place.
     Done(Vec<Accumulator>, #[serde(borrow)] Vec<Output<'a>>),
+    /// The task has not begun, because this host holds another version of code that a process can
+    /// load only once. A new host holds none.
+    Outdated,
 }
 
 /// A list's new contents, or a message.

@@ -1,0 +1,95 @@
+"""Notices a driver that is run again, and has read other data through a cached function.
+
+Fingerprints leave caches out, since what those hold depends on the steps that a driver has skipped.
+But if two drivers both hold the result of one call, it must be the same. So the job keeps small
+marks: one for such a call, one for its result, and one if its result has changed during the run.
+"""
+
+import dataclasses
+import hashlib
+import re
+from collections.abc import Iterable, Iterator
+from numbers import Number
+from types import FunctionType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+from stencil import _native
+from stencil._capture import caches, code_names, datasets
+from stencil._capture.origin import is_users_file
+from stencil._shipping import contents
+
+_CALLS_MAX = 64
+_DEPTH_MAX = 4
+_READS = re.compile(r"_?(open|load|read).*|.*file|.*txt|memmap|Dataset|File")
+"""Other functions compute their results from what the fingerprint has, or keep work arrays."""
+
+
+class CachedInputs:
+    """The marks of one job."""
+
+    def __init__(self, job: _native.Job) -> None:
+        self._job = job
+        self._room = _CALLS_MAX
+
+    def differ(self, functions: Iterable[Any]) -> bool:
+        """Whether the driver repeats steps in which one of these caches held another result."""
+        for call, result in _entries(functions):
+            if not self._job.has_piece(call):
+                if self._room and not self._job.is_catching_up():
+                    self._room -= 1
+                    self._job.ship(call + _digest(result))
+                    self._job.ship(call)
+            elif not any(self._job.has_piece(call + it) for it in (b"varies", _digest(result))):
+                if self._job.is_catching_up():
+                    return True
+                self._job.ship(call + b"varies")
+        return False
+
+
+def _entries(functions: Iterable[Any]) -> Iterator[tuple[bytes, Any]]:
+    for function in functions:
+        if _reads_files(body := function.__wrapped__, _DEPTH_MAX):
+            for *call, result in caches.entries(function)[1][-_CALLS_MAX:]:
+                text = repr((body.__module__, body.__qualname__, call))
+                yield hashlib.sha256(text.encode()).digest(), result
+
+
+def _reads_files(function: Any, depth: int) -> bool:
+    if type(function) is not FunctionType or not is_users_file(function.__code__.co_filename):
+        return False
+    names = code_names.names(function.__code__)
+    called = (function.__globals__.get(name) for name in names.globals) if depth else ()
+    return any(map(_READS.fullmatch, names.words)) or any(
+        _reads_files(getattr(it, "__wrapped__", it), depth - 1) for it in called if callable(it)
+    )
+
+
+def _digest(result: Any) -> bytes:
+    return hashlib.sha256(b"".join(_numbers(result, 2 * _DEPTH_MAX))).digest()
+
+
+def _numbers(item: Any, depth: int) -> Iterator[bytes]:
+    """The numbers in a result. Its strings may be paths, which differ from folder to folder."""
+    parts: Any = ()
+    if isinstance(item, Number):
+        yield repr(item).encode()
+    elif isinstance(item, np.ndarray) and not isinstance(item, np.memmap):
+        yield contents.digest(np.ma.filled(item)) if item.dtype.kind in "biufcmM" else b""
+    elif datasets.is_variable(item):
+        yield contents.of_variable(item) if item.dtype.kind in "biufcmM" else b""
+    elif type(item).__name__ in ("DataFrame", "Series"):
+        parts = [it.to_numpy() for _, it in item.items()] if item.ndim > 1 else [item.to_numpy()]
+    elif isinstance(item, dict):
+        parts = [item[key] for key in sorted(item, key=str)]
+    elif isinstance(item, list | tuple):
+        parts = item
+    elif isinstance(item, SimpleNamespace) or dataclasses.is_dataclass(type(item)):
+        parts = [getattr(item, "__dict__", {})]
+    elif type(item).__name__ == "Dataset" and (held := datasets.contents(item)):
+        parts = held[:1]
+    elif type(item).__name__ == "DataArray" and (held := datasets.contents(item)):
+        parts = held[1:]
+    for part in parts if depth else ():
+        yield from _numbers(part, depth - 1)

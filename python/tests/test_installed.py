@@ -1,0 +1,261 @@
+"""A laboratory's installed model sees what the script has set in it, or the job is refused."""
+
+import os
+import subprocess
+import sysconfig
+
+import pytest
+from support import Cluster, run
+
+CONSTANTS = """
+import types
+GRAVITY, _omega, earth = 1.0, 1.0, types.SimpleNamespace(radius=1.0)
+def spin(rate):
+    global _omega
+    _omega = rate
+def load(values):
+    globals().update(values)
+def coriolis():
+    return _omega * earth.radius
+"""
+
+OCEAN = """
+import functools, json, threading
+import numpy as np
+import constants
+
+def linear(t): return t
+def square(t): return t * t
+density, _limiter, TABLE, reader, lock = linear, linear, {"gain": 1.0}, None, threading.Lock()
+OPTIONS, STAGES = {"limit": 1.0, "scheme": linear}, [linear]
+MIXED, DEFAULT = {"limit": 1.0, "lock": lock, "scheme": lambda t: t}, object()
+
+class Linear:
+    def __call__(self, t): return t
+class Cubic:
+    def __call__(self, t): return t**3
+eos = Linear()
+
+class Model:
+    def __init__(self, gravity): constants.GRAVITY = gravity
+
+def configure(path): globals().update(json.load(open(path)))
+def choose(name):
+    global _limiter, eos
+    _limiter, eos = globals()[name], Cubic()
+def set_up_planet(values): constants.load(values)
+def open_forcing(path):
+    global reader
+    reader = open(path, 'rb')
+
+cfl = 1.0
+@functools.lru_cache(0)
+def sixth(): return cfl
+def fifth(): return sixth()
+def fourth(): return fifth()
+def third(): return fourth()
+def second(): return third()
+
+def step(t, mode=DEFAULT):
+    assert mode is DEFAULT
+    with lock:
+        t = functools.reduce(lambda t, stage: stage(t), STAGES, t)
+    t = OPTIONS["scheme"](t) * OPTIONS["limit"] + MIXED["scheme"](t) * MIXED["limit"]
+    t += density(t) + _limiter(t) + eos(t) + float(np.sum(TABLE["gain"])) + second()
+    return t * constants.GRAVITY * constants.coriolis() + (len(reader.name) if reader else 0)
+"""
+
+SCRIPT = """
+import functools, ocean, stencil
+import numpy as np, pandas as pd, xarray as xr
+with stencil.Job() as job:
+    job.graph(2)
+    kernel, got, wanted = lambda: ocean.step(2.0), [], []
+    def compare():
+        got.append(job.launch(kernel, reduce="max"))
+        wanted.append(kernel())
+    compare()
+{}
+    assert len(set(wanted)) == len(wanted), wanted
+    assert [*map(float, got)] == wanted, ([*map(float, got)], wanted)
+"""
+
+SETTINGS = {
+    "functions": [
+        "ocean.density = ocean.square",
+        "ocean.density = np.cbrt",
+        "ocean.density = functools.partial(np.multiply, 3)",
+        "ocean.STAGES.append(ocean.square)",
+        "ocean.OPTIONS['scheme'] = ocean.square",
+        "ocean.choose('square')",
+        "ocean.eos = ocean.Linear()",
+    ],
+    "data": [
+        "ocean.TABLE = xr.Dataset({'gain': 4.0})",
+        "ocean.TABLE['gain'] = 5.0",
+        "ocean.TABLE = pd.DataFrame({'gain': [6.0, 7.0]})",
+        "ocean.TABLE.loc[0, 'gain'] = 8.0",
+        "ocean.OPTIONS['limit'] = 4.0",
+        "ocean.MIXED['limit'] = 5.0",
+        "ocean.configure('run.json')",
+    ],
+    "a package that it imports": [
+        "import constants; constants.GRAVITY = 9.0",
+        "constants.earth.radius = 2.0",
+        "constants.spin(3.0)",
+    ],
+    "through a constructor": ["ocean.Model(2.0)"],
+    "through a call": ["ocean.set_up_planet(eval('dict(GRAV' + 'ITY=5.0)'))"],
+    "a set-up function": ["job.setup(lambda: ocean.open_forcing('run.json'))"],
+    "a set-up function's assignment": [
+        "def prepare(): ocean.reader = open('run.json', 'rb')\n    job.setup(prepare)"
+    ],
+}
+
+
+@pytest.fixture
+def lab(tmp_path):
+    """Runs a script beside packages that count as installed, and returns its errors."""
+
+    def run_script(text, code=0, **packages):
+        (tmp_path / "site-packages").mkdir(exist_ok=True)
+        for name, source in {"constants": CONSTANTS, "ocean": OCEAN, **packages}.items():
+            (tmp_path / f"site-packages/{name}.py").write_text(source)
+        (tmp_path / "run.json").write_text('{"cfl": 7.0}')
+        (tmp_path / "model.py").write_text(text)
+        variables = os.environ | {"PYTHONPATH": str(tmp_path / "site-packages")}
+        return run("run", "model.py", "--reference", cwd=tmp_path, env=variables, code=code)[1]
+
+    return run_script
+
+
+def script(lines):
+    return SCRIPT.format("\n".join(f"    {line}\n    compare()" for line in lines))
+
+
+@pytest.mark.parametrize("kind", SETTINGS)
+def test_what_the_script_sets_travels(lab, kind):
+    lab(script(SETTINGS[kind]))
+
+
+@pytest.mark.parametrize(
+    "line", ["ocean.reader = open('run.json', 'rb')", "ocean.open_forcing('run.json')"]
+)
+def test_the_use_of_what_cannot_travel_is_refused(lab, line):
+    errors = lab(script([line]), code=1)
+    assert "`ocean.reader`" in errors and "job.setup" in errors, errors
+
+
+def test_what_cannot_travel_is_no_obstacle_if_no_task_uses_it(lab):
+    lab(script(["ocean.log = ocean.MIXED['log'] = open('run.json', 'rb'); ocean.cfl = 2.0"]))
+
+
+SEA = """
+import jax, numba
+rate, clock, OPTIONS = 1.0, 0.0, {"gain": 1.0, "step": 0}
+
+@numba.njit
+def force(): return rate
+@numba.njit("float64()")
+def eager(): return rate
+@numba.njit(parallel=True)
+def total():
+    found = 0.0
+    for _ in numba.prange(2):
+        found += rate
+    return found
+@jax.jit
+def traced(): return rate * OPTIONS["gain"]
+def step(): return force() + clock
+"""
+
+FROZEN = """
+import numba, sea, stencil
+@numba.njit
+def own(): return sea.rate
+with stencil.Job() as job:
+    job.graph(2)
+    def compare(kernel):
+        assert float(job.launch(kernel, reduce="max")) == float(kernel())
+    {}
+"""
+
+
+def test_a_change_to_what_a_compiled_function_has_frozen_is_refused(lab):
+    lines = """for kernel in sea.force, sea.step, own, sea.total, lambda: float(sea.traced()):
+        sea.rate = 2.0
+        job.launch(kernel, reduce="max")
+        sea.rate = 3.0
+        try:
+            job.launch(kernel, reduce="max")
+        except stencil.BadInput as error:
+            assert "`sea.rate`" in str(error) and "as an argument" in str(error), error
+        else:
+            raise AssertionError(kernel)"""
+    lab(FROZEN.format(lines), sea=SEA)
+
+
+def test_a_change_to_what_it_has_not_frozen_is_not(lab):
+    lines = """sea.rate = 2.0
+    for sea.clock in 1.0, 2.0:
+        sea.OPTIONS["step"] += 1
+        for kernel in sea.step, own, sea.total, lambda: float(sea.traced()):
+            compare(kernel)"""
+    lab(FROZEN.format(lines), sea=SEA)
+
+
+def test_nor_is_one_after_which_it_is_compiled_again(lab):
+    lines = """for sea.rate in 2.0, 3.0:
+        for kernel in sea.force, sea.eager, own:
+            kernel.recompile()
+        for kernel in sea.force, sea.eager, own:
+            compare(kernel)"""
+    lab(FROZEN.format(lines), sea=SEA)
+
+
+MODULE = """#include <Python.h>
+static PyObject *version(PyObject *self, PyObject *none) { return PyLong_FromLong(VERSION); }
+static PyMethodDef methods[] = {{"version", version, METH_NOARGS}, {0}};
+static PyModuleDef module = {PyModuleDef_HEAD_INIT, "built", 0, -1, methods};
+PyMODINIT_FUNC PyInit_built(void) { return PyModule_Create(&module); }
+int plain(void) { return VERSION; }
+"""
+
+RERUN = """
+import ctypes, functools, os, sys, stencil
+from stencil.state import _Pacer
+{}
+job = stencil.Job()
+job.graph(12)
+_Pacer.is_due = lambda *_: True
+for step in job.steps(int(sys.argv[1]), stencil.State()):
+    values = [job.launch(lambda: version(), reduce=how) for how in ("min", "max")]
+print(*map(int, values), flush=True)
+job.wait()
+if sys.argv[2] == "dies":
+    os._exit(0)
+"""
+
+IMPORTS = {
+    "own": "from built import version",
+    "installed": "from reinstalled import version",
+    "ctypes": "def version(): return ctypes.CDLL('./built.so').plain()",
+}
+
+
+@pytest.mark.parametrize("kind", IMPORTS)
+def test_a_driver_that_is_run_again_brings_its_rebuilt_code(tmp_path, monkeypatch, kind):
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "built.c").write_text(MODULE)
+    (tmp_path / "model.py").write_text(RERUN.format(IMPORTS[kind]))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
+    build = ["cc", "-shared", "-fPIC", f"-I{sysconfig.get_path('include')}", "built.c", "-o", "new"]
+    with Cluster(tmp_path / "cluster", machines=1, cores=2) as cluster:
+        for version, ending in enumerate(["dies", "ends"], 1):
+            subprocess.run([*build, f"-DVERSION={version}"], cwd=tmp_path, check=True)
+            (tmp_path / "new").replace(tmp_path / "built.so")
+            source = f"def version(): return {version}"
+            (tmp_path / "site-packages/reinstalled.py").write_text(source)
+            words = "model.py", "--name", "job", "--", 5 * version, ending
+            assert cluster.run("run", *words, cwd=tmp_path)[0].split() == [str(version)] * 2
