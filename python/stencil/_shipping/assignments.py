@@ -32,7 +32,10 @@ from stencil._shipping.pickler import Pickler
 LOADS_LIBRARIES = {"CDLL", "cdll", "load_library", "dlopen"}
 _RUNS_OTHER_CODE = {"subprocess", "Popen", "popen", *LOADS_LIBRARIES}
 _NEVER_SET = {"stencil", "builtins", "cloudpickle", "sys", "os", ""}
+_NEAR_CALLS = 4
+"""The data that is named within so many calls of the script counts as the kernel's."""
 _ATTRIBUTE_DEPTH = 3
+_WRAPPERS = (classmethod, staticmethod)
 _VALUES = (*settings.SIMPLE, enum.Enum, pathlib.PurePath, datetime.date, datetime.timedelta)
 _CONTAINERS = (tuple, list, set, frozenset, dict)
 _TABLES = re.compile(r"(pandas|xarray\.core|numpy\.(ma|polynomial)|scipy\.(sparse|interpolate))\b")
@@ -62,13 +65,15 @@ def assignments(pickler: Pickler, words: set[str], driver: Iterable[CodeType]) -
     is_installed = bool(packages - KNOWN_PACKAGES)
     imported = [sys.modules.get(name) for name in sorted(packages) if name in words]
     kernel = Calls([*pickler.trace, *imported] if is_installed else (), words)
-    chooser = _Chooser(pickler, packages, script, kernel)
-    for function in chooser.driver.functions:
-        names = code_names.names(function.__code__)
-        is_named = _package(function.__globals__["__name__"]) in packages
-        if is_named and names.words & {"environ", "getenv"}:
-            words |= {ANY_VARIABLE} if names.reads_any_variable else names.words
-    for module in _loaded(packages - KNOWN_PACKAGES):
+    unknown = _loaded(packages - KNOWN_PACKAGES)
+    near = set().union(*(names.words | names.assigned for names in script))
+    for _ in range(_NEAR_CALLS):
+        for names in [code_names.names(f.__code__) for f in _functions(unknown, near)]:
+            near |= names.words | names.assigned
+            if names.words & {"environ", "getenv"}:
+                words |= {ANY_VARIABLE} if names.reads_any_variable else names.words
+    chooser = _Chooser(pickler, packages, script, kernel, near)
+    for module in unknown:
         words |= _variables_in(vars(module).get("__file__") or "") & os.environ.keys()
     if words & _RUNS_OTHER_CODE:
         words.add(ANY_VARIABLE)
@@ -95,12 +100,18 @@ class _Chooser:
     """Decides which variables to send, and guards those."""
 
     def __init__(
-        self, pickler: Pickler, packages: set[str], script: list[code_names.Names], kernel: Calls
+        self,
+        pickler: Pickler,
+        packages: set[str],
+        script: list[code_names.Names],
+        kernel: Calls,
+        near: set[str],
     ) -> None:
         self.meant: list[Assignment] = []
         self.spare: list[Assignment] = []
         self._pickler, self._guards, self._kernel = pickler, pickler.guards, kernel
-        self._packages = packages
+        self._packages, self._near = packages, near
+        self._entered: set[int] = set()
         self._assigned = set().union(*(names.assigned for names in script))
         self._said = self._assigned.union(*(names.words for names in script))
         self._stores: dict[str, set[str]] = collections.defaultdict(set)
@@ -114,7 +125,7 @@ class _Chooser:
         roots = [*_loaded(packages - KNOWN_PACKAGES), *map(sys.modules.get, reached)]
         self.driver = Calls([*roots, *kernel.functions], self._said | kernel.words, reached)
         """What the driver may call in the packages that the kernel reaches."""
-        self._named = self.driver.words
+        self._named = near | self.driver.words
         # What the functions that prepare for the kernel name and assign, and where they may assign
         # any name.
         self._prepared, self._open = set(self._said), set[str]()
@@ -202,19 +213,24 @@ class _Chooser:
     def _add(self, at: _Place, value: Any, named: set[str]) -> None:
         if settings.is_fortran(value):
             return
-        is_named_by_kernel = _package(at.module) in self._packages
-        is_public = not settings.is_private(at.path)
         is_rebound = len(at.path) == 1 and (at.module, *at.path) in self._rebound
         if _is_data(value, _ATTRIBUTE_DEPTH):
-            is_meant = is_named_by_kernel and (is_public or type(at.path[-1]) is str)
-            is_number = is_public and type(value) in (float, np.ndarray)
-            self._send(at, value, is_meant or is_number or at.is_set)
+            self._send(at, value, at.is_set or self._is_meant(at, value))
         elif at.is_set or (at.is_readable and is_rebound and not _is_at_home(value, at.path[-1])):
             self._send_or_bar(at, value)
         elif self._is_worth_a_copy(at, value):
             self._send(at, value, False)
         elif len(at.path) < _ATTRIBUTE_DEPTH:
             self._add_parts(at, value, named)
+
+    def _is_meant(self, at: _Place, data: Any) -> bool:
+        """Far from the script, only public numbers count. Packages keep times and ids there too."""
+        is_named = _package(at.module) in self._packages
+        if is_named and self._near.issuperset(at.path):
+            return True
+        is_variable = all(type(step) is tuple for step in at.path[1:])
+        is_number = type(data) in (float, np.ndarray) or (is_named and isinstance(data, int))
+        return is_variable and is_number and not settings.is_private(at.path)
 
     def _is_worth_a_copy(self, at: _Place, value: Any) -> bool:
         is_wanted = at.is_readable and _package(at.module) not in KNOWN_PACKAGES
@@ -225,6 +241,10 @@ class _Chooser:
 
     def _add_parts(self, at: _Place, value: Any, named: set[str]) -> None:
         owner = value if isinstance(value, type) else type(value)
+        if _package(at.module) not in self._packages:
+            if id(value) in self._entered:
+                return
+            self._entered.add(id(value))
         if owner is dict and at.is_readable and _package(at.module) not in KNOWN_PACKAGES:
             self._guards.items(value)
             for key in sorted(key for key in value if type(key) is str and key):
@@ -270,6 +290,19 @@ def _loaded(packages: set[str]) -> list[ModuleType]:
     named = [(n, m) for n, m in [*sys.modules.items()] if n.partition(".")[0] in packages]
     found = [(n, m) for n, m in named if type(m) is ModuleType]
     return [m for n, m in sorted(found) if m.__name__ == n and not is_users(m)]
+
+
+def _functions(modules: list[ModuleType], named: set[str]) -> Iterator[FunctionType]:
+    for module in modules:
+        members = [*vars(module).items()]
+        for _, kind in members[:]:
+            if isinstance(kind, type) and kind.__module__ == module.__name__:
+                members += vars(kind).items()
+        for name, member in members:
+            if name in named or name in ("__call__", "__setattr__", "__setitem__", "__init__"):
+                member = getattr(member, "__func__", None) if type(member) in _WRAPPERS else member
+                if type(member) is FunctionType:
+                    yield member
 
 
 def _fortran_variables(block: Any, named: set[str], guards: Guards) -> Iterator[tuple[str, Any]]:
