@@ -48,7 +48,7 @@ def open_forcing(path):
     global reader
     reader = open(path, 'rb')
 
-cfl = 1.0
+cfl, log = 1.0, None
 @functools.lru_cache(0)
 def sixth(): return cfl
 def fifth(): return sixth()
@@ -57,7 +57,7 @@ def third(): return fourth()
 def second(): return third()
 
 def step(t, mode=DEFAULT):
-    assert mode is DEFAULT
+    assert mode is DEFAULT, (log.name, MIXED)
     with lock:
         t = functools.reduce(lambda t, stage: stage(t), STAGES, t)
     t = OPTIONS["scheme"](t) * OPTIONS["limit"] + MIXED["scheme"](t) * MIXED["limit"]

@@ -228,7 +228,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind in (np.ndarray, np.memmap) and not obj.dtype.hasobject and obj.nbytes:
             parts = self._array(obj)
             return parts if obj.flags.writeable else (*parts, True, None, None, restoring.protect)
-        if kind is functools.partial:
+        if kind is functools.partial or kind is restoring.Unsent:
             return obj.__reduce__()
         if isinstance(obj, introspect.IMMUTABLE):
             is_function = isinstance(getattr(obj, "__self__", 0), ModuleType | None)
