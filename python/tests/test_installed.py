@@ -86,6 +86,8 @@ SETTINGS = {
         "ocean.density = np.cbrt",
         "ocean.density = functools.partial(np.multiply, 3)",
         "ocean.STAGES.append(ocean.square)",
+        "ocean.STAGES.append(ocean.Cubic())",
+        "ocean.STAGES[1:] = [ocean.Cubic().__call__]",
         "ocean.OPTIONS['scheme'] = ocean.square",
         "ocean.choose('square')",
         "ocean.eos = ocean.Linear()",

@@ -15,7 +15,7 @@ import pathlib
 import re
 import sys
 from collections.abc import Iterable, Iterator
-from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -237,7 +237,10 @@ class _Chooser:
         if not is_wanted or _is_at_home(value, at.path[-1]) or settings.is_record(value):
             return False
         is_touched = not settings.is_private(at.path) or at.path[0] in self._prepared
-        return is_touched and _is_value(value, _ATTRIBUTE_DEPTH) and self._pickler.can_pickle(value)
+        # The driver may have added anything to a list of stages or hooks.
+        is_added_to = type(value) is list and at.path[-1] in self._prepared
+        is_copied = is_added_to or (is_touched and _is_value(value, _ATTRIBUTE_DEPTH))
+        return is_copied and self._pickler.can_pickle(value)
 
     def _add_parts(self, at: _Place, value: Any, named: set[str]) -> None:
         owner = value if isinstance(value, type) else type(value)
@@ -338,6 +341,8 @@ def _is_value(value: Any, depth: int) -> bool:
         return True
     if kind is functools.partial:
         items = (value.func, *value.args, *value.keywords.values())
+    elif kind is MethodType:
+        items = (value.__self__,)
     elif isinstance(value, dict):
         items = (*value, *value.values())
     elif isinstance(value, (*_CONTAINERS, collections.deque)):
