@@ -4,6 +4,7 @@ import hashlib
 import sys
 import weakref
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -45,7 +46,10 @@ def of_variable(variable: Any) -> bytes:
             if sys.getrefcount(_of_unread[key][0]) <= 2:
                 del _of_unread[key]
         try:
-            _of_unread[id(source)] = source, _read(variable)
+            # Opening the file in the driver's thread would wait for the kernels that name it. A
+            # driver that has skipped steps would then wait where its predecessor did not.
+            with ThreadPoolExecutor(1) as pool:
+                _of_unread[id(source)] = source, pool.submit(_read, variable).result()
         except Exception:
             # No task can read it either, so none that succeeds depends on it.
             return b""
