@@ -324,6 +324,24 @@ def test_land_in_a_minimum_beside_an_array_or_on_a_cubic_tile(breach, levels, we
     assert "includes land" in breach(script, run="isolated")
 
 
+@pytest.mark.parametrize("skips_land", [False, True])
+def test_land_in_a_native_minimum_that_is_given_cell_by_cell(check, skips_land):
+    script = f"""
+        body = (
+            "stencil_array u = stencil_write(task, 0, STENCIL_F64, 2);"
+            "for (int j = 0; j < u.shape[0]; j++) for (int i = 0; i < u.shape[1]; i++) {{"
+            "  double own = STENCIL_AT2(double, u, j, i);"
+            "  if (own || !{int(skips_land)}) stencil_contribute(task, 0, own); }}"
+        )
+        library = stencil.build(c_source("", coldest=body))
+        with stencil.Job() as job:
+            u = field(job, initial=(1 + abs(START)) * SEA, mask=SEA)
+            job.launch(library.coldest, write(u), reduce="min")
+    """
+    verdict = check(script, code=int(not skips_land))[-1]
+    assert skips_land or "gives to the min includes land" in verdict["message"]
+
+
 def test_subtotals_that_leave_land_out_may_round_differently_on_other_tiles(check):
     script = """
         def totals(u, sea, task):

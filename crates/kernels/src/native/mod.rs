@@ -23,7 +23,7 @@ use std::sync::{Arc, Once};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Task};
+use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Task, run_and_flood};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::bundle::Bundle;
@@ -146,7 +146,10 @@ impl Kernel for NativeKernel {
 
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
         if self.role != Role::Worker {
-            return last_words::reporting(&self.name, task, |task| self.run_checked(task));
+            let run = |task: &mut Task<'_>| {
+                last_words::reporting(&self.name, task, |task| self.run_checked(task))
+            };
+            return if self.role == Role::Isolated { run_and_flood(task, &run) } else { run(task) };
         }
         if self.checked.load(Relaxed) < CHECKED_TASKS {
             self.checked.fetch_add(1, Relaxed);
