@@ -53,7 +53,7 @@ int drift(stencil_task *t) {
 
 int add_blanks(stencil_task *t) {
   stencil_array sum = stencil_write(t, 0, STENCIL_F64, 3), u = stencil_read(t, 1, STENCIL_F64, 3);
-  EACH(sum) AT(sum, i, j) += u.origin[0] + i > 0 || isnan(AT(u, -1, j));
+  EACH(sum) AT(sum, i, j) += isnan(AT(u, -1, j)) && isnan(AT(u, i, -2));
   return STENCIL_OK;
 }
 

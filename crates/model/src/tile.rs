@@ -143,7 +143,7 @@ impl Tile {
     }
 
     /// Visits the runs of bytes that are not state.
-    pub(crate) fn visit_margins(&self, mut visit: impl FnMut(Range<usize>)) {
+    pub fn visit_margins(&self, mut visit: impl FnMut(Range<usize>)) {
         let mut done = 0;
         let state = self.state(&self.cells());
         self.visit(&state, |run| visit(std::mem::replace(&mut done, run.end)..run.start));

@@ -161,7 +161,20 @@ impl KernelCall {
             self.held.push(index);
             self.halos.push(halos);
         }
-        launch.blanked().for_each(|field| partition.blank_margins(field, schema));
+        for field in launch.blanked() {
+            let Some(band) = band else {
+                partition.blank_margins(field, schema);
+                continue;
+            };
+            // The margins of a band hold other bands' cells and halos, so they are put back.
+            let (tile, part) = (schema.tile(field, partition.id)?, schema.part(field, band)?);
+            let window = tile.band_bytes(band);
+            let stored = &mut partition.field_mut(field, schema)[window.clone()];
+            part.visit_margins(|run| {
+                self.hidden_land.keep(field, window.start + run.start, &stored[run]);
+            });
+            part.blank_margins(stored);
+        }
         partition.forget_blank_margins(&launch.writes);
         self.reads.extend(launch.reads.iter().map(|&field| partition.field(field, schema).clone()));
         // A field that a checkpoint still shares is copied here, which is all that a checkpoint

@@ -7,7 +7,8 @@ use stencil_model::{Buffer, FieldId, Schema};
 
 use crate::engine::partition::Partition;
 
-/// What the running task's read-only fields held on land. It is empty between tasks.
+/// What the running task's read-only fields held on land, or in the padded margins of a band. It is
+/// empty between tasks.
 #[derive(Default)]
 pub struct HiddenLand {
     /// The field, offset and length of each run of `bytes`.

@@ -13,14 +13,14 @@ use crate::engine::context::Context;
 
 /// Whether `launch` can run in place on bands. A reduction should not wait for later launches, and
 /// a kernel that changes a field whose halos it reads would see the last band's results. Nor may it
-/// write the faces that two bands share. The margins of a band are other bands' cells, so they
-/// cannot be made blank for a padded field. And kernels rely on their arrays being contiguous.
+/// write what two bands share, which are their margins and the faces between them. And kernels
+/// rely on their arrays being contiguous.
 pub fn can_fuse(context: &Context, launch: &Launch) -> bool {
     let first_axis = |&field: &FieldId| context.schema.tiled(field).map(|(tiled, _)| tiled.axes[0]);
+    let is_own = |field| first_axis(field) == Some(Axis::Cells) && !launch.padded.contains(field);
     !launch.whole_tiles
         && !launch.writes.is_empty()
-        && launch.padded.is_empty()
-        && launch.writes.iter().all(|field| first_axis(field) == Some(Axis::Cells))
+        && launch.writes.iter().all(is_own)
         && launch.reads.iter().all(|field| first_axis(field) != Some(Axis::Whole))
         && launch.reductions.is_empty()
         && launch.halos.iter().all(|channel| !launch.writes.contains(&channel.field))
