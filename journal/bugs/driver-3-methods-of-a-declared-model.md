@@ -6,7 +6,7 @@ Reports: driver 3.
 
 **Cause.** The check of undeclared variables stopped at a declared object, so its class was never hashed.
 
-**Fix.** The user's classes and functions that the state holds, at any depth, are checked like the loop's own variables, and the warning names the global that changed. They also count as other names for the state's parts: a generator that is both `self.rng` and a global is restored in place, and a global that the model has come to hold keeps its identity.
+**Fix.** The user's classes and functions that the state holds, at any depth, are checked like the loop's own variables, also through a library's decorator such as `np.errstate`, and the warning names the global that changed. They also count as other names for the state's parts: a generator that is both `self.rng` and a global is restored in place, and a global that the model has come to hold keeps its identity.
 
 **Cost.** Each restart point also hashes what those classes reach. A loop that changes a global which any method of a declared class reads now gets a warning and no restart points, as it did for an undeclared model.
 

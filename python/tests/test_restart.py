@@ -319,6 +319,18 @@ def ticks_in_a_declared_model(job):
         model.tick()
 
 
+class Decorated:
+    @np.errstate(all="ignore")
+    def tick(self):
+        Ocean.tick(None)
+
+
+def ticks_in_a_decorated_method(job):
+    model = Decorated()
+    for _ in job.steps(3, stencil.State(model=model)):
+        model.tick()
+
+
 def counts_in_the_class_of_a_component(job):
     state = stencil.State(parts={"sea": [Sea()]})
     for _ in job.steps(3, state):
@@ -391,6 +403,7 @@ def enumerates(job):
         (mutates_its_callers, "`notes`"),
         (draws, "`rng`"),
         (ticks_in_a_declared_model, "`clock`"),
+        (ticks_in_a_decorated_method, "`Decorated`"),
         (counts_in_the_class_of_a_component, "`Sea`"),
         (ticks_in_a_declared_function, "`tick`"),
         (sets_a_variable, "`time`"),

@@ -198,7 +198,10 @@ class _Hasher(pickle.Pickler):
         if kind.__module__.partition(".")[0] == "stencil" and kind.__name__ not in _HOLD_DATA:
             return id(item)
         if isinstance(item, types.FunctionType):
-            return self._function(item) if is_users_file(item.__code__.co_filename) else id(item)
+            if is_users_file(item.__code__.co_filename):
+                return self._function(item)
+            # A library's decorator may have put it around a function of the user's.
+            return id(item), vars(item).get("__wrapped__")
         if isinstance(item, types.ModuleType | type):
             home = item if isinstance(item, types.ModuleType) else sys.modules.get(item.__module__)
             if not (is_users_file(getattr(home, "__file__", None)) or is_users(home)):
