@@ -7,12 +7,15 @@ use stencil_protocol::node::{
 };
 use stencil_protocol::{JobId, MachineName};
 
-use crate::Inventory;
+use crate::{COPIES, Inventory};
 
 const PER_MACHINE_MAX: usize = 4;
 const FAILURES_MAX: usize = 3;
 /// Shared storage is slow when a thousand machines use it, and a machine that dies is noticed anyway.
 const TIMEOUT_MS: u64 = 1_800_000;
+/// A disk can hang while its machine lives. So an idle machine gets a store request too, if that needs a
+/// store and has run for this long.
+const LATE_MS: u64 = 10_000;
 
 type Key = StoreRequestTarget;
 
@@ -20,9 +23,11 @@ type Key = StoreRequestTarget;
 pub struct StoreRequests {
     job: JobId,
     pub folder: String,
-    /// By machine: the number of the session that was told, and each store request's deadline.
+    /// By machine: the number of the session that was told, and when each store request began. One that
+    /// another machine has done stays here until this one answers.
     running: BTreeMap<MachineName, (u64, BTreeMap<Key, u64>)>,
-    runners: BTreeMap<Key, MachineName>,
+    /// The machines whose answers are awaited.
+    runners: BTreeMap<Key, Vec<MachineName>>,
     failed_on: BTreeMap<Key, Vec<MachineName>>,
     /// Why the whole has failed.
     pub failure: Option<String>,
@@ -37,11 +42,15 @@ impl StoreRequests {
     /// Takes back the store requests whose answers can no longer come, and fails those that are overdue.
     pub fn review(&mut self, inventory: &Inventory, now_ms: u64) {
         self.running.retain(|name, (session, _)| inventory.session(name) == Some(*session));
-        self.runners.retain(|_, name| self.running.contains_key(name));
-        let overdue = |(&key, name): (&Key, &MachineName)| {
-            (self.running[name].1[&key] <= now_ms).then(|| (key, name.clone()))
-        };
-        for (key, name) in self.runners.iter().filter_map(overdue).collect::<Vec<_>>() {
+        self.runners.retain(|_, names| {
+            names.retain(|name| self.running.contains_key(name));
+            !names.is_empty()
+        });
+        let overdue = self.running.iter().flat_map(|(name, (_, began_ms))| {
+            let overdue = began_ms.iter().filter(|&(_, began_ms)| began_ms + TIMEOUT_MS <= now_ms);
+            overdue.map(|(&key, _)| (key, name.clone()))
+        });
+        for (key, name) in overdue.collect::<Vec<_>>() {
             self.finish(&name, key, &Err(format!("{} did not answer in time", self.folder)));
         }
     }
@@ -51,7 +60,7 @@ impl StoreRequests {
         self.runners.len() >= PER_MACHINE_MAX * inventory.connected().size_hint().0
     }
 
-    /// Gives a store request to the least busy of `candidates`, unless it is running or they all are.
+    /// Gives a store request to the least busy of `candidates`, unless it is running and not late, or they all are.
     /// Those on which it has failed get it only if it has failed on all.
     pub fn assign<'a>(
         &mut self,
@@ -61,18 +70,29 @@ impl StoreRequests {
         inventory: &Inventory,
         now_ms: u64,
     ) -> Option<(MachineName, ToNode)> {
-        if self.runners.contains_key(&key) {
-            return None;
-        }
+        let runners = self.runners.get(&key).map_or(&[][..], Vec::as_slice);
+        let load_max = match runners.last() {
+            None => PER_MACHINE_MAX,
+            Some(last)
+                if matches!(key, Key::Pack(_))
+                    && runners.len() < COPIES
+                    && self.running[last].1[&key] + LATE_MS <= now_ms =>
+            {
+                1
+            }
+            Some(_) => return None,
+        };
+        let candidates = candidates
+            .filter(|&name| self.running.get(name).is_none_or(|(_, own)| !own.contains_key(&key)));
         let load =
             |name| self.running.get(name).map_or(0, |(_, store_requests)| store_requests.len());
         let has_failed = |name| self.failed_on.get(&key).is_some_and(|all| all.contains(name));
         let name = candidates.min_by_key(|&name| (has_failed(name), load(name)))?;
-        let session = inventory.session(name).filter(|_| load(name) < PER_MACHINE_MAX)?;
+        let session = inventory.session(name).filter(|_| load(name) < load_max)?;
         let (_, store_requests) =
             self.running.entry(name.clone()).or_insert((session, BTreeMap::new()));
-        store_requests.insert(key, now_ms + TIMEOUT_MS);
-        self.runners.insert(key, name.clone());
+        store_requests.insert(key, now_ms);
+        self.runners.entry(key).or_default().push(name.clone());
         Some((name.clone(), self.order(key, store_request.clone())))
     }
 
@@ -90,17 +110,20 @@ impl StoreRequests {
         outcome: &Result<(), String>,
     ) -> bool {
         let is_ours = id.job == self.job && id.folder == self.folder;
-        if !is_ours || self.runners.get(&id.target) != Some(name) {
-            return false;
-        }
-        self.finish(name, id.target, outcome);
-        outcome.is_ok()
+        is_ours && self.finish(name, id.target, outcome)
     }
 
-    fn finish(&mut self, name: &MachineName, key: Key, outcome: &Result<(), String>) {
-        self.runners.remove(&key);
+    /// Says whether this was a success that was awaited.
+    fn finish(&mut self, name: &MachineName, key: Key, outcome: &Result<(), String>) -> bool {
         if let Some((_, store_requests)) = self.running.get_mut(name) {
             store_requests.remove(&key);
+        }
+        let Some(runners) = self.runners.get_mut(&key).filter(|all| all.contains(name)) else {
+            return false;
+        };
+        runners.retain(|other| other != name && outcome.is_err());
+        if runners.is_empty() {
+            self.runners.remove(&key);
         }
         if let Err(why) = outcome {
             let failed_on = self.failed_on.entry(key).or_default();
@@ -109,5 +132,6 @@ impl StoreRequests {
                 self.failure.get_or_insert(format!("on {name}, {why}"));
             }
         }
+        outcome.is_ok()
     }
 }

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stencil_protocol::{ConfirmationId, MachineName, PackId};
 
 use super::Inventory;
+use super::stalls::Question;
 use crate::{COPIES, Manifest};
 
 /// Who held the pending checkpoint's packs and pages when a confirmation began.
@@ -29,7 +30,7 @@ pub enum ConfirmationStatus {
     Enough(u32),
     /// Enough may yet answer.
     Waiting,
-    /// Too many have left, so another must begin.
+    /// Too many have left or been replaced, so another must begin.
     Void,
 }
 
@@ -53,13 +54,19 @@ impl Inventory {
         let holders: BTreeSet<BTreeSet<_>> =
             packs.map(|pack| self.holders(pack).cloned().collect()).collect();
         let sessions = holders.iter().flatten().map(|name| (name.clone(), self.session(name)));
-        ReplicaConfirmation { id: self.confirmation, sessions: sessions.collect(), holders }
+        let sessions: BTreeMap<_, _> = sessions.collect();
+        for (_, machine) in self.machines.iter_mut().filter(|it| sessions.contains_key(it.0)) {
+            machine.backlog.push(Question::Confirmation(self.confirmation));
+        }
+        ReplicaConfirmation { id: self.confirmation, sessions, holders }
     }
 
     /// Counts the answers so far. An answer to a later confirmation counts for an earlier one.
     pub fn confirmation_status(&self, call: &ReplicaConfirmation) -> ConfirmationStatus {
         let asked = |name| {
-            self.machines.get(name).filter(|machine| Some(machine.session) == call.sessions[name])
+            let machine = self.machines.get(name)?;
+            let is_given_up = machine.answered < call.id && self.is_replaced(name);
+            (Some(machine.session) == call.sessions[name] && !is_given_up).then_some(machine)
         };
         let mut fewest = usize::MAX;
         for holders in &call.holders {

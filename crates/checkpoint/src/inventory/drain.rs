@@ -68,7 +68,7 @@ impl Inventory {
         self.holders(pack).filter(|holder| !self.drained.contains(holder)).count() < wanted
     }
 
-    fn packs_on(&self, name: &MachineName) -> impl Iterator<Item = PackId> {
+    pub(super) fn packs_on(&self, name: &MachineName) -> impl Iterator<Item = PackId> {
         self.machines.get(name).into_iter().flat_map(|machine| &machine.packs).copied()
     }
 }

@@ -5,6 +5,7 @@ mod copies;
 mod drain;
 mod reconcile;
 mod restore;
+mod stalls;
 mod verify;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,12 +20,15 @@ pub use self::confirmation::{ConfirmationStatus, ReplicaConfirmation};
 use self::copies::{Copies, GroupId};
 pub use self::reconcile::Owner;
 use self::reconcile::Repair;
+use self::stalls::Backlog;
 use self::verify::Verification;
 use crate::manifest::without_page_bit;
 use crate::{COPIES, Copysets, Manifest};
 
 /// How long a machine that failed to store a pack is passed over.
 const SHUN_MS: u64 = 120_000;
+/// A disk that reads or writes more slowly than this is taken to have stopped.
+const DISK_BYTES_PER_MS_MIN: u64 = 5_000;
 
 /// Every copy that nodes have reported. It is not replicated: a new leader starts with an empty
 /// one, and nodes list their packs when they connect.
@@ -36,6 +40,8 @@ pub struct Inventory {
     now_ms: u64,
     /// How long a missing copy may take to turn up before another is made.
     grace_ms: u64,
+    /// How long a store may take to answer, besides the time for what it must read.
+    stall_ms: u64,
     /// The connected machines.
     machines: BTreeMap<MachineName, Machine>,
     /// When each machine last failed to store a pack.
@@ -60,6 +66,7 @@ struct Machine {
     answered: ConfirmationId,
     /// For the packs that it has been asked to read again in this session.
     verifications: BTreeMap<PackId, Verification>,
+    backlog: Backlog,
 }
 
 /// The evidence that a checkpoint may be acknowledged, if a [`ReplicaConfirmation`] bears it out.
@@ -74,7 +81,8 @@ pub struct Safety {
 impl Inventory {
     /// An inventory of nothing, for a leader elected at this time.
     pub fn new(now_ms: u64, timeouts: Timeouts) -> Self {
-        Self { now_ms, grace_ms: timeouts.repair_grace_ms(), ..Self::default() }
+        let (grace_ms, stall_ms) = (timeouts.repair_grace_ms(), timeouts.store_stall_ms());
+        Self { now_ms, grace_ms, stall_ms, ..Self::default() }
     }
 
     /// Starts a node's session. What it lists replaces all that was known of its machine.
@@ -88,7 +96,8 @@ impl Inventory {
         let packs = hello.packs.iter().map(|&(pack, _)| pack).collect();
         self.sessions += 1;
         let (session, store, answered) = (self.sessions, hello.store, ConfirmationId(0));
-        let machine = Machine { session, store, packs, answered, verifications: BTreeMap::new() };
+        let (verifications, backlog) = Default::default();
+        let machine = Machine { session, store, packs, answered, verifications, backlog };
         self.machines.insert(name.clone(), machine);
     }
 

@@ -8,15 +8,14 @@ use std::collections::BTreeMap;
 use stencil_protocol::node::{StoreOrder, ToNode};
 use stencil_protocol::{JobId, MachineName, PackId};
 
-use super::Inventory;
 use super::copies::{GroupId, group_of};
-use crate::{COPIES, Copysets, Manifest};
+use super::{DISK_BYTES_PER_MS_MIN, Inventory};
+use crate::{Copysets, Manifest};
 
 const REPAIRS_MAX: usize = 256;
 const REPAIRS_PER_TARGET_MAX: usize = 4;
-/// A repair is given up after this long, and a millisecond more for so many bytes.
+/// A repair is given up after this long, and the time that the slowest disk would need.
 const REPAIR_TIMEOUT_MS: u64 = 15_000;
-const REPAIR_BYTES_PER_MS: u64 = 5_000;
 const RETRY_MS: u64 = 1_000;
 
 /// What committed state says about a job that packs belong to.
@@ -41,7 +40,7 @@ pub struct Repair {
 impl Inventory {
     /// Says which nodes should delete or copy packs. Call it several times a second.
     ///
-    /// When there is nothing to do, it costs O(1) for each field of each job.
+    /// When there is nothing to do, it costs O(1) for each machine, and for each field of each job.
     pub fn reconcile<'a>(
         &mut self,
         now_ms: u64,
@@ -56,6 +55,7 @@ impl Inventory {
                 Owner::Ended => true,
                 Owner::Unknown => false,
             });
+        self.review_backlogs();
         self.expire_repairs();
         orders.extend(self.start_repairs(owner));
         orders
@@ -126,7 +126,9 @@ impl Inventory {
         let leaving = leaving.filter(|(pack, manifest)| {
             manifest.pending() != Some(pack.checkpoint) && !self.repairs.contains_key(pack)
         });
-        let mut due = Vec::from_iter(BTreeMap::from_iter(due.chain(leaving)));
+        let stalled = self.stalled_packs().filter(|pack| !self.repairs.contains_key(pack));
+        let due = due.chain(leaving).chain(stalled.filter_map(in_use));
+        let mut due = Vec::from_iter(BTreeMap::from_iter(due));
         if due.is_empty() {
             return Vec::new();
         }
@@ -179,14 +181,17 @@ impl Inventory {
         let willing = lacking().find(|name| reluctance(name).is_none());
         let target = willing.or_else(|| lacking().min_by_key(reluctance))?.clone();
         let busy = self.repairs.values().filter(|other| other.target.as_ref() == Some(&target));
-        let is_useless = entry.holders.len() >= COPIES && self.drained.contains(&target);
+        let is_useless = (self.drained.contains(&target) && !self.is_short_without_stalled(pack))
+            || (self.is_stalled(&target) && self.is_replicated(pack));
         if is_useless || busy.count() >= REPAIRS_PER_TARGET_MAX {
             return None;
         }
-        let mut sources: Vec<_> = entry.holders.iter().map(|h| self.machines[h].store).collect();
+        let mut sources: Vec<_> = entry.holders.iter().collect();
         let first = (pack.shard.index() + pack.field.index()) % sources.len();
         sources.rotate_left(first);
-        let until_ms = self.now_ms + REPAIR_TIMEOUT_MS + entry.bytes / REPAIR_BYTES_PER_MS;
+        sources.sort_by_key(|source| self.is_stalled(source));
+        let sources = sources.into_iter().map(|source| self.machines[source].store).collect();
+        let until_ms = self.now_ms + REPAIR_TIMEOUT_MS + entry.bytes / DISK_BYTES_PER_MS_MIN;
         self.repairs.insert(pack, Repair { target: Some(target.clone()), until_ms });
         Some((target, ToNode::Store(StoreOrder::Copy(pack, sources))))
     }

@@ -12,6 +12,7 @@ use stencil_protocol::{CheckpointId, MachineName, PackId};
 
 use super::ConfirmationStatus;
 use super::Inventory;
+use super::stalls::Question;
 use crate::{COPIES, Manifest};
 
 /// How many pages one machine is asked to read at a time.
@@ -59,7 +60,8 @@ impl Inventory {
         self.holders(pack).count() >= COPIES
     }
 
-    /// Asks each holder of these packs to verify them, once for each pending checkpoint.
+    /// Asks each holder of these packs to verify them, once for each pending checkpoint. A stalled
+    /// one is asked only if the others are too few.
     pub fn request_verification(
         &mut self,
         manifest: &Manifest,
@@ -69,10 +71,14 @@ impl Inventory {
         let mut requests = BTreeMap::<MachineName, Vec<PackId>>::new();
         for &pack in packs {
             for name in self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders) {
+                if self.is_stalled(name) && !self.is_short_without_stalled(pack) {
+                    continue;
+                }
                 let Some(machine) = self.machines.get_mut(name) else { continue };
                 if machine.verifications.get(&pack).is_none_or(|v| v.checkpoint != checkpoint) {
                     let asked = Verification { checkpoint, is_passed: false };
                     machine.verifications.insert(pack, asked);
+                    machine.backlog.push(Question::Verification(pack));
                     requests.entry(name.clone()).or_default().push(pack);
                 }
             }

@@ -86,7 +86,7 @@ fn a_new_copy_that_goes_bad_while_the_last_is_awaited_does_not_count() {
 }
 
 /// A job whose record has hundreds of pages in the stores, and which has just saved.
-fn with_pages(machines: usize) -> (World, Driver, Vec<PackId>) {
+pub fn with_pages(machines: usize) -> (World, Driver, Vec<PackId>) {
     let (mut world, mut driver) = running(machines, |spec| spec.record_page_bytes = 8);
     let stored = |world: &World| {
         let state = world.controller.snapshot();

@@ -18,6 +18,8 @@ pub struct Machine {
     /// If not, it is paused or cut off: its connections stay open, and nothing moves on them.
     pub is_up: bool,
     pub is_full: bool,
+    /// If so, its store answers nothing, although its node lives.
+    pub is_hung: bool,
     /// While this is set, packs wait in it, and are neither stored nor refused.
     pub unsynced: Option<Vec<PackId>>,
     pub conn: Option<ConnId>,
@@ -62,6 +64,7 @@ impl Machine {
         Self {
             is_up: true,
             is_full: false,
+            is_hung: false,
             unsynced,
             conn,
             marks: FolderMarks::default(),
@@ -123,7 +126,8 @@ impl World {
 
     pub fn answer_confirmation(&mut self, index: usize) {
         let machine = &mut self.machines[index];
-        if let Some((conn, id)) = machine.confirmation.take_if(|_| machine.is_up)
+        if let Some((conn, id)) =
+            machine.confirmation.take_if(|_| machine.is_up && !machine.is_hung)
             && machine.conn == Some(conn)
         {
             self.node_says(index, FromNode::Present(id));
@@ -131,6 +135,9 @@ impl World {
     }
 
     pub fn answer_verifications(&mut self, index: usize) {
+        if self.machines[index].is_hung {
+            return;
+        }
         for (conn, checkpoint, pack) in std::mem::take(&mut self.machines[index].verifications) {
             let machine = &mut self.machines[index];
             if machine.conn != Some(conn) {
@@ -152,7 +159,7 @@ impl World {
             unsynced.push(pack);
         } else if machine.is_full {
             self.node_says(index, FromNode::NotStored(pack, "the disk is full".into()));
-        } else if machine.is_up {
+        } else if machine.is_up && !machine.is_hung {
             machine.packs.insert(pack);
             self.node_says(index, FromNode::Stored(pack, 1));
         }
@@ -161,6 +168,9 @@ impl World {
     /// Has every store request so far succeed.
     pub fn run_store_requests(&mut self) {
         for index in 0..self.machines.len() {
+            if self.machines[index].is_hung {
+                continue;
+            }
             for id in std::mem::take(&mut self.machines[index].store_requests) {
                 if let (StoreRequestTarget::Pack(page), "") = (id.target, &*id.folder) {
                     self.store_pack(index, page);

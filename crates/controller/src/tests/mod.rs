@@ -19,6 +19,7 @@ mod ownership;
 mod patches;
 mod stalls;
 mod statements;
+mod stores;
 mod world;
 
 use driver::Driver;

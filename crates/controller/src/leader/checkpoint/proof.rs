@@ -33,8 +33,9 @@ pub(super) struct Proof {
 enum Step {
     /// Three machines must report each pack and page. The pages below this one had their copies.
     Counting { page: u64 },
-    /// The holders read these again. Only the last is watched.
-    Reading { unverified: Vec<PackId>, turn: Turn },
+    /// The holders read these again. Only the last is watched. If it needs a copy that was made
+    /// meanwhile, the other copies may have been read before that one existed.
+    Reading { unverified: Vec<PackId>, turn: Turn, has_new_copy: bool },
     /// The holders look for their files, and confirm that they are still there.
     Confirming { call: ReplicaConfirmation, unheard: usize },
 }
@@ -112,9 +113,9 @@ impl Proof {
                         (inventory.begin_verification(manifest), Turn::default());
                     unverified.extend(turn.next_batch(job, self.next_page, inventory));
                     registry.tell_nodes(out, inventory.request_verification(manifest, &unverified));
-                    Step::Reading { unverified, turn }
+                    Step::Reading { unverified, turn, has_new_copy: false }
                 }
-                Step::Reading { unverified, turn } => match unverified.last() {
+                Step::Reading { unverified, turn, has_new_copy } => match unverified.last() {
                     Some(&pack) => match inventory.verification_status(manifest, pack) {
                         ConfirmationStatus::Enough(_) => {
                             unverified.pop();
@@ -123,11 +124,13 @@ impl Proof {
                         ConfirmationStatus::Waiting => {
                             // It may have a new holder since the first request.
                             let requests = inventory.request_verification(manifest, &[pack]);
+                            *has_new_copy |= !requests.is_empty();
                             registry.tell_nodes(out, requests);
                             return None;
                         }
                         ConfirmationStatus::Void => Step::default(),
                     },
+                    None if *has_new_copy => Step::default(),
                     None => {
                         let rest_ms = now_ms - self.turn_ended_ms.unwrap_or(now_ms);
                         let share_ms = PAGES_TIME_MAX_MS.min(rest_ms / PAGES_TIME_DIVISOR);

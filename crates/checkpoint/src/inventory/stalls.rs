@@ -1,0 +1,88 @@
+//! Notices a store whose disk has stopped answering, although its node lives.
+//!
+//! A *stalled* store gets no new copies, and those that it has are made again elsewhere. They still
+//! count if it answers after all, so a slow disk that nothing can replace stops no checkpoint.
+
+use std::collections::VecDeque;
+
+use stencil_protocol::{ConfirmationId, MachineName, PackId};
+
+use super::{DISK_BYTES_PER_MS_MIN, Inventory, SHUN_MS};
+use crate::COPIES;
+
+/// What a store has been asked.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Question {
+    Verification(PackId),
+    Confirmation(ConfirmationId),
+}
+
+/// A store's open questions. Only the oldest is timed, so a long queue that moves is never late.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Backlog {
+    questions: VecDeque<Question>,
+    /// When the oldest must be answered.
+    due_ms: Option<u64>,
+}
+
+impl Backlog {
+    pub fn push(&mut self, question: Question) {
+        self.questions.push_back(question);
+    }
+
+    fn is_late(&self, now_ms: u64) -> bool {
+        self.due_ms.is_some_and(|due_ms| due_ms <= now_ms)
+    }
+}
+
+impl Inventory {
+    /// Forgets the questions that are answered, and times the oldest of the rest.
+    pub(super) fn review_backlogs(&mut self) {
+        for (name, machine) in &mut self.machines {
+            let backlog = &mut machine.backlog;
+            let is_answered = |question: &mut Question| match *question {
+                Question::Verification(pack) => {
+                    machine.verifications.get(&pack).is_none_or(|it| it.is_passed)
+                }
+                Question::Confirmation(id) => id <= machine.answered,
+            };
+            while backlog.questions.pop_front_if(is_answered).is_some() {
+                backlog.due_ms = None;
+            }
+            let bytes = match backlog.questions.front() {
+                None => continue,
+                Some(&Question::Verification(it)) => self.copies.get(it).map_or(0, |it| it.bytes),
+                Some(Question::Confirmation(_)) => 0,
+            };
+            let patience_ms = self.stall_ms + bytes / DISK_BYTES_PER_MS_MIN;
+            let due_ms = *backlog.due_ms.get_or_insert(self.now_ms + patience_ms);
+            if self.now_ms >= due_ms + SHUN_MS {
+                // The question itself may have been lost, so the store gets another chance.
+                *backlog = Backlog::default();
+            } else if self.now_ms >= due_ms {
+                let failed_at_ms = self.failed_at_ms.entry(name.clone()).or_default();
+                *failed_at_ms = due_ms.max(*failed_at_ms);
+            }
+        }
+    }
+
+    pub(super) fn is_stalled(&self, name: &MachineName) -> bool {
+        self.machines.get(name).is_some_and(|machine| machine.backlog.is_late(self.now_ms))
+    }
+
+    /// Whether a pack has too few copies in stores that are not stalled.
+    pub(super) fn is_short_without_stalled(&self, pack: PackId) -> bool {
+        self.holders(pack).filter(|holder| !self.is_stalled(holder)).count() < COPIES
+    }
+
+    /// The packs that must be copied because a holder is stalled.
+    pub(super) fn stalled_packs(&self) -> impl Iterator<Item = PackId> {
+        let stalled = self.connected().filter(|name| self.is_stalled(name));
+        stalled.flat_map(|name| self.packs_on(name)).filter(|&it| self.is_short_without_stalled(it))
+    }
+
+    /// Whether this store is stalled, and all its packs have enough copies elsewhere.
+    pub(super) fn is_replaced(&self, name: &MachineName) -> bool {
+        self.is_stalled(name) && !self.packs_on(name).any(|it| self.is_short_without_stalled(it))
+    }
+}

@@ -1,0 +1,76 @@
+//! Stores that hang, fill or are cut off, while their nodes live.
+
+use stencil_protocol::client::{Exporting, Request, RetryKey};
+use stencil_protocol::status::EventKind;
+
+use super::confirmation::with_pages;
+use super::*;
+
+/// Whether the job saves work that it has yet to do, within this time.
+fn saves_within(world: &mut World, driver: &mut Driver, seconds: u64) -> bool {
+    let now = Some(world.job("job").iteration);
+    (0..seconds * 10).any(|_| {
+        driver.run(world, 100);
+        world.run_store_requests();
+        world.job("job").checkpoint > now
+    })
+}
+
+#[test]
+fn a_hung_disk_with_pages_stops_no_checkpoints() {
+    let (mut world, mut driver, _) = with_pages(4);
+    world.machines[1].is_hung = true;
+    assert!(saves_within(&mut world, &mut driver, 28));
+    assert!(saves_within(&mut world, &mut driver, 3));
+}
+
+#[test]
+fn a_checkpoint_outlives_a_disk_that_hangs_while_it_is_read_or_confirmed() {
+    for is_read in [false, true] {
+        let (mut world, mut driver) = running(4, |_| ());
+        let before = world.job("job").checkpoint;
+        world.machines[1].is_slow_to_read = true;
+        while world.machines[1].verifications.is_empty() {
+            driver.run(&mut world, crate::TICK_MS);
+        }
+        if is_read {
+            world.answer_verifications(1);
+        }
+        world.machines[1].is_hung = true;
+        world.run(5_000);
+        assert_eq!(world.job("job").checkpoint, before);
+        world.run(5_000);
+        assert!(world.job("job").checkpoint > before, "{is_read}");
+    }
+}
+
+#[test]
+fn a_slow_disk_that_nothing_can_replace_still_counts() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let before = world.job("job").checkpoint;
+    world.machines[1].is_slow_to_read = true;
+    while world.machines[1].verifications.is_empty() {
+        driver.run(&mut world, crate::TICK_MS);
+    }
+    world.machines[1].is_hung = true;
+    world.run(20_000);
+    assert_eq!(world.job("job").checkpoint, before);
+    world.machines[1].is_hung = false;
+    world.run(200);
+    assert!(world.job("job").checkpoint > before);
+}
+
+#[test]
+fn a_hung_disk_stops_no_export() {
+    let (mut world, _driver) = running(5, |_| ());
+    world.run(3000);
+    world.machines[1].is_hung = true;
+    let (key, name, folder) = (RetryKey(9001), "job".into(), "/x".into());
+    world.send(Request::Export { key, name, folder, how: Exporting::Once });
+    for _ in 0..60 {
+        world.run(1000);
+        world.run_store_requests();
+    }
+    assert!(!world.machines[1].store_requests.is_empty());
+    assert!(world.events("job").iter().any(|it| matches!(it.kind, EventKind::Exported { .. })));
+}
