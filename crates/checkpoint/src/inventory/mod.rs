@@ -142,6 +142,21 @@ impl Inventory {
         }
     }
 
+    /// Gives the machines that are passed over another chance, all but the latest to fail, if that
+    /// may be why a job has had so many `misses` in a row. Call it before a checkpoint begins.
+    ///
+    /// Their copies crowd onto the others, which may fill and be passed over in turn, for ever. A disk
+    /// that is still full is found again, which may take a miss each, so the chances grow rarer.
+    pub fn forgive(&mut self, misses: u32, now_ms: u64) {
+        self.failed_at_ms.retain(|_, &mut at_ms| now_ms < at_ms + SHUN_MS);
+        let willing = self.connected().filter(|it| self.reluctance(it, now_ms).is_none()).count();
+        let is_due = misses > 1 && misses.is_multiple_of(misses.next_power_of_two().min(8));
+        if self.failed_at_ms.len() >= COPIES && (is_due || willing < COPIES) {
+            let marks = std::mem::take(&mut self.failed_at_ms).into_iter();
+            self.failed_at_ms.extend(marks.max_by_key(|&(_, at_ms)| at_ms));
+        }
+    }
+
     /// Where the next checkpoint should go, or `None` if too few machines are connected.
     pub fn copysets(&self, now_ms: u64) -> Option<Copysets> {
         let mut machines: Vec<_> = self.machines.iter().collect();

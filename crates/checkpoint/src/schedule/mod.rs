@@ -224,6 +224,11 @@ impl Schedule {
         self.is_held
     }
 
+    /// How many checkpoints in a row have failed.
+    pub fn misses(&self) -> u32 {
+        self.misses
+    }
+
     /// Whether so many checkpoints in a row have failed that nothing should wait for the next.
     pub fn is_failing(&self) -> bool {
         self.misses >= MISSES_MAX

@@ -18,6 +18,8 @@ pub struct Machine {
     /// If not, it is paused or cut off: its connections stay open, and nothing moves on them.
     pub is_up: bool,
     pub is_full: bool,
+    /// How many packs its disk has room for.
+    pub room: usize,
     /// If so, its store answers nothing, although its node lives.
     pub is_hung: bool,
     /// While this is set, packs wait in it, and are neither stored nor refused.
@@ -64,6 +66,7 @@ impl Machine {
         Self {
             is_up: true,
             is_full: false,
+            room: usize::MAX,
             is_hung: false,
             unsynced,
             conn,
@@ -157,7 +160,7 @@ impl World {
         let machine = &mut self.machines[index];
         if let Some(unsynced) = &mut machine.unsynced {
             unsynced.push(pack);
-        } else if machine.is_full {
+        } else if machine.is_full || machine.packs.len() >= machine.room {
             self.node_says(index, FromNode::NotStored(pack, "the disk is full".into()));
         } else if machine.is_up && !machine.is_hung {
             machine.packs.insert(pack);

@@ -74,3 +74,33 @@ fn a_hung_disk_stops_no_export() {
     assert!(!world.machines[1].store_requests.is_empty());
     assert!(world.events("job").iter().any(|it| matches!(it.kind, EventKind::Exported { .. })));
 }
+
+/// A job on twelve machines, each of which has a disk for eight times its state.
+fn on_advised_disks() -> (World, Driver) {
+    let (mut world, driver) = running(12, |_| ());
+    world.run(500);
+    let held = world.machines[0].packs.len();
+    assert!(held > 0 && world.machines.iter().all(|machine| machine.packs.len() == held));
+    world.machines.iter_mut().for_each(|machine| machine.room = held / 3 * 8);
+    (world, driver)
+}
+
+#[test]
+fn checkpoints_go_on_after_any_number_of_disks_were_full() {
+    for count in 1..=12 {
+        let (mut world, mut driver) = on_advised_disks();
+        world.machines[..count].iter_mut().for_each(|machine| machine.is_full = true);
+        while !driver.has_heard("the disk is full") {
+            driver.run(&mut world, 100);
+        }
+        world.machines.iter_mut().for_each(|machine| machine.is_full = false);
+        assert!((0..3).all(|_| saves_within(&mut world, &mut driver, 10)), "{count}");
+    }
+}
+
+#[test]
+fn checkpoints_go_on_while_all_disks_but_three_stay_full() {
+    let (mut world, mut driver) = running(8, |_| ());
+    world.machines[..5].iter_mut().for_each(|machine| machine.is_full = true);
+    assert!((0..3).all(|_| saves_within(&mut world, &mut driver, 10)));
+}

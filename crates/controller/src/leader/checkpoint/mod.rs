@@ -343,7 +343,7 @@ impl Checkpointer {
         job: &Job,
         ranks: &Ranks,
         demand: Demand,
-        inventory: &Inventory,
+        inventory: &mut Inventory,
         now: Clock,
         out: &mut Output,
     ) {
@@ -365,6 +365,7 @@ impl Checkpointer {
                     && now.ms >= self.enough_machines_ms + 2 * now.timeouts.failure_ms()
             }
         };
+        inventory.forgive(schedule.misses(), now.ms);
         let provisional = || inventory.ring().filter(|_| wants_provisional);
         if let Some(mut copysets) = inventory.copysets(now.ms).or_else(provisional) {
             let bytes = bytes_by_machine(job, ranks);
