@@ -35,6 +35,8 @@ pub struct Export {
     store_requests: StoreRequests,
     /// The store requests that remain. Those of one stage run side by side, once the stage before is done.
     stages: VecDeque<BTreeMap<StoreRequestTarget, StoreRequest>>,
+    /// The copy of each pack on its third holder. Every machine is that equally often.
+    third_copies: Vec<(PackId, MachineName)>,
     absent_since_ms: Option<u64>,
     is_resumable: bool,
 }
@@ -63,6 +65,8 @@ impl Export {
                 (StoreRequestTarget::Pack(pack), StoreRequest::ExportPieces(pack, partitions))
             })
             .collect();
+        let third = |pack| Some((pack, manifest.holders(pack).get(COPIES - 1)?.clone()));
+        let third_copies = manifest.saved_packs().filter_map(third).collect();
         let mut packs = BTreeMap::<FieldId, usize>::new();
         for pack in manifest.saved_packs().filter(is_exported) {
             *packs.entry(pack.field).or_default() += 1;
@@ -97,6 +101,7 @@ impl Export {
         Self {
             store_requests: StoreRequests::new(manifest.job(), folder),
             stages: [drafting, copying, assembling, sealing].into(),
+            third_copies,
             absent_since_ms: None,
             is_resumable,
         }
@@ -112,6 +117,16 @@ impl Export {
     pub fn discard(&self, inventory: &Inventory) -> Option<(MachineName, ToNode)> {
         let order = self.store_requests.order(StoreRequestTarget::Draft, StoreRequest::Discard);
         Some((inventory.connected().next()?.clone(), order))
+    }
+
+    /// Deletes the third copies of its checkpoint, once the job has saved a newer one. The disks
+    /// must also hold that one and the next, and are meant to have room for eight copies in all.
+    pub fn make_room(
+        &self,
+        manifest: &Manifest,
+        inventory: &mut Inventory,
+    ) -> Vec<(MachineName, ToNode)> {
+        inventory.trim(manifest, self.third_copies.iter())
     }
 
     /// The packs that it has yet to read from the stores.

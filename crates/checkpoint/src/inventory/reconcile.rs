@@ -1,7 +1,8 @@
 //! Rebuilding lost copies, and deleting packs that nothing needs.
 //!
 //! Copies beyond the third are kept until their checkpoint goes. Trimming them would rest on one
-//! leader's view, and two leaders who each trim a different copy leave too few.
+//! leader's view, and two leaders who each trim a different copy leave too few. Only packs that
+//! their job has let go of are trimmed, since any other leader would delete them altogether.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +11,7 @@ use stencil_protocol::{JobId, MachineName, PackId};
 
 use super::copies::{GroupId, group_of};
 use super::{DISK_BYTES_PER_MS_MIN, Inventory};
-use crate::{Copysets, Manifest};
+use crate::{COPIES, Copysets, Manifest};
 
 const REPAIRS_MAX: usize = 256;
 const REPAIRS_PER_TARGET_MAX: usize = 4;
@@ -66,6 +67,31 @@ impl Inventory {
         self.kept = packs.into_iter().map(group_of).collect();
     }
 
+    /// Deletes these copies, if their job has let go of them and two sound ones remain.
+    pub(crate) fn trim<'a>(
+        &mut self,
+        manifest: &Manifest,
+        copies: impl Iterator<Item = &'a (PackId, MachineName)>,
+    ) -> Vec<(MachineName, ToNode)> {
+        let mut doomed = BTreeMap::<MachineName, Vec<PackId>>::new();
+        for (pack, name) in copies.filter(|(it, _)| manifest.has_let_go(it.field, it.checkpoint)) {
+            let others = self.holders(*pack).filter(|&it| it != name && !self.is_stalled(it));
+            if others.count() >= COPIES - 1 && self.forget_on(name, *pack) {
+                self.copies.remove(*pack, name, 0);
+                doomed.entry(name.clone()).or_default().push(*pack);
+            }
+        }
+        deletions(doomed)
+    }
+
+    /// Takes a pack off a machine's list, and says whether it was there.
+    fn forget_on(&mut self, name: &MachineName, pack: PackId) -> bool {
+        self.machines.get_mut(name).is_some_and(|machine| {
+            machine.verifications.remove(&pack);
+            machine.packs.remove(&pack)
+        })
+    }
+
     /// Ends the grace of a pack that has too few copies.
     pub(crate) fn hasten_repair(&mut self, pack: PackId) {
         self.copies.hasten(pack);
@@ -82,20 +108,15 @@ impl Inventory {
         }
         // An order that is lost ends its session, and the next session lists the pack again.
         let mut doomed = BTreeMap::<MachineName, Vec<PackId>>::new();
-        for (pack, entry) in groups.into_iter().flat_map(|group| self.copies.take_group(group)) {
+        let packs: Vec<_> = groups.into_iter().flat_map(|it| self.copies.take_group(it)).collect();
+        for (pack, entry) in packs {
             self.repairs.remove(&pack);
             for holder in entry.holders {
-                if let Some(machine) = self.machines.get_mut(&holder) {
-                    machine.packs.remove(&pack);
-                    machine.verifications.remove(&pack);
-                }
+                self.forget_on(&holder, pack);
                 doomed.entry(holder).or_default().push(pack);
             }
         }
-        doomed
-            .into_iter()
-            .map(|(name, packs)| (name, ToNode::Store(StoreOrder::Delete(packs))))
-            .collect()
+        deletions(doomed)
     }
 
     fn expire_repairs(&mut self) {
@@ -217,4 +238,9 @@ impl Inventory {
     fn repair_onto(&mut self, pack: PackId, target: &MachineName) -> Option<&mut Repair> {
         self.repairs.get_mut(&pack).filter(|repair| repair.target.as_ref() == Some(target))
     }
+}
+
+fn deletions(doomed: BTreeMap<MachineName, Vec<PackId>>) -> Vec<(MachineName, ToNode)> {
+    let order = |(name, packs)| (name, ToNode::Store(StoreOrder::Delete(packs)));
+    doomed.into_iter().map(order).collect()
 }

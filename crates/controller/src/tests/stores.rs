@@ -16,6 +16,20 @@ fn saves_within(world: &mut World, driver: &mut Driver, seconds: u64) -> bool {
     })
 }
 
+fn ask_for_export(world: &mut World) {
+    let (key, name, folder) = (RetryKey(9001), "job".into(), "/x".into());
+    world.send(Request::Export { key, name, folder, how: Exporting::Once });
+}
+
+/// Whether the export ends well within a minute.
+fn is_exported(world: &mut World) -> bool {
+    for _ in 0..60 {
+        world.run(1000);
+        world.run_store_requests();
+    }
+    world.events("job").iter().any(|it| matches!(it.kind, EventKind::Exported { .. }))
+}
+
 #[test]
 fn a_hung_disk_with_pages_stops_no_checkpoints() {
     let (mut world, mut driver, _) = with_pages(4);
@@ -65,14 +79,9 @@ fn a_hung_disk_stops_no_export() {
     let (mut world, _driver) = running(5, |_| ());
     world.run(3000);
     world.machines[1].is_hung = true;
-    let (key, name, folder) = (RetryKey(9001), "job".into(), "/x".into());
-    world.send(Request::Export { key, name, folder, how: Exporting::Once });
-    for _ in 0..60 {
-        world.run(1000);
-        world.run_store_requests();
-    }
+    ask_for_export(&mut world);
+    assert!(is_exported(&mut world));
     assert!(!world.machines[1].store_requests.is_empty());
-    assert!(world.events("job").iter().any(|it| matches!(it.kind, EventKind::Exported { .. })));
 }
 
 /// A job on twelve machines, each of which has a disk for eight times its state.
@@ -103,4 +112,17 @@ fn checkpoints_go_on_while_all_disks_but_three_stay_full() {
     let (mut world, mut driver) = running(8, |_| ());
     world.machines[..5].iter_mut().for_each(|machine| machine.is_full = true);
     assert!((0..3).all(|_| saves_within(&mut world, &mut driver, 10)));
+}
+
+#[test]
+fn checkpoints_fit_the_advised_disks_during_a_slow_export() {
+    let (mut world, mut driver) = on_advised_disks();
+    ask_for_export(&mut world);
+    driver.run(&mut world, 8000);
+    assert!(world.machines.iter().any(|machine| !machine.store_requests.is_empty()));
+    let saved = world.job("job").checkpoint;
+    driver.run(&mut world, 2000);
+    assert!(world.job("job").checkpoint > saved && !driver.has_heard("the disk is full"));
+    world.machines[0].is_up = false;
+    assert!(is_exported(&mut world));
 }

@@ -71,7 +71,11 @@ impl Exports {
             let Some(mut work) = work else { continue };
             let step = match &mut work {
                 Work::Importing(import) => import.poll(inventory, now.ms),
-                Work::Exporting { export, .. } => export.poll(inventory, now.ms),
+                Work::Exporting { export, .. } => {
+                    registry
+                        .tell_nodes(out, export.make_room(&job.checkpoints.manifest, inventory));
+                    export.poll(inventory, now.ms)
+                }
                 Work::Ending { .. } => Step::Continue(Vec::new()),
             };
             match step {
