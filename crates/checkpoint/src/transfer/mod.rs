@@ -6,6 +6,8 @@
 mod read;
 mod server;
 mod session;
+#[cfg(test)]
+mod tests;
 mod throttle;
 mod write;
 
@@ -28,12 +30,23 @@ const NICENESS: i32 = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// These packs follow. The store gives its [`WriteOutcome`] once they are synced.
+    /// The store gives its [`Admission`]. If it is ready, these packs follow, and it gives its
+    /// [`WriteOutcome`] once they are synced.
     Put(Vec<PackId>),
     /// The store gives its [`WriteOutcome`], and then a pack of these partitions, or else of all. It
     /// hangs up if the copy turns out to be corrupt. A job waits for the partitions that it asks
     /// for, so they are sent at once. A whole pack is for a repair, and is paced.
     Get(PackId, Option<Vec<PartitionId>>),
+}
+
+/// Whether a store has room for another write. If not, it hangs up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Admission {
+    Ready,
+    /// It has as many as it takes at once, and they are moving.
+    Busy,
+    /// It has as many, and none has moved for a long time.
+    Stuck,
 }
 
 type WriteOutcome = Result<(), String>;

@@ -11,11 +11,13 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
+use super::session::{WRITES_MAX, Writes};
 use super::{lower_priority, session};
 use crate::{Folder, Store, StoreError};
 
-/// How many transfers run at once. More wait to be accepted.
-const SESSIONS_MAX: usize = 256;
+/// How many transfers and orders run at once. More wait to be accepted. Writes, which may take
+/// minutes, get only half of the places.
+const SESSIONS_MAX: usize = 2 * WRITES_MAX;
 const ORDERS_MAX: usize = 4096;
 const EVENTS_MAX: usize = 65_536;
 
@@ -42,6 +44,7 @@ impl StoreServer {
             // Only the sessions give way. This thread shakes hands with every writer at once.
             let mut builder = Builder::new_current_thread();
             builder.enable_all().thread_name("store").on_thread_start(lower_priority);
+            builder.max_blocking_threads(SESSIONS_MAX);
             match builder.build() {
                 Ok(runtime) => runtime.block_on(run(folder, listen, access, started)),
                 Err(error) => drop(started.send(Err(error.into()))),
@@ -93,13 +96,15 @@ async fn run(
     drop(started.send(Ok(server)));
     let mut sessions = Sessions { store, threads: JoinSet::new(), alive: watch::Sender::new(()) };
     sessions.spawn(async |store| session::scrub(store).await);
+    let writes = Arc::new(Writes::new());
     loop {
         let has_room = sessions.threads.len() < SESSIONS_MAX;
         tokio::select! {
             Some(_) = sessions.threads.join_next() => {}
             connection = listener.accept(), if has_room => {
                 if connection.service() == Service::Store {
-                    sessions.spawn(async |store| session::serve(store, connection).await);
+                    let writes = writes.clone();
+                    sessions.spawn(async move |store| session::serve(store, &writes, connection).await);
                 }
             }
             order = inbox.recv(), if has_room => {

@@ -4,14 +4,16 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use stencil_model::PartitionId;
 use stencil_net::{Access, Connection};
 use stencil_protocol::{ASSUMED_BYTES_PER_MS, PackId, Timeouts};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::read::{Download, attempts};
 use super::throttle::Throttle;
-use super::{Request, WriteOutcome, within};
+use super::{Admission, Request, WriteOutcome, within};
 use crate::{Folder, Store, StoreError};
 
 /// Longer than a writer waits for its other holders.
@@ -25,13 +27,29 @@ const SCRUB_CHUNKS: usize = 8;
 const SCRUB_PERIOD: Duration = Duration::from_secs(5);
 const CONFIRMATION_PERIOD: Duration = Duration::from_secs(2);
 
+/// How many writes a store takes at once.
+pub const WRITES_MAX: usize = if cfg!(test) { 4 } else { 256 };
+
+/// The writes that a store is taking.
+pub struct Writes {
+    places: Semaphore,
+    moved: Mutex<Instant>,
+}
+
+impl Writes {
+    pub fn new() -> Self {
+        Self { places: Semaphore::new(WRITES_MAX), moved: Mutex::new(Instant::now()) }
+    }
+
+    fn note_progress(&self) {
+        *self.moved.lock() = Instant::now();
+    }
+}
+
 /// Answers one connection.
-pub async fn serve(store: &Store<Folder>, mut connection: Connection) {
+pub async fn serve(store: &Store<Folder>, writes: &Writes, mut connection: Connection) {
     let outcome = match within(SILENCE_MAX, connection.recv()).await {
-        Ok(Request::Put(packs)) => {
-            let outcome = receive(store, &mut connection, &packs).await;
-            give_verdict(&mut connection, outcome.as_ref().err()).await.and(outcome)
-        }
+        Ok(Request::Put(packs)) => admit(store, writes, &mut connection, &packs).await,
         Ok(Request::Get(pack, wanted)) => send(store, &mut connection, pack, wanted).await,
         Err(why) => Err(why),
     };
@@ -40,8 +58,27 @@ pub async fn serve(store: &Store<Folder>, mut connection: Connection) {
     }
 }
 
+/// Takes a write if there is room for it, and otherwise says so at once.
+async fn admit(
+    store: &Store<Folder>,
+    writes: &Writes,
+    connection: &mut Connection,
+    packs: &[PackId],
+) -> Result<(), StoreError> {
+    let Ok(_place) = writes.places.try_acquire() else {
+        let is_moving = writes.moved.lock().elapsed() < SILENCE_MAX;
+        let refusal = if is_moving { Admission::Busy } else { Admission::Stuck };
+        return within(SILENCE_MAX, connection.send(&refusal)).await;
+    };
+    writes.note_progress();
+    within(SILENCE_MAX, connection.send(&Admission::Ready)).await?;
+    let outcome = receive(store, writes, connection, packs).await;
+    give_verdict(connection, outcome.as_ref().err()).await.and(outcome)
+}
+
 async fn receive(
     store: &Store<Folder>,
+    writes: &Writes,
     connection: &mut Connection,
     packs: &[PackId],
 ) -> Result<(), StoreError> {
@@ -51,6 +88,7 @@ async fn receive(
             let mut writer = store.write(pack)?;
             while !writer.is_whole() {
                 writer.append(&within(SILENCE_MAX, connection.recv_bytes()).await?)?;
+                writes.note_progress();
             }
             writers.push(writer);
         }

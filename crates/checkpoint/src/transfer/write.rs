@@ -1,5 +1,6 @@
 //! Sending a worker's shards to their holders.
 
+use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -9,17 +10,21 @@ use stencil_net::{Access, CONNECT_TIMEOUT, Connection};
 use stencil_protocol::worker::{Shard, ShardWrite};
 use stencil_protocol::{JobId, PackId, Timeouts};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::throttle::Throttle;
-use super::{Request, ask, hear_verdict, silent_for, within};
+use super::{Admission, Request, ask, hear_verdict, silent_for, within};
 use crate::StoreError;
 use crate::pack::{self, Encoder};
 
 /// How long to wait while no holder answers. Then it is probably this process that is slow.
 const SILENCE_MAX: Duration = CONNECT_TIMEOUT;
-/// How long holders may take to sync. Nothing else waits for this.
+/// How long holders may take to sync, or all of them to make room for a chunk, on disks that many
+/// writers share. Nothing else waits for this.
 const SYNC_MAX: Duration = Duration::from_secs(300);
+/// The first and the longest rest before a busy store is asked again.
+const REST_MIN: Duration = Duration::from_millis(100);
+const REST_MAX: Duration = Duration::from_secs(3);
 
 /// No holder took a shard. It says why, for each.
 #[derive(Debug, thiserror::Error)]
@@ -66,21 +71,15 @@ async fn send_shard(
     let id = |field| PackId { job, checkpoint: write.checkpoint, shard: shard.id, field };
     let request = Request::Put(fields.iter().map(|&(field, _)| id(field)).collect());
     let stall_max = Duration::from_millis(timeouts.store_stall_ms());
-    let mut holders = Holders::default();
-    let dials = shard.holders.iter().map(|&store| ask(access, store, &request, SILENCE_MAX));
-    for (&store, dialled) in shard.holders.iter().zip(together(dials, stall_max).await) {
-        match dialled {
-            Ok(connection) => holders.open.push((store, connection)),
-            Err(why) => holders.failures.push(failure(store, &why)),
-        }
-    }
+    let deadline = Instant::now() + Duration::from_millis(write.deadline_ms.into());
+    let mut holders = await_turn(access, &shard.holders, &request, stall_max).await;
     let total: usize = fields.iter().flat_map(|(_, all)| all).map(|(_, data)| data.len()).sum();
-    let mut pace = Throttle::new(total as u64, Duration::from_millis(write.deadline_ms.into()));
+    let mut pace = Throttle::new(total as u64, deadline - Instant::now());
     for (field, partitions) in fields {
         let mut encoder = Encoder::new(id(field), partitions);
         while let Some(chunk) = encoder.next_chunk() {
             let sends =
-                holders.open.iter_mut().map(|(_, to)| within(SILENCE_MAX, to.send_bytes(chunk)));
+                holders.open.iter_mut().map(|(_, to)| within(SYNC_MAX, to.send_bytes(chunk)));
             let outcomes = together(sends, stall_max).await;
             holders.keep_successful(outcomes)?;
             pace.rest_after(chunk.len()).await;
@@ -89,6 +88,44 @@ async fn send_shard(
     let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from, SYNC_MAX));
     let outcomes = join_all(verdicts).await;
     holders.keep_successful(outcomes)
+}
+
+/// Waits until the stores that work all have room at once. It keeps no place meanwhile, or two writers
+/// could each have one that the other waits for. The leader decides when it has taken too long.
+async fn await_turn(
+    access: &Access,
+    stores: &[SocketAddr],
+    request: &Request,
+    stall_max: Duration,
+) -> Holders {
+    let dial = |&store| async move {
+        let mut connection = ask(access, store, request, SILENCE_MAX).await?;
+        Ok((within(SILENCE_MAX, connection.recv()).await?, connection))
+    };
+    let mut rest = REST_MIN;
+    loop {
+        let answers = together(stores.iter().map(dial), stall_max).await;
+        let any_is = |wanted| answers.iter().flatten().any(|(it, _)| *it == wanted);
+        if !any_is(Admission::Busy) && (any_is(Admission::Ready) || !any_is(Admission::Stuck)) {
+            let mut holders = Holders::default();
+            for (&store, answer) in stores.iter().zip(answers) {
+                match answer {
+                    Ok((Admission::Ready, connection)) => holders.open.push((store, connection)),
+                    Ok(_) => {
+                        let why = StoreError::Remote("its disk has stopped taking writes".into());
+                        holders.failures.push(failure(store, &why));
+                    }
+                    Err(why) => holders.failures.push(failure(store, &why)),
+                }
+            }
+            return holders;
+        }
+        drop(answers);
+        // Writers that were turned away together should not come back together.
+        let share = RandomState::new().hash_one(rest) as f64 / u64::MAX as f64;
+        sleep(rest.mul_f64(0.5 + share / 2.0)).await;
+        rest = REST_MAX.min(2 * rest);
+    }
 }
 
 /// Takes a step with each holder, and fails those that fall too far behind the first to succeed.
