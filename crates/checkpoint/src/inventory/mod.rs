@@ -54,6 +54,8 @@ pub struct Inventory {
     /// The latest.
     confirmation: ConfirmationId,
     repairs: BTreeMap<PackId, Repair>,
+    /// How often each machine has failed to repair each pack.
+    failed_repairs: BTreeMap<PackId, BTreeMap<MachineName, u32>>,
     repaired: BTreeSet<(PackId, MachineName)>,
 }
 

@@ -111,6 +111,7 @@ impl Inventory {
         let packs: Vec<_> = groups.into_iter().flat_map(|it| self.copies.take_group(it)).collect();
         for (pack, entry) in packs {
             self.repairs.remove(&pack);
+            self.failed_repairs.remove(&pack);
             for holder in entry.holders {
                 self.forget_on(&holder, pack);
                 doomed.entry(holder).or_default().push(pack);
@@ -200,7 +201,12 @@ impl Inventory {
         };
         let reluctance = |name: &&MachineName| self.reluctance(name, self.now_ms);
         let willing = lacking().find(|name| reluctance(name).is_none());
-        let target = willing.or_else(|| lacking().min_by_key(reluctance))?.clone();
+        // The others take turns, since one that cannot reach a source is blamed like the source.
+        let failures = |name| self.failed_repairs.get(&pack).and_then(|all| all.get(name));
+        let rank = |name| {
+            (self.is_stalled(name), self.drained.contains(name), failures(name), reluctance(&name))
+        };
+        let target = willing.or_else(|| lacking().min_by_key(|&name| rank(name)))?.clone();
         let busy = self.repairs.values().filter(|other| other.target.as_ref() == Some(&target));
         let is_useless = (self.drained.contains(&target) && !self.is_short_without_stalled(pack))
             || (self.is_stalled(&target) && self.is_replicated(pack));
@@ -222,6 +228,7 @@ impl Inventory {
         let was_repair = self.repair_onto(pack, holder).is_some();
         if was_repair {
             self.repairs.remove(&pack);
+            self.failed_repairs.remove(&pack);
             self.repaired.insert((pack, holder.clone()));
         }
         was_repair
@@ -232,7 +239,13 @@ impl Inventory {
         let until_ms = self.now_ms + RETRY_MS;
         if let Some(repair) = self.repair_onto(pack, target) {
             *repair = Repair { target: None, until_ms };
+            *self.failed_repairs.entry(pack).or_default().entry(target.clone()).or_default() += 1;
         }
+    }
+
+    /// Whether this machine has been told to copy this pack, and has yet to answer.
+    pub fn is_repairing(&self, pack: PackId, target: &MachineName) -> bool {
+        self.repairs.get(&pack).is_some_and(|repair| repair.target.as_ref() == Some(target))
     }
 
     fn repair_onto(&mut self, pack: PackId, target: &MachineName) -> Option<&mut Repair> {

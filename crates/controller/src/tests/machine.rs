@@ -1,6 +1,7 @@
 //! A scripted machine: a node with a store, and one worker.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
 
 use stencil_model::Place;
 use stencil_protocol::node::{
@@ -22,6 +23,8 @@ pub struct Machine {
     pub room: usize,
     /// If so, its store answers nothing, although its node lives.
     pub is_hung: bool,
+    /// If so, it and the other machines' stores refuse each other's connections.
+    pub is_walled_off: bool,
     /// While this is set, packs wait in it, and are neither stored nor refused.
     pub unsynced: Option<Vec<PackId>>,
     pub conn: Option<ConnId>,
@@ -68,6 +71,7 @@ impl Machine {
             is_full: false,
             room: usize::MAX,
             is_hung: false,
+            is_walled_off: false,
             unsynced,
             conn,
             marks: FolderMarks::default(),
@@ -166,6 +170,14 @@ impl World {
             machine.packs.insert(pack);
             self.node_says(index, FromNode::Stored(pack, 1));
         }
+    }
+
+    /// Whether this machine can connect to that store.
+    pub fn reaches(&self, index: usize, store: SocketAddr) -> bool {
+        let is_store = |other: &usize| fixtures::address(*other as u32, 0) == store;
+        let other = (0..self.machines.len()).find(is_store).unwrap();
+        other == index
+            || !(self.machines[index].is_walled_off || self.machines[other].is_walled_off)
     }
 
     /// Has every store request so far succeed.

@@ -126,3 +126,25 @@ fn checkpoints_fit_the_advised_disks_during_a_slow_export() {
     world.machines[0].is_up = false;
     assert!(is_exported(&mut world));
 }
+
+#[test]
+fn a_machine_whose_store_is_walled_off_is_left_without_work() {
+    for (count, walled) in (4..=6).flat_map(|count| (0..count).map(move |it| (count, it))) {
+        let (mut world, mut driver) = running(count, |_| ());
+        world.machines[walled].is_walled_off = true;
+        assert!(saves_within(&mut world, &mut driver, 60), "{walled} of {count}");
+        assert_eq!(world.shares().iter().position(|&share| share == 0), Some(walled));
+    }
+}
+
+#[test]
+fn a_machine_that_was_drained_and_removed_does_not_count_against_a_quarantine() {
+    let (mut world, mut driver) = running(5, |_| ());
+    let (machine, drained) = (fixtures::machine_name(4), true);
+    world.order(|key| Request::Drain { key, machine, drained }).unwrap();
+    driver.run(&mut world, 5000);
+    world.machines[4].is_up = false;
+    driver.run(&mut world, 10_000);
+    world.machines[3].is_walled_off = true;
+    assert!(saves_within(&mut world, &mut driver, 60));
+}

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use stencil_protocol::client::{Refusal, Reply, Request, RetryKey};
 use stencil_protocol::node::{FromNode, StoreOrder, ToNode};
 use stencil_protocol::status::{Event, EventKind, JobStatus};
-use stencil_protocol::worker::{FromWorker, Order, ShardWrite, ToWorker};
-use stencil_protocol::{Incarnation, JobId, PackId, Term};
+use stencil_protocol::worker::{FromWorker, Order, ShardWrite, ToWorker, WorkerFault};
+use stencil_protocol::{Assignment, Incarnation, PackId, Term};
 
 use super::machine::{Machine, Worker};
 use crate::{Action, Command, ConnId, Controller, Now, Outgoing, State, TICK_MS};
@@ -192,7 +192,7 @@ impl World {
         if let ToWorker::Grant(grant) = &message {
             for entry in &grant.entries {
                 if let Order::Checkpoint(write) = &entry.order {
-                    self.store(grant.assignment.job, write);
+                    self.store(machine, grant.assignment, write);
                 }
             }
         }
@@ -205,10 +205,16 @@ impl World {
         self.controller.on_tick(Now { monotonic_us: self.now_ms * 1000, wall_ms: self.now_ms });
     }
 
-    fn store(&mut self, job: JobId, write: &ShardWrite) {
-        let machines = 0..self.machines.len();
+    fn store(&mut self, writer: usize, assignment: Assignment, write: &ShardWrite) {
+        let mut holders = write.shards.iter().flat_map(|shard| &shard.holders).peekable();
+        if holders.peek().is_some() && !holders.any(|&store| self.reaches(writer, store)) {
+            let fault = WorkerFault::NotSaved(write.checkpoint, "refused".into());
+            return self.worker_says(writer, FromWorker::WorkerFault(assignment, fault));
+        }
+        let (job, machines) = (assignment.job, 0..self.machines.len());
         for (machine, shard) in machines.flat_map(|it| std::iter::repeat(it).zip(&write.shards)) {
-            let is_holder = shard.holders.contains(&fixtures::address(machine as u32, 0));
+            let store = fixtures::address(machine as u32, 0);
+            let is_holder = shard.holders.contains(&store) && self.reaches(writer, store);
             for &field in write.fields.iter().filter(|_| is_holder) {
                 let pack = PackId { job, checkpoint: write.checkpoint, shard: shard.id, field };
                 self.store_pack(machine, pack);
@@ -262,6 +268,11 @@ impl World {
                 let found = self.machines.iter().position(|m| m.conn == Some(conn) && m.is_up);
                 let Some(index) = found else { return };
                 match message {
+                    ToNode::Store(StoreOrder::Copy(pack, sources))
+                        if !sources.iter().any(|&source| self.reaches(index, source)) =>
+                    {
+                        self.node_says(index, FromNode::NotStored(pack, "refused".into()))
+                    }
                     ToNode::Store(StoreOrder::Copy(pack, _)) => self.store_pack(index, pack),
                     message => self.machines[index].obey(message),
                 }

@@ -58,7 +58,16 @@ pub(super) struct Checkpointer {
     interim_until_ms: u64,
     /// The machines that have each kept a checkpoint from being saved, since one last was.
     cut_off: BTreeSet<MachineName>,
+    failed_write: Option<FailedWrite>,
     next_observation_ms: u64,
+}
+
+/// No store took a shard from this machine, so the checkpoint cannot be saved.
+#[derive(Clone)]
+pub(super) struct FailedWrite {
+    checkpoint: CheckpointId,
+    pub machine: MachineName,
+    pub reason: String,
 }
 
 const TOO_FEW_MACHINES: &str = "no checkpoint can be saved, since fewer than three machines are up; \
@@ -317,6 +326,32 @@ impl Checkpointer {
         self.proposal = out.propose_for_job(job, JobOp::NotSaved(Some(id), reason));
         self.schedule.iter_mut().for_each(|schedule| schedule.on_failed(now_ms));
         true
+    }
+
+    /// Notes that no store took a shard from `machine`, and says whether to give up the checkpoint
+    /// only later. A retry goes on until the other machines have shown whether they fare better.
+    pub fn put_off_failure(
+        &mut self,
+        job: &Job,
+        checkpoint: CheckpointId,
+        machine: &MachineName,
+        reason: &str,
+    ) -> bool {
+        let is_put_off = job.checkpoints.manifest.pending() == Some(checkpoint)
+            && self.schedule.as_ref().is_some_and(|schedule| schedule.misses() > 0)
+            && job.allocation.staying().any(|(_, worker)| worker.name.machine != *machine)
+            && self.failed_write(job).is_none_or(|earlier| earlier.machine == *machine);
+        if is_put_off {
+            let (machine, reason) = (machine.clone(), reason.to_owned());
+            self.failed_write = Some(FailedWrite { checkpoint, machine, reason });
+        }
+        is_put_off
+    }
+
+    /// The failure of the pending checkpoint that was put off.
+    pub fn failed_write(&self, job: &Job) -> Option<&FailedWrite> {
+        let pending = job.checkpoints.manifest.pending();
+        self.failed_write.as_ref().filter(|failed| Some(failed.checkpoint) == pending)
     }
 
     /// Notes that a machine alone has blocked a checkpoint. Returns whether to exclude it, which is

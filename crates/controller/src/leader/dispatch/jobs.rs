@@ -159,6 +159,12 @@ impl Leader {
             }
             return;
         };
+        if let Some(failed) = checkpoints.failed_write(job).cloned()
+            && inventory.unreachable(&job.checkpoints.manifest, Some(&failed.machine)).is_some()
+        {
+            let writer = Some(&failed.machine);
+            return self.give_up_checkpoint(state, job, pending.id, writer, &failed.reason);
+        }
         // An export cannot wait for a driver to return.
         let expects_answers = led.record.why_late().is_none()
             && (led.driver.conn().is_some() || !job.export_needs_checkpoint());

@@ -20,6 +20,7 @@ impl Leader {
             return self.out.close(conn);
         };
         let now = self.now.ms;
+        let is_failed_repair = matches!(message, FromNode::NotStored(pack, _) if self.inventory.is_repairing(pack, &machine));
         self.inventory.on_message(&machine, &message, now);
         self.health.on_heard(&machine, None, now);
         self.registry.on_message(&machine, &message, now);
@@ -36,7 +37,11 @@ impl Leader {
             }
             FromNode::NotStored(pack, why) if let Some(job) = state.job(pack.job) => {
                 let reason = format!("{machine} could not store its copy: {why}");
-                self.give_up_checkpoint(state, job, pack.checkpoint, None, &reason);
+                // Another machine may yet make the copy, unless the fault is with its source.
+                let manifest = &job.checkpoints.manifest;
+                if !is_failed_repair || self.inventory.unreachable(manifest, None).is_some() {
+                    self.give_up_checkpoint(state, job, pack.checkpoint, None, &reason);
+                }
             }
             // A page has been stored or read, which its job acts on without waiting for a tick.
             FromNode::StoreRequestDone(id, _) if id.folder.is_empty() => {

@@ -80,7 +80,10 @@ impl Leader {
             }
             FromWorker::WorkerFault(_, WorkerFault::NotSaved(id, why)) => {
                 let reason = format!("{}: {why}", worker.name);
-                self.give_up_checkpoint(state, job, id, Some(&worker.name.machine), &reason);
+                let machine = &worker.name.machine;
+                if !led.checkpoints.put_off_failure(job, id, machine, &reason) {
+                    self.give_up_checkpoint(state, job, id, Some(machine), &reason);
+                }
             }
             FromWorker::WorkerFault(_, fault) => {
                 led.recovery.on_fault(job, rank, fault, &mut led.ranks, out);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use stencil_checkpoint::COPIES;
 use stencil_protocol::MachineName;
 use stencil_protocol::words::list;
 
@@ -101,7 +102,9 @@ impl Health {
         out: &mut Output,
     ) {
         let excluded = &state.excluded;
-        if !excluded.contains_key(machine) && registry.node_conns().len() > excluded.len() + 3 {
+        let is_other = |name: &MachineName| name != machine && !excluded.contains_key(name);
+        let others = registry.connected_nodes().filter(|(name, _)| is_other(name));
+        if !excluded.contains_key(machine) && others.count() >= COPIES {
             let reason = "its checkpoints reach no other machine's store".into();
             let wall_ms = now.wall_ms + self.tolerances.quarantine_ms;
             let until = QuarantineEnd::Time { wall_ms };
