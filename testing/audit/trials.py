@@ -1,0 +1,142 @@
+"""Short stories of a user who edits scripts, shares outputs, damages exports and breaks the contract.
+
+They run one after another beside the other jobs, and meet the same faults. Each result is recorded with
+the right one, and with the words of a refusal if one is allowed.
+"""
+
+import itertools
+import random
+import re
+import shutil
+import signal
+import time
+import warnings
+
+import numpy as np
+import xarray
+
+from lab import HERE
+from load import json_lines, wait_for
+
+HOST, PATIENCE_S = "op", 400
+
+
+class Inconclusive(Exception):
+    """The trial's set-up did not come about."""
+
+
+def totals(steps, edited_from=None):
+    """The field's value after each step, if the rate is 2 in place of 1 from some step on."""
+    return [*itertools.accumulate((n + 1) * (1 if edited_from is None or n < edited_from else 2) for n in range(steps))]
+
+
+def records(values):
+    return [[n, value] for n, value in enumerate(values) if n % 4 == 3]
+
+
+def shown(path):
+    with warnings.catch_warnings(action="ignore"), xarray.open_zarr(path, chunks=None) as data:
+        return [[int(t), *np.unique(x).tolist()] for t, x in zip(data["time"].values, data["x"].values)]
+
+
+class Trials:
+    def __init__(self, lab, load, seed):
+        self.lab, self.load, self.rng = lab, load, random.Random(f"trials {seed}")
+
+    def run(self):
+        for trial in itertools.cycle([self.branches, self.replay]):
+            wait_for(lambda: not self.load.is_held, PATIENCE_S)
+            if self.load.is_ending:
+                return
+            name = f"trial-{next(self.load.numbers)}"
+            self.folder = self.lab.folder / "jobs" / name
+            self.folder.mkdir()
+            try:
+                trial(name)
+            except Inconclusive as why:
+                self.lab.record("inconclusive", job=name, why=str(why))
+                self.load.request("cancel", name, name)
+
+    def start(self, name, words, *options):
+        """Runs the script until it has opened its job, or has been refused for another reason than a lack of leader."""
+        log = self.folder / f"driver-{name}.log"
+        for _ in range(30):
+            with open(log, "wb") as file:
+                driver = self.lab.spawn(HOST, "run", HERE / "trial.py", "--name", name, *options, "--", *words, stdout=file, stderr=file)
+            driver.log = log
+            wait_for(lambda: driver.poll() is not None or "opened\n" in log.read_text(), PATIENCE_S)
+            if "opened\n" in log.read_text() or driver.poll() not in (3, 4) or not re.search("leader|leads|unknown|reach", log.read_text()):
+                break
+        return driver
+
+    def finish(self, driver):
+        """The exit code, the result, and all that was said."""
+        wait_for(lambda: driver.poll() is not None, PATIENCE_S)
+        driver.kill()
+        code, said = driver.wait(), driver.log.read_text()
+        return code, next(iter(re.findall("^result (.*)", said, re.M)), None), said[-1500:]
+
+    def status(self, name):
+        return next((job for job in self.load.view["jobs"] if job["name"] == name), {})
+
+    def reach(self, name, iteration):
+        if not wait_for(lambda: self.status(name).get("iteration", 0) >= iteration, PATIENCE_S):
+            raise Inconclusive(f"it did not reach iteration {iteration}")
+
+    def export(self, name, iteration):
+        self.reach(name, iteration)
+        for _ in range(5):
+            done = self.lab.command(HOST, "export", name, folder := self.folder / f"export-{iteration}", "--json", timeout=120)
+            answer = next(iter(json_lines(done.stdout)), {})
+            if done.returncode == 0 and answer["iteration"] >= iteration and not answer.get("inside_iteration"):
+                return folder, answer["iteration"]
+        raise Inconclusive(f"it was not exported: {done.stderr}")
+
+    def note(self, kind, job, code, said, got, right, refusal=None):
+        self.lab.record("trial", kind=kind, job=job, code=code, said=said, got=got, right=right, refusal=refusal)
+        if code != 0:
+            self.load.request("cancel", job, job)
+
+    def branches(self, name):
+        """A run is exported twice. An edited script goes on from the first export, and then the original from the second."""
+        output = self.folder / "out.zarr"
+        driver = self.start(name, ["count", 1, 10**6, output])
+        try:
+            first, fork = self.export(name, 6)
+            second, last = self.export(name, fork + 10)
+        finally:
+            any(self.load.request("cancel", name, name) for _ in range(30))
+            self.finish(driver)
+        steps = last + 12
+        original, edited = totals(steps), totals(steps, fork)
+
+        code, result, said = self.finish(self.start(job := name + "-edited", ["count", 2, steps, output], "--resume-from", first))
+        self.note("resume by an edited script", job, code, said, [result, *shown(output)], [str(edited[-1]), *records(edited)])
+        if code != 0:
+            return
+
+        code, result, said = self.finish(self.start(job := name + "-shared", ["count", 1, steps, output], "--resume-from", second))
+        right = [None, *records(edited)] if code else [str(original[-1]), *records(original)]
+        self.note("resume into a changed output", job, code, said, [result, *shown(output)], right, "out.zarr")
+
+        shutil.copytree(second, damaged := self.folder / "damaged")
+        chunk = self.rng.choice(sorted(damaged.glob("*/x/c.*")))
+        if self.rng.random() < 0.5:
+            chunk.unlink()
+        else:
+            chunk.write_bytes(bytes([(data := chunk.read_bytes())[0] ^ 1]) + data[1:])
+        code, result, said = self.finish(self.start(job := name + "-damaged", ["count", 1, steps], "--resume-from", damaged))
+        self.note("resume from a damaged export", job, code, said, result, None if code else str(original[-1]), "damaged/")
+
+    def replay(self, name):
+        """A kernel that gives other values each time loses its worker. The field must be the sum of what was told."""
+        driver = self.start(name, ["gamble", stop := self.folder / "stop"])
+        wait_for(lambda: driver.poll() is not None or self.status(name).get("iteration", 0) > 20, PATIENCE_S)
+        for worker in (each["worker"] for each in self.status(name).get("workers", [])):
+            if pid := self.lab.worker_pid(worker):
+                self.lab.record("fault", kind="kill_worker", targets=[worker])
+                self.lab.signal(pid, signal.SIGKILL)
+        time.sleep(1)
+        stop.touch()
+        code, result, said = self.finish(driver)
+        self.note("replay that differs", name, code, said, result, None if code else "0", "`gamble`")
