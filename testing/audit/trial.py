@@ -1,4 +1,4 @@
-"""The scripts of trials.py: python trial.py count RATE STEPS [OUTPUT], or python trial.py gamble STOP_FILE"""
+"""The scripts of trials.py: python trial.py count RATE STEPS [OUTPUT], or python trial.py KERNEL STOP_FILE [STEPS]"""
 
 import os
 import sys
@@ -20,6 +20,16 @@ def gamble(x):
     return amount
 
 
+def draw(x, rng):
+    amount = rng.integers(0, 1009, x.shape)
+    x += amount
+    return amount
+
+
+def crash(x):
+    os._exit(7)
+
+
 def count(job, x, rate, steps, path=None):
     output = path and job.output(path, x)
     for n in job.steps(int(steps), stencil.State()):
@@ -30,12 +40,12 @@ def count(job, x, rate, steps, path=None):
     print("result", *np.unique(x.fetch()))
 
 
-def add_up_gambles(job, x, stop):
-    told = 0
-    for _ in job.steps(10**6):
+def add_up(job, x, kernel, stop, steps=10**6):
+    told, more = 0, [stencil.random(1)] * (kernel is draw)
+    for _ in job.steps(int(steps)):
         if os.path.exists(stop):
             break
-        told += int(job.launch(gamble, write(x), reduce="sum"))
+        told += int(job.launch(kernel, write(x), *more, reduce="sum"))
         time.sleep(0.04)
     print("result", int(x.fetch().sum()) - told)
 
@@ -44,4 +54,7 @@ if __name__ == "__main__":
     with stencil.Job(workers=1, checkpoint_every=3) as job:
         print("opened", flush=True)
         field = job.grid((8, 8), (2, 2), dims=("lat", "lon")).field("x", dtype=np.int64)
-        {"count": count, "gamble": add_up_gambles}[sys.argv[1]](job, field, *sys.argv[2:])
+        if sys.argv[1] == "count":
+            count(job, field, *sys.argv[2:])
+        else:
+            add_up(job, field, {"gamble": gamble, "draw": draw, "crash": crash}[sys.argv[1]], *sys.argv[2:])

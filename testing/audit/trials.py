@@ -1,10 +1,11 @@
-"""Short stories of a user who edits scripts, shares outputs, damages exports and breaks the contract.
+"""Short stories of a user who edits scripts, shares outputs, damages exports, breaks the contract or has no access.
 
 They run one after another beside the other jobs, and meet the same faults. Each result is recorded with
 the right one, and with the words of a refusal if one is allowed.
 """
 
 import itertools
+import os
 import random
 import re
 import shutil
@@ -44,7 +45,7 @@ class Trials:
         self.lab, self.load, self.rng = lab, load, random.Random(f"trials {seed}")
 
     def run(self):
-        for trial in itertools.cycle([self.branches, self.replay]):
+        for trial in itertools.cycle([self.checks, self.strangers, self.branches, self.replay, self.draws, self.crash, self.branches]):
             wait_for(lambda: not self.load.is_held, PATIENCE_S)
             if self.load.is_ending:
                 return
@@ -94,7 +95,7 @@ class Trials:
 
     def note(self, kind, job, code, said, got, right, refusal=None):
         self.lab.record("trial", kind=kind, job=job, code=code, said=said, got=got, right=right, refusal=refusal)
-        if code != 0:
+        if code != 0 and wait_for(lambda: self.status(job), 1):
             self.load.request("cancel", job, job)
 
     def branches(self, name):
@@ -128,9 +129,9 @@ class Trials:
         code, result, said = self.finish(self.start(job := name + "-damaged", ["count", 1, steps], "--resume-from", damaged))
         self.note("resume from a damaged export", job, code, said, result, None if code else str(original[-1]), "damaged/")
 
-    def replay(self, name):
-        """A kernel that gives other values each time loses its worker. The field must be the sum of what was told."""
-        driver = self.start(name, ["gamble", stop := self.folder / "stop"])
+    def lose_worker(self, name, kernel):
+        """The result is the field's sum less the sum of the values that the driver was told."""
+        driver = self.start(name, [kernel, stop := self.folder / "stop"])
         wait_for(lambda: driver.poll() is not None or self.status(name).get("iteration", 0) > 20, PATIENCE_S)
         for worker in (each["worker"] for each in self.status(name).get("workers", [])):
             if pid := self.lab.worker_pid(worker):
@@ -138,5 +139,38 @@ class Trials:
                 self.lab.signal(pid, signal.SIGKILL)
         time.sleep(1)
         stop.touch()
-        code, result, said = self.finish(driver)
+        return self.finish(driver)
+
+    def replay(self, name):
+        code, result, said = self.lose_worker(name, "gamble")
         self.note("replay that differs", name, code, said, result, None if code else "0", "`gamble`")
+
+    def draws(self, name):
+        code, result, said = self.lose_worker(name, "draw")
+        self.note("replay of random draws", name, code, said, result, "0")
+
+    def crash(self, name):
+        code, result, said = self.finish(self.start(name, ["crash", self.folder / "stop"]))
+        self.note("kernel that crashes", name, code, said, [result, code != 0], [None, True], "`crash`")
+
+    def checks(self, name):
+        for kernel, refusal in (("gamble", "`gamble`"), ("draw", None)):
+            done = self.lab.command(HOST, "run", HERE / "trial.py", "--check", "--", kernel, self.folder / "stop", 4, timeout=120, cwd=self.folder)
+            self.note(f"check of {kernel}", name, done.returncode, done.stdout + done.stderr, done.returncode != 0, bool(refusal), refusal)
+
+    def strangers(self, name):
+        """Access files are private. One that is not, or is another cluster's, submits nothing."""
+        ours, loose, other = self.lab.folder / "cluster", self.folder / "loose", self.folder / "other"
+        modes = {oct(path.stat().st_mode & 0o777) for path in ours.glob("*.access")}
+        self.note("modes of access files", name, 0, "", sorted(modes), ["0o600"])
+        shutil.copytree(ours, loose)
+        for path in loose.glob("*.access"):
+            os.chmod(path, 0o644)
+        listed = ",".join(f"{self.lab.ip(host)}:7070" for host in self.lab.controllers)
+        assert self.lab.command(HOST, "init", "--cluster", other, "--controllers", listed).returncode == 0
+        for folder in (loose, other):
+            done = self.lab.command(HOST, "submit", "--cluster", folder, "--name", name, "--workers", 1, "--", "sleep", 1)
+            time.sleep(1)
+            self.note(f"submission with {folder.name} access files", name, done.returncode, done.stderr,
+                      [done.returncode != 0, self.status(name)], [True, {}], ".")  # fmt: skip
+            shutil.rmtree(folder)
