@@ -18,7 +18,7 @@ fi
 root=$(mktemp -d)
 export STENCIL STENCIL_PYTHON STENCIL_CONFIG='' STENCIL_SCRATCH=$root/scratch SLURM_CONF=$root/slurm.conf
 export STENCIL_NODE_OPTIONS="--cores 2"
-unset STENCIL_CLUSTER STENCIL_JOB
+unset STENCIL_CLUSTER STENCIL_JOB STENCIL_RERUN
 # Its tasks only wait, so it takes about 20 s on four nodes of any host.
 readonly JOB=(bench ring --grid 4x4 --steps 500 --task-us 5000 --kernel wait --json)
 daemons=()
@@ -307,7 +307,7 @@ EOF
 
 test_a_killed_driver_is_run_again_only_while_its_job_is_live() {
     local case when code openings
-    for case in "running 0 2" "finishing 3 1" "analysing 137 1" "later 0 2"; do
+    for case in "running 0 2" "finishing 3 1" "analysing 137 1"; do
         read -r when code openings <<<"$case"
         write_mortal
         submit mortal 1 run mortal.py -- "$when"
@@ -316,10 +316,85 @@ test_a_killed_driver_is_run_again_only_while_its_job_is_live() {
     done
 }
 
+test_a_finished_job_is_run_again_for_a_later_ones_sake_only_if_the_user_asks() {
+    rm -f opened
+    cat >staged.py <<'EOF'
+import os, subprocess, time, stencil
+
+def add(u):
+    u += 1
+
+is_first = not os.path.exists("opened")
+with stencil.Job() as job:
+    os.system("echo >>opened")
+    job.graph(1)
+with stencil.Job(checkpoint_every=0.2, driver_grace=5) as job:
+    u = job.grid((8,), tiles=(4,)).field("u")
+    for step in job.steps(10):
+        job.launch(add, stencil.write(u))
+        job.wait()
+        time.sleep(0.3)
+        while is_first and step == 8:
+            if b"checkpoint_saved" in subprocess.check_output([os.environ["STENCIL"], "events", job.name, "--json"]):
+                os.kill(os.getpid(), 9)
+    print("the total is", float(u.sum()))
+EOF
+    submit staged 4 run staged.py
+    expect_code 137
+    local first=$id
+    STENCIL_RECOVER=$first submit staged 4 run staged.py
+    expect_code 1
+    grep -q "STENCIL_RERUN=0" "slurm-$id.out"
+    [[ $(wc -l <opened) == 1 ]]
+    STENCIL_RERUN=0 STENCIL_RECOVER=$first submit staged 4 run staged.py
+    expect_end 0
+    grep -q "the total is 80.0" "slurm-$id.out"
+}
+
+test_a_folder_that_another_account_planted_is_not_believed() {
+    mkdir -p "$root/precious/log" planted
+    echo kept >"$root/precious/log/log.redb"
+    echo "n1 127.0.0.1:1" >planted/placement
+    echo "$root/precious" >planted/folder-n1-controller
+    chown -R nobody planted
+    mv planted stencil-planted
+    STENCIL_RECOVER=planted ON=n1 submit misled 1 run model.py
+    expect_code 1
+    grep -q "holds no cluster of yours" "slurm-$id.out"
+    rm -r stencil-planted
+}
+
+test_a_project_folder_that_others_can_write_does_not_hold_the_keys() {
+    write_model
+    rm -f stuck
+    mkdir "$root/home"
+    chmod 777 .
+    HOME=$root/home ON=n1 submit shared 1 run model.py -- stuck
+    eventually test -e stuck
+    [[ -e $root/home/stencil-$id/cluster.access ]]
+    requeue
+    expect_end 0
+    grep -q "the total is 320.0" "slurm-$id.out"
+    chmod 755 .
+    rmdir "$root/home"
+}
+
 test_a_job_that_is_requeued_after_it_has_finished_is_not_run_again() {
     write_mortal
     ON=n1 submit mortal 1 run mortal.py -- hanging
     eventually test -e analysing
+    requeue
+    expect_end 1
+    [[ $(wc -l <opened) == 1 ]]
+}
+
+# A job that is preempted is warned first, and so has the time to clean up before it is requeued.
+test_a_job_that_has_finished_and_cleaned_up_is_not_run_again_by_a_requeue() {
+    write_mortal
+    ON=n1 submit mortal 1 run mortal.py -- hanging
+    eventually test -e analysing
+    scancel --batch --signal=USR1 "$id"
+    expect_code 1
     requeue
     expect_end 1
     [[ $(wc -l <opened) == 1 ]]
@@ -334,6 +409,10 @@ tests=(test_one_node test_a_failed_driver_fails_the_batch_job
     test_stores_are_kept_if_slurm_ends_the_job test_a_requeued_job_goes_on_from_its_stores
     test_a_job_that_is_requeued_on_other_nodes_keeps_its_stores test_a_recovery_that_finds_no_work_removes_nothing
     test_a_killed_driver_is_run_again_only_while_its_job_is_live
+    test_a_finished_job_is_run_again_for_a_later_ones_sake_only_if_the_user_asks
+    test_a_job_that_has_finished_and_cleaned_up_is_not_run_again_by_a_requeue
+    test_a_folder_that_another_account_planted_is_not_believed
+    test_a_project_folder_that_others_can_write_does_not_hold_the_keys
     test_a_job_that_is_requeued_after_it_has_finished_is_not_run_again test_a_lost_node_is_survived)
 ((${#chosen_tests[@]} == 0)) || tests=("${chosen_tests[@]}")
 for test in "${tests[@]}"; do
