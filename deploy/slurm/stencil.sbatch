@@ -15,6 +15,7 @@
 #   STENCIL_SCRATCH        a local disk, or else /dev/shm       [$TMPDIR, or /tmp]
 #   STENCIL_NODE_OPTIONS   such as "--workers 2 --memory 40G"   [one worker with every core]
 #   STENCIL_RECOVER        a Slurm job whose stores were kept   [none]
+#   STENCIL_RERUN          0 lets a recovery repeat finished jobs [1]
 #
 #SBATCH --job-name=stencil
 #SBATCH --ntasks-per-node=1
@@ -28,8 +29,10 @@ set -euo pipefail
 export STENCIL=${STENCIL:-stencil}
 export STENCIL_JOB=$SLURM_JOB_NAME
 export STENCIL_CLUSTER=$PWD/stencil-${STENCIL_RECOVER:-$SLURM_JOB_ID}
+finished_mark=$PWD/stencil-$SLURM_JOB_ID.finished
+at_home=${HOME:-$PWD}/${STENCIL_CLUSTER##*/}
 restart=${STENCIL_RESTART:-$PWD/$STENCIL_JOB.restart}
-readonly OUT_OF_TIME=75 JOIN_SECONDS=60 ENDED='finished|failed|cancelled'
+readonly OUT_OF_TIME=75 JOIN_SECONDS=60 ENDED='finished|failed|cancelled' FINISHED='"state":"finished"'
 # A checkpoint is not shown as saved while a part of its job's record is out of reach.
 readonly HAS_WORK='"checkpoint":[0-9]|no checkpoint counts as saved'
 
@@ -88,11 +91,19 @@ create_cluster() {
             [[ " ${addresses[*]} " == *" $address:$port "* ]]; do :; done
         addresses+=("$address:$port")
     done
-    "$STENCIL" init --controllers "$(IFS=,; echo "${addresses[*]}")" >/dev/null
+    local init=("$STENCIL" init --controllers "$(IFS=,; echo "${addresses[*]}")")
+    # A project's folder cannot hold the cluster's keys if other accounts can write to it.
+    if ! "${init[@]}" >/dev/null 2>&1; then
+        STENCIL_CLUSTER=$at_home
+        "${init[@]}" >/dev/null
+    fi
     may_remove=1
     echo "$SLURM_JOB_NODELIST" >"$STENCIL_CLUSTER/nodelist"
     for n in "${!leaders[@]}"; do echo "${leaders[n]} ${addresses[n]}"; done >"$STENCIL_CLUSTER/placement"
 }
+
+# The cluster's folder names folders that are deleted at the end, so no other account's is believed.
+is_own() { [[ $(stat --format=%u "$1" 2>/dev/null) == "$EUID" ]]; }
 
 refuse() {
     echo "stencil: $*" >&2
@@ -145,23 +156,30 @@ begin_job() {
 
 # Readies the job of a cluster that has been started again. Nothing may be removed unless it is found.
 recover_job() {
-    local state jobs
+    local state jobs name
     jobs=$("$STENCIL" jobs --json)
     state=$(job_state)
     # Slurm may requeue a batch job before its driver has opened anything.
     [[ -n $state || -z $jobs${STENCIL_RECOVER:-} ]] ||
         refuse "${STENCIL_CLUSTER##*/} has no job called $STENCIL_JOB; give the --job-name that it had."
-    may_remove=1
-    if [[ $state == finished || $state == cancelled ]]; then
-        # A script that has several jobs can reach a later one only through the first.
-        grep -qvE '"state":"(finished|cancelled)"' <<<"$jobs" ||
+    if [[ $state == cancelled || $jobs == *"$FINISHED"* ]]; then
+        if ! grep -qvE '"state":"(finished|cancelled)"' <<<"$jobs"; then
+            may_remove=1
             refuse "$STENCIL_JOB is $state already, so its driver is not run again."
+        fi
+        [[ ${STENCIL_RERUN:-} == 0 ]] || refuse "the script would repeat a job that has ended, over its results," \
+            "on its way to a later one. Move those results away, and add STENCIL_RERUN=0 to the recovery."
+        # A later job that had failed would otherwise begin anew.
+        for name in $(sed -n '/"state":"failed"/s/.*"name":"\([^"]*\)".*/\1/p' <<<"$jobs"); do
+            "$STENCIL" retry "$name" >&2 || true
+        done
     elif [[ -z $state || ($state == failed && ! $jobs =~ $HAS_WORK) ]]; then
         begin_job
     else
         [[ $state != failed ]] || "$STENCIL" retry "$STENCIL_JOB" >&2
         is_rerun=1
     fi
+    may_remove=1
 }
 
 export_periodically() {
@@ -184,6 +202,7 @@ export_work() {
     local jobs ours="\"name\":\"$STENCIL_JOB\""
     # An answer without a leader may be out of date.
     "$STENCIL" status --json | grep '"leader":true' >/dev/null && jobs=$("$STENCIL" jobs --json) || return 1
+    [[ $jobs != *"$FINISHED"* ]] || has_finished=1
     jobs=$(grep -vE '"state":"(finished|cancelled)"' <<<"$jobs")
     if [[ $jobs == *"$ours"* ]] && export_job; then
         is_exported=1
@@ -193,7 +212,7 @@ export_work() {
 }
 
 clean_up() {
-    local code=$? is_exported='' nodelist
+    local code=$? is_exported='' has_finished='' nodelist
     set +e
     trap '' USR1 TERM
     kill -KILL "$exporter" 2>/dev/null
@@ -208,18 +227,27 @@ clean_up() {
     kill -KILL "$driver" 2>/dev/null
     scancel --signal=TERM "$SLURM_JOB_ID"
     wait 2>/dev/null
-    [[ -e $STENCIL_CLUSTER/disposable ]] && rm -rf "$STENCIL_CLUSTER"
+    if [[ -e $STENCIL_CLUSTER/disposable ]]; then
+        rm -rf "$STENCIL_CLUSTER"
+        # A driver that still runs was cut short by Slurm, which may go on to requeue this batch job.
+        [[ -z $driver || -z $has_finished || -n $is_exported ]] ||
+            (set -o noclobber; : >"$finished_mark")
+    fi
     exit "$code"
 }
 
 driver='' exporter='' is_rerun='' may_hold_work='' may_remove=''
+if ! is_own "$STENCIL_CLUSTER" && is_own "$at_home"; then STENCIL_CLUSTER=$at_home; fi
 # The folder is there already in a recovery, and when Slurm has requeued this batch job under its old id.
-if [[ -e $STENCIL_CLUSTER/disposable ]]; then
+if is_own "$finished_mark"; then
+    rm "$finished_mark"
+    refuse "$STENCIL_JOB had finished before this batch job was requeued, so its driver is not run again."
+elif [[ -e $STENCIL_CLUSTER/disposable ]]; then
     refuse "an earlier run had nothing left to keep. Delete ${STENCIL_CLUSTER##*/}, and see its output for how it ended."
-elif [[ -s $STENCIL_CLUSTER/placement ]]; then
+elif is_own "$STENCIL_CLUSTER" && [[ -s $STENCIL_CLUSTER/placement ]]; then
     may_hold_work=1
 elif [[ -n ${STENCIL_RECOVER:-} || -e $STENCIL_CLUSTER ]]; then
-    refuse "$STENCIL_CLUSTER holds no cluster to go on from. Submit from the folder in which that job ran, or start afresh."
+    refuse "$STENCIL_CLUSTER holds no cluster of yours to go on from. Submit from the folder in which that job ran, or start afresh."
 fi
 trap clean_up EXIT
 trap 'exit 143' TERM
@@ -235,19 +263,16 @@ if [[ -n ${STENCIL_EXPORT_EVERY:-} ]]; then
     exporter=$!
 fi
 
-# A driver that is killed carries on when it is run again, unless its job has ended. It would then begin
-# a new job over the results. STENCIL_RERUN has the leader refuse that, since the job can end at any moment.
+# A driver that is killed carries on when it is run again, unless a job of its has ended. It would then begin
+# a new job over the results. STENCIL_RERUN has the leader refuse that, since a job can end at any moment.
 for _ in 1 2 3 4 5; do
     STENCIL_RERUN=$is_rerun "$@" &
     driver=$! code=0
     wait $driver || code=$?
     driver='' is_rerun=1
     ((code > 128)) || break
-    [[ $(job_state) =~ ^($ENDED)$ ]] || continue
-    if jobs=$("$STENCIL" jobs --json) && grep -qvE "\"state\":\"($ENDED)\"" <<<"$jobs"; then
-        is_rerun='' # The script's later job can be reached only through the first.
-    else
-        echo "stencil: the driver was killed after its job had ended, so it is not run again" >&2
+    if [[ $(job_state) =~ ^($ENDED)$ || $("$STENCIL" jobs --json) == *"$FINISHED"* ]]; then
+        echo "stencil: the driver was killed after a job of its had ended, so it is not run again" >&2
         break
     fi
 done
