@@ -170,6 +170,13 @@ mod tests {
         path
     }
 
+    /// A folder that other accounts can enter.
+    fn open_root() -> TempDir {
+        let root = tempfile::tempdir_in("/tmp").unwrap();
+        fs::set_permissions(&root, Permissions::from_mode(0o755)).unwrap();
+        root
+    }
+
     fn mode(path: &Path) -> u32 {
         fs::metadata(path).unwrap().mode() & 0o7777
     }
@@ -186,7 +193,7 @@ mod tests {
 
     #[test]
     fn a_folder_with_other_files_keeps_its_mode() {
-        let root = temporary().unwrap();
+        let root = open_root();
         for (name, bits, is_safe) in
             [("home", 0o755, true), ("open", 0o777, false), ("tmp", 0o1777, false)]
         {
@@ -200,7 +207,7 @@ mod tests {
 
     #[test]
     fn a_folder_that_others_could_replace_is_refused_and_not_made() {
-        let root = temporary().unwrap();
+        let root = open_root();
         let (open, sticky) = (folder(root.path(), "o", 0o777), folder(root.path(), "s", 0o1777));
         let link = root.path().join("link");
         std::os::unix::fs::symlink(folder(&open, "own", 0o700), &link).unwrap();
