@@ -6,7 +6,7 @@
 use std::fs::{self, Metadata, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::process::Command;
 
 use tempfile::TempDir;
@@ -16,10 +16,13 @@ use crate::{Error, Result};
 
 const OWNER_ONLY: u32 = 0o700;
 const OPEN_TO_OTHERS: u32 = 0o077;
+const OTHERS_ENTER: u32 = 0o011;
 const GROUP_WRITES: u32 = 0o020;
 const ALL_WRITE: u32 = 0o002;
 /// In a folder with this bit, such as `/tmp`, only the owner of an entry can replace it.
 const STICKY: u32 = 0o1000;
+/// Linux follows no more links than this in one path.
+const LINKS_MAX: usize = 40;
 
 /// Makes or accepts a folder that no other account can enter or replace, and returns its real path.
 pub fn private_folder(path: &Path) -> Result<PathBuf> {
@@ -40,7 +43,7 @@ pub(crate) fn create(path: &Path) -> Result<PathBuf> {
     fs::DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(path).map_err(failed)?;
     let real = path.canonicalize().map_err(failed)?;
     // Another account may have made it, or a link to it, in the meantime.
-    check_way_to(path).and_then(|()| check_way_to(&real))?;
+    check_way_to(path).and_then(|_| check_way_to(&real))?;
     let found = fs::metadata(&real).map_err(failed)?;
     if found.mode() & STICKY == 0 && is_empty(&real) && close(&real) && !is_empty(&real) {
         // Someone has just written there, so it must be judged as it was.
@@ -53,7 +56,9 @@ pub(crate) fn create(path: &Path) -> Result<PathBuf> {
 pub(crate) fn check(path: &Path) -> Result<()> {
     let failed = |error| Error::bad_input(format!("cannot use {}: {error}", path.display()));
     let real = path.canonicalize().map_err(failed)?;
-    check_way_to(path).and_then(|()| check_way_to(&real))?;
+    if check_way_to(path).and_then(|_| check_way_to(&real))?.is_sheltered {
+        return Ok(());
+    }
     check_writers(path, &real, &fs::metadata(&real).map_err(failed)?)
 }
 
@@ -78,27 +83,50 @@ fn is_empty(folder: &Path) -> bool {
     })
 }
 
-/// Checks the owner of each folder or link in `path` that exists, and who can write above it.
-fn check_way_to(path: &Path) -> Result<()> {
-    let whole = std::path::absolute(path).map_err(|error| unwritable(path, &error))?;
-    // Without a slash at its end, a link is not followed.
-    let whole: PathBuf = whole.components().collect();
-    for place in whole.ancestors() {
-        let found = match fs::symlink_metadata(place) {
+/// What lies on the way to a folder.
+struct Way {
+    /// Whether no other account can get past some folder above it, so that its own mode lets none in.
+    is_sheltered: bool,
+}
+
+/// Checks the owner of each folder or link on the way to `path` that exists, and who can write above it.
+fn check_way_to(path: &Path) -> Result<Way> {
+    let failed = |error| unwritable(path, &error);
+    let parts_of = |path: &Path| Vec::from_iter(path.iter().rev().map(PathBuf::from));
+    let mut ahead = parts_of(&std::path::absolute(path).map_err(failed)?);
+    let (mut place, mut shelter, mut links) = (PathBuf::new(), None::<PathBuf>, 0);
+    while let Some(part) = ahead.pop() {
+        match part.components().next() {
+            Some(Component::ParentDir) => drop(place.pop()),
+            Some(Component::CurDir) => continue,
+            _ => place.push(part),
+        }
+        shelter.take_if(|shelter| !place.starts_with(&shelter) || place == *shelter);
+        let found = match fs::symlink_metadata(&place) {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
-            found => found.map_err(|error| unwritable(path, &error))?,
+            found => found.map_err(failed)?,
         };
-        let is_above = place != whole;
+        let is_above = !ahead.is_empty();
         let may_own = is_trusted(found.uid()) || is_above && is_outside_container(found.uid());
         if !may_own {
             let why = format!("belongs to another account (number {})", found.uid());
-            return Err(refusal(path, place, &why, "have its owner changed"));
+            return Err(refusal(path, &place, &why, "have its owner changed"));
         }
-        if is_above && found.is_dir() && found.mode() & STICKY == 0 {
-            check_writers(path, place, &found)?;
+        if found.is_symlink() {
+            links += 1;
+            if links > LINKS_MAX {
+                return Err(failed(rustix::io::Errno::LOOP.into()));
+            }
+            ahead.extend(parts_of(&fs::read_link(&place).map_err(failed)?));
+            place.pop();
+        } else if is_above && shelter.is_none() {
+            if found.mode() & STICKY == 0 {
+                check_writers(path, &place, &found)?;
+            }
+            shelter = (found.mode() & OTHERS_ENTER == 0).then(|| place.clone());
         }
     }
-    Ok(())
+    Ok(Way { is_sheltered: shelter.is_some() })
 }
 
 fn check_writers(path: &Path, place: &Path, found: &Metadata) -> Result<()> {
@@ -113,9 +141,12 @@ fn check_writers(path: &Path, place: &Path, found: &Metadata) -> Result<()> {
 }
 
 fn refusal(path: &Path, place: &Path, why: &str, remedy: &str) -> Error {
+    let is_temporary =
+        std::env::var_os("TMPDIR").is_some_and(|it| path.parent() == Some(it.as_ref()));
+    let choice = if is_temporary { "set TMPDIR to a folder" } else { "choose a new folder" };
     Error::bad_input(format!(
-        "cannot use {}, since {} {why}, which could then take over your jobs; choose a new folder \
-         beneath one of your own or in /tmp, or {remedy}",
+        "cannot use {}, since {} {why}, which could then take over your jobs; {choice} beneath one \
+         of your own or in /tmp, or {remedy}",
         path.display(),
         place.display()
     ))
@@ -161,6 +192,8 @@ fn is_group_of(user: &str, group: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::symlink;
+
     use super::*;
 
     fn folder(parent: &Path, name: &str, mode: u32) -> PathBuf {
@@ -210,10 +243,36 @@ mod tests {
         let root = open_root();
         let (open, sticky) = (folder(root.path(), "o", 0o777), folder(root.path(), "s", 0o1777));
         let link = root.path().join("link");
-        std::os::unix::fs::symlink(folder(&open, "own", 0o700), &link).unwrap();
+        symlink(folder(&open, "own", 0o700), &link).unwrap();
         assert!(create(&open.join("data")).is_err() && !open.join("data").exists());
         assert!(create(&link).is_err() && check(&link).is_err());
         assert!(create(&sticky.join("data")).is_ok());
+    }
+
+    #[test]
+    fn a_link_that_others_could_replace_is_refused_in_the_middle_of_a_chain() {
+        let root = open_root();
+        let (first, second) = (root.path().join("first"), root.path().join("open/second"));
+        folder(root.path(), "open", 0o777);
+        symlink(folder(root.path(), "own", 0o700), &second).unwrap();
+        symlink("open/second", &first).unwrap();
+        assert!(check(&first).is_err() && create(&first.join("data")).is_err());
+        symlink("loop", root.path().join("loop")).unwrap();
+        assert!(create(&root.path().join("loop")).is_err());
+    }
+
+    #[test]
+    fn a_private_folder_above_keeps_other_writers_out() {
+        let root = open_root();
+        let (home, open) = (folder(root.path(), "home", 0o700), folder(root.path(), "open", 0o777));
+        let work = folder(&home, "work", 0o777);
+        assert!(create(&work.join("data")).is_ok() && check(&work).is_ok());
+        symlink(&open, home.join("link")).unwrap();
+        for way_out in ["link/data", "../open/data", "work/../../open/data"] {
+            assert!(create(&home.join(way_out)).is_err() && is_empty(&open), "{way_out}");
+        }
+        fs::set_permissions(&home, Permissions::from_mode(0o710)).unwrap();
+        assert!(check(&work.join("data")).is_err());
     }
 
     #[test]
