@@ -79,6 +79,26 @@ def test_forked_drivers_have_a_job_each(script, where, name):
     assert run("run", driver, *where, *name)[0] == "1.0 [2.0, 100.0]\n"
 
 
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_parent_and_its_first_child_do_not_both_take_the_given_name(script, method):
+    driver = script(f"""
+        def member(both_are_open):
+            with stencil.Job() as job:
+                os.write(1, job.name.encode() + b" ")
+                both_are_open.wait(100)
+
+        if __name__ == "__main__":
+            context = multiprocessing.get_context({method!r})
+            barrier = context.Barrier(2)
+            child = context.Process(target=member, args=(barrier,))
+            child.start()
+            member(barrier)
+            child.join()
+    """)
+    first, second = sorted(run("run", driver, "--reference", "--name", "sea")[0].split())
+    assert first == "sea" != second
+
+
 def test_a_forked_reference_run_does_not_wait_for_its_parents_threads(script, tmp_path):
     (tmp_path / "idle.c").write_text(
         "#include <stencil.h>\nint idle(stencil_task *t) { return STENCIL_OK; }"

@@ -1,10 +1,13 @@
 """Where a job runs, and under what name. `stencil run` and `stencil submit` say so in variables."""
 
+import errno
+import hashlib
 import itertools
 import json
 import os
 import re
 import secrets
+import socket
 import subprocess
 import sys
 from collections.abc import Callable
@@ -12,11 +15,13 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from stencil import _native
+from stencil._driver import LINEAGE
 from stencil.errors import BadInput, Error, Refused
 
 _NAMER = "STENCIL_JOB_NAMER"
 """Holds the id of the process that has used the command line's name, and that name."""
 _named = itertools.count(1)
+_reserved: dict[str, socket.socket] = {}
 recorder: Callable[[Any], Any] | None = None
 """Makes the recorder of each job, in a run of `stencil run --check`."""
 
@@ -53,7 +58,23 @@ def _claim_name(given: str) -> bool:
     pools = sys.modules.get("multiprocessing")
     if pools and getattr(pools.current_process(), "_identity", ()) not in ((), (1,)):
         return False
+    # Nor does a parent see what its first child has claimed, or that child what it claims later.
+    family = bytes(pools.current_process().authkey) if pools else LINEAGE
+    if not _reserve(hashlib.sha256(family + os.fsencode(given)).hexdigest()):
+        return False
     os.environ[_NAMER] = f"{os.getpid()}:{given}"
+    return True
+
+
+def _reserve(word: str) -> bool:
+    """Holds `word` on this host until this process ends, unless another process holds it."""
+    if word not in _reserved:
+        try:
+            with socket.socket(socket.AF_UNIX) as holder:
+                holder.bind(f"\0stencil-{word}")
+                _reserved[word] = holder.dup()
+        except OSError as error:
+            return error.errno != errno.EADDRINUSE
     return True
 
 
