@@ -7,6 +7,9 @@ import sysconfig
 import pytest
 from support import Cluster, run
 
+from stencil._capture import code_names
+from stencil._shipping.calls import Calls
+
 CONSTANTS = """
 import types
 GRAVITY, _omega, earth = 1.0, 1.0, types.SimpleNamespace(radius=1.0)
@@ -150,6 +153,64 @@ def test_the_use_of_what_cannot_travel_is_refused(lab, line):
 
 def test_what_cannot_travel_is_no_obstacle_if_no_task_uses_it(lab):
     lab(script(["ocean.log = ocean.MIXED['log'] = open('run.json', 'rb'); ocean.cfl = 2.0"]))
+
+
+TOOLS = """
+import ctypes, time
+ready, library, elapsed, STARTED, _scale, _options = False, None, 0.0, time.time(), 1.0, {"add": 0}
+
+def start():
+    global ready, library
+    ready, library = True, ctypes.CDLL(None)
+def rescale(factor):
+    global _scale
+    _scale = factor
+def set_option(name, value): _options[name] = value
+def work(x):
+    global elapsed
+    if not ready:
+        start()
+    elapsed += time.time() - STARTED
+    return library.abs(x) * _scale + _options["add"]
+"""
+
+USES_TOOLS = """
+import tools
+def spin_up(): tools.rescale(3.0)
+def step(t): return tools.work(int(t))
+"""
+
+
+@pytest.mark.parametrize(
+    "line", ["ocean.spin_up()", "import tools; tools.set_option('add', 5)"], ids=["number", "entry"]
+)
+def test_a_package_behind_another_gets_its_settings_and_keeps_its_own_business(lab, line):
+    text = script([line]).replace("    job.graph(2)", "    job.graph(2); ocean.step(1.0)")
+    lab(text, ocean=USES_TOOLS, tools=TOOLS)
+
+
+FINGERPRINT = """
+import ocean, tools
+from stencil._shipping.pickler import Reach
+from stencil._shipping.snapshots import image_of
+def fingerprint(): return image_of("", lambda: ocean.step(1), Reach(), None)[0].fingerprint
+first = fingerprint()
+vars(tools)["STAR" + str("TED")] += 1
+assert fingerprint() == first
+"""
+
+
+def test_the_time_at_which_such_a_package_was_imported_is_in_no_fingerprint(lab):
+    lab(FINGERPRINT, ocean=USES_TOOLS, tools=TOOLS)
+
+
+def test_a_second_walk_through_a_large_package_reads_no_code_again():
+    scope = {"__name__": "large"}
+    exec("\n".join(f"def f{n}(): return f{n + 1}" for n in range(9000)), scope)
+    Calls([scope["f0"]], ())
+    misses = code_names.names.cache_info().misses
+    Calls([scope["f0"]], ())
+    assert code_names.names.cache_info().misses == misses
 
 
 SEA = """

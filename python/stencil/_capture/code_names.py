@@ -17,6 +17,8 @@ _GLOBAL_READS = {"LOAD_GLOBAL", "LOAD_NAME", "DELETE_GLOBAL"}
 SETTERS = {"setattr", "patch", "__dict__", "vars"}
 _CONSTANTS = {"LOAD_CONST", "LOAD_SMALL_INT"}
 _CALLS = {"PRECALL", "CALL"}
+_WALKED_MAX = 1 << 17
+"""A walk through more functions than a cache holds would find none of them there."""
 
 
 class Names(NamedTuple):
@@ -101,7 +103,7 @@ def _is_subscript(step: dis.Instruction) -> bool:
     return step.opname == "BINARY_SUBSCR" or (step.opname, step.argrepr) == ("BINARY_OP", "[]")
 
 
-@lru_cache(maxsize=8192)
+@lru_cache(maxsize=_WALKED_MAX)
 def names(code: CodeType) -> Names:
     """Reads the names out of `code`."""
     steps = [step for each in nested(code) for step in instructions(each)]
@@ -135,7 +137,7 @@ def names(code: CodeType) -> Names:
     return Names(tuple(sorted(globals_read | stored)), *sets, stores, tuple(imports), reads_any)
 
 
-@lru_cache(maxsize=8192)
+@lru_cache(maxsize=_WALKED_MAX)
 def literal_keys(code: CodeType) -> dict[str, list[str]]:
     """For each outer variable that `code` reads only as in `rates["heat"]`, the keys it uses."""
     keys: dict[str, list[str]] = {}

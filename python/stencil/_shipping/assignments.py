@@ -80,6 +80,7 @@ def assignments(pickler: Pickler, words: set[str], driver: Iterable[CodeType]) -
     if is_installed or any(names.assigned for names in script):
         for module in _loaded((packages | kernel.packages) - _NEVER_SET):
             chooser.add(module)
+        chooser.keep_flags_true()
     return Assignments(
         tuple(chooser.meant), tuple(chooser.spare), kernel.compiled, chooser.driver.words
     )
@@ -130,12 +131,19 @@ class _Chooser:
         # any name.
         self._prepared, self._open = set(self._said), set[str]()
         self._rebound: dict[tuple[str, str], bool] = {}
+        self._written = set(self._said)
+        """The names that the script says, and those that its preparations assign."""
+        self._edited: set[tuple[str, str]] = set()
+        """The variables that are read by a function which the script names, and no task calls."""
+        self._counters: set[tuple[str, str]] = set()
+        """The variables that tasks may assign."""
         in_tasks = {it for it in kernel.functions if not it.__name__.endswith("init__")}
         for function in self.driver.functions:
             self._note(function, function in in_tasks)
         for function in in_tasks:
             for name in code_names.names(function.__code__).rebound:
                 self._rebound.pop((function.__globals__["__name__"], name), None)
+                self._counters.add((function.__globals__["__name__"], name))
 
     def _note(self, function: FunctionType, is_in_tasks: bool) -> None:
         names, scope = code_names.names(function.__code__), function.__globals__
@@ -143,6 +151,9 @@ class _Chooser:
         if is_in_tasks:
             return
         self._prepared |= names.words
+        self._written |= names.assigned | names.rebound
+        if function.__name__ in self._said:
+            self._edited.update((scope["__name__"], name) for name in names.globals_read)
         read = {name: scope.get(name) for name in names.globals_read}
         modules = {name: it.__name__ for name, it in read.items() if type(it) is ModuleType}
         targets = [(scope["__name__"], name) for name in names.rebound]
@@ -182,12 +193,47 @@ class _Chooser:
                 if variable[0] != "_":
                     self._guards.entry(scope, variable)
 
+    def keep_flags_true(self) -> None:
+        """Sees that no flag tells a host that it has made something which only the driver has.
+
+        A package may make a handle or a table on first use. The host then makes its own, unless
+        the driver has chosen what to make.
+        """
+        sent = {(module, *path) for module, path, _ in (*self.meant, *self.spare)}
+        flags: set[tuple[Step, ...]] = set()
+        for function in self._kernel.functions:
+            scope, name = function.__globals__, function.__name__
+            rebound = sorted(code_names.names(function.__code__).rebound & scope.keys())
+            places = {(scope["__name__"], it): scope[it] for it in rebound}
+            raised = {at for at, it in places.items() if at in sent and _is_raised(it)}
+            left = [at for at, it in places.items() if at not in sent and it is not None]
+            is_chosen = name in self._prepared and name not in self._pickler.reach.words
+            if is_chosen and raised and function.__code__.co_argcount:
+                for module, variable in left:
+                    self._send_or_bar(_Place(module, (variable,), True), scope[variable])
+            elif left and raised:
+                tested = self._read_before(function) - self._assigned
+                flags.update(at for at in raised if at[1] in tested)
+        for chosen in self.meant, self.spare:
+            chosen[:] = [it for it in chosen if (it[0], *it[1]) not in flags]
+
+    def _read_before(self, function: FunctionType) -> set[str]:
+        """The variables that `function` reads, and those that its callers do."""
+        known = ((it, code_names.names(it.__code__)) for it in self._kernel.functions)
+        name = function.__name__
+        callers = (names for it, names in known if it is function or name in names.words)
+        return set().union(*(names.globals_read | names.read for names in callers))
+
     def _may_have_changed(self, module: ModuleType, name: str) -> bool:
         """For a variable of a package that the kernel reaches only through another."""
         home, package = module.__name__, _package(module.__name__)
         if name[0] == "_":
             is_set = self._is_set(module, home.rpartition(".")[2], name)
-            return is_set or self._rebound.get((home, name), False)
+            # A flag or a whole number may stand for something that belongs to this process.
+            value = vars(module)[name]
+            is_measure = isinstance(value, float | np.ndarray) and (home, name) in self._rebound
+            is_edited = type(value) is dict and (home, name) in self._edited
+            return is_set or is_measure or is_edited or self._rebound.get((home, name), False)
         is_held = id(module) in self._held or id(sys.modules.get(package)) in self._held
         return is_held or package in self._open or package in self._said or name in self._prepared
 
@@ -228,6 +274,9 @@ class _Chooser:
         is_named = _package(at.module) in self._packages
         if is_named and self._near.issuperset(at.path):
             return True
+        is_written = at.path[0] in self._written or _package(at.module) in self._open
+        if (at.module, at.path[0]) in self._counters or not (is_named or is_written):
+            return False
         is_variable = all(type(step) is tuple for step in at.path[1:])
         is_number = type(data) in (float, np.ndarray) or (is_named and isinstance(data, int))
         return is_variable and is_number and not settings.is_private(at.path)
@@ -317,6 +366,10 @@ def _fortran_variables(block: Any, named: set[str], guards: Guards) -> Iterator[
             kept = None if value is None else value.copy("K")
             guards.equals(block, block, name, kept)
             yield name, kept
+
+
+def _is_raised(value: Any) -> bool:
+    return type(value) in (bool, int) and value == 1
 
 
 def _is_at_home(value: Any, name: Step) -> bool:

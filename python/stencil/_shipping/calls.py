@@ -2,7 +2,7 @@
 
 It goes from a function to the variables that it reads, and from a module, a class or an object to
 those of its members that any function so far has named. The packages in `KNOWN_PACKAGES` are left
-alone.
+alone, and so are some very large libraries.
 """
 
 import functools
@@ -21,6 +21,8 @@ from stencil._capture import code_names, introspect
 from stencil._capture.origin import is_users
 from stencil._capture.settings import KNOWN_PACKAGES
 
+_NOT_ENTERED = {*KNOWN_PACKAGES, "sympy", "networkx", "dask", "distributed", "IPython"}
+"""In these, any call leads to thousands of functions, none of which belongs to a model."""
 _ITEMS_MAX = 1000
 """A longer container holds data, and no functions."""
 _LEAVES = frozenset((type(None), bool, int, float, complex, str, bytes, np.ndarray))
@@ -129,7 +131,7 @@ class Calls:
         package = module.partition(".")[0]
         self.packages.add(package)
         is_outside = self._within is not None and package not in self._within
-        return None if is_outside or package in KNOWN_PACKAGES else module
+        return None if is_outside or package in _NOT_ENTERED else module
 
     def _offer(self, members: Any, home: str = "") -> None:
         """Follows those members that are named, now or later. Python itself names the special."""
