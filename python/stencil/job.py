@@ -325,7 +325,6 @@ class Job(JobCore):
         It cannot be undone, so call this before any launch that its effects could matter to.
         """
         self._native.wait()
-        function()
         self._launcher.add_setup(function)
 
     def repeat(self, max_rounds: int = 10_000) -> Loop:

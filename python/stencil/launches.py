@@ -229,7 +229,7 @@ class Launcher:
         return len(self._shipper.setups) + sum(map(len, self._setups.values()))
 
     def add_setup(self, function: Callable[[], object]) -> None:
-        """Has `function` called wherever a Python kernel that is launched from now on is loaded."""
+        """Calls `function`, as will each process that loads a Python kernel launched later."""
         self._shipper.add_setup(name_of(function), function)
         self._known.clear()
 

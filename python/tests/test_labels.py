@@ -187,3 +187,20 @@ def test_an_export_gives_the_grids_names_to_a_field_with_levels(cluster, tmp_pat
         cluster.run("export", "x-first", tmp_path / "saved")
     (folder,) = (tmp_path / "saved").glob("export-*")
     assert xr.open_zarr(folder, chunks=None).deep.dims == ("x", "y", "deep_0")
+
+
+@pytest.mark.parametrize(
+    ("cells", "points"),
+    [
+        (np.arange(4), np.arange(5)),
+        (np.arange(1, 5), np.arange(5)),
+        (np.zeros(4), np.zeros(5)),
+        (np.array([240.0, 0, 120, 240, 0]) / 4, np.array([300.0, 60, 180, 300, 60]) / 4),
+    ],
+    ids=["numbered", "numbered from one", "blank", "with repeated columns"],
+)
+def test_faces_with_unusual_coordinates_suit_their_cells(job, cells, points):
+    grid = job.grid((cells.size, 12), (2, 2), dims=DIMS, coords={"lat": cells}, ghosts=True)
+    staggered = ["lat"] * (points.size - cells.size)
+    field = grid.field("v", labelled(lat_v=points, lon=LON), staggered=staggered)
+    np.testing.assert_array_equal(field[:, 0], points)

@@ -316,6 +316,28 @@ def test_a_rerun_is_not_refused_for_what_a_cache_holds_or_has_held(cluster, tmp_
     assert drive(6, 2) == 15
 
 
+def test_a_rerun_is_not_refused_for_a_cached_handle_or_work_array(cluster, tmp_path):
+    def drive(steps):
+        @functools.cache
+        def read():
+            work = stencil.scratch(np.frombuffer(bytearray(os.urandom(8)), np.int64))
+            return np.load(tmp_path / "rate.npy"), work, work.ctypes.data
+
+        job = stencil.Job("handles", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        read()
+        for _ in job.steps(steps):
+            job.launch(lambda u: add(u, read()[0]), write(u))
+        total = u.fetch()[0] if steps == 6 else job.wait()
+        job._launcher.close()
+        abandon(job)
+        return total
+
+    np.save(tmp_path / "rate.npy", 2.0)
+    drive(3)
+    assert drive(6) == 12
+
+
 RETRIED = """
 import sys
 import numba

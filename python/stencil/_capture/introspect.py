@@ -4,6 +4,7 @@ import copyreg
 import enum
 import functools
 import gc
+import os
 import re
 import sys
 import types
@@ -137,3 +138,8 @@ def parts(things: Iterable[Any]) -> dict[int, Any]:
             found[id(part)] = part
             pending += [root(part)] if type(part) is np.ndarray else gc.get_referents(part)
     return found
+
+
+def descriptors() -> set[int]:
+    """Those of the files that this process has open."""
+    return {int(it) for it in os.listdir("/proc/self/fd") if os.path.lexists(f"/proc/self/fd/{it}")}

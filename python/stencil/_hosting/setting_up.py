@@ -4,7 +4,8 @@ The driver has made the same calls, so the snapshot has their effects on Python'
 and also whatever the driver has done to those since. Only their effects elsewhere are wanted here.
 
 But a call may also have tied a variable to this process's compiled code. So what it has put there
-stays if it is an address, such as a plan of FFTW, or an array that is as good as the driver's.
+stays if it is an address, such as a plan of FFTW, the descriptor of a file that it has opened, or
+an array that is as good as the driver's.
 """
 
 from collections import deque
@@ -23,15 +24,19 @@ from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import SHIPPED, is_users_class
 from stencil._capture.restoring import Withheld, fill_instance
 
+_DESCRIPTORS_MAX = 1 << 20
+"""Addresses are larger than this."""
+
 
 class Launched:
-    """What the `objects` of a snapshot hold. `addresses` point into the driver's memory."""
+    """What the `objects` of a snapshot hold. `addresses` mean something only to the driver."""
 
     def __init__(
         self, objects: Iterable[Any], scratch: Iterable[Any], addresses: Collection[int]
     ) -> None:
         self._objects = {id(it): it for it in objects}
         self._scratch, self._addresses = introspect.parts(scratch), addresses
+        self._descriptors = introspect.descriptors() if addresses else set()
         self.replaced: dict[int, Any] = {}
         """What the calls have made and the snapshot lets go. Compiled code may still use it."""
         self._steps: list[Callable[[], object]] = []
@@ -96,7 +101,7 @@ class Launched:
         """What a variable is to hold, which held `old` at the launch and has been given `new`."""
         if new is old or new is ABSENT:
             return old
-        if type(old) is Withheld or (type(old) is int and old in self._addresses):
+        if type(old) is Withheld or self._are_handles(old, new):
             return new
         if type(new) is not type(old) or id(new) in self._objects:
             return old
@@ -109,6 +114,15 @@ class Launched:
             self.replaced[id(new)] = new
             self._take_parts(old, new)
         return old
+
+    def _are_handles(self, old: Any, new: Any) -> bool:
+        """Whether `old` is the driver's address or descriptor, and `new` this process's."""
+        if type(old) is not int or old not in self._addresses:
+            return False
+        # Any small number may equal a descriptor by chance.
+        return old > _DESCRIPTORS_MAX or (
+            type(new) is int and new in introspect.descriptors() - self._descriptors
+        )
 
     def _can_stand_for(self, old: Any, new: Any) -> bool:
         """Whether a new array equals the old one. A work array is made to."""

@@ -360,7 +360,9 @@ def _nearest(known: Array, given: Array) -> list[int] | None:
     if known.size == given.size:
         orders.append(_by_rank(known, given))
     best = min(orders, key=lambda order: _distance(known, given[order]))
-    if not _distance(known, given[best]) < 1 - _TOLERANCE:
+    # Cells and their faces may both be numbered from one start.
+    limit = 1 - _TOLERANCE if known.size == given.size else 1 + _TOLERANCE
+    if not _distance(known, given[best]) < limit:
         return None
     return [] if best is in_order else best.tolist()
 
@@ -368,15 +370,16 @@ def _nearest(known: Array, given: Array) -> list[int] | None:
 def _distance(known: Array, given: Array) -> float:
     """The greatest distance between counterparts, in spacings of the cells there."""
     cells, points = sorted((known, given), key=len)
-    order = np.argsort(cells)
-    gaps = np.pad(np.diff(cells[order]), 1)
-    spacing = np.maximum(gaps[:-1], gaps[1:])[np.argsort(order)]
+    # A periodic axis may repeat its first and last columns.
+    distinct, ranks = np.unique(cells, return_inverse=True)
+    gaps = np.pad(np.diff(distinct), 1)
+    spacing = np.maximum(gaps[:-1], gaps[1:])[ranks]
     apart = np.array([points[: cells.size], points[-cells.size :]]) - cells
     if max(abs(known).max(), abs(given).max()) <= 720 and np.median(spacing) <= 90:
         # These may be longitudes, which are the same if they differ by a whole turn.
         apart = (apart + 180) % 360 - 180
     with np.errstate(all="ignore"):
-        return float(np.max(abs(apart) / spacing))
+        return float(np.max(np.where(apart == 0, 0, abs(apart) / spacing)))
 
 
 def _by_rank(known: Array, given: Array) -> Array:

@@ -16,12 +16,14 @@ from typing import Any
 import numpy as np
 
 from stencil import _native
-from stencil._capture import caches, code_names, datasets
+from stencil._capture import caches, code_names, datasets, scratch
 from stencil._capture.origin import is_users_file
 from stencil._shipping import contents
 
 _CALLS_MAX = 64
 _DEPTH_MAX = 4
+_ADDRESS_MIN = 1 << 46
+"""A whole number this large is taken for a handle of compiled code, or for a time."""
 _READS = re.compile(r"_?(open|load|read).*|.*file|.*txt|memmap|Dataset|File")
 """Other functions compute their results from what the fingerprint has, or keep work arrays."""
 
@@ -73,6 +75,8 @@ def _digest(result: Any) -> bytes:
 def _numbers(item: Any, depth: int) -> Iterator[bytes]:
     """The numbers in a result. Its strings may be paths, which differ from folder to folder."""
     parts: Any = ()
+    if scratch.is_declared(item) or (type(item) is int and item >= _ADDRESS_MIN):
+        return
     if isinstance(item, Number):
         yield repr(item).encode()
     elif isinstance(item, np.ndarray) and not isinstance(item, np.memmap):

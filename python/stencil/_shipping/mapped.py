@@ -28,14 +28,15 @@ def file_of(array: Any, guards: Guards) -> str | None:
     return path
 
 
-def addresses(objects: list[Any]) -> frozenset[int]:
-    """The integers in `objects` and their data that are addresses of this process's memory."""
+def addresses(objects: list[Any], descriptors: set[int]) -> frozenset[int]:
+    """The integers in `objects` and their data that point into memory, or are `descriptors`."""
     held = (*objects, *gc.get_referents(*introspect.parts(objects).values()))
     with open("/proc/self/maps") as maps:
         lines = [line.split() for line in maps]
     spans = [range(*(int(it, 16) for it in line[0].split("-"))) for line in lines]
-    numbers = {it for it in held if type(it) is int and it >= spans[0].start}
-    return frozenset(it for it in numbers if any(it in span for span in spans))
+    numbers = {it for it in held if type(it) is int}
+    inside = (it for it in numbers if it >= spans[0].start and any(it in span for span in spans))
+    return frozenset((*inside, *(numbers & descriptors)))
 
 
 def _version(path: str) -> tuple[int, ...]:

@@ -60,7 +60,7 @@ class Setup(NamedTuple):
     digest: bytes
     """Of all that it reached at that time."""
     addresses: frozenset[int]
-    """The numbers that it left in Python's objects, and that point into this process's memory."""
+    """The numbers that it left in Python's objects, and that are its own addresses or files."""
 
 
 class Image(NamedTuple):
@@ -138,10 +138,13 @@ class Shipper:
         return self._send(name, image, frozenset(used))
 
     def add_setup(self, name: str, function: Callable[[], object]) -> None:
-        """Makes every later snapshot carry `function`, which has just been called."""
+        """Calls `function`, and makes every later snapshot carry it."""
+        before = introspect.descriptors()
+        function()
+        opened = introspect.descriptors() - before
         ship = functools.partial(self._ship_array, name, set())
         pickler = _pickle(name, function, Reach(), ship).pickler
-        addresses = mapped.addresses(pickler.trace)
+        addresses = mapped.addresses(pickler.trace, opened)
         self.setups.append(Setup(function, pickler.digest(function)[0], addresses))
 
     def refresh(self, stale: Snapshot) -> Snapshot | None:

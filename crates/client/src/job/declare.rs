@@ -160,8 +160,8 @@ impl Job {
         {
             return Err(Misuse::UnknownKernel { name: spec.name, known }.into());
         }
-        if let Some(change) = self.import.as_mut().and_then(|import| import.change_in(&spec)) {
-            self.report_change(change);
+        if let Some(notice) = self.import.as_mut().and_then(|import| import.change_in(&spec)) {
+            self.monitor.notify(notice);
         }
         self.declare_kernel(spec)
     }

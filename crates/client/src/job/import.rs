@@ -18,6 +18,8 @@ use stencil_protocol::record::decode_scalars;
 
 use crate::{DriverState, Job, Misuse, Param, Result};
 
+const DIFFERS: &str = "the script differs from the exported one";
+
 /// What a driver keeps of its job's export.
 pub(super) struct Import {
     origin: Arc<Origin>,
@@ -36,16 +38,26 @@ impl Import {
         self.is_loaded = true;
     }
 
-    /// How this kernel differs from the exported job's, unless that has been said.
+    /// The notice of how this kernel differs from the exported job's, unless that has been given.
     pub fn change_in(&mut self, kernel: &KernelSpec) -> Option<String> {
-        let change = match self.origin.contents.description.kernels.get(&kernel.name) {
+        let description = &self.origin.contents.description;
+        // Versions that gave exports no ids also pickled the same kernel in another way.
+        let is_unknown =
+            description.id.is_none() && matches!(kernel.source, KernelSource::Python(_));
+        let change = match description.kernels.get(&kernel.name) {
             _ if kernel.source == KernelSource::Builtin => return None,
             Some(hashes) if hashes.contains(&code_hash(kernel)) => return None,
+            Some(_) if is_unknown => {
+                let notice = "the export is from an earlier version of Stencil, so it is not known \
+                              whether the script's Python kernels have changed";
+                return self.reported.insert(String::new()).then(|| notice.into());
+            }
             Some(_) => "has other code, or captures other data",
             None => "is new, or had not been launched yet",
         };
         let name = &kernel.name;
-        self.reported.insert(name.clone()).then(|| format!("the kernel `{name}` {change}"))
+        let notice = || format!("{DIFFERS}: the kernel `{name}` {change}");
+        self.reported.insert(name.clone()).then(notice)
     }
 
     /// The exported tile counts, if automatic tiles must keep them: because the record holds fetched
@@ -257,8 +269,8 @@ impl Job {
         }
     }
 
-    pub(super) fn report_change(&self, change: String) {
-        self.monitor.notify(format!("the script differs from the exported one: {change}"));
+    fn report_change(&self, change: String) {
+        self.monitor.notify(format!("{DIFFERS}: {change}"));
     }
 
     fn pending_import(&self) -> Option<&Import> {
