@@ -268,7 +268,7 @@ class TiledField(Field):
             self._dims = source.check_here(at) or self._dims
         self._sources[where] = source
         record = -1 if at is None else at
-        files.note_reader(job._native, {os.path.basename(where[0])})
+        files.note_reader(job._native, {os.path.basename(where[0])}, {os.path.dirname(where[0])})
         checksum, _ = job.launch(
             source, Use(self, True, None), WHOLE_TASK, record, reduce=("sum", "sum")
         )

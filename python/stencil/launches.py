@@ -219,8 +219,8 @@ class Launcher:
             params += known.snapshot.words
             if known.snapshot.image.files:
                 files.note(self._job, known.snapshot.image.files)
-            if known.snapshot.image.reads_files:
-                files.note_reader(self._job, known.snapshot.image.files)
+            if (image := known.snapshot.image).reads_files:
+                files.note_reader(self._job, image.files, image.folders)
         return self._job.launch(launch, params)
 
     @property

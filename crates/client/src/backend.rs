@@ -33,7 +33,10 @@ pub trait Backend: Send {
     /// Waits until every statement is committed, and after `Finish` until the job has ended.
     fn wait(&mut self) -> Result<()>;
 
-    /// Waits until no statement so far will be run again. Only a cluster ever does that.
+    /// Notes that the statements so far may read files.
+    fn note_readers(&mut self) {}
+
+    /// Waits until no such statement will be run again. Only a cluster ever does that.
     fn wait_until_saved(&mut self) -> Result<()> {
         Ok(())
     }

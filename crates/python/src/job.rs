@@ -477,6 +477,11 @@ impl Job {
         self.call(client::Job::wait)
     }
 
+    fn note_reader(&self) -> PyResult<()> {
+        self.driver()?.job.note_reader();
+        Ok(())
+    }
+
     fn wait_until_saved(&self) -> PyResult<bool> {
         self.call(client::Job::wait_until_saved)
     }

@@ -28,6 +28,7 @@ from collections import OrderedDict
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from pathlib import PurePath
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -61,6 +62,7 @@ _OF_THE_DRIVER = {f"stencil.{name}" for name in ("job", "topologies", "fields", 
 """The modules of objects that stand for parts of a job."""
 _RANDOM_ID = re.compile("[0-9a-f]{32}")
 _CLASS_CACHES = ("__slotnames__", "__static_attributes__", "__firstlineno__")
+_PATHS_MAX = 1000
 _ATOMS = {type(None), bool, int, float, complex}
 _VIEWS = {types.MappingProxyType, memoryview, weakref.WeakSet} | {
     type(getattr(kind(), view)())
@@ -147,6 +149,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         names = map(os.path.basename, strings if self.codes else ())
         known = (re.sub(r"^(.*[{%*].*|[_-].*)(?=\.\w+$)", "", name) for name in names)
         return frozenset(name for name in known if not name.endswith((".py", ".pyc")))
+
+    def folders(self) -> frozenset[str]:
+        """Whatever strings and paths it has met that might name the folders of those files."""
+        paths = [str(each) for each in self.trace if isinstance(each, PurePath)]
+        paths += (each for each in self._strings if type(each) is str)
+        return frozenset(paths[:_PATHS_MAX]).union(map(os.path.dirname, paths[:_PATHS_MAX]))
 
     def digest(self, obj: Any) -> tuple[bytes, bool]:
         """A digest of all that `obj` reaches, and whether any class of the user's is among that."""

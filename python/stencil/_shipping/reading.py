@@ -22,19 +22,23 @@ _READ_ON_REQUEST = {
 }
 """Packages that read none of the user's files, but for the functions that `_REQUESTS` names."""
 _REQUESTS = re.compile(
-    r"open|open_memmap|memmap|mapped|load|load(txt|mat|arff|_npz|_library)|from_?file|fromregex"
+    r"open|open_(memmap|checkpoint)|memmap|mapped|load|load(txt|mat|arff|_npz|_library)|from_?file|fromregex"
     r"|genfromtxt|DataSource|NpzFile|ctypeslib|io|eval|exec|__import__|modules"
     r"|mmread|readsav|hb_read|netcdf_file|FortranFile|wavfile"
-    r"|[pf]d?open|system|(posix_)?spawn[lvpe]*|fork|l?stat|access|readlink|listdir|scandir|f?walk"
+)
+_REQUESTS_OF_OS = re.compile(
+    r"[pf]d?open|system|(posix_)?spawn[lvpe]*|fork|l?stat|access|readlink|listdir|scandir|f?walk"
     r"|l?exists|is(file|dir|link)|get(size|[acm]time)"
 )
+"""A model may well have a `system` or a `walk` of its own, so these count only beside `os`."""
 
 
 def may_read_files(pickler: Pickler, arithmetic: set[str]) -> bool:
     """Whether what has been pickled can. The `arithmetic` packages also read only on request."""
     words = pickler.numerics.union(*(code_names.names(code).words for code in pickler.codes))
     unknown = pickler.packages - arithmetic - _READ_ON_REQUEST
-    return bool(unknown) or any(map(_REQUESTS.fullmatch, words))
+    asks_os = "os" in pickler.packages | words and any(map(_REQUESTS_OF_OS.fullmatch, words))
+    return bool(unknown) or asks_os or any(map(_REQUESTS.fullmatch, words))
 
 
 def holds_a_file(pickler: Pickler) -> bool:

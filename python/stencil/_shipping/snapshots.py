@@ -73,6 +73,8 @@ class Image(NamedTuple):
     files: frozenset[str]
     """The names, without their folders, of the files that it may open."""
     reads_files: bool
+    folders: frozenset[str]
+    """Where it may look for them, if it can read them."""
     is_current: Callable[[], bool]
     floats: Floats | None
 
@@ -269,7 +271,9 @@ def image_of(
     # Hosts must not take an earlier image's view of a file for this one's, however alike they are.
     nonce = os.urandom(16) if reads_files and reading.holds_a_file(pickler) else b""
     whole = pickle.dumps(data, 5) + nonce
-    return Image(whole, marks, code, files, reads_files, pickler.guards.hold, floats), pickler
+    folders = pickler.folders() if reads_files and files else frozenset()
+    image = Image(whole, marks, code, files, reads_files, folders, pickler.guards.hold, floats)
+    return image, pickler
 
 
 def _add_facts(pickler: Pickler, words: set[str], setups: Sequence[Setup], recompiled: Any) -> None:

@@ -134,6 +134,10 @@ impl Backend for Remote {
         })
     }
 
+    fn note_readers(&mut self) {
+        self.link.session.lock().note_readers();
+    }
+
     fn wait_until_saved(&mut self) -> Result<()> {
         self.wait_for(|session| session.await_save().then_some(()))
     }

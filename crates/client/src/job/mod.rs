@@ -68,6 +68,8 @@ pub struct Job {
     discarding: BTreeSet<CodeHash>,
     /// Whether the last block that was issued ended an iteration.
     is_between_iterations: bool,
+    /// Whether the next block may have a launch that can read files.
+    may_read_files: bool,
     /// The names of the kernels that earlier drivers declared, until this driver declares them.
     inherited_kernels: BTreeSet<String>,
     /// If the job was resumed from an export.
@@ -98,6 +100,7 @@ impl Job {
             has_resumable_loop: false,
             discarding: BTreeSet::new(),
             is_between_iterations: false,
+            may_read_files: false,
             inherited_kernels: kernels.map(|kernel| kernel.name.clone()).collect(),
             import: past.origin.clone().map(Import::new),
             backend: Some(backend),
@@ -187,22 +190,34 @@ impl Job {
         self.backend()?.wait()
     }
 
-    /// Waits until a checkpoint holds all that has been issued, so that the driver may change the
-    /// files which those kernels have read. It cuts no block, and says whether it has covered every
+    /// Call this before each launch that can read files.
+    pub fn note_reader(&mut self) {
+        self.may_read_files = true;
+    }
+
+    /// Waits until a checkpoint holds every such launch that has been issued, so that the driver may
+    /// change the files which they have read. It cuts no block, and says whether it has covered every
     /// launch. Call [`Job::wait`] first to be sure of that.
     pub fn wait_until_saved(&mut self) -> Result<bool> {
+        if self.may_read_files {
+            self.backend()?.note_readers();
+        }
         // What an earlier driver issued is saved already, or waits for this one to catch up.
         if !self.is_catching_up() || self.backend()?.past().input_files == InputFiles::Unchanged {
             self.backend()?.wait_until_saved()?;
         }
-        Ok(self.block.is_empty())
+        self.may_read_files &= !self.block.is_empty();
+        Ok(!self.may_read_files)
     }
 
     /// A driver that uses [`Job::wait_until_saved`] calls this as soon as it has opened its job. It
     /// may then write earlier contents to its input files as it catches up.
     pub fn secure_earlier_work(&mut self) -> Result<()> {
         match self.backend()?.past().input_files {
-            InputFiles::Changing => self.backend()?.wait_until_saved(),
+            InputFiles::Changing => {
+                self.backend()?.note_readers();
+                self.backend()?.wait_until_saved()
+            }
             InputFiles::Unchanged | InputFiles::AwaitDriver => Ok(()),
         }
     }
@@ -280,6 +295,11 @@ impl Job {
         block.fingerprint = self.fingerprinter.finish(&block);
         self.is_between_iterations = ends_iteration;
         self.backend()?.issue(Statement::Block(block))?;
+        if self.may_read_files {
+            self.backend()?.note_readers();
+            // Any other block may have been cut between the note and its launch.
+            self.may_read_files = !ends_iteration;
+        }
         if !self.discarding.is_empty() {
             let hashes = std::mem::take(&mut self.discarding);
             self.discard(hashes.into_iter().collect())?;

@@ -72,6 +72,8 @@ pub struct Session {
     /// How many statements are known to be saved, and how many the driver has last asked for.
     saved: StatementId,
     awaited_save: StatementId,
+    /// No later statement reads files.
+    readers: StatementId,
     /// The first value that the leader has yet to send.
     next_value: ValueId,
     iterations: Iteration,
@@ -280,10 +282,15 @@ impl Session {
         value
     }
 
-    /// Whether no statement so far will be run again, for a driver that blocks until that is so.
+    /// Notes that the statements so far may read files.
+    pub fn note_readers(&mut self) {
+        self.readers = self.stream.issued();
+    }
+
+    /// Whether no such statement will be run again, for a driver that blocks until that is so.
     /// The leader is asked for a checkpoint.
     pub fn await_save(&mut self) -> bool {
-        self.awaited_save = self.stream.issued();
+        self.awaited_save = self.readers;
         self.saved >= self.awaited_save || self.has_job_finished || self.is_finished()
     }
 

@@ -196,9 +196,6 @@ pub struct Acknowledgement {
     pub policy: String,
     /// Commits the orders up to the checkpoint, if the cap on lost work has held them back.
     pub advance: Option<Advance>,
-    /// Whether its packs are on three machines, but were not read again. It serves for rollbacks, so
-    /// that input files can change, but users go on hearing of the checkpoint before it.
-    pub is_interim: bool,
 }
 
 /// What a commit logs, besides its position.

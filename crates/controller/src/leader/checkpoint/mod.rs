@@ -16,7 +16,7 @@ pub(super) mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::{COPIES, Demand, Inventory, Load, Safety, Schedule, binding_cap_ms, span};
+use stencil_checkpoint::{COPIES, Demand, Inventory, Load, Safety, Schedule, span};
 use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, PackId, Position};
 
 use self::proof::Proof;
@@ -29,11 +29,6 @@ use crate::state::{Acknowledgement, Advance, AttemptOp, Job, JobOp};
 const HISTORY_BYTES_PROVISIONAL: u64 = 512 << 20;
 /// The driver is held back while this much of its history awaits a checkpoint.
 const HISTORY_BYTES_MAX: u64 = 1 << 30;
-/// Proving a checkpoint takes a reading of all that it inherits. If that is slower than the first of
-/// these, a driver that waits for one after another is spared it for the second times as long.
-const SLOW_PROOF_MS: u64 = 2000;
-const INTERIM_FACTOR: u64 = 10;
-const INTERIM_MS_MAX: u64 = 60_000;
 const OBSERVE_EVERY_MS: u64 = 100;
 
 /// The leader's side of one job's checkpoints.
@@ -47,15 +42,8 @@ pub(super) struct Checkpointer {
     proposal: Proposal,
     proof: Proof,
     has_too_few_machines: bool,
-    /// When it last had enough, as far as this leader knows.
-    enough_machines_ms: u64,
     /// Whether the latest checkpoint began because input files may change.
     is_for_files: bool,
-    /// When the latest checkpoint began, and whether it is an interim one.
-    began_ms: u64,
-    is_interim: bool,
-    /// Until then, checkpoints for input files are interim ones.
-    interim_until_ms: u64,
     /// The machines that have each kept a checkpoint from being saved, since one last was.
     cut_off: BTreeSet<MachineName>,
     failed_write: Option<FailedWrite>,
@@ -155,12 +143,19 @@ impl Checkpointer {
         notices.set(Topic::History, self.is_history_full(job).then_some(overfull));
     }
 
-    /// The reason for the user, if the driver `awaits_save` and checkpoints keep failing.
-    pub fn why_wait_is_late(&self, awaits_save: bool) -> Option<&'static str> {
-        (awaits_save && self.is_failing()).then_some(
-            "the driver waits until a checkpoint is saved, since it may then change files that \
-             kernels have read; mend what keeps checkpoints from being saved, and it goes on",
-        )
+    /// The reason for the user, if the driver `awaits_save` and no checkpoint can be expected.
+    pub fn why_wait_is_late(&self, job: &Job, awaits_save: bool) -> Option<&'static str> {
+        let lacks_machines = self.has_too_few_machines && job.checkpoints.replicated().is_some();
+        (awaits_save && (lacks_machines || self.is_failing())).then_some(match lacks_machines {
+            true => {
+                "the driver waits until a checkpoint is saved, since it may then change files that \
+                 kernels have read; bring back or add a third machine, and it goes on"
+            }
+            false => {
+                "the driver waits until a checkpoint is saved, since it may then change files that \
+                 kernels have read; mend what keeps checkpoints from being saved, and it goes on"
+            }
+        })
     }
 
     /// The reason for the user, while the job is held back.
@@ -196,9 +191,6 @@ impl Checkpointer {
     /// Logs that there are too few machines, as soon as that is known.
     pub fn check_machines(&mut self, job: &Job, machines: usize, now: Clock, out: &mut Output) {
         let are_few = machines < COPIES && now.has_heard_all();
-        if !(are_few && self.has_too_few_machines) {
-            self.enough_machines_ms = now.ms;
-        }
         if !std::mem::replace(&mut self.has_too_few_machines, are_few) && are_few {
             out.propose_for_job(job, JobOp::NotSaved(None, TOO_FEW_MACHINES.into()));
         }
@@ -263,7 +255,6 @@ impl Checkpointer {
         let safety = match pending.is_provisional {
             _ if !may_save => None,
             true => inventory.provisional_safety(&job.checkpoints.manifest),
-            false if self.is_interim => inventory.safety(&job.checkpoints.manifest),
             false => self.proof.poll(job, inventory, registry, now.ms, out),
         };
         if safety.is_none() && schedule.is_overdue(now.ms) {
@@ -295,18 +286,7 @@ impl Checkpointer {
         if self.is_for_files {
             policy += "; the driver waited for this one, since kernels may have read files";
         }
-        let (is_interim, took_ms) = (self.is_interim, now_ms - self.began_ms);
-        if self.is_for_files && !is_interim && took_ms > SLOW_PROOF_MS {
-            self.interim_until_ms = now_ms + (INTERIM_FACTOR * took_ms).min(INTERIM_MS_MAX);
-        }
-        let saved = Box::new(Acknowledgement {
-            checkpoint,
-            machines_min,
-            bytes,
-            policy,
-            advance,
-            is_interim,
-        });
+        let saved = Box::new(Acknowledgement { checkpoint, machines_min, bytes, policy, advance });
         self.proposal = out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
     }
 
@@ -387,19 +367,10 @@ impl Checkpointer {
         if !(job.run.placed && has_news && schedule.should_begin(now.ms, demand)) {
             return;
         }
-        let wants_provisional = match job.checkpoints.replicated() {
-            None => {
-                demand.history_bytes > HISTORY_BYTES_PROVISIONAL
-                    || demand.is_saved_lost
-                    || (demand.is_for_files && now.has_heard_all())
-            }
-            // A machine that is away only for a moment is worth waiting for.
-            Some(_) => {
-                demand.is_for_files
-                    && self.has_too_few_machines
-                    && now.ms >= self.enough_machines_ms + 2 * now.timeouts.failure_ms()
-            }
-        };
+        let wants_provisional = job.checkpoints.replicated().is_none()
+            && (demand.history_bytes > HISTORY_BYTES_PROVISIONAL
+                || demand.is_saved_lost
+                || (demand.is_for_files && now.has_heard_all()));
         inventory.forgive(schedule.misses(), now.ms);
         let provisional = || inventory.ring().filter(|_| wants_provisional);
         if let Some(mut copysets) = inventory.copysets(now.ms).or_else(provisional) {
@@ -409,12 +380,7 @@ impl Checkpointer {
             if schedule.needs_stripes(deadline_ms) {
                 copysets.stripe();
             }
-            (self.is_for_files, self.began_ms) = (demand.is_for_files, now.ms);
-            self.is_interim = demand.is_for_files
-                && now.ms < self.interim_until_ms
-                && job.checkpoints.replicated().is_some()
-                && job.exports.request.is_none()
-                && binding_cap_ms(&job.spec).is_none();
+            self.is_for_files = demand.is_for_files;
             // If part of the saved checkpoint is lost, this one inherits nothing.
             let (copysets, is_whole) = (Box::new(copysets), demand.is_saved_lost);
             let above = inventory.highest_id(job.id);

@@ -107,8 +107,10 @@ impl Leader {
         led.notices.set(Topic::Record, missing.or(led.record.why_late()));
         led.driver.serve_fetch(job, &mut led.ranks, out);
         led.checkpoints.update_notices(job, &mut led.notices);
-        led.notices
-            .set(Topic::InputFiles, led.checkpoints.why_wait_is_late(led.driver.awaits_save(job)));
+        led.notices.set(
+            Topic::InputFiles,
+            led.checkpoints.why_wait_is_late(job, led.driver.awaits_save(job)),
+        );
         led.driver.report(state, job, &mut led.notices, &self.registry, now, out);
     }
 
@@ -151,7 +153,7 @@ impl Leader {
                 is_suspending: led.driver.absence().wants_checkpoint(job),
                 is_exporting: job
                     .is_export_checkpoint_due(led.driver.conn().is_some(), now.wall_ms),
-                is_for_files: led.driver.wants_checkpoint_for_files(job),
+                is_for_files: led.driver.wants_checkpoint_for_files(job, now),
                 history_bytes: job.history.bytes(),
             };
             if ranks.is_sound() && !checkpoints.is_leaving_cut_off(state, job) {

@@ -78,11 +78,26 @@ impl Driver {
 
     /// Whether a checkpoint should begin here, since input files may be about to change. A driver that
     /// is gone may be run again at any moment, and may write those before it opens the job.
-    pub fn wants_checkpoint_for_files(&self, job: &Job) -> bool {
-        let goal = self.session.as_ref().map_or(job.history.head.statement, |it| it.awaited_save);
+    pub fn wants_checkpoint_for_files(&self, job: &Job, now: Clock) -> bool {
+        let goal = self.present(now).map_or(job.history.head.statement, |it| it.awaited_save);
         job.input_files == InputFiles::Changing
             && job.history.base.statement < goal
             && goal <= job.run.sequenced.statement
+    }
+
+    /// Whether the job is saving such work of a driver that is gone, and can do so with no other.
+    pub fn is_saving_for_successor(&self, job: &Job, now: Clock) -> bool {
+        let needs_driver =
+            !job.history.record.withheld().is_empty() || job.checkpoints.lost_pages.is_some();
+        job.input_files == InputFiles::Changing
+            && job.is_running()
+            && job.history.base.statement < job.history.head.statement
+            && self.present(now).is_none()
+            && !(needs_driver || job.history.finished)
+    }
+
+    fn present(&self, now: Clock) -> Option<&Session> {
+        self.session.as_ref().filter(|_| !self.absence.is_silent(now))
     }
 
     /// Whether the driver is blocked until a checkpoint is saved.

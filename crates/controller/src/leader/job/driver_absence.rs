@@ -23,6 +23,11 @@ impl DriverAbsence {
         (self.heard_ms, self.goal) = (Some(now_ms), None);
     }
 
+    /// Whether the driver has been silent for as long as a machine that counts as lost.
+    pub fn is_silent(&self, now: Clock) -> bool {
+        self.heard_ms.is_some_and(|heard_ms| now.ms >= heard_ms + now.timeouts.failure_ms())
+    }
+
     /// Whether the job is to be suspended as soon as a newer checkpoint is saved.
     pub fn wants_checkpoint(&self, job: &Job) -> bool {
         self.goal.is_some_and(|goal| job.run.placed && job.history.base.statement < goal)

@@ -163,6 +163,7 @@ impl Job {
             checkpoint: saved.map(|saved| saved.mark.iteration),
             unsaved_since_ms: saved.map_or(self.started_ms, |saved| saved.began_ms),
             checkpoint_policy: checkpoints.why_not_saved().unwrap_or(&checkpoints.policy).into(),
+            needs_input_files: false,
             traffic: self.traffic,
             script,
         }

@@ -18,8 +18,8 @@ pub(crate) struct CheckpointPosition {
     /// When it was ordered, by the wall clock.
     pub began_ms: u64,
     /// Whether it was written to fewer than three machines. A job that has saved no checkpoint takes
-    /// such a one when its history grows too large to keep, so that it can still roll back. It is
-    /// never reported as saved. It replaces a checkpoint that was only if input files are to change.
+    /// such a one when its history grows too large to keep, or its input files may change. It is
+    /// never reported as saved, and never replaces a checkpoint that was.
     pub is_provisional: bool,
 }
 
@@ -33,8 +33,6 @@ pub(crate) struct Checkpoints {
     pub manifest: Manifest,
     /// The checkpoint to which the job rolls back. The history begins there, or else at the start.
     pub saved: Option<CheckpointPosition>,
-    /// The last one that was saved and was not an interim one. All its work is in `saved`.
-    proved: Option<CheckpointPosition>,
     pub pending: Option<CheckpointPosition>,
     /// Why the last checkpoint failed, or none can begin, if none was saved since.
     pub not_saved: Option<String>,
@@ -57,7 +55,7 @@ impl Checkpoints {
 
     /// The checkpoint that counts as saved: it is on three machines, and a driver can continue from it.
     pub fn reported(&self) -> Option<&CheckpointPosition> {
-        self.replicated().and(self.proved.as_ref()).filter(|_| self.lost_pages.is_none())
+        self.replicated().filter(|_| self.lost_pages.is_none())
     }
 
     /// Why the job's work is not being saved, if it is not.
@@ -91,7 +89,7 @@ impl Checkpoints {
     }
 
     /// Makes the pending checkpoint the saved one, and the base of `history`. Returns whether it did.
-    pub fn acknowledge(&mut self, policy: &str, is_interim: bool, history: &mut History) -> bool {
+    pub fn acknowledge(&mut self, policy: &str, history: &mut History) -> bool {
         let Some(saved) = self.pending.take().filter(|it| self.manifest.acknowledge(it.id)) else {
             return false;
         };
@@ -102,9 +100,6 @@ impl Checkpoints {
         }
         if !saved.is_provisional {
             (self.not_saved, self.policy) = (None, policy.into());
-        }
-        if !is_interim {
-            self.proved = Some(saved.clone());
         }
         self.saved = Some(saved);
         true

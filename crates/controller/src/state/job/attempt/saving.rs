@@ -1,7 +1,6 @@
 //! Orders checkpoints, and takes their acknowledgements.
 
 use stencil_checkpoint::Copysets;
-use stencil_protocol::client::InputFiles;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::Order;
 
@@ -17,10 +16,7 @@ impl Job {
         cx: &Applying,
     ) {
         let is_provisional = !copysets.are_full();
-        // A checkpoint is of no use once the files that the job read after it have changed.
-        let would_weaken = is_provisional
-            && self.checkpoints.replicated().is_some()
-            && self.input_files == InputFiles::Unchanged;
+        let would_weaken = is_provisional && self.checkpoints.replicated().is_some();
         if !self.run.placed || self.checkpoints.pending.is_some() || would_weaken {
             return;
         }
@@ -50,8 +46,7 @@ impl Job {
     }
 
     pub fn acknowledge(&mut self, acknowledgement: Acknowledgement, cx: &mut Applying) {
-        let Acknowledgement { checkpoint, machines_min, bytes, policy, advance, is_interim } =
-            acknowledgement;
+        let Acknowledgement { checkpoint, machines_min, bytes, policy, advance } = acknowledgement;
         let pending = self.checkpoints.pending.as_ref().filter(|it| it.id == checkpoint);
         let Some(until) = pending.map(|it| it.until) else { return };
         advance.into_iter().for_each(|advance| self.commit(until, advance, cx));
@@ -59,8 +54,7 @@ impl Job {
             return;
         }
         let left_out = self.checkpoints.manifest.left_out().collect();
-        if self.checkpoints.acknowledge(&policy, is_interim, &mut self.history)
-            && !is_interim
+        if self.checkpoints.acknowledge(&policy, &mut self.history)
             && let Some(iteration) = self.checkpoints.reported().map(|saved| saved.mark.iteration)
         {
             let saved =
