@@ -3,6 +3,8 @@
 import os
 import signal
 import subprocess
+import warnings
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import numpy as np
@@ -39,16 +41,15 @@ def save_unheard(path, number):
     subprocess.run("sh", input=f"echo {number} > {path}".encode(), check=True)
 
 
-def forced(job, folder, numbers, between=lambda: None):
+def forced(job, folder, numbers, u=None):
     """Adds up `numbers` through a file whose name the kernel computes."""
-    u = job.grid((4,), (4,)).field("u")
+    u = job.grid((4,), (4,)).field("u") if u is None else u
 
     def force(u):
         u += np.loadtxt(os.sep.join([str(folder), "forcing"[::-1]]))
 
     for number in numbers:
         job.wait()
-        between()
         save_unheard(folder / "gnicrof", number)
         job.launch(force, write(u))
     return u
@@ -63,24 +64,31 @@ def test_a_rollback_reads_no_file_that_has_changed(tmp_path, machines):
         assert u.fetch().tolist() == [111] * 4
 
 
-def test_a_job_that_has_lost_its_third_machine_goes_on_changing_its_files(tmp_path):
+def test_a_job_that_has_lost_its_third_machine_keeps_its_saved_checkpoint(tmp_path):
     cluster = Cluster(tmp_path / "cluster", machines=3, cores=1)
-    with cluster, stencil.Job(cluster=cluster.folder) as job:
+    with cluster, stencil.Job(cluster=cluster.folder, checkpoint_every=1e6) as job:
         machine = cluster.pids("node", machine="m2") + cluster.pids("worker", machine="m2")
+        u = forced(job, tmp_path, [1])
+        job.wait()
 
-        def lose_it_once_saved():
-            for pid in machine if cluster.events(job.name, "checkpoint_saved") else ():
-                os.kill(pid, signal.SIGSTOP)
+        def bring_it_back():
+            try:
+                wait_for(lambda: "add a third machine" in cluster.run("why", job.name)[0])
+                assert len(cluster.events(job.name, "checkpoint_saved")) == 1
+                assert cluster.job(job.name)["checkpoint"] is not None
+            finally:
+                for pid in machine:
+                    with suppress(ProcessLookupError):
+                        os.kill(pid, signal.SIGCONT)
 
-        try:
-            u = forced(job, tmp_path, [1, 10, 100], lose_it_once_saved)
-            assert len(cluster.events(job.name, "checkpoint_saved")) == 1
-            roll_back(cluster, job.name)
-            assert u.fetch().tolist() == [111] * 4
-        finally:
-            for pid in machine:
-                with suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGCONT)
+        for pid in machine:
+            os.kill(pid, signal.SIGSTOP)
+        with ThreadPoolExecutor() as pool:
+            watcher = pool.submit(bring_it_back)
+            forced(job, tmp_path, [10, 100], u)
+            watcher.result()
+        roll_back(cluster, job.name)
+        assert u.fetch().tolist() == [111] * 4
 
 
 def test_every_kind_of_input_survives_a_rollback(own_cluster, tmp_path, monkeypatch):
@@ -149,7 +157,7 @@ def test_a_file_that_is_replaced_and_opened_again(job, tmp_path, kind):
 
 
 COUPLED = """
-import os, sys, time
+import os, subprocess, sys, time
 import numpy as np
 import stencil
 from stencil import state
@@ -159,12 +167,16 @@ def force(u):
 
 state._PERIOD_S = 0
 np.save("forcing.npy", 1.0)
+np.save("next.npy", 100.0)
 with stencil.Job(checkpoint_every=1e6) as job:
     u = job.grid((4,), (4,)).field("u")
     for step in job.steps(6, stencil.State() if "state" in sys.argv else None):
         if step == 2:
             job.wait()
-            np.save("forcing.npy", 100.0)
+            if "unheard" in sys.argv:
+                subprocess.run("sh", input=b"cp next.npy forcing.npy", check=True)
+            else:
+                np.save("forcing.npy", 100.0)
         if step == 0 and "pause" in sys.argv:
             open("paused", "w").close()
             while os.path.exists("paused"):
@@ -204,3 +216,89 @@ def test_no_step_that_changes_an_input_is_skipped(cluster, tmp_path):
     errors = finish(coupled(cluster, tmp_path, "state", "die"), code=9)[1]
     assert "the loop changes the input file `forcing.npy`" in errors
     assert finish(coupled(cluster, tmp_path, "state"))[0] == ANSWER
+
+
+def test_nor_is_one_in_which_another_program_changes_it(cluster, tmp_path):
+    errors = finish(coupled(cluster, tmp_path, "state", "unheard", "die"), code=9)[1]
+    assert finish(coupled(cluster, tmp_path, "state", "unheard"))[0] == ANSWER
+    assert f"the loop changes the input file `{tmp_path / 'forcing.npy'}`" in errors
+
+
+@pytest.mark.parametrize("kind", ["python", "c"])
+def test_only_the_drivers_changes_to_inputs_stop_restart_points(tmp_path, monkeypatch, kind):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(stencil.state._Pacer, "is_due", lambda *_: True)
+    (folder := tmp_path / "data").mkdir()
+    (tmp_path / "force.c").write_text(READS_A_NUMBER.replace("number.txt", "data/number.txt"))
+    save_unheard(folder / "number.txt", 1)
+
+    def force(u):
+        u += np.loadtxt(folder / "number.txt")
+        with open(folder / "log.txt", "a") as log:
+            print("forced", file=log)
+
+    kernel = force if kind == "python" else stencil.build("force.c").force
+    with stencil.Job(reference=True) as job, warnings.catch_warnings(record=True) as heard:
+        warnings.simplefilter("always")
+        u = job.grid((4,), (4,)).field("u")
+        for step in job.steps(5, stencil.State()):
+            assert any("number.txt" in str(each.message) for each in heard) == (step > 3)
+            assert not any("log.txt" in str(each.message) for each in heard)
+            job.wait()
+            if step == 3:
+                save_unheard(folder / "number.txt", 20)
+            job.launch(kernel, write(u))
+
+
+OUTLIVED = """
+import os, sys, time
+import numpy as np
+import stencil
+
+def force(u, is_late):
+    while is_late and not os.path.exists("go"):
+        open("late", "w").close()
+        time.sleep(0.02)
+    u += np.load("forcing.npy")
+
+np.save("forcing.npy", 1.0)
+with stencil.Job(checkpoint_every=1e6) as job:
+    u = job.grid((4,), (1,)).field("u")
+    job.launch(force, stencil.write(u), False)
+    job.wait()
+    np.save("forcing.npy", 100.0)
+    job.launch(force, stencil.write(u), True)
+    print(u.fetch().tolist())
+"""
+
+
+def test_a_script_is_not_run_again_while_its_job_can_still_read_its_inputs(cluster, tmp_path):
+    (tmp_path / "model.py").write_text(OUTLIVED)
+    command = "run", "model.py", "--cluster", cluster.folder, "--name", tmp_path.name
+    first = start(*command, cwd=tmp_path)
+    wait_for((tmp_path / "late").exists)
+    first.kill()
+    first.communicate()
+    wait_for(lambda: cluster.job(tmp_path.name)["needs_input_files"])
+    second = start(*command, cwd=tmp_path)
+    assert "may read its input files" in second.stderr.readline()
+    (tmp_path / "go").touch()
+    assert finish(second)[0] == f"{[101.0] * 4}\n"
+
+
+def test_a_wait_needs_no_checkpoint_once_the_last_reader_is_saved(cluster, tmp_path):
+    class Model:
+        system = 1.0
+
+        def step(self, u):
+            u += self.system
+
+    np.save(tmp_path / "first.npy", np.ones(4))
+    with stencil.Job(cluster=cluster.folder, checkpoint_every=0.1) as job:
+        u = job.grid((4,), (4,)).field("u")
+        u.read(tmp_path / "first.npy")
+        job.end_iteration()
+        wait_for(lambda: cluster.job(job.name)["checkpoint"])
+        job.launch(Model().step, write(u))
+        job.wait()
+    assert not any("waited" in it["policy"] for it in cluster.events(job.name, "checkpoint_saved"))

@@ -1,6 +1,6 @@
 //! Checkpoints that a driver waits for, so that it can change the files which kernels have read.
 
-use stencil_protocol::client::FromDriver;
+use stencil_protocol::client::{FromDriver, Reply, Request};
 
 use super::*;
 
@@ -31,7 +31,7 @@ fn a_driver_waits_out_full_disks_and_is_told_why() {
 }
 
 #[test]
-fn a_slow_checkpoint_is_followed_by_interim_ones_which_are_not_reported() {
+fn a_slow_checkpoint_spares_the_next_no_part_of_its_proof() {
     let (mut world, mut driver) = seldom_saving();
     world.machines[2].unsynced = Some(Vec::new());
     step_and_ask(&mut world, &mut driver);
@@ -39,15 +39,62 @@ fn a_slow_checkpoint_is_followed_by_interim_ones_which_are_not_reported() {
     let late = world.machines[2].unsynced.take().unwrap();
     late.into_iter().for_each(|pack| world.store_pack(2, pack));
     assert!(is_saved(&mut world, &mut driver, 500));
-    let proved = world.job("job").checkpoint;
-    assert!(proved.is_some());
+    let (first, packs) = (world.job("job").checkpoint, world.machines[1].packs.clone());
+    assert!(first.is_some());
 
+    // One new copy goes bad while the last is awaited, and its repair is late.
+    world.machines[2].unsynced = Some(Vec::new());
+    step_and_ask(&mut world, &mut driver);
+    assert!(!is_saved(&mut world, &mut driver, 300));
+    let late = world.machines[2].unsynced.take().unwrap();
+    world.machines[0].corrupt.insert(late[0]);
+    world.machines[0].unsynced = Some(Vec::new());
+    late.iter().for_each(|&pack| world.store_pack(2, pack));
+    assert!(!is_saved(&mut world, &mut driver, 1000));
+    assert!(world.machines[1].packs.is_superset(&packs));
+
+    world.machines[0].unsynced = None;
+    world.store_pack(0, late[0]);
+    assert!(is_saved(&mut world, &mut driver, 500));
+    assert!(world.job("job").checkpoint > first);
+}
+
+#[test]
+fn a_saved_checkpoint_is_never_given_up_for_one_on_fewer_machines() {
+    let (mut world, mut driver) = seldom_saving();
     step_and_ask(&mut world, &mut driver);
     assert!(is_saved(&mut world, &mut driver, 500));
-    assert_eq!(world.job("job").checkpoint, proved);
+    let (first, packs) = (world.job("job").checkpoint, world.machines[0].packs.clone());
 
-    world.run(40_000);
+    world.machines[2].is_up = false;
+    step_and_ask(&mut world, &mut driver);
+    assert!(!is_saved(&mut world, &mut driver, 120_000));
+    assert_eq!(world.job("job").checkpoint, first);
+    assert!(world.machines[0].packs.is_superset(&packs));
+    assert!(driver.has_heard("add a third machine"));
+    let Reply::Why(why) = world.ask(Request::Why("job".into())) else { panic!() };
+    assert!(why.contains("add a third machine"), "{why}");
+
+    world.add_machine();
+    assert!(is_saved(&mut world, &mut driver, 30_000));
+    assert!(world.job("job").checkpoint > first);
+}
+
+#[test]
+fn the_work_of_a_silent_driver_is_saved_before_another_may_begin() {
+    let (mut world, mut driver) = seldom_saving();
     step_and_ask(&mut world, &mut driver);
     assert!(is_saved(&mut world, &mut driver, 500));
-    assert!(world.job("job").checkpoint > proved);
+    let first = world.job("job").checkpoint;
+    driver.iterate(&mut world, 1);
+    world.run(100);
+    assert!(!world.job("job").needs_input_files);
+
+    world.machines[2].unsynced = Some(Vec::new());
+    world.run(4000);
+    assert!(world.job("job").needs_input_files);
+    let late = world.machines[2].unsynced.take().unwrap();
+    late.into_iter().for_each(|pack| world.store_pack(2, pack));
+    world.run(500);
+    assert!(!world.job("job").needs_input_files && world.job("job").checkpoint > first);
 }
