@@ -227,7 +227,7 @@ def test_nor_is_one_in_which_another_program_changes_it(cluster, tmp_path):
 @pytest.mark.parametrize("kind", ["python", "c"])
 def test_only_the_drivers_changes_to_inputs_stop_restart_points(tmp_path, monkeypatch, kind):
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr(stencil.state._Pacer, "is_due", lambda *_: True)
+    monkeypatch.setattr("stencil.state._Pacer.is_due", lambda *_: True)
     (folder := tmp_path / "data").mkdir()
     (tmp_path / "force.c").write_text(READS_A_NUMBER.replace("number.txt", "data/number.txt"))
     save_unheard(folder / "number.txt", 1)
@@ -294,11 +294,12 @@ def test_a_wait_needs_no_checkpoint_once_the_last_reader_is_saved(cluster, tmp_p
             u += self.system
 
     np.save(tmp_path / "first.npy", np.ones(4))
-    with stencil.Job(cluster=cluster.folder, checkpoint_every=0.1) as job:
+    with stencil.Job(cluster=cluster.folder, checkpoint_every=1e6) as job:
         u = job.grid((4,), (4,)).field("u")
         u.read(tmp_path / "first.npy")
         job.end_iteration()
-        wait_for(lambda: cluster.job(job.name)["checkpoint"])
+        wait_for(lambda: cluster.job(job.name)["iteration"])
+        cluster.run("export", job.name, tmp_path / "exports")
         job.launch(Model().step, write(u))
         job.wait()
-    assert not any("waited" in it["policy"] for it in cluster.events(job.name, "checkpoint_saved"))
+    assert len(cluster.events(job.name, "checkpoint_saved")) == 1
