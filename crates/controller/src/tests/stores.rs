@@ -87,10 +87,9 @@ fn a_hung_disk_stops_no_export() {
 /// A job on twelve machines, each of which has a disk for eight times its state.
 fn on_advised_disks() -> (World, Driver) {
     let (mut world, driver) = running(12, |_| ());
-    world.run(500);
-    let held = world.machines[0].packs.len();
-    assert!(held > 0 && world.machines.iter().all(|machine| machine.packs.len() == held));
-    world.machines.iter_mut().for_each(|machine| machine.room = held / 3 * 8);
+    world.run(3000);
+    assert!(world.machines.iter().all(|machine| machine.packs.len() == 3));
+    world.machines.iter_mut().for_each(|machine| machine.room = 8);
     (world, driver)
 }
 
