@@ -8,7 +8,7 @@ Reports: saved 12.
 
 **Fix.** The leader times the oldest question that each store owes it. A store that is late is *stalled*: it is avoided, and its packs and pages are copied elsewhere,
 those of the pending checkpoint too. The round of reading or the confirmation is then repeated with the new holders. A stalled store's answers still count, so three slow
-machines go on saving. An export or import gives a pack that has taken 10 s to an idle machine too, and takes the first success.
+machines go on saving. An export or import gives a pack that has taken 10 s to an idle machine too, and takes the first success. Its other steps are given 60 s.
 
 **Cost.** A disk that pauses for 8 s during a proof has its copies made a fourth time, until their checkpoint goes. A slow export may write its last chunks more than once, and the
 slower writer may finish after the seal, with the same bytes.

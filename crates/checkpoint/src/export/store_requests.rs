@@ -16,6 +16,8 @@ const TIMEOUT_MS: u64 = 1_800_000;
 /// A disk can hang while its machine lives. So an idle machine gets a store request too, if that needs a
 /// store and has run for this long.
 const LATE_MS: u64 = 10_000;
+/// The same for the others, which a hung disk holds up only once it has used up its node's threads.
+const OTHERS_LATE_MS: u64 = 60_000;
 
 type Key = StoreRequestTarget;
 
@@ -71,12 +73,11 @@ impl StoreRequests {
         now_ms: u64,
     ) -> Option<(MachineName, ToNode)> {
         let runners = self.runners.get(&key).map_or(&[][..], Vec::as_slice);
+        let late_ms = if matches!(key, Key::Pack(_)) { LATE_MS } else { OTHERS_LATE_MS };
         let load_max = match runners.last() {
             None => PER_MACHINE_MAX,
             Some(last)
-                if matches!(key, Key::Pack(_))
-                    && runners.len() < COPIES
-                    && self.running[last].1[&key] + LATE_MS <= now_ms =>
+                if runners.len() < COPIES && self.running[last].1[&key] + late_ms <= now_ms =>
             {
                 1
             }

@@ -51,8 +51,11 @@ impl Inventory {
     ) -> ReplicaConfirmation {
         self.confirmation = self.confirmation.next();
         let packs = manifest.pending_packs().chain(pages);
-        let holders: BTreeSet<BTreeSet<_>> =
-            packs.map(|pack| self.holders(pack).cloned().collect()).collect();
+        // Each question would take up another thread of a store whose disk hangs.
+        let replaced: BTreeSet<_> = self.connected().filter(|it| self.is_replaced(it)).collect();
+        let asked =
+            |pack| self.holders(pack).filter(|it| !replaced.contains(it)).cloned().collect();
+        let holders: BTreeSet<BTreeSet<_>> = packs.map(asked).collect();
         let sessions = holders.iter().flatten().map(|name| (name.clone(), self.session(name)));
         let sessions: BTreeMap<_, _> = sessions.collect();
         for (_, machine) in self.machines.iter_mut().filter(|it| sessions.contains_key(it.0)) {

@@ -35,7 +35,9 @@ fn a_hung_disk_with_pages_stops_no_checkpoints() {
     let (mut world, mut driver, _) = with_pages(4);
     world.machines[1].is_hung = true;
     assert!(saves_within(&mut world, &mut driver, 28));
+    world.machines[1].confirmation = None;
     assert!(saves_within(&mut world, &mut driver, 3));
+    assert_eq!(world.machines[1].confirmation, None);
 }
 
 #[test]
@@ -76,12 +78,15 @@ fn a_slow_disk_that_nothing_can_replace_still_counts() {
 
 #[test]
 fn a_hung_disk_stops_no_export() {
-    let (mut world, _driver) = running(5, |_| ());
-    world.run(3000);
-    world.machines[1].is_hung = true;
-    ask_for_export(&mut world);
-    assert!(is_exported(&mut world));
-    assert!(!world.machines[1].store_requests.is_empty());
+    // The first machine is also given the draft.
+    for (hung, minutes) in [(1, 1), (0, 2)] {
+        let (mut world, _driver) = running(5, |_| ());
+        world.run(3000);
+        world.machines[hung].is_hung = true;
+        ask_for_export(&mut world);
+        assert!((0..minutes).any(|_| is_exported(&mut world)), "{hung}");
+        assert!(!world.machines[hung].store_requests.is_empty());
+    }
 }
 
 /// A job on twelve machines, each of which has a disk for eight times its state.
