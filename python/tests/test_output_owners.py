@@ -441,15 +441,34 @@ def test_an_output_that_xarray_could_not_open_is_refused(tmp_path):
     assert not (tmp_path / "out").exists()
 
 
-def test_a_script_that_ends_with_an_unseen_code_drops_anothers_later_records(cluster, tmp_path):
-    script = """
-import stencil
-left, job = (stencil.Job(workers=1) for _ in range(2))
+@pytest.mark.parametrize("code", [0, 1])
+def test_an_exit_code_that_is_seen_late_decides_whether_later_records_are_dropped(
+    cluster, tmp_path, steps, code
+):
+    script = f"""
+import sys, stencil
+sys.path.insert(0, {str(HERE)!r})
+from output_job import main
+
+class Blockless(stencil.Job):
+    def __exit__(self, kind, error, frames):
+        if error:
+            super().__exit__(kind, error, frames)
+
+left = stencil.Job("left", workers=1)
 left._is_open = False
 left._native.leave("it was left")
-job.output("out", job.grid((1,), (1,)).field("u"))._store.end_at = print
-raise SystemExit
+stencil.Job = lambda **options: Blockless("unseen", **options)
+main({steps - 21}, "declared", "u=u", "v=v")
+raise SystemExit({code})
 """
+    finish(drive(cluster, tmp_path, steps, "declared", "u=u", "v=v", export="early"))
+    cluster.run("resume", tmp_path / "early", "--name", "unseen")
     where = os.environ | {"STENCIL_CLUSTER": str(cluster.folder)}
     options = {"env": where, "cwd": tmp_path, "capture_output": True, "timeout": PATIENCE_S}
-    assert subprocess.run([sys.executable, "-c", script], check=True, **options).stdout == b"0\n"
+    done = subprocess.run([sys.executable, "-c", script], **options)
+    assert done.returncode == code, done.stderr
+    assert cluster.job("unseen")["state"] == ("failed" if code else "finished")
+    shown = steps if code else steps - 21
+    check(tmp_path, shown, mean=None)
+    assert len(os.listdir(tmp_path / "u/u/c")) == shown // 3
