@@ -12,7 +12,7 @@ is open outside a block. That misses `raise SystemExit` and `from sys import exi
 handler of the C library, which is given the real code, finishes or fails the job. That handler waits for a minute at most, and then exits
 with 4.
 
-**Cost.** A job that the C handler finishes has all its records written, but its outputs are not tidied. Their hidden workspaces stay, and so
-do any later records of a longer run that it was resumed from.
+**Cost.** A job that the C handler finishes has all its records written, but its outputs' hidden workspaces stay. For the later records of a
+longer run that it was resumed from, see [the bug that this led to](new-failing-exit-drops-records.md).
 
 **Test.** `test_a_job_without_a_block_ends_as_the_script_exits`; `test_an_exit_with_an_error_exports_the_work_of_a_temporary_cluster`.

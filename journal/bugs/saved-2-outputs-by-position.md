@@ -6,7 +6,7 @@ Reports: saved 2, grids 5.
 
 **Cause.** Hidden fields were named by the output's position in the script, and exports are loaded by name.
 
-**Fix.** They are named by the store's id. A store from before manifests keeps the old names. Its position is found from the export: by the kind of output, and then by the paths in the restart point. An old export with no declared state has no paths, so like outputs are taken in their order.
+**Fix.** They are named by the store's id. A store from before manifests keeps the old names. Its position is found from the export: by the kind of output, by the record that it has staged, and then by the paths in the restart point. An old export with no declared state has no paths, which was [a bug of its own](new-old-outputs-swapped.md).
 
 **Cost.** New exports have other names for those fields.
 

@@ -101,6 +101,7 @@ class Job(JobCore):
             )
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
         self._outputs, self._grids, self._fields = [], [], {}
+        self._checks = []
         self._subsets: dict[frozenset[int], Subset] = {}
         self._axes: dict[tuple[int, ...], Axes] = {}  # Grids of one shape share them.
         self._loop_copies: builtins.list[Any] = []
@@ -426,6 +427,7 @@ class Job(JobCore):
         if not self._is_open:
             return
         try:
+            self._flush_outputs()
             for output in self._outputs:
                 output._finish()
             self._native.finish()
@@ -434,20 +436,26 @@ class Job(JobCore):
             raise
         self._leave(None)
 
+    def _flush_outputs(self) -> None:
+        """A job that fails here has dropped nothing from any of them."""
+        for output in self._outputs:
+            output.flush()
+
     def _end_by_exit_code(self) -> None:
         """Does all that finishing does but the last step, which the exit code must decide."""
         if self._cluster is None or not self._is_open:
             return self.finish()
         try:
-            for output in self._outputs:
-                output._finish()
+            self._flush_outputs()
             self._native.wait()
+            endings = [it for output in self._outputs for it in output._draft_finish()]
         except BaseException as error:
             self._leave(error)
             raise
         self._is_open = False
         unfinished.discard(self)
-        self._cluster.close_at_exit(self._native, venue.rescue_command(self._cluster, self.name))
+        rescue = venue.rescue_command(self._cluster, self.name)
+        self._cluster.close_at_exit(self._native, endings, rescue)
         self._log_records.drain()
         for output in self._outputs:
             output._close(finished=False)

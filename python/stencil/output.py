@@ -15,15 +15,19 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
 from functools import cache, partial
+from itertools import accumulate
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
+from stencil import values
 from stencil._driver.core import JobCore
 from stencil._io import records, store
 from stencil._io.axes import Labels
-from stencil._io.manifest import UNNAMED, Export, Newcomer
+from stencil._io.manifest import UNNAMED, Export, Manifest, Newcomer
+from stencil._io.stages import Stages
 from stencil._io.variables import Levels, Variable
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField
@@ -76,10 +80,12 @@ class Output:
         self._variables, contents = _describe(fields, options)
         self._is_mean = options.mean_start is not None
         newcomer = _newcomer(job, overwrite)
+        export = newcomer.export
+        stages = Stages(export.folder if export else "", self._grid._tiling, self._variables)
         try:
-            self._store = store.Store(path, newcomer, contents)
+            self._store = store.Store(path, newcomer, contents, stages.staged)
         except Error:
-            if newcomer.is_repeated and (newcomer.export is None or newcomer.export.is_loaded):
+            if newcomer.is_in_own_record:
                 # The job is sound, and can go on once its folder is back.
                 job._native.leave(None)
             raise
@@ -96,7 +102,12 @@ class Output:
         self._tenure = Uncompared(self._store.manifest.tenure)
         self._choose_writers()
         self._written = self._settled = 0
-        self._has_sample = self._has_begun = False
+        self._has_sample = self._has_begun = self._has_left_out = False
+        self._weights: list[Value | float] | None = None
+        """Those of the samples since the last record, while they are known and of use."""
+        if export and self._store.rivals and not export.has_more:
+            self._weights = []
+            job._checks.append((export.iteration, partial(self._check_position, stages)))
         # Once more iterations than the first number are committed, the second is safe to publish.
         self._due: deque[tuple[int, int]] = deque()
         self._committed = 0
@@ -115,6 +126,10 @@ class Output:
         sums = map(write, self._sums)
         self._launch(records.sample_output, weight, *sums, *self._fields)
         self._has_sample = True
+        if self._weights is not None and self._job._native.is_in_loop():
+            self._weights = None
+        elif self._weights is not None:
+            self._weights.append(weight._peek() if isinstance(weight, values.Variable) else weight)
 
     def write(self, time: Value | float | None = None) -> None:
         """Adds a record, at `time` or else at the iteration.
@@ -139,6 +154,8 @@ class Output:
             raise BadInput(f"a record of {self.path} would be the mean of nothing; call sample()")
         self._begin()
         self._has_sample = False
+        if self._weights:
+            self._weights.clear()
         for field in self._sums[1:] or self._fields:
             self._job._native.checksum(field._handle, None)
         if self._is_mean:
@@ -146,9 +163,12 @@ class Output:
         else:
             self._launch(records.send_output, write(self._parts), *self._fields)
         inbox, staged = halo(self._parts), write(self._staged)
-        self._launch(records.write_output, self._written, time, inbox, staged, self._tenure)
+        # A script that repeats an export's record must make its launches, even for a new store.
+        self._has_left_out = self._job.iteration < self._store.manifest.first_iteration
+        record = records.LEFT_OUT if self._has_left_out else self._written
+        self._launch(records.write_output, record, time, inbox, staged, self._tenure)
         self._note_settled()
-        self._written += 1
+        self._written += not self._has_left_out
 
     def flush(self) -> None:
         """Waits until every record is on disk and can be read."""
@@ -170,6 +190,32 @@ class Output:
             for each in self._variables:
                 name = f"{prefix}: sum of {each.name}"
                 self._sums.append(TiledField(self._grid, name, np.float64, each.layout))
+        if self._store.manifest.first_iteration:
+            for field in (self._parts, self._staged, *self._sums):
+                job._native.begin_after_export(field.name)
+
+    def _check_position(self, stages: Stages) -> None:
+        """Refuses to load another output's fields. Call it at the end of the export's record."""
+        weights, self._weights = self._weights, None
+        record = self._settled if self._settled < self._written else None
+
+        def fits(position: Manifest) -> bool:
+            staged = stages.staged(position)
+            if (staged.record if staged else None) != record:
+                return False
+            if weights is None or not self._is_mean:
+                return True
+            return [0.0, *accumulate(map(float, weights))][-1] in stages.weights(position)
+
+        own, used = self._store.manifest, {output._id for output in self._job._outputs}
+        for rival in filter(fits, self._store.rivals):
+            if not fits(own) or not (rival.id in used or stages.have_same_sums(own, rival)):
+                raise BadInput(
+                    "the export is from a release that knew outputs by their order, and "
+                    f"{self.path} could be taken for another; resume with all the exported "
+                    "script's outputs in their order, and export that job before you change them, "
+                    "or name new folders for all of them"
+                )
 
     def _choose_writers(self) -> None:
         """Call it whenever the job's tiles may have changed, with no record staged."""
@@ -191,7 +237,8 @@ class Output:
             self._has_begun = True
 
     def _settle(self) -> None:
-        if self._settled < self._written:
+        if self._settled < self._written or self._has_left_out:
+            self._has_left_out = False
             self._begin()
             self._launch(records.flush_output, write(self._staged), self._tenure)
             self._note_settled()
@@ -234,12 +281,20 @@ class Output:
         self._store.publish(self._committed)
 
     def _finish(self) -> None:
-        """Leaves the store as it is to stay, while trouble can still fail the job."""
-        self.flush()
-        native = self._job._native
-        if not (native.is_next_recorded() or native.is_before_restart_point()):
-            self._begin()
+        """Leaves the flushed store as it is to stay, while trouble can still fail the job."""
+        if self._may_end():
             self._store.end_at(self._written)
+
+    def _draft_finish(self) -> list[tuple[Path, list[tuple[Path, Path]]]]:
+        """Prepares `_finish`, for when the process knows its exit code."""
+        return [self._store.draft_end_at(self._written)] if self._may_end() else []
+
+    def _may_end(self) -> bool:
+        native = self._job._native
+        if native.is_next_recorded() or native.is_before_restart_point():
+            return False
+        self._begin()
+        return True
 
     def _close(self, finished: bool) -> None:
         self._closing.set()
@@ -254,9 +309,9 @@ def _newcomer(job: JobCore, overwrite: bool) -> Newcomer:
     native, export = job._native, None
     is_repeated = native.is_next_recorded()
     if exported := native.exported():
-        author, iteration, fields, state, is_loaded = exported
+        author = exported[0]
         name, series = (f"{author[0]:016x}", author[1]) if author else (UNNAMED, 0)
-        export = Export(name, series, iteration, fields, state, is_loaded)
+        export = Export(name, series, *exported[1:])
     others = [output._id for output in job._outputs]
     return Newcomer(
         job._identity,

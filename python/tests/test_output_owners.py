@@ -16,7 +16,7 @@ from support import HERE, PATIENCE_S, Cluster, finish, start, wait_for
 
 import stencil
 from stencil._io import store
-from stencil._io.manifest import Export, Newcomer
+from stencil._io.manifest import Export, Manifest, Newcomer
 
 SCRIPT, OUTPUTS = HERE / "output_job.py", ("v=v", "u=u", "mean7=mean")
 
@@ -124,6 +124,74 @@ def test_outputs_from_before_manifests_may_be_dropped_reordered_and_overwritten(
     check(tmp_path, 28, v=None)
     finish(drive(cluster, tmp_path, 6, "u=v", "overwrite"))
     assert values(tmp_path / "v") == [3, 6] and not (tmp_path / "v/v").exists()
+
+
+def test_like_outputs_from_before_manifests_may_be_swapped_with_no_state(cluster, tmp_path):
+    without_manifests("undeclared", tmp_path)
+    finish(drive(cluster, tmp_path, 28, "u=u", "v=v", "mean7=mean", export="export"))
+    check(tmp_path, 28)
+
+
+def test_like_outputs_from_before_manifests_may_be_renamed(cluster, tmp_path):
+    without_manifests("declared", tmp_path)
+    (tmp_path / "u").rename(tmp_path / "new")
+    (tmp_path / "v").rename(tmp_path / "u")
+    finish(drive(cluster, tmp_path, 28, "declared", "u=new", "v=u", export="export"))
+    check(tmp_path, 28, u="new", v="u", mean=None)
+
+
+def test_a_mean_from_before_manifests_may_be_dropped_with_no_state(cluster, tmp_path):
+    without_manifests("means", tmp_path)
+    finish(drive(cluster, tmp_path, 28, "mean7=short", export="export"))
+    check(tmp_path, 28, u=None, v=None, mean="short")
+
+
+def test_outputs_from_before_manifests_keep_their_order_if_nothing_tells_them_apart(
+    cluster, tmp_path
+):
+    without_manifests("means", tmp_path)
+    # The export has staged this record, which need not have reached the disk.
+    shutil.rmtree(tmp_path / "short/u/c/0")
+    for outputs in (["mean7=short", "mean50=long"], ["mean7=short"]):
+        driver = drive(cluster, tmp_path, 50, *outputs, export="export")
+        assert "could be taken for another" in finish(driver, code=2)[1]
+    finish(drive(cluster, tmp_path, 50, "mean50=long", "mean7=short", export="export"))
+    check(tmp_path, 50, u=None, v=None, mean="short")
+    assert values(tmp_path / "long") == [25.5]
+
+
+def test_a_store_from_before_manifests_with_another_runs_record_is_refused(cluster, tmp_path):
+    without_manifests("means", tmp_path)
+    shutil.copy(
+        HERE / "exports/format-1-output-undeclared/u/u/c/0/0/0/0", tmp_path / "short/u/c/0/0/0"
+    )
+    driver = drive(cluster, tmp_path, 28, "mean50=long", "mean7=short", export="export")
+    assert "does not have the last record" in finish(driver, code=2)[1]
+
+
+def test_a_store_from_before_manifests_carries_on_with_nan_for_its_fill_value(cluster, tmp_path):
+    without_manifests("declared", tmp_path)
+    root = json.loads((tmp_path / "u/zarr.json").read_text())
+    root["consolidated_metadata"]["metadata"]["u"]["attributes"]["_FillValue"] = "NaN"
+    (tmp_path / "u/zarr.json").write_text(json.dumps(root))
+    finish(drive(cluster, tmp_path, 28, "declared", "u=u", export="export"))
+    check(tmp_path, 28, v=None, mean=None)
+
+
+def test_a_script_with_no_state_may_be_resumed_into_new_folders(cluster, tmp_path):
+    without_manifests("undeclared", tmp_path)
+    outputs = "v=v", "u=new", "mean7=new mean"
+    # The job is run again, and then exported in its turn.
+    kill(held(cluster, tmp_path, *outputs, hold=15, export="export"))
+    driver = held(cluster, tmp_path, *outputs, hold=25, export="export")
+    steps = export(cluster, tmp_path / "again") + 15
+    kill(driver)
+    cluster.run("cancel", "owners")
+    finish(drive(cluster, tmp_path, steps, *outputs, export="again"))
+    check(tmp_path, steps, u=None, mean=None)
+    # The first export is of iteration 9.
+    assert values(tmp_path / "new") == [*range(12, steps + 1, 3)]
+    assert values(tmp_path / "new mean") == [12, *(it - 3 for it in range(21, steps + 1, 7))]
 
 
 def test_a_job_carries_on_in_an_output_that_was_copied_moved_or_linked(cluster, tmp_path, steps):
@@ -439,6 +507,41 @@ def test_an_output_that_xarray_could_not_open_is_refused(tmp_path):
             with pytest.raises(stencil.BadInput, match=phrase):
                 job.output(tmp_path / "out", *fields, **options)
     assert not (tmp_path / "out").exists()
+
+
+def opened(path, job, parent=None, iteration=0, deposits=()):
+    """Stands for a driver of `trunk` or of a descendant. Each iteration has one record."""
+    export = parent and Export(parent, 0, iteration, [Manifest("trunk", 0).id], b"", False)
+    found = store.Store(str(path), Newcomer(job, export=export), store.Contents(None))
+    found.take_over()
+    for record in deposits:
+        stamp = b"[0, %d, []]" % record
+        store.deposit(path / found.workspace, found.manifest.tenure, record, store.STAMP, stamp)
+    return found
+
+
+def test_a_job_that_repeats_anothers_unpublished_records_keeps_them_for_it(tmp_path):
+    opened(tmp_path, "trunk", deposits=range(4)).publish(2)
+    trial = opened(tmp_path, "trial", "trunk", iteration=1, deposits=range(1, 5))
+    trial.begin_at(1)
+    trial.publish(5)
+    trial.end_at(5)
+    trial.tidy()
+    opened(tmp_path, "later", "trunk", iteration=4).begin_at(4)
+    with pytest.raises(stencil.BadInput, match="no longer has the exported job's record 4"):
+        opened(tmp_path, "latest", "trunk", iteration=5).begin_at(5)
+
+
+def test_a_copy_from_before_a_branch_wrote_does_not_lend_it_the_trunks_records(tmp_path):
+    out, copy = tmp_path / "out", tmp_path / "copy"
+    opened(out, "trunk", deposits=range(4)).publish(4)
+    opened(out, "branch", "trunk", iteration=2)
+    shutil.copytree(out, copy)
+    opened(copy, "soon", "branch", iteration=2).begin_at(2)
+    # The branch has gone on in `out`, where it has written its own third record.
+    for job, parent, iteration in (("later", "branch", 3), ("branch", "trunk", 2)):
+        with pytest.raises(stencil.BadInput, match="no longer has the exported job's record 2"):
+            opened(copy, job, parent, iteration).begin_at(3)
 
 
 @pytest.mark.parametrize("code", [0, 1])

@@ -1,6 +1,7 @@
 //! Clusters, running or temporary.
 
 use std::ffi::OsString;
+use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -8,11 +9,29 @@ use pyo3::prelude::*;
 use stencil_cli::{Shape, TemporaryCluster};
 use stencil_client::protocol::client::JobSpec;
 use stencil_client::{self as client, Key, job_spec};
-use stencil_model::Iteration;
+use stencil_model::{Failure, Iteration};
 
 use crate::command::program;
 use crate::convert::{blocking, exception, on_signal};
 use crate::job::Job;
+
+/// The last change to an output: its driver's folder of drafts, and the renames that use that.
+#[derive(FromPyObject)]
+struct Ending(PathBuf, Vec<(PathBuf, PathBuf)>);
+
+impl Ending {
+    fn apply(&self) -> client::Result<()> {
+        let Self(drafts, renames) = self;
+        for (from, to) in renames {
+            let sync = |()| File::open(to.parent().unwrap_or(to))?.sync_all();
+            fs::rename(from, to).and_then(sync).map_err(|error| {
+                Failure::Driver(format!("cannot replace the output's {}: {error}", to.display()))
+            })?;
+        }
+        drop(fs::remove_dir_all(drafts));
+        Ok(())
+    }
+}
 
 #[pyclass]
 pub struct Cluster {
@@ -75,10 +94,17 @@ impl Cluster {
         job.claim().map_or(Ok(()), |claim| blocking(|| self.cluster.cancel_own(claim)))
     }
 
-    /// Ends `job` by this process's exit code, and then closes. `if_failed` is a command, or is empty.
-    fn close_at_exit(&mut self, job: &Job, if_failed: Vec<OsString>) -> PyResult<()> {
+    /// Ends `job` by this process's exit code, and then closes. Only a job that finishes makes the
+    /// changes to its `outputs`. `if_failed` is a command, or is empty.
+    fn close_at_exit(
+        &mut self,
+        job: &Job,
+        outputs: Vec<Ending>,
+        if_failed: Vec<OsString>,
+    ) -> PyResult<()> {
         let temporary = self.temporary.take();
-        job.end_at_exit(move |has_finished| {
+        let end_outputs = move || outputs.iter().try_for_each(Ending::apply);
+        job.end_at_exit(end_outputs, move |has_finished| {
             if let Some((program, words)) = if_failed.split_first().filter(|_| !has_finished) {
                 drop(Command::new(program).args(words).status());
             }

@@ -28,8 +28,9 @@ type Mask<'py> = (Vec<bool>, Vec<u64>, Option<Bound<'py, PyBytes>>, Option<Bound
 /// A field's name, the names of its axes, and whether it is scratch.
 type Named = (String, Vec<String>, bool);
 type Pieces<'py> = Vec<(u32, Bound<'py, PyBytes>)>;
-/// An export's author, iteration, fields and driver's state, and whether the job has gone beyond it.
-type Exported<'py> = (Option<[u64; 2]>, u64, Vec<String>, Bound<'py, PyBytes>, bool);
+/// An export's author, iteration, fields and driver's state; whether the job has gone beyond it;
+/// whether it may hold launches of the next iteration; and its folder.
+type Exported<'py> = (Option<[u64; 2]>, u64, Vec<String>, Bound<'py, PyBytes>, bool, bool, String);
 
 /// How long an exiting process waits to hear that its job has finished. It no longer hears Ctrl-C.
 const FINISH_AT_EXIT_MAX: Duration = Duration::from_secs(60);
@@ -65,16 +66,21 @@ impl Job {
         self.claim.clone()
     }
 
-    /// Finishes the job if this process exits with 0, and otherwise fails it. `afterwards` is told
-    /// whether it has finished. The job must have nothing left to do.
-    pub fn end_at_exit(&self, afterwards: impl FnOnce(bool) + Send + 'static) -> PyResult<()> {
+    /// Calls `last_step` and finishes the job if this process exits with 0, and otherwise fails the
+    /// job. `afterwards` is told whether it has finished. The job must have nothing left to do.
+    pub fn end_at_exit(
+        &self,
+        last_step: impl FnOnce() -> client::Result<()> + Send + 'static,
+        afterwards: impl FnOnce(bool) + Send + 'static,
+    ) -> PyResult<()> {
         let driver = self.own()?.clone();
         on_exit(move |code| {
             let Ok(mut driver) = driver.try_lock() else { return };
             let Driver { job, bar, .. } = &mut *driver;
             let began = Instant::now();
             job.set_interrupt(Arc::new(move || began.elapsed() > FINISH_AT_EXIT_MAX));
-            let error = if code == 0 { job.finish().err() } else { None };
+            let error =
+                if code == 0 { last_step().and_then(|()| job.finish()).err() } else { None };
             match &error {
                 None if code == 0 => job.detach(),
                 None => job.fail(format!("SystemExit: {code}")),
@@ -392,8 +398,17 @@ impl Job {
                 (&origin.contents.description, &origin.contents.driver_state);
             let fields = description.fields.iter().map(|field| field.name.clone()).collect();
             let (state, is_passed) = (PyBytes::new(py, state), job.has_gone_beyond_export());
-            (description.author, description.iteration, fields, state, is_passed)
+            let (iteration, point) = (description.iteration, description.restart_point.as_ref());
+            let has_more = description.inside_iteration
+                || point.is_some_and(|point| point.first_iteration == iteration);
+            let folder = origin.folder.clone();
+            (description.author, iteration, fields, state, is_passed, has_more, folder)
         }))
+    }
+
+    fn begin_after_export(&self, name: String) -> PyResult<()> {
+        self.driver()?.job.begin_after_export(name);
+        Ok(())
     }
 
     /// Whether the driver is setting up a job whose export was cut at a restart point.

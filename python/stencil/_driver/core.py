@@ -35,6 +35,8 @@ class JobCore(Described):
     _fields: dict[str, Any]
     _grids: list[Any]
     _outputs: list[Any]
+    _checks: list[tuple[int, Callable[[], None]]]
+    """Each is called as soon as so many iterations have ended."""
     _tiles = 0
     """The number of tiles in the job's largest grid."""
 
@@ -77,6 +79,8 @@ class JobCore(Described):
     def end_iteration(self) -> None:
         """Ends an iteration, in a loop that does not use `steps`. Progress counts these."""
         self._native.end_iteration()
+        while self._checks and self._checks[0][0] <= self.iteration:
+            self._checks.pop(0)[1]()
         if self._follower:
             self._follower.on_iteration()
 

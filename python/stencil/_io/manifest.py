@@ -37,6 +37,8 @@ class Author:
     """So many of the first records that are shown are this job's, bit for bit."""
     parent: str | None = None
     """The job whose export it began from, until it has all the records from before that."""
+    parted: int | None = None
+    """The parent's records of this iteration and later ones are not this job's."""
 
 
 @dataclass
@@ -60,6 +62,8 @@ class Manifest:
     """The job whose shards may be in place beyond the shown records."""
     has_first_names: bool = False
     """Whether its hidden fields are named as they were before stores had manifests."""
+    first_iteration: int = 0
+    """What a script writes before this is left out, since the store was begun from an export."""
 
     @property
     def prefix(self) -> str:
@@ -90,7 +94,7 @@ class Manifest:
             name: it
             for name, it in root.get("consolidated_metadata", {}).get("metadata", {}).items()
             if "crc32c" in str(it.get("codecs"))
-            and not isinstance(it["attributes"].get("_FillValue"), str)
+            and not str(it["attributes"].get("_FillValue")).endswith("=")
         }
         return Manifest(
             attributes["stencil_job"],
@@ -103,20 +107,22 @@ class Manifest:
             has_first_names=True,
         )
 
-    def admit(self, job: str, driver: Sequence[int], parent: str | None) -> None:
-        """Begins the tenure of a driver of `job`."""
-        own = self.jobs.setdefault(job, Author(driver, parent=parent))
+    def admit(self, job: str, driver: Sequence[int], heir: Author | None) -> None:
+        """Begins the tenure of a driver of `job`, which begins as `heir` if it is new here."""
+        own = self.jobs.setdefault(job, replace(heir or Author(), driver=driver))
         if own.driver[0] != driver[0]:
             # The cluster was recovered, so the job may go another way than its exports did.
             self.jobs[f"{job}/{own.driver[0]}"] = replace(own)
         self.tenure += 1
         own.driver, own.tenures = driver, [*own.tenures, self.tenure]
 
-    def parent_for(self, export: Export) -> str | None:
-        """Which of `jobs` wrote the records from before an export, if any."""
+    def heir_of(self, export: Export) -> Author | None:
+        """A job that begins from an export, if one of `jobs` wrote the records from before that."""
         for job in (f"{export.job}/{export.series}", export.job):
-            if author := self.jobs.get(job):
-                return job if author.parent is None else author.parent
+            if (author := self.jobs.get(job)) and author.parent is not None:
+                return Author(parent=author.parent, parted=author.parted)
+            if author:
+                return Author(parent=job, parted=export.next_iteration)
         return None
 
     def counts_in(self, saved: Mapping[str, tuple[int, int]]) -> tuple[int, int] | None:
@@ -150,6 +156,14 @@ class Export(NamedTuple):
     driver_state: bytes
     is_loaded: bool
     """Whether an earlier driver of the resumed job has got beyond it."""
+    has_more: bool = False
+    """Whether it may hold launches from after the end of its iteration."""
+    folder: str = ""
+
+    @property
+    def next_iteration(self) -> int:
+        """The first of which it holds nothing."""
+        return self.iteration + self.has_more
 
 
 @dataclass(frozen=True)
@@ -168,40 +182,60 @@ class Newcomer:
     confirm: Callable[[], None] = lambda: None
     """Asks the cluster, and raises an error unless this driver still has its job."""
 
+    @property
+    def is_in_own_record(self) -> bool:
+        """Whether an earlier driver of this very job may have written to the output."""
+        return self.is_repeated and (self.export is None or self.export.is_loaded)
+
     def new_manifest(self) -> Manifest:
         """That of a store which the job makes."""
-        return self._unused(Manifest(self.job, 0))
+        first = self.export.next_iteration if self.export and self.is_repeated else 0
+        return self._unused(Manifest(self.job, 0, first_iteration=first))
 
-    def recognise(self, found: Manifest, path: Path) -> Manifest:
-        """`found`, with the number that the export knows it by, if the store itself has none."""
+    def recognise(
+        self, found: Manifest, path: Path, has_stage: Callable[[Manifest], bool | None]
+    ) -> tuple[Manifest, list[Manifest]]:
+        """`found`, with the number that the export knows it by, if the store itself has none.
+
+        Also returns it with each other number that it may have had. `has_stage` says whether the
+        store has the record that is staged under a number, if that can be told.
+        """
         export = self.export
         if not (export and export.job == UNNAMED and found.has_first_names):
-            return found
-        if self.job in found.jobs:
-            return found
+            return found, []
+        if self.job in found.jobs and export.is_loaded:
+            return found, []
         is_mean = "time_bounds" in found.arrays
         numbered = (replace(found, number=number) for number in range(len(export.fields)))
         alike = [
             it
             for it in numbered
             if it.id in export.fields
-            and it.id not in self.others
             and is_mean == (f"{it.prefix}: weight" in export.fields)
             and _means(it, export) <= {*found.arrays} - {*_AXES}
         ]
-        paths = _exported_paths(export)
-        if len(alike) > 1 and paths:
-            were = [(it, paths[it.number]) for it in alike if it.number < len(paths)]
-            alike = [it for it, was in were if was == path] or [
+        if all(it.id in self.others for it in alike):
+            return self._unused(replace(found, has_first_names=False)), []
+        alike = [it for it in alike if has_stage(it) and it.id not in self.others] or alike
+        free = [it for it in alike if has_stage(it) is not False and it.id not in self.others]
+        if not free:
+            raise BadInput(
+                f"{path} does not have the last record that the exported job took, so another run "
+                "may have written there since, or the script's outputs are in another order; put "
+                "those back as they were, or name a new folder"
+            )
+        if len(free) > 1 and (paths := _exported_paths(export)):
+            were = [(it, paths[it.number]) for it in free if it.number < len(paths)]
+            free = [it for it, was in were if was == path] or [
                 it for it, was in were if was.name == path.name
             ]
-            if len(alike) != 1:
+            if len(free) != 1:
                 raise BadInput(
                     f"the export is from a release that knew outputs by their paths, and {path} "
                     "could be any of several; give the folder the name that it had"
                 )
-        # A script without declared state must repeat its outputs in their order.
-        return alike[0] if alike else self._unused(replace(found, has_first_names=False))
+        # A script without declared state repeats its outputs, and is checked as it does.
+        return free[0], [] if export.driver_state else [it for it in alike if it is not free[0]]
 
     def has_exported(self, found: Manifest) -> bool:
         """Whether the export was made while its job wrote to this store."""

@@ -32,6 +32,7 @@ from stencil._io.variables import SHARD_BYTES, Variable
 from stencil.errors import BadInput
 from stencil.task import Array, List, Outbox, Task
 
+LEFT_OUT = -1
 _WAITING_MAX = 4
 """More writers than this in one process do not write in the background, but at the next record."""
 
@@ -151,10 +152,10 @@ def write_output(
     """Settles the record before, then stages this one and starts to write it.
 
     A staged record begins with doubles: its number, time and iteration, the count of senders, and
-    their ids. Their messages follow.
+    their ids. Their messages follow. One whose number is `LEFT_OUT` is dropped.
     """
     flush_output(plan, task, staged, tenure)
-    if inbox or task.partition == plan.first_tile:
+    if record != LEFT_OUT and (inbox or task.partition == plan.first_tile):
         header = np.array([record, time, task.iteration, len(inbox), *inbox], np.float64)
         staged.items = np.concatenate([header.view(np.uint8), *inbox.values()])
         with suppress(queue.Full):
@@ -198,8 +199,7 @@ def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
     The note has a checksum for each record. It is on the shared disk since the next task may run in
     any process on any machine.
     """
-    record, time, iteration, count = staged[:32].view(np.float64)
-    senders, messages = np.split(staged[32:], [8 * int(count)])
+    record, time, iteration = staged[:24].view(np.float64)
     workspace, offset = Path(plan.path, plan.workspace), 8 * int(record)
     checksum = (1 + int(_native.checksum(staged, writer))).to_bytes(8, "little")
     path = workspace / store.note_name(tenure, writer)
@@ -212,7 +212,7 @@ def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
                 f"a replay gave other values for record {record:.0f} of {plan.path} than were "
                 f"written, so a kernel that writes {names} is not deterministic"
             )
-        for (number, at), items in _assemble(plan, writer, senders.view(np.float64), messages):
+        for (number, at), items in assemble(plan, writer, staged):
             array = store.ZarrArray(plan.variables[number].description)
             key = plan.key(int(record), number, at)
             store.deposit(workspace, tenure, int(record), key, store.encode(array, items))
@@ -222,10 +222,12 @@ def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
         os.pwrite(note.fileno(), checksum, offset)
 
 
-def _assemble(
-    plan: Plan, writer: int, senders: Array, messages: Array
+def assemble(
+    plan: Plan, writer: int, staged: Array
 ) -> Iterator[tuple[tuple[int, tuple[int, ...]], Array]]:
     """The items of each of a writer's shards, by the variable's number and the shard's index."""
+    count = int(staged[24:32].view(np.float64)[0])
+    senders, messages = staged[32 : 32 + 8 * count].view(np.float64), staged[32 + 8 * count :]
     shards: dict[tuple[int, tuple[int, ...]], Array] = {}
     for sender, (number, variable) in itertools.product(senders, enumerate(plan.variables)):
         for part in (it for it in plan.parts(int(sender), number) if it.writer == writer):

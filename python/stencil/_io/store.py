@@ -16,7 +16,7 @@ import secrets
 import shutil
 import struct
 import threading
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from copy import deepcopy
 from functools import partial
@@ -178,6 +178,16 @@ class _Record(NamedTuple):
     """Where each file is, by where it belongs."""
 
 
+class Staged(NamedTuple):
+    """A record that an export holds."""
+
+    record: int
+    time: float
+    iteration: int
+    shards: Iterator[tuple[str, bytes]]
+    """By key. It raises a ValueError if they do not have the store's shapes."""
+
+
 class Store:
     """A store that a driver may write to. It changes nothing until `take_over`.
 
@@ -185,8 +195,20 @@ class Store:
     is this driver's own, and which its successor removes.
     """
 
-    def __init__(self, path: str, newcomer: Newcomer, contents: Contents) -> None:
+    def __init__(
+        self,
+        path: str,
+        newcomer: Newcomer,
+        contents: Contents,
+        staged: Callable[[Manifest], Staged | None] = lambda _: None,
+    ) -> None:
         self._root, self._newcomer, self._contents = Path(path), newcomer, contents
+        self._staged = staged
+        self._has_stages: dict[int, bool | None] = {}
+        self.rivals: list[Manifest] = []
+        """What else it may have been, to the job of an export from before manifests."""
+        self._renames: list[tuple[Path, Path]] | None = None
+        """While this is a list, changes are only drafted, and are noted here."""
         self._lock = threading.Lock()
         self._arrays, self._metadata = contents.arrays, contents.metadata()
         self._growing = [name for name in contents.arrays if name not in contents.coords]
@@ -211,7 +233,7 @@ class Store:
                 self._clear()
             elif manifest.levels is None:
                 self._credit_unnamed(manifest)
-            manifest.admit(self._newcomer.job, self._newcomer.driver, self._parent)
+            manifest.admit(self._newcomer.job, self._newcomer.driver, self._heir)
             manifest.arrays, manifest.layout = [*self._arrays], layout_digest(self._metadata)
             manifest.levels = digest(self._contents.levels)
             for name in self._arrays:
@@ -240,14 +262,27 @@ class Store:
             if self._own.parent is not None or self._own.records > record:
                 manifest = deepcopy(self.manifest)
                 own = manifest.jobs[self._newcomer.job]
-                own.parent, own.records = None, record
+                own.parent, own.parted, own.records = None, None, record
                 self._show(manifest)
 
     def end_at(self, records: int) -> None:
         """Shows no more than a finished job's `records`. Another job may have gone further."""
         with self._lock, self._explained():
+            # What other jobs have left in the workspace is about to be removed.
+            manifest = deepcopy(self.manifest)
+            for author in manifest.jobs.values():
+                while author.records < records and self._is_repeated(author.records, author):
+                    author.records += 1
+            if manifest != self.manifest:
+                self._show(manifest)
             if records < self.manifest.shown:
                 self._withdraw(records)
+
+    def draft_end_at(self, records: int) -> tuple[Path, list[tuple[Path, Path]]]:
+        """Prepares `end_at`. Returns the drafts, and the renames that are then left to do."""
+        self._renames = []
+        self.end_at(records)
+        return self._drafts, self._renames
 
     def tidy(self) -> None:
         """Removes the workspace, as far as that can be done."""
@@ -278,19 +313,23 @@ class Store:
             raise BadInput(
                 f"{self._root} holds files that Stencil did not write; choose another folder"
             )
-        self._parent: str | None = None
-        if found and self._is_own(own := newcomer.recognise(found, self._root)):
+        self._heir: Author | None = None
+        is_foreign = found or {it.name for it in workspaces} - {_WORKSPACE + newcomer.job}
+        own = None
+        if found:
+            own, self.rivals = newcomer.recognise(found, self._root, self._has_stage)
+        if own and self._is_own(own):
             self._check_own(own)
             self.manifest = own
-        elif newcomer.is_repeated and (found or workspaces):
+        elif newcomer.is_repeated and is_foreign:
             raise Refused(
                 f"{self._root} holds another job's output; put back the one that this job wrote"
+                + ("" if newcomer.is_in_own_record else ", or name a new folder")
             )
-        elif newcomer.is_repeated:
+        elif newcomer.is_in_own_record:
             raise BadInput(f"this job wrote output to {self._root} before; put that folder back")
         else:
             self.manifest = newcomer.new_manifest()
-            is_foreign = found or {*workspaces} - {self._root / self.workspace}
             if is_foreign and not newcomer.overwrite:
                 raise BadInput(
                     f"{self._root} holds another job's output; move it, or pass overwrite=True"
@@ -308,14 +347,50 @@ class Store:
                 )
         return root
 
+    def _has_stage(self, found: Manifest) -> bool | None:
+        """Whether it has the record that is staged under this number, or None if that is moot."""
+        if found.number not in self._has_stages:
+            is_alike = found.layout == layout_digest(self._metadata)
+            staged = self._staged(found) if is_alike else None
+            self._has_stages[found.number] = staged and self._has_record(found, staged)
+        return self._has_stages[found.number]
+
+    def _has_record(self, found: Manifest, staged: Staged) -> bool | None:
+        record, author = staged.record, found.jobs[UNNAMED]
+        workspace = self._root / "time" / f"{_WORKSPACE}{found.maker}"
+
+        def deposited(record: int, key: str) -> bytes | None:
+            return _read(workspace / _deposited(0, record, key)) if author.tenures else None
+
+        if record > found.shown and deposited(record - 1, STAMP) is None:
+            return False
+        stamp, is_shown, has_any = deposited(record, STAMP), record < found.shown, False
+        times = json.loads(stamp)[:2] if stamp else None
+        if is_shown and not stamp:
+            times = [self._item(name, record) for name in ("time", "iteration")]
+        # A record that the last job to write had not published may be its predecessor's.
+        otherwise = False if stamp or record < author.records or not is_shown else None
+        if times and not np.array_equal(times, [staged.time, staged.iteration], equal_nan=True):
+            return otherwise
+        try:
+            for key, content in staged.shards:
+                if (held := deposited(record, key)) is None and record < author.records:
+                    held = _read(self._root / key)
+                if held not in (None, content):
+                    return False
+                has_any = has_any or content == (held or _read(self._root / key))
+        except ValueError:
+            return False
+        return has_any or None
+
     def _is_own(self, found: Manifest) -> bool:
         """Whether the job is to carry on in this store. It also finds whose records it inherits."""
         newcomer = self._newcomer
         if newcomer.job in found.jobs:
             return True
         if newcomer.export and newcomer.has_exported(found):
-            self._parent = found.parent_for(newcomer.export)
-            if self._parent is None or (newcomer.is_repeated and newcomer.export.is_loaded):
+            self._heir = found.heir_of(newcomer.export)
+            if self._heir is None or newcomer.is_in_own_record:
                 raise BadInput(
                     f"{self._root} is a copy from before this job, or its export's, wrote to it; "
                     "put back a later one"
@@ -324,7 +399,7 @@ class Store:
         if not newcomer.export or newcomer.is_repeated or not newcomer.is_related(found):
             return False
         # It may have been made after the export, and then its records are all written again.
-        return not found.shown or self._chunk("iteration", 0)[1][0] >= newcomer.export.iteration
+        return not found.shown or self._item("iteration", 0) >= newcomer.export.iteration
 
     def _check_own(self, found: Manifest) -> None:
         if found.id in self._newcomer.others:
@@ -413,6 +488,12 @@ class Store:
         job = self._newcomer.job if self._own.parent is None else self._own.parent
         for record in range(self.manifest.jobs[job].records, records):
             self._adopt(record, self.manifest.jobs[job])
+        # In a copy from before the job had written, the parent's later records are not replaced.
+        if (
+            self._own.parted is not None
+            and self._item("iteration", records - 1) >= self._own.parted
+        ):
+            raise self._missing(records - 1)
         manifest = deepcopy(self.manifest)
         for author in (manifest.jobs[job], manifest.jobs[self._newcomer.job]):
             author.records = max(author.records, records)
@@ -453,6 +534,12 @@ class Store:
             and self._in_place(record) <= found.shards.keys()
             and all(_read(file) in (None, _read(to)) for to, file in found.shards.items())
         )
+
+    def _is_repeated(self, record: int, author: Author) -> bool:
+        """Whether a job has left a whole record in the workspace, and the shown one equals it."""
+        found = self._find(record, author)
+        is_whole = found and all(file.exists() for file in found.shards.values())
+        return bool(found and is_whole and self._is_in_place(record, found))
 
     def _adopt(self, record: int, author: Author) -> None:
         """Moves a record's files into place. If this driver dies, the next moves the rest.
@@ -501,16 +588,16 @@ class Store:
         """The chunks of the time axis, by key, with a record's items set."""
         items: dict[str, Any] = {"time": time, "iteration": iteration}
         if (start := self._contents.mean_start) is not None:
-            before = (
-                self._chunk("time", record - 1)[1][(record - 1) % TIME_CHUNK] if record else start
-            )
-            items["time_bounds"] = before, time
+            items["time_bounds"] = self._item("time", record - 1) if record else start, time
         chunks = {}
         for name, item in items.items():
             key, chunk = self._chunk(name, record)
             chunk[record % TIME_CHUNK] = item
             chunks[key] = encode(self._arrays[name], chunk)
         return chunks
+
+    def _item(self, name: str, record: int) -> Any:
+        return self._chunk(name, record)[1][record % TIME_CHUNK]
 
     def _chunk(self, name: str, record: int) -> tuple[str, Array]:
         """The key and the items of the chunk of a time axis that has this record."""
@@ -565,7 +652,12 @@ class Store:
 
     def _write(self, key: str, content: bytes) -> None:
         try:
-            _replace(self._root / key, content, self._drafts / "draft")
+            if self._renames is None:
+                _replace(self._root / key, content, self._drafts / "draft")
+            else:
+                draft = self._drafts / f"draft-{len(self._renames)}"
+                _replace(draft, content, self._drafts / "draft")
+                self._renames.append((draft, self._root / key))
         except FileNotFoundError:
             raise self._taken_over() from None
 
@@ -576,6 +668,8 @@ class Store:
     def _delete(self, path: Path) -> None:
         """Deletes a file or a folder if it exists, unless another driver has taken over."""
         deleted = self._drafts / f"deleted-{secrets.token_hex(8)}"
+        if self._renames is not None:
+            return self._renames.append((path, deleted))
         with suppress(FileNotFoundError):
             if path.rename(deleted).is_dir() and not deleted.is_symlink():
                 shutil.rmtree(deleted, ignore_errors=True)

@@ -26,11 +26,13 @@ pub(super) struct Import {
     is_loaded: bool,
     /// The kernels that the user has heard about.
     reported: BTreeSet<String>,
+    /// The names of fields that the export may lack, since their earlier contents do not matter.
+    fresh: BTreeSet<String>,
 }
 
 impl Import {
     pub fn new(origin: Arc<Origin>) -> Self {
-        Self { origin, is_loaded: false, reported: BTreeSet::new() }
+        Self { origin, is_loaded: false, reported: BTreeSet::new(), fresh: BTreeSet::new() }
     }
 
     /// Notes that the job has all that the export holds.
@@ -84,7 +86,7 @@ impl Import {
         for (id, field) in (0..).map(FieldId).zip(&schema.fields) {
             let (name, ours) = (&field.name, FieldDescription::of(field, schema, false));
             let Some(theirs) = self.exported(name) else {
-                if description.record.is_some() {
+                if description.record.is_some() && !self.fresh.contains(name) {
                     return Err(self.refusal(format!(
                         "it has no field `{name}`. Only a script that declares its state can add \
                          fields; declare this one after iteration {}",
@@ -169,6 +171,13 @@ impl Job {
     /// Whether the job was resumed from an export that the driver has yet to load.
     pub fn is_import_pending(&self) -> bool {
         self.pending_import().is_some()
+    }
+
+    /// Lets the field with this name begin empty, or as zeros, where the export's record ends.
+    pub fn begin_after_export(&mut self, name: String) {
+        if let Some(import) = &mut self.import {
+            import.fresh.insert(name);
+        }
     }
 
     /// Whether an earlier driver of a resumed job has added anything to its export's record.

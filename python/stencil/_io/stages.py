@@ -1,0 +1,91 @@
+"""What an export from before manifests holds for its outputs.
+
+It names their fields by position, and their stores do not say which position they had. So that is
+found by comparing the staged records and the sums with the stores, and with the script.
+"""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from stencil._io import records
+from stencil._io.manifest import Manifest
+from stencil._io.store import Staged, ZarrArray, encode
+from stencil._io.tiling import Tiling
+from stencil._io.variables import Variable
+from stencil.errors import BadInput
+from stencil.task import Array
+
+_CRC_BYTES = 4
+
+
+class Stages:
+    """Reads the export in `folder`, for an output of these variables."""
+
+    def __init__(self, folder: str, tiling: Tiling, variables: list[Variable]) -> None:
+        self._folder, self._tiling, self._variables = Path(folder), tiling, variables
+
+    def staged(self, position: Manifest) -> Staged | None:
+        """The record that the output at this position had staged, if any."""
+        description = json.loads(self._read("stencil.json"))["description"]
+        partitions = description["graph"]["partitions"]
+        # Other tiles are refused when the export is loaded.
+        if all(it["tiles"] != [*self._tiling.tiles] for it in description["fields"]):
+            return None
+        if (first := next(self._lists(position.id, partitions), None)) is None:
+            return None
+        record, time, iteration = first[1][:24].view(np.float64)
+        shards = self._shards(position.id, partitions, int(record))
+        return Staged(int(record), time, int(iteration), shards)
+
+    def weights(self, position: Manifest) -> set[float]:
+        """The sums of the weights of a mean, which differ only in tiles that were added late."""
+        chunks = self._chunks(f"{position.prefix}: weight")
+        return {float(np.frombuffer(chunk, np.float64, 1)[0]) for chunk in chunks}
+
+    def have_same_sums(self, first: Manifest, second: Manifest) -> bool:
+        """Whether it makes no difference which of the two a mean goes on from."""
+        names = ("weight", *(f"sum of {it.name}" for it in self._variables))
+        return all(
+            [*self._chunks(f"{first.prefix}: {name}")]
+            == [*self._chunks(f"{second.prefix}: {name}")]
+            for name in names
+        )
+
+    def _shards(
+        self, name: str, partitions: Sequence[int], record: int
+    ) -> Iterator[tuple[str, bytes]]:
+        """Raises a ValueError if the record is not one of these variables."""
+        tiling, variables = self._tiling, self._variables
+        tiles = [it for it in partitions if it < np.prod(tiling.tiles)]
+        writers, _ = records.choose_writers(tiling, tiles, variables)
+        plan = records.Plan("", "", tiling, variables, writers, min(tiles))
+        for writer, staged in self._lists(name, partitions):
+            for (number, at), items in records.assemble(plan, writer, staged):
+                array = ZarrArray(variables[number].description)
+                yield plan.key(record, number, at), encode(array, items)
+
+    def _lists(self, name: str, partitions: Sequence[int]) -> Iterator[tuple[int, Array]]:
+        """The lists of bytes of a field that are not empty, by partition."""
+        counts = np.frombuffer(self._read(f"{name}_count/c.0")[:-_CRC_BYTES], np.int64)
+        ahead, number = bytearray(), 0
+        for partition, count in zip(partitions, counts.tolist(), strict=True):
+            while len(ahead) < count:
+                ahead += self._read(f"{name}/c.{number}")[:-_CRC_BYTES]
+                number += 1
+            if count:
+                yield partition, np.frombuffer(ahead[:count], np.uint8)
+                del ahead[:count]
+
+    def _chunks(self, name: str) -> Iterator[bytes]:
+        return (self._read(it) for it in sorted((self._folder / name).glob("c.*")))
+
+    def _read(self, name: str | Path) -> bytes:
+        try:
+            return (self._folder / name).read_bytes()
+        except OSError as error:
+            raise BadInput(f"cannot read {self._folder / name}: {error.strerror}") from None
