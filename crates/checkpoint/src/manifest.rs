@@ -35,6 +35,8 @@ pub struct Manifest {
     begun: Option<CheckpointId>,
     saved: Option<CheckpointId>,
     sources: Sources,
+    /// An earlier checkpoint that is kept whole, since the later ones have too few copies.
+    fallback: Option<(CheckpointId, Sources)>,
     /// The pending checkpoint, and the fields that it writes.
     pending: Option<(CheckpointId, BTreeSet<FieldId>)>,
     /// The fields written since the pending checkpoint, or else since the saved one.
@@ -202,6 +204,23 @@ impl Manifest {
         true
     }
 
+    /// Keeps the packs of the saved checkpoint through later acknowledgements.
+    pub fn keep_as_fallback(&mut self) {
+        self.fallback = self.saved.map(|saved| (saved, self.sources.clone()));
+    }
+
+    /// Lets go of them.
+    pub fn drop_fallback(&mut self) {
+        self.fallback = None;
+        self.drop_unused_cuts();
+    }
+
+    /// A manifest whose saved checkpoint is the fallback, from which that can be exported.
+    pub fn of_fallback(&self) -> Option<Self> {
+        let (saved, sources) = self.fallback.clone()?;
+        Some(Self { saved: Some(saved), sources, ..self.clone() })
+    }
+
     /// Gives up this checkpoint for good. Does nothing, and returns false, unless it is pending.
     pub fn abandon(&mut self, checkpoint: CheckpointId) -> bool {
         let Some((_, fields)) = self.pending.take_if(|(id, _)| *id == checkpoint) else {
@@ -256,13 +275,14 @@ impl Manifest {
         self.pending_sources().into_iter().flatten().flat_map(|(field, id)| self.packs(field, id))
     }
 
-    /// Whether the saved or the pending checkpoint uses this field's packs from that checkpoint,
-    /// or they are a page of the record that is still needed.
+    /// Whether the saved, the pending or the fallback checkpoint uses this field's packs from that
+    /// checkpoint, or they are a page of the record that is still needed.
     pub(crate) fn uses(&self, field: FieldId, checkpoint: CheckpointId) -> bool {
         if self.is_own_page(field, checkpoint) {
             return !self.skipped_pages.contains(&field.0.into());
         }
         self.sources.get(&field) == Some(&checkpoint)
+            || matches!(&self.fallback, Some((_, all)) if all.get(&field) == Some(&checkpoint))
             || matches!(&self.pending, Some((id, all)) if *id == checkpoint && all.contains(&field))
     }
 
@@ -337,8 +357,7 @@ impl Manifest {
 
     /// The first of its invariants that does not hold.
     pub fn broken_invariant(&self) -> Option<&'static str> {
-        let used: BTreeSet<_> = self.sources.values().copied().chain(self.pending()).collect();
-        if !self.cuts.keys().eq(&used) {
+        if !self.cuts.keys().eq(&self.used_checkpoints()) {
             return Some("a manifest knows the shards of exactly the checkpoints that it uses");
         }
         let is_ordered = self.sources.values().all(|&id| Some(id) <= self.saved)
@@ -355,8 +374,13 @@ impl Manifest {
         repaired.or_else(|| cut?.holders.get(pack.shard.index())).map_or(&[], Vec::as_slice)
     }
 
+    fn used_checkpoints(&self) -> BTreeSet<CheckpointId> {
+        let kept = self.fallback.iter().flat_map(|(_, sources)| sources.values());
+        self.sources.values().chain(kept).copied().chain(self.pending()).collect()
+    }
+
     fn drop_unused_cuts(&mut self) {
-        let used: BTreeSet<_> = self.sources.values().copied().chain(self.pending()).collect();
+        let used = self.used_checkpoints();
         self.cuts.retain(|checkpoint, _| used.contains(checkpoint));
     }
 }

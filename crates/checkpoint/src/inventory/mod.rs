@@ -181,10 +181,24 @@ impl Inventory {
         Copysets::over_any(self.machines.iter().map(|(name, it)| (name.clone(), it.store)))
     }
 
-    /// The evidence for a provisional checkpoint: every pack is synced on each connected machine,
-    /// or on three if there are more. It costs O(packs).
+    /// The sets over those of them that have not lately failed to store a pack, if there are any.
+    pub fn willing_ring(&self, now_ms: u64) -> Option<Copysets> {
+        let willing = self.machines.iter().filter(|it| self.reluctance(it.0, now_ms).is_none());
+        Copysets::over_any(willing.map(|(name, it)| (name.clone(), it.store)))
+    }
+
+    /// The evidence for a provisional checkpoint: every pack is synced on each connected machine that
+    /// has not lately failed to store one, or on three if there are more. It costs O(packs).
     pub fn provisional_safety(&self, manifest: &Manifest) -> Option<Safety> {
-        self.safety_with(manifest, self.machines.len().min(COPIES))
+        let willing = self.connected().filter(|it| self.reluctance(it, self.now_ms).is_none());
+        self.safety_with(manifest, willing.count().clamp(1, COPIES))
+    }
+
+    /// The same for a checkpoint that was meant for three machines, if it lacks only third copies.
+    pub fn safety_but_for_one(&self, manifest: &Manifest) -> Option<Safety> {
+        let safety = self.safety_with(manifest, self.machines.len().clamp(1, COPIES - 1))?;
+        ((safety.machines_min as usize) < COPIES && self.safety(manifest).is_none())
+            .then_some(safety)
     }
 
     /// Whether every pack that the pending checkpoint writes or inherits is synced on enough

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use stencil_checkpoint::export::{Export, Import, Step};
-use stencil_checkpoint::{COPIES, Inventory};
-use stencil_model::Failure;
+use stencil_checkpoint::{COPIES, Inventory, Manifest};
+use stencil_model::{Failure, Iteration};
+use stencil_protocol::export::Contents;
 use stencil_protocol::node::StoreRequestId;
-use stencil_protocol::{JobId, MachineName};
+use stencil_protocol::{CheckpointId, JobId, MachineName};
 
 use crate::State;
 use crate::leader::{Clock, JobCoordinator, Jobs, Output, Proposal, Registry};
@@ -67,7 +68,7 @@ impl Exports {
             };
             let has_machines = registry.node_conns().len() >= COPIES;
             let work =
-                work.or_else(|| begin(job, jobs.get(job.id), has_machines, now.wall_ms, out));
+                work.or_else(|| begin(job, jobs.get(job.id), has_machines, inventory, now, out));
             let Some(mut work) = work else { continue };
             let step = match &mut work {
                 Work::Importing(import) => import.poll(inventory, now.ms),
@@ -110,9 +111,11 @@ fn begin(
     job: &Job,
     coordinator: Option<&JobCoordinator>,
     has_machines: bool,
-    wall_ms: u64,
+    inventory: &Inventory,
+    now: Clock,
     out: &mut Output,
 ) -> Option<Work> {
+    let wall_ms = now.wall_ms;
     let (exports, manifest) = (&job.exports, &job.checkpoints.manifest);
     if let Some(origin) = exports.origin.as_ref().filter(|_| exports.is_importing) {
         let record = origin.contents.description.record.as_ref();
@@ -153,6 +156,17 @@ fn begin(
         let outcome = Err(format!("the job has no saved checkpoint: {why}"));
         return Some(end_with(job, JobOp::Exported(Exported { request, outcome }), out));
     };
+    // If a provisional checkpoint is out of reach, the last one on three machines is exported.
+    if let Some(fallback) = job.checkpoints.fallback.as_deref()
+        && !inventory.can_restore(manifest)
+    {
+        request.filter(|_| now.has_heard_all())?;
+        if let Some((manifest, contents)) = manifest.of_fallback().zip(fallback.contents.clone()) {
+            let mark = fallback.position.mark;
+            let at = (fallback.position.id, mark.iteration, mark.is_inside_iteration);
+            return Some(export_of(job, &manifest, at, contents, folder, request));
+        }
+    }
     let contents = match job.export_contents() {
         Ok(contents) => contents,
         Err(_) if request.is_none() => return None,
@@ -161,14 +175,25 @@ fn begin(
             return Some(end_with(job, JobOp::Exported(Exported { request, outcome }), out));
         }
     };
+    let at = (checkpoint, job.history.base.iteration, job.history.base.is_inside_iteration);
+    Some(export_of(job, manifest, at, contents, folder, request))
+}
+
+fn export_of(
+    job: &Job,
+    manifest: &Manifest,
+    (checkpoint, iteration, inside_iteration): (CheckpointId, Iteration, bool),
+    contents: Contents,
+    folder: &str,
+    request: Option<u64>,
+) -> Work {
     let record = &job.history.record;
     let page = |number| record.read(number * record.page_bytes());
-    let export = Box::new(Export::new(folder, job.next_export_id(), manifest, contents, page));
-    let (iteration, inside_iteration) =
-        (job.history.base.iteration, job.history.base.is_inside_iteration);
+    let id = job.exports.next_id(checkpoint, iteration);
+    let export = Box::new(Export::new(folder, id, manifest, contents, page));
     let written =
         WrittenExport { checkpoint, iteration, inside_iteration, folder: export.folder().into() };
-    Some(Work::Exporting { export, request, written })
+    Work::Exporting { export, request, written }
 }
 
 /// Logs how an export or an import has ended.

@@ -44,6 +44,8 @@ pub(super) struct Checkpointer {
     has_too_few_machines: bool,
     /// Whether the latest checkpoint began because input files may change.
     is_for_files: bool,
+    /// Since when the pending checkpoint has lacked only third copies, while input files wait for it.
+    short_since: Option<(CheckpointId, u64)>,
     /// The machines that have each kept a checkpoint from being saved, since one last was.
     cut_off: BTreeSet<MachineName>,
     failed_write: Option<FailedWrite>,
@@ -143,19 +145,12 @@ impl Checkpointer {
         notices.set(Topic::History, self.is_history_full(job).then_some(overfull));
     }
 
-    /// The reason for the user, if the driver `awaits_save` and no checkpoint can be expected.
-    pub fn why_wait_is_late(&self, job: &Job, awaits_save: bool) -> Option<&'static str> {
-        let lacks_machines = self.has_too_few_machines && job.checkpoints.replicated().is_some();
-        (awaits_save && (lacks_machines || self.is_failing())).then_some(match lacks_machines {
-            true => {
-                "the driver waits until a checkpoint is saved, since it may then change files that \
-                 kernels have read; bring back or add a third machine, and it goes on"
-            }
-            false => {
-                "the driver waits until a checkpoint is saved, since it may then change files that \
-                 kernels have read; mend what keeps checkpoints from being saved, and it goes on"
-            }
-        })
+    /// The reason for the user, if the driver `awaits_save` and checkpoints keep failing.
+    pub fn why_wait_is_late(&self, awaits_save: bool) -> Option<&'static str> {
+        (awaits_save && self.is_failing()).then_some(
+            "the driver waits until a checkpoint is saved, since it may then change files that \
+             kernels have read; mend what keeps checkpoints from being saved, and it goes on",
+        )
     }
 
     /// The reason for the user, while the job is held back.
@@ -263,6 +258,29 @@ impl Checkpointer {
         Ok(safety)
     }
 
+    /// The evidence on which the pending checkpoint becomes a provisional one, for a job whose input
+    /// files wait for it. That is once its third copies are late, and no other machine will take them.
+    pub fn settle_for_fewer(
+        &mut self,
+        job: &Job,
+        inventory: &Inventory,
+        now: Clock,
+    ) -> Option<Safety> {
+        let pending = job.checkpoints.pending.as_ref()?;
+        let is_hopeless = inventory.connected().count() <= COPIES
+            || self.is_failing()
+            || job.checkpoints.saved.as_ref().is_some_and(|saved| saved.is_provisional);
+        if !(is_hopeless && now.has_heard_all()) {
+            return None;
+        }
+        let safety = inventory.safety_but_for_one(&job.checkpoints.manifest)?;
+        self.short_since.take_if(|(id, _)| *id != pending.id);
+        let (_, since_ms) = *self.short_since.get_or_insert((pending.id, now.ms));
+        // A third copy gets as long again as the others took.
+        let (age_ms, short_ms) = (now.wall_ms.saturating_sub(pending.began_ms), now.ms - since_ms);
+        (short_ms >= (2 * now.timeouts.failure_ms()).max(age_ms / 2)).then_some(safety)
+    }
+
     /// Proposes the acknowledgement, which makes the pending checkpoint the saved one. `advance`
     /// commits the orders before it, if need be.
     pub fn acknowledge(
@@ -367,13 +385,16 @@ impl Checkpointer {
         if !(job.run.placed && has_news && schedule.should_begin(now.ms, demand)) {
             return;
         }
-        let wants_provisional = job.checkpoints.replicated().is_none()
-            && (demand.history_bytes > HISTORY_BYTES_PROVISIONAL
-                || demand.is_saved_lost
-                || (demand.is_for_files && now.has_heard_all()));
+        let wants_provisional = (demand.is_for_files && now.has_heard_all())
+            || (job.checkpoints.replicated().is_none()
+                && (demand.history_bytes > HISTORY_BYTES_PROVISIONAL || demand.is_saved_lost));
         inventory.forgive(schedule.misses(), now.ms);
         let provisional = || inventory.ring().filter(|_| wants_provisional);
-        if let Some(mut copysets) = inventory.copysets(now.ms).or_else(provisional) {
+        // Input files do not wait for room on a third disk.
+        let is_short_of_room = demand.is_for_files && schedule.is_failing();
+        let with_room = is_short_of_room.then(|| inventory.willing_ring(now.ms)).flatten();
+        let copysets = with_room.or_else(|| inventory.copysets(now.ms)).or_else(provisional);
+        if let Some(mut copysets) = copysets {
             let bytes = bytes_by_machine(job, ranks);
             copysets.balance(|machine| bytes.get(machine).copied().unwrap_or(0));
             let deadline_ms = schedule.begin_for(now.ms, demand);

@@ -107,10 +107,8 @@ impl Leader {
         led.notices.set(Topic::Record, missing.or(led.record.why_late()));
         led.driver.serve_fetch(job, &mut led.ranks, out);
         led.checkpoints.update_notices(job, &mut led.notices);
-        led.notices.set(
-            Topic::InputFiles,
-            led.checkpoints.why_wait_is_late(job, led.driver.awaits_save(job)),
-        );
+        led.notices
+            .set(Topic::InputFiles, led.checkpoints.why_wait_is_late(led.driver.awaits_save(job)));
         led.driver.report(state, job, &mut led.notices, &self.registry, now, out);
     }
 
@@ -172,7 +170,11 @@ impl Leader {
             && (led.driver.conn().is_some() || !job.export_needs_checkpoint());
         let may_save = checkpoints.is_reached(job, ranks, expects_answers, now.ms)
             && !led.record.is_in_doubt(job, out);
-        match checkpoints.poll(job, may_save, inventory, registry, now, out) {
+        let mut evidence = checkpoints.poll(job, may_save, inventory, registry, now, out);
+        if may_save && evidence == Ok(None) && led.driver.wants_checkpoint_for_files(job, now) {
+            evidence = Ok(checkpoints.settle_for_fewer(job, inventory, now));
+        }
+        match evidence {
             Ok(None) => {}
             Ok(Some(safety)) => {
                 let expects_patch = job.spec.balance && led.balancer.expects_patch();

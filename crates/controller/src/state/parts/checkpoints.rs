@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Manifest;
+use stencil_protocol::export::Contents;
 use stencil_protocol::{CheckpointId, JobId, Position};
 
 use super::history::{History, Mark};
@@ -17,10 +18,19 @@ pub(crate) struct CheckpointPosition {
     pub until: Position,
     /// When it was ordered, by the wall clock.
     pub began_ms: u64,
-    /// Whether it was written to fewer than three machines. A job that has saved no checkpoint takes
-    /// such a one when its history grows too large to keep, or its input files may change. It is
-    /// never reported as saved, and never replaces a checkpoint that was.
+    /// Whether it was written to fewer than three machines. A job takes such a one when its input
+    /// files may change, or when it has saved none and its history grows too large to keep. It is
+    /// never reported as saved, and one that was is then kept as the [`Fallback`].
     pub is_provisional: bool,
+}
+
+/// The last checkpoint on three machines, while the job rolls back to a provisional one. The work
+/// after it cannot be repeated, since input files may have changed, but it can be exported.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fallback {
+    pub position: CheckpointPosition,
+    /// What that export would hold, if one could be made.
+    pub contents: Option<Contents>,
 }
 
 const RECORD_LOST: &str = "no checkpoint counts as saved, since neither a connected machine nor the \
@@ -33,6 +43,7 @@ pub(crate) struct Checkpoints {
     pub manifest: Manifest,
     /// The checkpoint to which the job rolls back. The history begins there, or else at the start.
     pub saved: Option<CheckpointPosition>,
+    pub fallback: Option<Box<Fallback>>,
     pub pending: Option<CheckpointPosition>,
     /// Why the last checkpoint failed, or none can begin, if none was saved since.
     pub not_saved: Option<String>,
@@ -55,7 +66,8 @@ impl Checkpoints {
 
     /// The checkpoint that counts as saved: it is on three machines, and a driver can continue from it.
     pub fn reported(&self) -> Option<&CheckpointPosition> {
-        self.replicated().filter(|_| self.lost_pages.is_none())
+        let fallback = self.fallback.as_ref().map(|it| &it.position);
+        self.replicated().or(fallback).filter(|_| self.lost_pages.is_none())
     }
 
     /// Why the job's work is not being saved, if it is not.
@@ -88,13 +100,29 @@ impl Checkpoints {
         self.pending = Some(checkpoint);
     }
 
+    /// Notes that the pending checkpoint is to be acknowledged with too few copies. `contents` are
+    /// those of an export of the saved one.
+    pub fn make_provisional(&mut self, contents: Option<Contents>) {
+        self.pending.iter_mut().for_each(|pending| pending.is_provisional = true);
+        if let Some(position) = self.replicated().cloned() {
+            self.fallback = Some(Box::new(Fallback { position, contents }));
+            self.manifest.keep_as_fallback();
+        }
+    }
+
     /// Makes the pending checkpoint the saved one, and the base of `history`. Returns whether it did.
     pub fn acknowledge(&mut self, policy: &str, history: &mut History) -> bool {
         let Some(saved) = self.pending.take().filter(|it| self.manifest.acknowledge(it.id)) else {
             return false;
         };
         history.advance_base(saved.mark);
-        self.manifest.skip_pages(history.skipped_pages());
+        if !saved.is_provisional {
+            self.fallback = None;
+            self.manifest.drop_fallback();
+        }
+        if self.fallback.is_none() {
+            self.manifest.skip_pages(history.skipped_pages());
+        }
         if !self.needs_lost_pages(history, saved.mark) {
             self.lost_pages = None;
         }

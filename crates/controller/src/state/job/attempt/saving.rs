@@ -1,11 +1,15 @@
 //! Orders checkpoints, and takes their acknowledgements.
 
-use stencil_checkpoint::Copysets;
+use stencil_checkpoint::{COPIES, Copysets};
+use stencil_protocol::client::InputFiles;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::Order;
 
 use crate::state::parts::checkpoints::CheckpointPosition;
 use crate::state::{Acknowledgement, Applying, Job};
+
+const NO_THIRD_COPY: &str = "no checkpoint can be saved, since no third machine has stored the last; \
+    the job goes on with provisional ones, so that its input files can change";
 
 impl Job {
     pub fn checkpoint(
@@ -16,7 +20,9 @@ impl Job {
         cx: &Applying,
     ) {
         let is_provisional = !copysets.are_full();
-        let would_weaken = is_provisional && self.checkpoints.replicated().is_some();
+        let would_weaken = is_provisional
+            && self.checkpoints.replicated().is_some()
+            && self.input_files == InputFiles::Unchanged;
         if !self.run.placed || self.checkpoints.pending.is_some() || would_weaken {
             return;
         }
@@ -48,13 +54,21 @@ impl Job {
     pub fn acknowledge(&mut self, acknowledgement: Acknowledgement, cx: &mut Applying) {
         let Acknowledgement { checkpoint, machines_min, bytes, policy, advance } = acknowledgement;
         let pending = self.checkpoints.pending.as_ref().filter(|it| it.id == checkpoint);
-        let Some(until) = pending.map(|it| it.until) else { return };
+        let Some(&CheckpointPosition { until, is_provisional, .. }) = pending else { return };
         advance.into_iter().for_each(|advance| self.commit(until, advance, cx));
         if !self.is_running() || until > self.run.committed {
             return;
         }
+        let is_short = (machines_min as usize) < COPIES;
+        if is_provisional || is_short {
+            self.checkpoints.make_provisional(self.export_contents().ok());
+        }
+        if is_short && !is_provisional && self.checkpoints.give_up(None, NO_THIRD_COPY) {
+            self.note(EventKind::CheckpointFailed { reason: NO_THIRD_COPY.into() }, cx);
+        }
         let left_out = self.checkpoints.manifest.left_out().collect();
         if self.checkpoints.acknowledge(&policy, &mut self.history)
+            && self.checkpoints.replicated().is_some()
             && let Some(iteration) = self.checkpoints.reported().map(|saved| saved.mark.iteration)
         {
             let saved =
