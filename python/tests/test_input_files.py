@@ -4,7 +4,6 @@ import os
 import signal
 import subprocess
 import warnings
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import numpy as np
@@ -28,6 +27,10 @@ int force(stencil_task *task) {
   return STENCIL_OK;
 }
 """
+
+
+class Enough(Exception):
+    """Leaves a job that cannot finish."""
 
 
 def roll_back(cluster, name):
@@ -64,31 +67,44 @@ def test_a_rollback_reads_no_file_that_has_changed(tmp_path, machines):
         assert u.fetch().tolist() == [111] * 4
 
 
-def test_a_job_that_has_lost_its_third_machine_keeps_its_saved_checkpoint(tmp_path):
+def test_a_job_that_has_lost_its_third_machine_goes_on_and_keeps_its_saved_checkpoint(tmp_path):
     cluster = Cluster(tmp_path / "cluster", machines=3, cores=1)
-    with cluster, stencil.Job(cluster=cluster.folder, checkpoint_every=1e6) as job:
+    with (
+        cluster,
+        suppress(Enough),
+        stencil.Job(cluster=cluster.folder, checkpoint_every=1e6) as job,
+    ):
         machine = cluster.pids("node", machine="m2") + cluster.pids("worker", machine="m2")
         u = forced(job, tmp_path, [1])
+        job.end_iteration()
         job.wait()
-
-        def bring_it_back():
-            try:
-                wait_for(lambda: "add a third machine" in cluster.run("why", job.name)[0])
-                assert len(cluster.events(job.name, "checkpoint_saved")) == 1
-                assert cluster.job(job.name)["checkpoint"] is not None
-            finally:
-                for pid in machine:
-                    with suppress(ProcessLookupError):
-                        os.kill(pid, signal.SIGCONT)
-
-        for pid in machine:
-            os.kill(pid, signal.SIGSTOP)
-        with ThreadPoolExecutor() as pool:
-            watcher = pool.submit(bring_it_back)
+        packs = {*cluster.folder.rglob("*.pack")}
+        assert packs
+        try:
+            for pid in machine:
+                os.kill(pid, signal.SIGSTOP)
             forced(job, tmp_path, [10, 100], u)
-            watcher.result()
-        roll_back(cluster, job.name)
-        assert u.fetch().tolist() == [111] * 4
+            roll_back(cluster, job.name)
+            assert u.fetch().tolist() == [111] * 4
+            assert len(cluster.events(job.name, "checkpoint_saved")) == 1
+            assert cluster.job(job.name)["checkpoint"] == 1
+
+            # Only the provisional checkpoint is lost, with the workers that could write another.
+            for pid in cluster.pids("worker", machine="m0") + cluster.pids("worker", machine="m1"):
+                os.kill(pid, signal.SIGSTOP)
+                machine.append(pid)
+            for pack in {*cluster.folder.rglob("*.pack")} - packs:
+                pack.unlink(missing_ok=True)
+            for pid in machine[-2:]:
+                os.kill(pid, signal.SIGKILL)
+            wait_for(lambda: cluster.events(job.name, "waiting"))
+            cluster.run("export", job.name, tmp_path / "exports")
+            assert stencil.open_checkpoint(tmp_path / "exports").u.values.tolist() == [1] * 4
+            raise Enough
+        finally:
+            for pid in machine:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGCONT)
 
 
 def test_every_kind_of_input_survives_a_rollback(own_cluster, tmp_path, monkeypatch):

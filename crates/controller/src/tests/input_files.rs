@@ -36,6 +36,8 @@ fn a_slow_checkpoint_spares_the_next_no_part_of_its_proof() {
     world.machines[2].unsynced = Some(Vec::new());
     step_and_ask(&mut world, &mut driver);
     assert!(!is_saved(&mut world, &mut driver, 2500));
+    let Reply::Why(why) = world.ask(Request::Why("job".into())) else { panic!() };
+    assert!(why.contains("waits for a checkpoint"), "{why}");
     let late = world.machines[2].unsynced.take().unwrap();
     late.into_iter().for_each(|pack| world.store_pack(2, pack));
     assert!(is_saved(&mut world, &mut driver, 500));
@@ -60,24 +62,38 @@ fn a_slow_checkpoint_spares_the_next_no_part_of_its_proof() {
 }
 
 #[test]
-fn a_saved_checkpoint_is_never_given_up_for_one_on_fewer_machines() {
-    let (mut world, mut driver) = seldom_saving();
-    step_and_ask(&mut world, &mut driver);
-    assert!(is_saved(&mut world, &mut driver, 500));
-    let (first, packs) = (world.job("job").checkpoint, world.machines[0].packs.clone());
+fn a_saved_checkpoint_is_kept_while_the_job_goes_on_with_provisional_ones() {
+    let faults: [fn(&mut World); 3] = [
+        |world| world.machines[2].is_up = false,
+        |world| world.machines[2].is_full = true,
+        |world| world.machines[2].unsynced = Some(Vec::new()),
+    ];
+    for fault in faults {
+        let (mut world, mut driver) = seldom_saving();
+        step_and_ask(&mut world, &mut driver);
+        assert!(is_saved(&mut world, &mut driver, 500));
+        let (first, packs) = (world.job("job").checkpoint, world.machines[0].packs.clone());
 
-    world.machines[2].is_up = false;
-    step_and_ask(&mut world, &mut driver);
-    assert!(!is_saved(&mut world, &mut driver, 120_000));
-    assert_eq!(world.job("job").checkpoint, first);
-    assert!(world.machines[0].packs.is_superset(&packs));
-    assert!(driver.has_heard("add a third machine"));
-    let Reply::Why(why) = world.ask(Request::Why("job".into())) else { panic!() };
-    assert!(why.contains("add a third machine"), "{why}");
+        fault(&mut world);
+        for _ in 0..3 {
+            step_and_ask(&mut world, &mut driver);
+            assert!(is_saved(&mut world, &mut driver, 30_000));
+            assert_eq!(world.job("job").checkpoint, first);
+            assert!(world.machines[0].packs.is_superset(&packs));
+            world.fail_over();
+            world.run(100);
+            driver.connect(&mut world);
+        }
+        assert!(driver.has_heard("no checkpoint can be saved") || driver.has_heard("is full"));
 
-    world.add_machine();
-    assert!(is_saved(&mut world, &mut driver, 30_000));
-    assert!(world.job("job").checkpoint > first);
+        (world.machines[2].is_up, world.machines[2].unsynced) = (false, None);
+        world.add_machine();
+        world.run(30_000);
+        step_and_ask(&mut world, &mut driver);
+        assert!(is_saved(&mut world, &mut driver, 30_000));
+        assert!(world.job("job").checkpoint > first);
+        assert!(world.machines[0].packs.is_disjoint(&packs));
+    }
 }
 
 #[test]
