@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 from restartable_job import in_numpy
 from support import HERE, run, wait_for
+from test_reruns import crc32c
 
 import stencil
 
@@ -95,6 +96,37 @@ def test_a_driver_that_is_run_again_does_not_resume_a_job_that_has_ended(cluster
     assert "has ended" in cluster.run(*line, code=3, env=os.environ | {"STENCIL_RERUN": "1"})[1]
 
 
+def test_a_resumed_job_that_ends_before_its_script_opens_it_is_not_begun_anew(cluster, name):
+    fail_at(cluster, name, 3, 1)
+    cancel = f"subprocess.run([sys.executable, '-m', 'stencil', 'cancel', {name!r}], check=True)"
+    Path("model.py").write_text(f"import subprocess, sys; {cancel}\n{MODEL}")
+    assert "has ended" in cluster.run("run", "model.py", *RESUME, "--", 6, -1, 100, code=3)[1]
+
+
+def test_the_later_jobs_of_a_resumed_script_may_have_run_before(cluster, name):
+    fail_at(cluster, name, 3, 1)
+    for _ in range(2):
+        assert cluster.run("run", "model.py", *RESUME, "--", 5, -1, 10, 2)[0] == "23\n10\n"
+
+
+def test_a_resumed_job_loads_the_export_that_has_replaced_its_own(cluster, name):
+    fail_at(cluster, name, 3, 1)
+    origin, branch = export(cluster, name), f"{name}-branch"
+    cluster.run("resume", "exports", "--name", branch)
+    export(cluster, name)
+    assert not origin.exists()
+    assert cluster.run("run", "model.py", "--name", branch, *RESUME, "--", 5, -1, 10)[0] == "23\n"
+
+
+def test_an_export_that_has_lost_its_description_is_not_passed_over(cluster, name):
+    older, newer = fail_at(cluster, name, 3, 1), fail_at(cluster, name, 5, 1, options=RESUME)
+    (newer / "stencil.json").rename("aside")
+    assert f"{newer}/stencil.json is damaged" in cluster.run("resume", "exports", code=2)[1]
+    Path("aside").rename(newer / "stencil.json")
+    (older / "stencil.json").unlink()
+    assert stencil.open_checkpoint("exports").attrs["iteration"] == 5
+
+
 def test_successive_runs_carry_on_and_a_trial_never_outranks_them(cluster, name):
     fail_at(cluster, name, 3, 1)
     between = fail_at(cluster, name, 5, 1, options=RESUME)
@@ -109,6 +141,16 @@ def test_successive_runs_carry_on_and_a_trial_never_outranks_them(cluster, name)
         stencil.open_checkpoint("exports")
     shutil.rmtree(trial)
     assert json.loads(cluster.run("resume", "exports", "--json")[0])["folder"] == str(newest)
+
+
+def test_successive_runs_carry_on_in_an_exports_own_folder(cluster, name):
+    own = fail_at(cluster, name, 3, 1)
+    Path("model.py").write_text(MODEL.replace('"exports"', repr(str(own))))
+    line = "run", "model.py", "--resume-from", own, "--", 9
+    cluster.run(*line, 5, 10, code=1)
+    cluster.run("retry", name)
+    cluster.run(*line, 7, 10, code=1)
+    assert cluster.run(*line, -1, 100)[0] == "243\n"
 
 
 def test_exports_without_descent_carry_on_through_successive_runs(cluster, name, tmp_path):
@@ -263,6 +305,46 @@ def test_the_export_of_a_later_job_goes_only_to_the_job_that_is_named(cluster, n
     assert "--job-number 2" in cluster.run(*line, *words, code=3)[1]
     out = cluster.run(*line, "--job-number", number, *words)[0]
     assert out.split() == ["5", "3200"][-len(rates) :]
+
+
+def test_an_earlier_releases_export_is_known_for_a_later_jobs_by_its_name(cluster, name, tmp_path):
+    def describe(job, job_id):
+        """Makes the only export that of a job with this name and id."""
+        shutil.rmtree("exports", ignore_errors=True)
+        folder = Path(f"exports/export-1000-{job_id}-1005")
+        shutil.copytree(HERE / "exports" / "format-1-declared", folder)
+        described = json.loads((folder / "stencil.json").read_text())["description"]
+        text = json.dumps(described | {"job": job})
+        whole = f'{{"format": 1, "crc32c": {crc32c(text.encode())}, "description": {text}}}'
+        (folder / "stencil.json").write_text(whole)
+
+    describe(f"{name}-2", 1)
+    steps = stencil.open_checkpoint("exports").attrs["iteration"] + 20
+    line = "run", HERE / "restartable_job.py", "--name", name, *RESUME
+    words = "--", tmp_path, steps, "declared"
+    assert "--job-number 2" in cluster.run(*line, *words, code=3)[1]
+    assert cluster.run(*line, "--job-number", 1, *words)[0].strip() == in_numpy(steps)
+    # A cluster's first job, as under Slurm, was no script's second.
+    describe(f"{name}-2", 0)
+    assert cluster.run(*line, *words)[0].strip() == in_numpy(steps)
+
+
+def test_the_export_of_a_pools_job_goes_only_to_the_job_that_is_named(cluster, name):
+    pool = f"""
+import multiprocessing
+
+def member():
+    exec({MODEL!r}, {{"__name__": "__main__"}})
+
+with multiprocessing.get_context("fork").Pool(1) as pool:
+    pool.apply(member)
+"""
+    Path("model.py").write_text(pool)
+    fail_at(cluster, name, 3, 1)
+    line, words = ("run", "model.py", *RESUME), ("--", 5, -1, 10)
+    assert "--job-number 1" in cluster.run(*line, *words, code=3)[1]
+    Path("model.py").write_text(MODEL)
+    assert cluster.run(*line, "--job-number", 1, *words)[0] == "23\n"
 
 
 def test_a_submitted_script_is_told_which_of_its_jobs_is_resumed(cluster, name):

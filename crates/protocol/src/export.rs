@@ -65,12 +65,26 @@ pub struct Description {
     /// The last state of each earlier run that led to it.
     #[serde(default)]
     pub ancestors: Vec<ExportId>,
-    /// Which of its script's jobs it is of, counting from one, if the driver said so.
+    /// Which of its script's jobs it is of, counting from one, if the driver said so. The jobs of a
+    /// pool have no order, and are all number zero.
     #[serde(default)]
     pub number_in_script: Option<u32>,
 }
 
 impl Description {
+    /// Which of its script's jobs it is of, as far as that can be told.
+    ///
+    /// Earlier versions did not say, but under `--name` they called a script's Nth job `NAME-N`, and
+    /// its cluster had then seen the jobs before it.
+    pub fn likely_number_in_script(&self) -> Option<u32> {
+        let Some(RunId::Started(_, earlier_jobs)) = self.id.map(|id| id.run) else {
+            return self.number_in_script;
+        };
+        let digits = self.job.rsplit_once('-')?.1;
+        let number: u32 = digits.parse().ok().filter(|_| !digits.starts_with(['0', '+']))?;
+        (u64::from(number) - 1 <= earlier_jobs).then_some(number)
+    }
+
     /// Whether the job came here by way of `other`, so that this export outranks that one.
     pub fn descends_from(&self, other: &ExportId) -> bool {
         self.id.iter().chain(&self.ancestors).any(|later| other.precedes(later))
@@ -104,6 +118,11 @@ impl ExportId {
     /// An id for its checkpoint, which every export of that precedes.
     pub fn as_ancestor(self) -> Self {
         Self { serial: u64::MAX, ..self }
+    }
+
+    /// Whether this is a later export of the very checkpoint that `earlier` holds.
+    pub fn repeats(&self, earlier: &Self) -> bool {
+        self.as_ancestor() == earlier.as_ancestor() && self.serial > earlier.serial
     }
 
     /// Whether `later` was written after this one, by the same run.

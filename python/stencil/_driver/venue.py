@@ -20,6 +20,8 @@ from stencil.errors import BadInput, Error, Refused
 
 _NAMER = "STENCIL_JOB_NAMER"
 """Holds the id of the process that has used the command line's name, and that name."""
+_UNORDERED = 0
+"""The number of a job that has no place among its script's, since several processes open those."""
 _named = itertools.count(1)
 _reserved: dict[str, socket.socket] = {}
 recorder: Callable[[Any], Any] | None = None
@@ -39,9 +41,11 @@ def name_job(asked: str | None) -> Naming:
     nth = next(_named)
     # The order of a notebook's jobs says nothing about any script.
     number = nth if hasattr(sys.modules["__main__"], "__file__") else None
+    if _is_in_pool():
+        number = _UNORDERED
     if given := os.environ.get("STENCIL_JOB"):
         if not _claim_name(given):
-            return Naming(f"{given}-{asked or secrets.token_hex(3)}", None, False)
+            return Naming(f"{given}-{asked or secrets.token_hex(3)}", _UNORDERED, False)
         chosen = os.environ.get("STENCIL_JOB_NUMBER")
         name = given if str(nth) == (chosen or "1") else f"{given}-{nth}"
         return Naming(name, number, nth == 1 and not chosen)
@@ -55,11 +59,10 @@ def _claim_name(given: str) -> bool:
     if name == given:
         return process == str(os.getpid())
     # The members of a pool start together, so none of them sees what another has claimed.
-    pools = sys.modules.get("multiprocessing")
-    if pools and getattr(pools.current_process(), "_identity", ()) not in ((), (1,)):
+    if _is_later_child():
         return False
     # Nor does a parent see what its first child has claimed, or that child what it claims later.
-    family = bytes(pools.current_process().authkey) if pools else LINEAGE
+    family = bytes(_process_attribute("authkey") or LINEAGE)
     if not _reserve(hashlib.sha256(family + os.fsencode(given)).hexdigest()):
         return False
     os.environ[_NAMER] = f"{os.getpid()}:{given}"
@@ -76,6 +79,21 @@ def _reserve(word: str) -> bool:
         except OSError as error:
             return error.errno != errno.EADDRINUSE
     return True
+
+
+def _process_attribute(name: str) -> Any:
+    pools = sys.modules.get("multiprocessing")
+    return getattr(pools.current_process(), name, None) if pools else None
+
+
+def _is_later_child() -> bool:
+    return _process_attribute("_identity") not in (None, (), (1,))
+
+
+def _is_in_pool() -> bool:
+    """Even a pool's first process is given its tasks by chance."""
+    module = getattr(_process_attribute("_target"), "__module__", None)
+    return _is_later_child() or module in ("multiprocessing.pool", "concurrent.futures.process")
 
 
 def cluster(folder: str | os.PathLike[str] | None, reference: bool) -> _native.Cluster | None:

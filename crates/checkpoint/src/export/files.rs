@@ -16,6 +16,8 @@ pub const FORMAT: u32 = 1;
 /// The description. The draft is given this name last of all, which seals the export.
 pub(super) const DESCRIPTION: &str = "stencil.json";
 pub(super) const DRAFT: &str = "stencil/draft.json";
+/// The Zarr group's metadata, which is written just before the seal.
+pub(super) const GROUP: &str = "zarr.json";
 pub(super) const DRIVER_STATE: &str = "stencil/driver-state";
 pub(super) const DRIVER_SCALARS: &str = "stencil/driver-scalars";
 pub(super) const CHECKSUM_BYTES: u64 = 4;

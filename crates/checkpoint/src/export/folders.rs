@@ -19,22 +19,32 @@ pub fn find(folder: &Path, name: Option<&str>) -> Result<(PathBuf, Contents)> {
     read_contents(&path, describe(&path)?).map(|contents| (path, contents))
 }
 
-/// `folder` itself if it is an export, or else the one in it that descends from all the others.
+/// The export that descends from all the others, among those in `folder` and that folder itself.
 /// `name` chooses among several jobs. A damaged export is an error, never a reason to take an older one.
 pub fn choose(folder: &Path, name: Option<&str>) -> Result<PathBuf> {
     let folder = std::path::absolute(folder).map_err(|why| unusable(folder, why))?;
     let (mut sound, mut unreadable) = (Vec::new(), Vec::new());
     for (id, path) in exports_in(&folder)? {
+        // In this order, one that is being sealed just now is not taken for damaged.
+        let was_sealed = exists(&path, GROUP)? && !exists(&path, DRAFT)?;
         if is_sealed(&path)? {
             match describe(&path) {
                 Ok(description) => sound.push((description.id.unwrap_or(id), path, description)),
                 Err(error) => unreadable.push((id, error)),
             }
+        } else if was_sealed {
+            unreadable.push((id, damaged(&path.join(DESCRIPTION), "it is missing")));
         }
     }
     if is_sealed(&folder)? {
-        let is_alone = sound.is_empty() && unreadable.is_empty();
-        return if is_alone { Ok(folder) } else { Err(ExportError::Nested(folder)) };
+        if sound.is_empty() && unreadable.is_empty() {
+            return Ok(folder);
+        }
+        // A batch job exports to the folder that it began from, even if that is an export's own.
+        let outer = describe(&folder)?.id;
+        if !sound.iter().all(|(.., it)| outer.is_some_and(|id| it.descends_from(&id))) {
+            return Err(ExportError::Nested(folder));
+        }
     }
     let mut jobs: BTreeSet<_> = sound.iter().map(|(.., it)| it.job.clone()).collect();
     if let Some(name) = name.filter(|&name| jobs.contains(name)) {
@@ -69,7 +79,11 @@ fn describe(folder: &Path) -> Result<Description> {
 /// Whether the folder is a whole export. A failure to look is an error, so that a passing fault
 /// never hides an export or has it removed.
 pub(super) fn is_sealed(folder: &Path) -> Result<bool> {
-    match fs::metadata(folder.join(DESCRIPTION)) {
+    exists(folder, DESCRIPTION)
+}
+
+fn exists(folder: &Path, file: &str) -> Result<bool> {
+    match fs::metadata(folder.join(file)) {
         Ok(_) => Ok(true),
         Err(why) if is_absence(&why) => Ok(false),
         Err(why) => Err(unusable(folder, why)),
@@ -138,6 +152,24 @@ pub(super) fn earlier_folders(folder: &Path) -> Result<Vec<PathBuf>> {
     Ok(earlier.map(|(_, path)| path).collect())
 }
 
+/// Reads from the export in `folder`. If that fails, and the same checkpoint has been exported again
+/// beside it, which removes it, this reads from that one.
+pub(super) fn read_from<T>(folder: &Path, mut read: impl FnMut(&Path) -> Result<T>) -> Result<T> {
+    let mut folder = folder.to_owned();
+    loop {
+        match read(&folder) {
+            Err(error) => folder = replacement(&folder).ok_or(error)?,
+            done => return done,
+        }
+    }
+}
+
+fn replacement(folder: &Path) -> Option<PathBuf> {
+    let (ours, beside) = (id_of(folder)?, exports_in(folder.parent()?).ok()?);
+    let mut repeats = beside.into_iter().filter(|(id, _)| id.repeats(&ours)).map(|(_, path)| path);
+    repeats.rfind(|path| is_sealed(path).unwrap_or(false))
+}
+
 /// Removes an export, whole or not.
 pub(super) fn remove(folder: &Path) -> Result<()> {
     // These go first, so that what an interruption leaves is no export, and never becomes one.
@@ -153,10 +185,12 @@ pub(super) fn remove_unfinished(folder: &Path) -> Result<()> {
     // It cannot be sealed once its draft is gone. Listing it then makes a network file system look
     // again, where it might otherwise remember that there was no description.
     remove_file(&folder.join(DRAFT))?;
-    match entries(folder)?.contains(&folder.join(DESCRIPTION)) {
-        true => Ok(()),
-        false => fs::remove_dir_all(folder).map_err(|why| unusable(folder, why)),
+    if entries(folder)?.contains(&folder.join(DESCRIPTION)) {
+        return Ok(());
     }
+    // With this and no draft, it would pass for an export that has lost its description.
+    remove_file(&folder.join(GROUP))?;
+    fs::remove_dir_all(folder).map_err(|why| unusable(folder, why))
 }
 
 /// Returns whether it was there.

@@ -1,6 +1,6 @@
 //! The kernel with which each worker reads its own partitions from an export.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -10,7 +10,7 @@ use stencil_zarr::Region;
 
 use super::arrays::{Array, Geometry, Padded};
 use super::files::DESCRIPTION;
-use super::folders::read_description;
+use super::folders::{read_description, read_from};
 use super::{Result, damaged};
 
 /// Fills each field that it writes from the array of the same name in an export.
@@ -37,23 +37,23 @@ impl Loader {
         });
     }
 
-    fn open(&self) -> Result<Arc<Opened>> {
+    fn open(&self, folder: &Path) -> Result<Arc<Opened>> {
         let mut opened = self.opened.lock();
         if let Some(opened) = &*opened {
             return Ok(opened.clone());
         }
-        let description = read_description(&self.folder.join(DESCRIPTION))?;
+        let description = read_description(&folder.join(DESCRIPTION))?;
         let geometries = description.fields.iter().map(|_| OnceLock::new()).collect();
         Ok(opened.insert(Arc::new(Opened { description, geometries })).clone())
     }
 
-    fn load(&self, task: &mut Task<'_>) -> Result<()> {
-        let Opened { description, geometries } = &*self.open()?;
+    fn load(&self, folder: &Path, task: &mut Task<'_>) -> Result<()> {
+        let Opened { description, geometries } = &*self.open(folder)?;
         for (&field, buffer) in task.launch.writes.iter().zip(&mut *task.writes) {
             let name = &task.schema.field(field).name;
             let index = description.fields.iter().position(|field| field.name == *name);
-            let index = index.ok_or_else(|| damaged(&self.folder, format!("it lacks `{name}`")))?;
-            let array = Array::new(&self.folder, description, index);
+            let index = index.ok_or_else(|| damaged(folder, format!("it lacks `{name}`")))?;
+            let array = Array::new(folder, description, index);
             let geometry = match geometries[index].get() {
                 Some(geometry) => geometry,
                 None => array.geometry().map(|found| geometries[index].get_or_init(|| found))?,
@@ -87,6 +87,7 @@ impl Loader {
 
 impl Kernel for Loader {
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        self.load(task).map_err(|error| error.to_string().into())
+        let loaded = read_from(&self.folder, |folder| self.load(folder, task));
+        loaded.map_err(|error| error.to_string().into())
     }
 }

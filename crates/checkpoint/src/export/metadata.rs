@@ -7,7 +7,7 @@ use serde_json::{Map, Value, json};
 use stencil_protocol::export::{Description, FieldDescription, LayoutDescription};
 
 use super::arrays::{Array, by_partition};
-use super::files::{FORMAT, sync_folder, write_whole};
+use super::files::{FORMAT, GROUP, sync_folder, write_whole};
 use super::names::{array_name, counts_name, unused};
 use super::{Result, unusable};
 
@@ -93,5 +93,5 @@ pub(super) fn write(export: &Path, description: &Description) -> Result<()> {
         "stencil_export_format": FORMAT,
     });
     let group = stencil_zarr::group(attributes, arrays);
-    write_whole(&export.join("zarr.json"), &[group.to_string().as_bytes()])
+    write_whole(&export.join(GROUP), &[group.to_string().as_bytes()])
 }

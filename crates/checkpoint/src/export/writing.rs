@@ -27,7 +27,7 @@ impl<D: Disk> Store<D> {
 fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequest) -> Result<()> {
     let folder = Path::new(&id.folder);
     let read_page = |pack| pages::get(store, pack, PartitionId(0));
-    let path_of = |pack: PackId| page_path(folder, pack.field.0.into());
+    let path_of = |folder: &Path, pack: &PackId| page_path(folder, pack.field.0.into());
     match store_request {
         StoreRequest::StorePage(pack, page) => Ok(pages::put(store, *pack, page)?),
         StoreRequest::ReadPage(pack) => {
@@ -35,7 +35,8 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
             Ok(())
         }
         StoreRequest::ImportPage(pack) => {
-            Ok(pages::put(store, *pack, &files::read_checked(&path_of(*pack))?)?)
+            let page = folders::read_from(folder, |it| files::read_checked(&path_of(it, pack)))?;
+            Ok(pages::put(store, *pack, &page)?)
         }
         StoreRequest::Discard => folders::remove_unfinished(folder),
         // A new leader repeats every store request, perhaps after the staged pieces have been removed.
@@ -54,8 +55,8 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
         }),
         StoreRequest::ExportPage(pack, page) => {
             match page {
-                Some(page) => write_checked(&path_of(*pack), page)?,
-                None => write_checked(&path_of(*pack), &read_page(*pack)?)?,
+                Some(page) => write_checked(&path_of(folder, pack), page)?,
+                None => write_checked(&path_of(folder, pack), &read_page(*pack)?)?,
             }
             sync_folder(&folder.join("stencil"))
         }

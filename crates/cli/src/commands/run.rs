@@ -72,6 +72,10 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
         false => python.args(["-P", "-m", "stencil._driver.run"]),
     };
     python.arg(&args.script).args(&args.args);
+    match args.resume.resume_from.and(args.name.as_ref()) {
+        Some(name) => python.env("STENCIL_RESUMED", name),
+        None => python.env_remove("STENCIL_RESUMED"),
+    };
     python.envs(args.name.map(|name| ("STENCIL_JOB", name))).env_remove("STENCIL_JOB_NAMER");
     python.envs(args.number.job_number.map(|number| ("STENCIL_JOB_NUMBER", number.to_string())));
     python.envs(args.debug.prepare()?.map(|folder| ("STENCIL_DEBUG_FOLDER", folder)));

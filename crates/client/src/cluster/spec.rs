@@ -32,7 +32,9 @@ pub(super) fn with_environment(spec: JobSpec) -> JobSpec {
     let grace_s = || std::env::var("STENCIL_DRIVER_GRACE").ok()?.parse::<f64>().ok();
     let driver_grace_ms = spec.driver_grace_ms.or_else(|| Some((grace_s()? * 1e3) as u64));
     let debug_folder = spec.debug_folder.clone().or(std::env::var("STENCIL_DEBUG_FOLDER").ok());
-    JobSpec { submission, driver_grace_ms, debug_folder, ..with_rerun(spec) }
+    // A job that was made from an export for this driver may have ended since.
+    let is_rerun = spec.is_rerun || std::env::var("STENCIL_RESUMED").as_ref() == Ok(&spec.name);
+    with_rerun(JobSpec { submission, driver_grace_ms, debug_folder, is_rerun, ..spec })
 }
 
 /// Notes if a batch script is running this process again.

@@ -70,7 +70,7 @@ pub struct JobSpec {
     /// Whether the driver is run again after a kill. If the job has ended meanwhile, the driver is
     /// refused, and does not begin a new job over the results of that one.
     pub is_rerun: bool,
-    /// Which of its script's jobs it is, counting from one, if the driver knows that.
+    /// Which of its script's jobs it is, counting from one, if the driver knows that. Zero in a pool.
     pub number_in_script: Option<u32>,
     /// Whether it has its name only because it is its script's first job.
     pub is_named_as_first: bool,

@@ -109,8 +109,9 @@ fn run(workload: impl Workload, args: &Args, context: &Context) -> Result<()> {
     bench.pace = Pace { burn, task_us: args.task_us };
     let mut report = match args.job.site(context)? {
         Some(site) => {
-            let spec = args.job.spec(bench.workload.name());
+            let mut spec = args.job.spec(bench.workload.name());
             args.resume.prepare(&site.cluster, &spec.name, context)?;
+            spec.is_rerun |= args.resume.resume_from.is_some();
             bench.run(&site.cluster, spec)?
         }
         None => bench.reference()?,

@@ -81,11 +81,16 @@ impl Job {
     pub fn check_place_in_script(&self, spec: &JobSpec) -> Result<(), Refusal> {
         let is_in_doubt = spec.is_named_as_first && self.spec.number_in_script.is_none();
         let origin = self.exports.origin.as_ref().filter(|_| is_in_doubt);
-        match origin.and_then(|origin| origin.contents.description.number_in_script) {
+        match origin.and_then(|origin| origin.contents.description.likely_number_in_script()) {
+            Some(0) => Err(Refusal::Invalid(format!(
+                "`{}` was exported as one of a pool's jobs, which have no order. Run a script that \
+                 opens only that job, with `--job-number 1` before any `--`",
+                spec.name
+            ))),
             Some(number @ 2..) => Err(Refusal::Invalid(format!(
-                "`{}` was exported as job number {number} of its script, and this is the script's \
-                 first job. If the script opens the same jobs as before, run the same command with \
-                 `--job-number {number}` before any `--`. If the exported job now comes first, give \
+                "the export for `{}` seems to be of job number {number} of its script, and this is \
+                 the script's first job. To give it to job number {number}, run the same command \
+                 with `--job-number {number}` before any `--`. If the exported job comes first, give \
                  `--job-number 1`",
                 spec.name
             ))),

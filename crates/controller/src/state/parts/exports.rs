@@ -106,8 +106,11 @@ impl Exports {
         let is_own = |id: ExportId| {
             id.run == RunId::Random(self.run) || self.earlier_runs.iter().any(|it| it.run == id.run)
         };
+        let ids = description.id.zip(origin.contents.description.id);
+        let is_named = |folder: &Path| folder == Path::new(&asked.named);
         (origin.folder == asked.folder && origin.contents.description == *description)
-            || (Path::new(&origin.folder).parent() == Some(Path::new(&asked.named))
+            || ids.is_some_and(|(asked, origin)| asked.repeats(&origin))
+            || (Path::new(&origin.folder).ancestors().take(2).any(is_named)
                 && description.id.is_some_and(is_own))
     }
 
