@@ -265,7 +265,10 @@ fn the_newest_export_is_the_one_that_descends_from_the_others() {
         assert_eq!(find(&rival, None).unwrap().0, rival);
         std::fs::remove_dir_all(rival).unwrap();
     }
-    write(&world, &last, at(6, 40), "job", &[at(7, 30)]);
+    let inner = write(&world, &last, at(6, 40), "job", &[at(7, 30)]);
+    assert_eq!(find(&last, None).unwrap().0, inner);
+    std::fs::remove_dir_all(inner).unwrap();
+    write(&world, &last, at(5, 40), "job", &[at(8, 20)]);
     assert!(matches!(find(&last, None), Err(ExportError::Nested(_))));
 }
 
