@@ -298,6 +298,37 @@ fn an_export_that_cannot_be_looked_at_is_not_passed_over() {
 }
 
 #[test]
+fn an_export_whose_seal_has_failed_is_not_taken_for_a_damaged_one() {
+    let (mut world, shared) = (saved_world(), TempDir::new().unwrap());
+    let whole = write(&world, shared.path(), id(&world, 5), "job", &[]);
+    world.save(&[0]);
+    let mut export = start(&world, &shared, 5, "job");
+    assert_eq!(drive(&world, &mut export, STORE_REQUESTS - 1), None);
+    let folder = PathBuf::from(export.folder());
+    std::fs::remove_file(folder.join("list/c.0")).unwrap();
+    (0..3).for_each(|number| world.connect(number));
+    assert!(drive(&world, &mut export, 99).unwrap().is_err() && folder.join("zarr.json").exists());
+    assert_eq!(find(shared.path(), None).unwrap().0, whole);
+}
+
+#[test]
+fn a_page_is_imported_from_a_later_export_of_the_same_checkpoint_and_of_no_other() {
+    let (mut world, shared) = (saved_world(), TempDir::new().unwrap());
+    let first = write(&world, shared.path(), id(&world, 5), "job", &[]);
+    let import_page = |world: &mut World| {
+        let record = contents(world, "job").description.record;
+        let mut import = Import::new(&world.manifest, first.to_str().unwrap(), record.as_ref());
+        let Step::Continue(mut orders) = import.poll(&mut world.inventory, 0) else { panic!() };
+        run(&[], orders.remove(0).1).2
+    };
+    write(&world, shared.path(), ExportId { serial: 1, ..id(&world, 5) }, "job", &[]);
+    assert!(!first.exists() && import_page(&mut world).is_ok());
+    world.save(&[0]);
+    write(&world, shared.path(), ExportId { serial: 2, ..id(&world, 5) }, "job", &[]);
+    assert!(import_page(&mut world).is_err());
+}
+
+#[test]
 fn a_repeated_export_finds_damage_and_leaves_the_folder_sealed() {
     let (world, shared) = (saved_world(), TempDir::new().unwrap());
     let folder = write(&world, shared.path(), id(&world, 5), "job", &[]);
