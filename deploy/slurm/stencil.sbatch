@@ -168,7 +168,8 @@ recover_job() {
             refuse "$STENCIL_JOB is $state already, so its driver is not run again."
         fi
         [[ ${STENCIL_RERUN:-} == 0 ]] || refuse "the script would repeat a job that has ended, over its results," \
-            "on its way to a later one. Move those results away, and any exports in $restart, and add STENCIL_RERUN=0 to the recovery."
+            "on its way to a later one. Move those results away, and any exports in $restart," \
+            "and add STENCIL_RERUN=0 to the recovery."
         # A later job that had failed would otherwise begin anew.
         for name in $(sed -n '/"state":"failed"/s/.*"name":"\([^"]*\)".*/\1/p' <<<"$jobs"); do
             "$STENCIL" retry "$name" >&2 || true

@@ -329,6 +329,14 @@ def test_an_earlier_releases_export_is_known_for_a_later_jobs_by_its_name(cluste
     assert cluster.run(*line, *words)[0].strip() == in_numpy(steps)
 
 
+def test_a_later_job_with_the_exports_name_shows_that_the_first_was_given_it(cluster, name):
+    fail_at(cluster, name, 3, 1000)
+    Path("model.py").write_text(MODEL.replace("Job()", f"Job({name!r} if rate > 1 else 'new')"))
+    line, words = ("run", "model.py", *RESUME), ("--", 5, -1, 1, 100)
+    assert "--job-number 2" in cluster.run(*line, *words, code=3)[1]
+    assert cluster.run(*line, "--job-number", 2, *words)[0] == "5\n3200\n"
+
+
 def test_the_export_of_a_pools_job_goes_only_to_the_job_that_is_named(cluster, name):
     pool = f"""
 import multiprocessing

@@ -24,6 +24,7 @@ _UNORDERED = 0
 """The number of a job that has no place among its script's, since several processes open those."""
 _named = itertools.count(1)
 _reserved: dict[str, socket.socket] = {}
+_asked_names: list[str | None] = []
 recorder: Callable[[Any], Any] | None = None
 """Makes the recorder of each job, in a run of `stencil run --check`."""
 
@@ -47,10 +48,23 @@ def name_job(asked: str | None) -> Naming:
         if not _claim_name(given):
             return Naming(f"{given}-{asked or secrets.token_hex(3)}", _UNORDERED, False)
         chosen = os.environ.get("STENCIL_JOB_NUMBER")
+        if not chosen and os.environ.get("STENCIL_RESUMED") == given:
+            _check_owner_of_export(given, asked, nth)
         name = given if str(nth) == (chosen or "1") else f"{given}-{nth}"
         return Naming(name, number, nth == 1 and not chosen)
     script = re.sub(r"\W+", "-", Path(sys.argv[0]).stem, flags=re.ASCII).strip("-_")[:40]
     return Naming(asked or f"{script or 'python'}-{secrets.token_hex(3)}", number, False)
+
+
+def _check_owner_of_export(given: str, asked: str | None, nth: int) -> None:
+    """An export may not say which job it is of, or the script may have gained jobs since."""
+    _asked_names.append(asked)
+    if asked == given != _asked_names[0]:
+        raise Refused(
+            f"the export for `{given}` went to the script's first job, but job number {nth} has "
+            f"that name, so the first job's results are not to be trusted. Run the same command "
+            f"with `--job-number {nth}` before any `--`, or `--job-number 1` if the first was meant"
+        )
 
 
 def _claim_name(given: str) -> bool:
