@@ -85,6 +85,9 @@ pub(crate) fn state_bytes_each(workers: u32, folder: &Path) -> u64 {
     stencil_forensics::cgroup::memory_limit() / 100 * percent / u64::from(workers.max(1))
 }
 
+/// More cores, workers or stand-in machines than any host can run.
+pub(crate) const COUNT_MAX: i64 = 16_384;
+
 /// Raises the limit on open files, and checks that it allows `needed`.
 pub(crate) fn require_files(needed: u64) -> Result<()> {
     match stencil_net::raise_file_limit() {

@@ -68,8 +68,8 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
     }
     let tasks: usize = traces.iter().map(|(_, trace)| trace.spans.len()).sum();
     let summary = json!({
-        "file": path, "tasks": tasks, "workers": traces.len(), "silent": silent.len(),
-        "cut_short": is_cut_short,
+        "file": path.display().to_string(), "tasks": tasks, "workers": traces.len(),
+        "silent": silent.len(), "cut_short": is_cut_short,
     });
     context.emit(&summary, || {
         format!("Wrote {tasks} tasks to {}. Open it at https://ui.perfetto.dev.", path.display())

@@ -2,6 +2,8 @@
 
 use clap::value_parser;
 
+use crate::host::COUNT_MAX;
+
 const HEADING: &str = "Size of the local cluster";
 
 /// The size asked for. What is left out is chosen to fit this host.
@@ -11,13 +13,13 @@ pub struct Shape {
     #[arg(long, help_heading = HEADING, value_name = "N", value_parser = controller_count)]
     pub controllers: Option<u32>,
     /// Stand-in machines, each with its own folder. Checkpoints need 3 [default: 3 or 4]
-    #[arg(long, help_heading = HEADING, value_name = "M", value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, help_heading = HEADING, value_name = "M", value_parser = value_parser!(u32).range(1..=COUNT_MAX))]
     pub machines: Option<u32>,
     /// Workers on each machine [default: 1]
-    #[arg(long, help_heading = HEADING, value_name = "W")]
+    #[arg(long, help_heading = HEADING, value_name = "W", value_parser = value_parser!(u32).range(..=COUNT_MAX))]
     pub workers: Option<u32>,
     /// Cores for each worker [default: an even share of this host's]
-    #[arg(long, help_heading = HEADING, value_name = "C", value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, help_heading = HEADING, value_name = "C", value_parser = value_parser!(u32).range(1..=COUNT_MAX))]
     pub cores: Option<u32>,
 }
 

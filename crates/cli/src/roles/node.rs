@@ -22,7 +22,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "W", default_value_t = 1)]
     workers: u16,
     /// Cores for each worker [default: an even share of all]
-    #[arg(long, value_name = "C", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "C", value_parser = clap::value_parser!(u32).range(1..=host::COUNT_MAX))]
     cores: Option<u32>,
     /// Leave tasks to the system's scheduler. Otherwise, if the workers have exactly as many cores
     /// as the machine, each core keeps to one CPU, at a priority below the network's

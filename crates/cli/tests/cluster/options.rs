@@ -47,6 +47,9 @@ fn a_mistake_in_the_config_file_is_an_error_whatever_the_subcommand() {
 fn bad_input_exits_with_2() {
     fails(&mut stencil("status"), 2, "--cluster");
     fails(&mut stencil("up --cluster /proc/x --controllers 2"), 2, "1, 3 or 5");
+    for words in ["up --machines", "up --workers", "up --cores", "node --data /proc/x --cores"] {
+        fails(&mut stencil(&format!("{words} 4294967295 --cluster /proc/x")), 2, "is not in");
+    }
     fails(&mut stencil("init --cluster /proc/x --controllers nameless"), 2, "host:port");
     fails(&mut stencil("move j --cluster /proc/x"), 2, "--count");
     fails(&mut stencil("submit missing.py --cluster /proc/x"), 2, "cannot read missing.py");

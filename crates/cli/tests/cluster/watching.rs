@@ -1,6 +1,8 @@
 //! `why` on real stalls, traces, and the account of core-time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -78,6 +80,8 @@ fn a_trace_shows_each_core_and_partition_from_the_chosen_iteration() {
     let trace = |options: &str| lab.command(&format!("trace j -o {} {options}", file.display()));
     fails(&mut trace("--only m9/0"), 3, "no such workers");
     assert!(!file.exists());
+    let latin = cluster.folder().join(OsStr::from_bytes(b"caf\xe9.json"));
+    assert!(lab.command("trace j --seconds 0.1 -o").arg(latin).status().unwrap().success());
 
     let from = lab.ask("jobs")[0]["iteration"].as_u64().unwrap() + 100;
     let summary = json_lines(&mut trace(&format!("--from-iteration {from} --seconds 3")));
