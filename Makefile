@@ -1,7 +1,7 @@
 STENCIL := target/release/stencil
-PYTHON_SOURCES := python testing/faults/src crates/dashboard/tests examples bench docs/site
+PYTHON_SOURCES := python testing/known_issues/test_known_issues.py testing/faults/src crates/dashboard/tests examples bench docs/site
 
-.PHONY: g++ gdb docs wheel test-wheel audit clean demo formats test test-quick debug-build lint test-rust test-planted test-root test-slurm toolchain test-python test-python-under test-newer-python test-dashboard chromium fuzz python gfortran network-tools mpi
+.PHONY: faketime g++ gdb docs wheel test-wheel audit clean demo formats test test-quick debug-build lint test-rust test-planted test-known-issues test-root test-slurm toolchain test-python test-python-under test-newer-python test-dashboard chromium fuzz python gfortran network-tools mpi
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
@@ -121,7 +121,7 @@ network-tools:
 		{ apt-get update -q && apt-get install -qy nftables iproute2; } || \
 		echo "WARNING: install nftables and iproute2, or network cuts go untested"
 
-gfortran g++ gdb:
+gfortran g++ gdb faketime:
 	@command -v $@ >/dev/null || { apt-get update -q && apt-get install -qy $@; } || \
 		{ echo "Install $@ first"; exit 1; }
 
@@ -141,6 +141,10 @@ fuzz: toolchain
 # Plants bugs in a copy of the tree, and shows that the simulator finds each.
 test-planted: toolchain
 	MAKEFLAGS= testing/sim/planted-bugs.sh
+
+# Shows each open bug, and expects it to fail. It needs root.
+test-known-issues: python debug-build network-tools faketime
+	.venv/bin/pytest -q -rsX --numprocesses auto --maxprocesses 12 --dist worksteal testing/known_issues
 
 # Acts as a second account, so it needs root.
 test-root: python

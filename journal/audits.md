@@ -1,7 +1,7 @@
 # Audits
 
 An audit records a cluster's clients and disks while machines fail, and checks the record against
-[the promises](../docs/promises.md#the-last-audit), where the latest counts are. Each was made by someone
+[the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
 ## The eighth audit
@@ -406,3 +406,74 @@ That run falls short in three ways.
   controllers' disks, which is more than Stencil promises to survive.
 
 No machines could be had to repeat it then.
+
+## The fourth to eighth audits in brief
+
+[The eighth audit](#the-eighth-audit) ended on commit f7a49e0, on one busy host. It ran 727 faults and 9,000 new simulator seeds there, and some 450 faults and 15,000 seeds just before, and judged most jobs of its own by plain NumPy.
+No answer was wrong, and nothing saved was lost. [Two seeds](../docs/promises.md#9-jobs-progress-with-no-operator) miss the bound of promise 9.
+
+[The seventh audit](#the-seventh-audit) ended on commit 656e8f6, on one busy host. It ran 522 random faults, 16 directed scenarios and 33,800 new simulator seeds, and judged C and Python jobs by plain NumPy.
+No answer was wrong, and nothing saved was lost. Four seeds missed the bound of promise 9. [Their two causes](lost-work-cap.md#slow-start) are fixed.
+
+[The sixth audit](#the-sixth-audit) ended on commit 009208c, on one busy host. It ran eight soaks with 1,470 faults, among Python kernels, automatic tiles, dead fields,
+moves of large partitions and drivers that restart from state, with three settings of the timeouts. It also ran the 52 scenarios, and 15,000 new simulator seeds. No answer was wrong, and nothing saved was lost. It fixed two ways in which
+a broken link to a drained machine cost rollback after rollback. Two seeds missed the bound of promise 9, by up to 3 s, while a stuttering machine handed over its partitions. [That wait was limited](stragglers.md#machines-that-stutter) after the audit.
+
+A last review, of 451cebc, ran one more soak of 120 faults, which passed, and 12,000 new seeds. Three missed the bound for the same reason, by up to 39 s, and pass now.
+It also found that a network partition among drained machines could cost rollback after rollback, which is fixed.
+One seed, 22803698, still failed. A later review found [the check to be wrong](#four-checks-reviewed) there, and replaced it.
+It also replaced three of the sixth audit's checks that were weaker than their predecessors.
+
+[The fifth audit](#the-fifth-audit) ended on commit bb5fac5, on one busy host. It ran the 52 scenarios, five soaks of other shapes with 600 faults, each
+fault of promise 9 from outside, and 24,000 new simulator seeds. No answer was wrong, and nothing saved was lost. It found and fixed four ways in which a job
+waited too long. Two seeds had more work than the simulator allowed time for. It had no separate machines, large states or real power losses.
+
+### The fourth audit's counts
+
+The fourth was the last on separate machines. It was of commit 8dc1902, by someone who wrote none of the system. **No promise was broken** on that commit, and nothing panicked. But
+two passes just before it each found a bug. Every figure here is of 8dc1902, unless it names another commit.
+
+- **One busy host** ran the 37 scenarios, and the four soaks with seed 206. The counts are the soaks'.
+- **The simulator** ran [100,000 new seeds](simulator.md#sweeps), and again the 100,000 that had found the second bug. None failed.
+- **18 virtual machines** ran for 10 minutes: 14 with workers, 3 with controllers, and the clients'.
+
+| Faults | One host | 18 machines |
+|---|---|---|
+| Kills of workers, Python processes, leaders and all of a machine's processes | 219 | 111 |
+| Power losses; those that struck all but the clients at once | | 19; 4 |
+| Pauses | 150 | 32 |
+| Cuts | 106 | 12 both ways, 6 one way |
+| Disks that were wiped, old or corrupt, or lost their copies | 38 | 16 |
+| Machines destroyed, within seconds of each other | | Two with workers and one controller; two of them replaced |
+| Slow disks; full disks | | 6; 10 |
+| Clocks moved by whole days, controllers' too | | 16 |
+| Links that delayed, lost, repeated and reordered packets | | 2 |
+| **In all** | **513** | **233** |
+
+| What was going on | One host | 18 machines |
+|---|---|---|
+| Jobs, all of which finished; drivers that died and were run again | 391; 94 | 565; 155 |
+| Answers compared with the reference run's | 21,287 | 19,264 |
+| Jobs with Python kernels; their recoveries; rounds of their solver loops | 42; 37; 25,587 | 104; 56; 60,040 |
+| Checkpoints saved; those that failed, and said so; packs rebuilt after damage | 5,221; 0; 195 | 5,019; 13; 127 |
+| Patches: asked for; by the balancer; for edits of the graph | 1,492; 11; 2,059 | 2,673; 151; 7,756 |
+| Recoveries; local ones; those that came before the last had caught up | 178; 25; 18 | 156; 15; 19 |
+| Answers to requests: accepted; refused; unknown | 10,462; 167; 58 | 20,538; 235; 136 |
+| Comparisons that the checker made | 409,928 | 531,529 |
+| Times that a pack's third copy was taken on trust, since a machine's log had a gap | 0 | 118 |
+| Copies that were seen, but deleted before their bytes could be checked | 0 | 0 |
+
+The cap on lost work was then tried on those machines, with disks held to 2 MiB/s. A job of 50 ms
+iterations and a cap of 2 s was held back at each of 12 checkpoints, and never committed more than 34
+iterations beyond the saved one, of 40 allowed.
+
+**Bugs.** The simulator found both, each in one seed. Neither gave a wrong answer or lost data. The runs on one host and in the simulator were repeated after each fix.
+
+| Found on | What happened | Fix | Regression tests |
+|---|---|---|---|
+| 83dcb75, seed 5072922 | A checkpoint was called saved that had never been on three disks at once. One holder was destroyed before the third had its copy | b902a38: [a replica confirmation](roll-call.md) before the acknowledgement | `copies_that_were_never_on_three_machines_at_once_are_not_saved`, and three more in `controller/src/tests/confirmation.rs` |
+| b902a38, seed 9026990 | A job committed 2,268 ms of progress against a cap on lost work of 2,209. Survivors worked during a replay of the lost partitions alone, which the leader did not count | 8dc1902: [the replay counts](lost-work-cap.md) | None: [that way to recover is gone](local-recovery.md) |
+
+[The fourth audit](#the-fourth-audit) describes those passes. The bugs found before, each
+with its regression test, are listed for [real processes](fault-tests.md#bugs-found) and for
+[the simulator](simulator.md).

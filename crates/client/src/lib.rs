@@ -20,7 +20,8 @@
 //!     Ok(())
 //! });
 //!
-//! // Or: Cluster::connect("my-cluster")?.open(job_spec("heat"))?
+//! // Or: Cluster::connect("my-cluster")?.open(job_spec("heat"))?, if the cluster's program gives
+//! // these kernels to `stencil_cli::main`. The plain `stencil` command does not have them.
 //! let mut job = Job::reference(Arc::new(kernels));
 //! let rod = job.grid(Grid::new(&[4]))?;
 //! let heat = job.tiled("heat", Dtype::F64, rod, &[8])?;

@@ -1,0 +1,73 @@
+"""Runs the script of each open bug, and expects it to fail for that bug's reason."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+import tomllib
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+CASES = tomllib.loads((HERE / "cases.toml").read_text())
+PATIENCE_S = 600
+
+
+class StillBroken(Exception):
+    """The script has shown its bug."""
+
+
+def expected_to_fail(name, case):
+    is_racy = case.get("racy", False)
+    reports = ", ".join(case["reports"])
+    mark = pytest.mark.xfail(reason=reports, raises=StillBroken, strict=not is_racy)
+    return pytest.param(name, case["reason"], is_racy, id=name, marks=mark)
+
+
+def run(name, log):
+    script, *words = name.split()
+    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    with log.open("w") as output:
+        child = subprocess.Popen(
+            [sys.executable, HERE / f"{script}.py", *words],
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            cwd=HERE.parents[1],
+            env=os.environ | {"PATH": path},
+            start_new_session=True,
+            preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+        )
+    try:
+        child.wait(PATIENCE_S)
+    except subprocess.TimeoutExpired:
+        child.send_signal(signal.SIGINT)  # The script then stops its own cluster.
+        with suppress(subprocess.TimeoutExpired):
+            child.wait(30)
+        with suppress(ProcessLookupError):
+            os.killpg(child.pid, signal.SIGKILL)
+    return log.read_text(errors="replace")
+
+
+@pytest.mark.timeout(2 * PATIENCE_S)
+@pytest.mark.parametrize("name, reason, is_racy", [expected_to_fail(*it) for it in CASES.items()])
+def test_the_promise_holds(name, reason, is_racy, tmp_path):
+    output = run(name, tmp_path / "output")
+    verdict = "".join(re.findall(r"^(?:BROKEN|HELD):.*", output, re.MULTILINE)[-1:])
+    if verdict.startswith("BROKEN:") and re.search(reason, verdict):
+        raise StillBroken(verdict)
+    if is_racy and not verdict.startswith("HELD:"):
+        pytest.skip(f"{name} did not get as far as its bug: {output[-300:]}")
+    assert verdict.startswith("HELD:"), output
+
+
+def test_each_script_is_listed_and_each_bug_is_in_the_readme():
+    scripts = {f"{it.parent.name}/{it.stem}" for it in HERE.glob("*/[a-z]*.py")}
+    assert scripts == {name.split()[0] for name in CASES}
+    section = (HERE.parents[1] / "README.md").read_text().partition("\n## Known issues\n")[2]
+    section = section.partition("\n## ")[0]
+    reports = {report for case in CASES.values() for report in case["reports"]}
+    assert not {it for it in reports if not re.search(rf"\b{it}\b", section)}
