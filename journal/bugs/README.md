@@ -1,0 +1,118 @@
+# Bugs
+
+One file for each bug that was fixed after commit c052d20: how it showed, its cause, its fix, what that cost, and its test.
+Reviews of that commit named each report by an area and a number. [The known issues](../../README.md#known-issues) are those still open.
+
+| Reports | Bug |
+|---|---|
+| audit 1 | [A checkpoint's copies were never all sound at once](audit-1-copies-never-sound-at-once.md) |
+| compiled 1, compiled 11 | [With an installed Numba kernel, a lost worker changed the answer](compiled-1-frozen-package-variable.md) |
+| compiled 2 | [From Python 3.12, a comprehension hid a carried variable](compiled-2-comprehension-hides-a-variable.md) |
+| compiled 3 | [A rebuilt f2py module was ignored, or mixed with the old one](compiled-3-rebuilt-module-is-ignored.md) |
+| compiled 16 | [The documents made false or stale statements](compiled-16-false-statements.md) |
+| driver 1 | [Forked drivers shared one job, and their answers mixed](driver-1-forked-drivers.md) |
+| driver 2, leader 1 | [Input files were read again after they had changed](driver-2-input-files-read-again.md) |
+| driver 3 | [What only a declared model's methods reached was lost at a restart](driver-3-methods-of-a-declared-model.md) |
+| driver 4 | [A resumed job ran the old library](driver-4-resume-runs-the-old-library.md) |
+| driver 5 | [A set-up call reset what the kernel had captured](driver-5-set-up-resets-captured-state.md) |
+| driver 6 | [Variables that a script set in an installed package did not travel](driver-6-package-variables-stay-behind.md) |
+| driver 7 | [A rerun with another forcing file was accepted, and mixed two runs](driver-7-rerun-mixes-two-forcings.md) |
+| driver 8 | [The export of a script's second job went to its first](driver-8-sweep-resumes-wrong-job.md) |
+| driver 10 | [Workers went on reading a file that was replaced](driver-10-replaced-file-not-seen.md) |
+| driver 12 | [A script that exited with an error finished its job, and lost its checkpoint](driver-12-exit-finishes-the-job.md) |
+| driver 34 | [A forked child that used its parent's job hung](driver-34-forked-child-hangs.md) |
+| engine 1 | [A fused task showed land through `halo` on a grid with one axis](engine-1-land-across-bands.md) |
+| engine 2, engine 5 | [A worker with output, or with lists that move, grew to many times its state](engine-2-memory-of-messages.md) |
+| engine 3 | [What kernels wrote to files that they kept open was lost](engine-3-open-files-not-flushed.md) |
+| engine 7 | [A fused task did not find NaN in `padded` margins](engine-7-padded-margins-in-bands.md) |
+| grids 1, grids 2 | [Reductions guessed from the shape of their terms where land and shared faces lie](grids-1-terms-guessed-from-shape.md) |
+| grids 3, grids 4 | [Labelled arrays were loaded upside down, or half a world out of place](grids-3-flipped-and-shifted-input.md) |
+| grids 6 | [`--check` passed kernels whose minimum came from land](grids-6-check-misses-land.md) |
+| grids 11 | [`noise` gave a periodic face two values](grids-11-noise-on-periodic-face.md) |
+| grids 12 | [A refused call changed the grid](grids-12-refused-call-changes-grid.md) |
+| grids 15 | [An export swapped the names of a grid's axes](grids-15-export-swaps-names.md) |
+| grids 16 | [`read(at=)` took a level for the record](grids-16-level-for-record.md) |
+| grids 17 | [`read` missed some coordinates](grids-17-read-misses-coordinates.md) |
+| grids 18 | [An added tile stayed land on a grid with ghost cells](grids-18-added-tile-stays-land.md) |
+| grids 20 | [An empty last axis panicked on a fold](grids-20-empty-axis-on-fold.md) |
+| hangs 1, hangs 4, grids 13, driver 24 | [A closed Python host was started again without end](hangs-1-closed-host-starts-again.md) |
+| hangs 5 | [Three kills from outside failed a Python job](hangs-5-three-kills-fail-a-job.md) |
+| leader 11 | [A machine that was drained and removed could stop checkpoints for good](leader-11-removed-machine-blocks-quarantine.md) |
+| leader 12 | [A store behind a firewall that rejects could stop checkpoints](leader-12-rejecting-firewall.md) |
+| log 1, saved 14, driver 19 | [A resume from another export was accepted and ignored](log-1-named-export-ignored.md) |
+| log 2, driver 11 | [Ctrl-C in a replaced driver cancelled its successor's job](log-2-replaced-driver-cancels.md) |
+| log 3 | [Old logs went on without asking the witnesses](log-3-old-logs-go-on.md) |
+| log 4 | [After an old log, a checkpoint id was used twice, and the answer was wrong](log-4-checkpoint-id-given-twice.md) |
+| log 5, safety 10 | [One oversized grid ended every controller, and again at each restart](log-5-one-grid-ends-every-controller.md) |
+| log 7, saved 22 | [After `stencil recover`, the undone record passed for the new one](log-7-stale-pages.md) |
+| log 8 | [An intact controller followed a cluster that had gone on from old copies](log-8-two-histories-mixed.md) |
+| log 9 | [A lone controller started silently on a damaged log](log-9-lone-log-damaged.md) |
+| log 10 | [A finished job was forgotten, and its script was killed while it wrote its results](log-10-forgotten-job-loses-its-script.md) |
+| log 11, its first case | [A majority did not come back if the nodes had stopped before the controllers](log-11-nodes-stop-first.md) |
+| log 14 | [A controller that was killed at its first start kept the cluster from forming](log-14-killed-at-first-start.md) |
+| log 17 | [Exit codes 3 and 4 were not true for `export`, `resume` and `submit --wait`](log-17-exit-codes.md) |
+| log 18, driver 38 | [`submit --resume-from --key` was applied twice](log-18-resumed-submission-twice.md) |
+| log 19, saved 31 | [A failed job was forgotten although its checkpoint was kept, and a replaced driver could take its job back](log-19-needed-jobs-and-keys-are-forgotten.md) |
+| log 20 | [A majority of old disks lost the commits of the last 400 ms](log-20-last-commits-lost.md) |
+| log 21 (its keys), safety 11 | [A second request under a used key was reported as accepted, and never applied](log-21-one-key-for-two-requests.md) |
+| safety 1 | [Another account could plant a node's folder](safety-1-planted-data-folder.md) |
+| safety 2 | [A requeued Slurm job deleted the keys to its own kept checkpoints](safety-2-requeue-deletes-kept-work.md) |
+| safety 3 | [A recovery that looked in the wrong scratch folder deleted the keys to kept checkpoints](safety-3-wrong-recovery-deletes-kept-work.md) |
+| safety 5 | [A data folder that was made beforehand exposed jobs](safety-5-readable-data-folder.md) |
+| safety 6 | [A late record crashed a worker](safety-6-late-record.md) |
+| safety 7 | [Silent connections failed jobs](safety-7-silent-connections.md) |
+| safety 8 | [A member of the group could plant code in the build cache](safety-8-build-cache.md) |
+| safety 9 | [A temporary cluster's folder was open to the group](safety-9-temporary-cluster.md) |
+| safety 12 | [Three odd values ended in a panic or an abort](safety-12-odd-values.md) |
+| saved 1 | [An output under another path was erased](saved-1-moved-output.md) |
+| saved 2, grids 5 | [Dropping or adding an output gave its record or its sums to another](saved-2-outputs-by-position.md) |
+| saved 3 | [`open_checkpoint` read missing chunks as NaN or zero](saved-3-missing-chunk-read-as-fill.md) |
+| saved 4 | [The newest export could be another run's](saved-4-another-runs-export.md) |
+| saved 5 | [A new job passed for an old one, and kept its records](saved-5-new-job-passes-for-an-old-one.md) |
+| saved 6 | [The Slurm script ran a finished job again, and erased its output](saved-6-slurm-runs-a-finished-job-again.md) |
+| saved 7 | [`export` called a damaged export whole](saved-7-damaged-export-called-whole.md) |
+| saved 8 | [A checkpoint was saved while its record had one copy](saved-8-record-with-one-copy.md) |
+| saved 10, driver 26 | [After `stencil retry`, `--resume-from` waited for ever](saved-10-resume-hangs-after-retry.md) |
+| saved 11 | [A replaced driver took the output from its successor](saved-11-replaced-driver-takes-the-output.md) |
+| saved 12 | [One hung disk stopped all checkpoints, and exports](saved-12-hung-disk.md) |
+| saved 13, grids 8 | [A resume with other levels relabelled earlier records](saved-13-other-levels.md) |
+| saved 15 | [A paused worker spoiled a retried job's output](saved-15-paused-writer.md) |
+| saved 16 | [Runs that descend from one job mixed their records](saved-16-runs-share-an-output.md) |
+| saved 17 | [One failed read erased a resumed job's output](saved-17-failed-read-erases-output.md) |
+| saved 19 | [One failed export could make all later ones fail](saved-19-failed-exports-fill-disk.md) |
+| saved 21 | [A read-only disk failed a submitted job](saved-21-read-only-disk.md) |
+| saved 23 | [Checkpoints were saved long after a page had gone bad](saved-23-bad-page-unnoticed.md) |
+| saved 24 | [Three nodes on one folder counted as three copies](saved-24-nodes-share-one-folder.md) |
+| saved 25 | [A resume that was refused damaged another job's output first](saved-25-refused-resume-damages-output.md) |
+| saved 26 | [`drain` called a machine safe to remove with one other copy](saved-26-drain-with-one-copy.md) |
+| saved 27 | [A failover deleted a record that a driver was reading](saved-27-failover-deletes-a-record.md) |
+| saved 29 | [A second `flush` showed nothing](saved-29-second-flush.md) |
+| saved 30 | [`export` reported another request's success](saved-30-anothers-success.md) |
+| saved 32, safety 4 | [`overwrite=True` deleted exports and the user's folders](saved-32-overwrite-deletes-users-folders.md) |
+| saved 33, grids 10 | [Some outputs were written to the end, and xarray could not open them](saved-33-output-that-xarray-cannot-open.md) |
+| saved 34, for exports | [The folders above a new export were not synced](saved-34-export-parents-not-synced.md) |
+| saved 34 (its half about output) | [New folders above an output were not synced](saved-34-folders-above-an-output.md) |
+| scale 1 | [Recovery with a slow clock gave a wrong answer](scale-1-recovery-with-a-slow-clock.md) |
+| scale 2 | [Once the disks had been full, no checkpoint was saved again](scale-2-crowded-checkpoints.md) |
+| scale 3 | [One slow export filled disks of the advised size](scale-3-slow-export-fills-disks.md) |
+| scale 4 | [With many workers on a machine, a long save never succeeded](scale-4-queued-writers-gave-up.md) |
+| scale 5 | [After a change of clock, a resume took the older export](scale-5-older-export-after-clock-change.md) |
+| scale 6 | [Periodic exports stopped under a leader whose clock was behind](scale-6-periodic-exports-stop.md) |
+| new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
+| new | [Hosts got the driver's descriptor for a file that a set-up call opened](new-descriptor-of-a-set-up-call.md) |
+| new | [An export with no declared state could not be resumed once its output was lost](new-export-needs-its-output.md) |
+| new | [A resumed script that failed by `raise SystemExit(1)` dropped the earlier run's later records](new-failing-exit-drops-records.md) |
+| new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |
+| new | [A package's flag reached hosts without what it stands for](new-first-use-flag-of-a-package.md) |
+| new | [An export that had lost its description was passed over](new-lost-description-passed-over.md) |
+| new | [Faces that were numbered like their cells were refused](new-numbered-faces-refused.md) |
+| new | [An earlier release's export lent one output's record or sums to another](new-old-outputs-swapped.md) |
+| new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |
+| new | [After `stencil recover`, an output kept the records of the undone history](new-recovered-job-keeps-undone-records.md) |
+| new | [A replaced driver could fail its successor's job](new-replaced-driver-fails-the-job.md) |
+| new | [A rerun was refused for a handle or a work array beside cached input](new-rerun-refused-for-a-cached-handle.md) |
+| new | [A resumed job that ended before its script opened it was begun anew](new-resumed-job-begun-anew.md) |
+| new | [The Slurm script could delete the stores without having asked what they held](new-slurm-return-in-a-trap.md) |
+| new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
+| new | [A wait for input files could replace a saved checkpoint with a weaker one](new-unproved-checkpoints-for-input-files.md) |
+| new | [A kernel that used SymPy took minutes to launch](new-walk-through-sympy.md) |

@@ -1,0 +1,32 @@
+"""Seeds of the simulator that failed at commit c052d20. None gave a wrong answer or lost saved work.
+
+A seed plays differently after a change to the system, so one that passes shows nothing.
+"""
+
+import subprocess
+import sys
+
+CAUSES = {
+    "an undrained machine is not quarantined again": [72912812],
+    "a link comes and goes": [51020574, 74992727, 170025933, 172997339],
+    "a machine with a slow network stays in": [77996476, 173986619, 172999900, 172997825, 172998791],
+    "a commit follows the acknowledgement that brings a cap back": [76906134],
+    # For the rest, the check or the simulator is thought to be wrong.
+    "the only machine has a slow network": [51981434],
+    "the only workers stutter": [74992710, 72916187],
+    "a tiny job stays on slow machines": [55000580, 56000373, 73987638, 77998618, 77999358],
+    "a join is turned into a new start": [
+        170021708, 170025955, 171000643, 171001857, 173988369, 173990747, 173988710,
+    ],
+}  # fmt: skip
+
+
+def fails(seed):
+    ran = subprocess.run(["target/debug/stencil-sim", str(seed), "--count=1"], capture_output=True)
+    return b" 1 failed" in ran.stdout
+
+
+failed = {cause: [*filter(fails, seeds)] for cause, seeds in CAUSES.items()}
+failed = {cause: seeds for cause, seeds in failed.items() if seeds}
+print(f"BROKEN: these seeds fail: {failed}" if failed else "HELD: every seed passed")
+sys.exit(bool(failed))
