@@ -155,6 +155,48 @@ def test_what_cannot_travel_is_no_obstacle_if_no_task_uses_it(lab):
     lab(script(["ocean.log = ocean.MIXED['log'] = open('run.json', 'rb'); ocean.cfl = 2.0"]))
 
 
+PRESETS = """
+import threading
+class Planet:
+    def __init__(self, gravity): self.gravity = gravity
+class Scale:
+    def __call__(self, t): return 3 * t
+class Shift:
+    def __call__(self, t): return t + 1
+class Locked(Scale):
+    def __init__(self): self.lock = threading.Lock()
+earth, mars, UPWIND, CENTRED = Planet(9.0), Planet(4.0), object(), object()
+body, scheme, HOOKS, STAGES = earth, UPWIND, {}, []
+def move(planet):
+    global body
+    body = planet
+def step(t):
+    for hook in (*HOOKS.values(), *STAGES):
+        t = hook(t)
+    return t * body.gravity + earth.gravity + (scheme is CENTRED)
+"""
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["ocean.body = ocean.mars", "ocean.scheme = ocean.CENTRED", "ocean.body = ocean.earth"],
+        ["ocean.body = ocean.Planet(2.0)"],
+        ["ocean.move(ocean.mars)"],
+        ["ocean.HOOKS['z'] = ocean.Scale()", "ocean.HOOKS['a'] = ocean.Shift()"],
+        ["job.setup(lambda: ocean.STAGES or ocean.STAGES.append(ocean.Locked()))"],
+    ],
+    ids=["presets", "a new record", "a call", "hooks", "a stage that each process adds"],
+)
+def test_a_packages_own_objects_can_be_chosen_and_added(lab, lines):
+    lab(script(lines), ocean=PRESETS)
+
+
+@pytest.mark.parametrize("line", ["STAGES.append(ocean.Locked())", "HOOKS['a'] = ocean.Locked()"])
+def test_the_use_of_an_added_item_that_cannot_travel_is_refused(lab, line):
+    assert "job.setup" in lab(script([f"ocean.{line}"]), code=1, ocean=PRESETS)
+
+
 TOOLS = """
 import ctypes, time
 ready, library, elapsed, STARTED, _scale, _options = False, None, 0.0, time.time(), 1.0, {"add": 0}

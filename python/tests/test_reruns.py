@@ -240,6 +240,16 @@ def through_a_cache(_):
     return lambda: read()["tau"]
 
 
+def in_a_cached_object(_):
+    class Forcing:
+        def __init__(self):
+            self.tau = xr.load_dataset("forcing.nc").tau.values[0]
+
+    read = functools.cache(lambda: Forcing())
+    read()
+    return lambda: read().tau
+
+
 def held(array):
     return lambda: array.values
 
@@ -251,6 +261,7 @@ FORCINGS = {
     "zarr": lambda folder: held(xr.open_zarr(folder / "forcing.zarr", chunks=None).tau[0]),
     "sampled": lambda folder: held(xr.open_dataset(folder / "forcing.nc").tau[0]),
     "cached": through_a_cache,
+    "cached object": in_a_cached_object,
 }
 
 

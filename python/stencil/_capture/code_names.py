@@ -36,7 +36,8 @@ class Names(NamedTuple):
     assigned: frozenset[str]
     """The attributes that it assigns."""
     stores: frozenset[tuple[str, str]]
-    """The last two names of each target such as `ocean.eos.table`."""
+    """The last two names of each target such as `ocean.eos.table`. For `ocean.hooks["ice"]` the
+    second is `[ice]`, and for a call such as `ocean.stages.append` it is `[]`."""
     imports: tuple[tuple[str, int, tuple[str, ...]], ...]
     """Each import statement's module, level and imported names."""
     reads_any_variable: bool
@@ -134,7 +135,17 @@ def names(code: CodeType) -> Names:
         for owner, step in itertools.pairwise(steps)
         if step.opname == "STORE_ATTR" and "LOAD" in owner.opname and "CONST" not in owner.opname
     )
+    stores |= {*_items_stored(steps)}
     return Names(tuple(sorted(globals_read | stored)), *sets, stores, tuple(imports), reads_any)
+
+
+def _items_stored(steps: list[dis.Instruction]) -> Iterator[tuple[str, str]]:
+    for owner, step, after in zip(steps, steps[1:], steps[2:], strict=False):
+        if owner.opname in _ATTRIBUTE_LOADS or owner.opname in _OUTER_LOADS:
+            if step.opname in _ATTRIBUTE_LOADS and step.argval in ("append", "insert", "extend"):
+                yield owner.argval, "[]"
+            elif (step.opname, after.opname) == ("LOAD_CONST", "STORE_SUBSCR"):
+                yield owner.argval, f"[{step.argval}]"
 
 
 @lru_cache(maxsize=_WALKED_MAX)

@@ -115,6 +115,10 @@ class PackageVariables:
 
     def __init__(self) -> None:
         self._undo: list[tuple[Any, str, Any]] = []
+        self._own: dict[int, Any] = {}
+        """By the id of a record that was sent, the package's own that stands for it."""
+        self._taken: set[int] = set()
+        """The ids of those."""
         self._guards = Guards()
 
     def assign(self, kept: tuple[Assignment, ...], free: tuple[Assignment, ...]) -> None:
@@ -123,7 +127,7 @@ class PackageVariables:
             return
         while self._undo:
             _set(*self._undo.pop())
-        self._guards = Guards()
+        self._guards, self._own, self._taken = Guards(), {}, set()
         for at, (module, (*path, name), value) in enumerate((*kept, *free)):
             owner: Any = _installed(module, is_needed=at < len(kept))
             for step in path:
@@ -158,8 +162,17 @@ class PackageVariables:
         present: Any = scope.get(name)
         if type(value) is Unsent and value.kind == type(present).__name__:
             return
-        is_mutable = type(value) in (dict, list, set) or settings.is_record(value)
-        if type(present) is type(value) and is_mutable:
+        is_mutable = type(value) in (dict, list, set) or settings.is_preset(value)
+        if id(value) not in self._own and id(present) in self._taken:
+            # The driver has given different records to two names that share one here.
+            self._own[id(value)] = value
+        if (own := self._own.get(id(value), present)) is not present:
+            self._undo.append((owner, name, scope.get(name, ABSENT if scope is owner else None)))
+            _set(owner, name, own)
+        elif type(present) is type(value) and is_mutable:
+            if settings.is_preset(value):
+                self._own[id(value)] = present
+                self._taken.add(id(present))
             # Other modules may have imported this very object.
             if not are_equal(present, value):
                 self._undo.append((present, "", copy.copy(present)))

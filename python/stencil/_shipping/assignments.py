@@ -254,7 +254,9 @@ class _Chooser:
             self._guards.entry(scope, name)
             is_readable = at.is_readable or (at.module, name) in self._kernel.variables
             is_set = self._is_set(holder, known_as, name)
-            self._add(_Place(at.module, (*at.path, name), is_readable, is_set), scope[name], named)
+            if type(value := scope[name]) is list and self._is_set(value, name, "[]"):
+                is_set |= not self._pickler.can_pickle(value)
+            self._add(_Place(at.module, (*at.path, name), is_readable, is_set), value, named)
 
     def _add(self, at: _Place, value: Any, named: set[str]) -> None:
         if settings.is_fortran(value):
@@ -299,8 +301,9 @@ class _Chooser:
             self._entered.add(id(value))
         if owner is dict and at.is_readable and _package(at.module) not in KNOWN_PACKAGES:
             self._guards.items(value)
-            for key in sorted(key for key in value if type(key) is str and key):
-                self._add(_Place(at.module, (*at.path, (key,)), True), value[key], named)
+            for key in [key for key in value if type(key) is str and key]:
+                is_set = self._is_set(value, at.path[-1], f"[{key}]")
+                self._add(_Place(at.module, (*at.path, (key,)), True, is_set), value[key], named)
         elif _package(owner.__module__) in KNOWN_PACKAGES - {"types", "argparse"}:
             return
         elif isinstance(value, type):
@@ -310,7 +313,13 @@ class _Chooser:
             self._add_members(value, at, named, named)
 
     def _send(self, at: _Place, value: Any, is_meant: bool) -> None:
-        (self.meant if is_meant else self.spare).append((at.module, at.path, value))
+        chosen, scope = self.meant if is_meant else self.spare, vars(sys.modules[at.module])
+        if settings.is_preset(value) and (at.is_set or (at.module, *at.path) in self._rebound):
+            # It may be one of the package's presets, which a host then finds by its own name.
+            for name in sorted(name for name, it in scope.items() if it is value):
+                if name not in self._assigned and (at.module, name) not in self._rebound:
+                    chosen.append((at.module, (name,), value))
+        chosen.append((at.module, at.path, value))
 
     def _send_or_bar(self, at: _Place, value: Any) -> None:
         """Sends what the driver's code assigns. If it cannot, any use of that fails the job."""

@@ -16,8 +16,8 @@ from typing import Any
 import numpy as np
 
 from stencil import _native
-from stencil._capture import caches, code_names, datasets, scratch
-from stencil._capture.origin import is_users_file
+from stencil._capture import caches, code_names, datasets, introspect, scratch
+from stencil._capture.origin import is_users_class, is_users_file
 from stencil._shipping import contents
 
 _CALLS_MAX = 64
@@ -59,13 +59,20 @@ def _entries(functions: Iterable[Any]) -> Iterator[tuple[bytes, Any]]:
 
 
 def _reads_files(function: Any, depth: int) -> bool:
+    if isinstance(function, type):
+        function = vars(function).get("__init__")
     if type(function) is not FunctionType or not is_users_file(function.__code__.co_filename):
         return False
     names = code_names.names(function.__code__)
-    called = (function.__globals__.get(name) for name in names.globals) if depth else ()
+    outer = [*map(function.__globals__.get, names.globals)]
+    called = (*outer, *map(introspect.read, function.__closure__ or ())) if depth else ()
     return any(map(_READS.fullmatch, names.words)) or any(
         _reads_files(getattr(it, "__wrapped__", it), depth - 1) for it in called if callable(it)
     )
+
+
+def _is_record(kind: type) -> bool:
+    return dataclasses.is_dataclass(kind) or is_users_class(kind)
 
 
 def _digest(result: Any) -> bytes:
@@ -89,7 +96,7 @@ def _numbers(item: Any, depth: int) -> Iterator[bytes]:
         parts = [item[key] for key in sorted(item, key=str)]
     elif isinstance(item, list | tuple):
         parts = item
-    elif isinstance(item, SimpleNamespace) or dataclasses.is_dataclass(type(item)):
+    elif isinstance(item, SimpleNamespace) or _is_record(type(item)):
         parts = [getattr(item, "__dict__", {})]
     elif type(item).__name__ == "Dataset" and (held := datasets.contents(item)):
         parts = held[:1]
