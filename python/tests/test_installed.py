@@ -167,6 +167,7 @@ class Locked(Scale):
     def __init__(self): self.lock = threading.Lock()
 earth, mars, UPWIND, CENTRED = Planet(9.0), Planet(4.0), object(), object()
 body, scheme, HOOKS, STAGES = earth, UPWIND, {}, []
+def register(name, hook): HOOKS[name] = hook
 def move(planet):
     global body
     body = planet
@@ -182,11 +183,11 @@ def step(t):
     [
         ["ocean.body = ocean.mars", "ocean.scheme = ocean.CENTRED", "ocean.body = ocean.earth"],
         ["ocean.body = ocean.Planet(2.0)"],
-        ["ocean.move(ocean.mars)"],
+        ["ocean.move(ocean.mars)", "ocean.register('a', ocean.Shift())"],
         ["ocean.HOOKS['z'] = ocean.Scale()", "ocean.HOOKS['a'] = ocean.Shift()"],
         ["job.setup(lambda: ocean.STAGES or ocean.STAGES.append(ocean.Locked()))"],
     ],
-    ids=["presets", "a new record", "a call", "hooks", "a stage that each process adds"],
+    ids=["presets", "a new record", "calls", "hooks", "a stage that each process adds"],
 )
 def test_a_packages_own_objects_can_be_chosen_and_added(lab, lines):
     lab(script(lines), ocean=PRESETS)

@@ -285,8 +285,12 @@ class _Chooser:
 
     def _is_worth_a_copy(self, at: _Place, value: Any) -> bool:
         is_wanted = at.is_readable and _package(at.module) not in KNOWN_PACKAGES
-        if not is_wanted or _is_at_home(value, at.path[-1]) or settings.is_record(value):
+        if not is_wanted or _is_at_home(value, at.path[-1]):
             return False
+        if settings.is_record(value):
+            # The script may have had a function of the package register it.
+            is_entry = type(at.path[-1]) is tuple and (at.module, *at.path[:-1]) in self._edited
+            return is_entry and callable(value) and self._pickler.can_pickle(value)
         is_touched = not settings.is_private(at.path) or at.path[0] in self._prepared
         # The driver may have added anything to a list of stages or hooks.
         is_added_to = type(value) is list and at.path[-1] in self._prepared
