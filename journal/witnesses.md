@@ -78,7 +78,7 @@ at the time of the copy, so this is a power cut from which A never returned, and
 made a majority wait for an operator after every orderly shutdown.
 
 Old logs that restart while the nodes are away are caught later. The mark is of no use for that, since their next term raises it. So a witness also keeps the last entry that is known to be committed, and lets
-only a log that holds it replace it. A member that has seen such an entry which its own log lacks certifies nothing, and does not lead. That is harmless when it is merely out of date, since it could not lead anyway.
+only a log that holds it raise its record. Every node names that entry when it connects, whether it is listed or not. A member that has seen such an entry which its own log lacks certifies nothing, and does not lead. That is harmless when it is merely out of date, since it could not lead anyway.
 An entry counts as committed for this once every voter has it. One that leaves a voter out follows with the next mark, or within 100 ms.
 
 ### Histories

@@ -40,7 +40,7 @@ impl MemberId {
 }
 
 /// Drawn when a cluster forms. Logs of different group ids share positions but not history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GroupId(pub u64);
 
 /// Drawn each time that a member starts.

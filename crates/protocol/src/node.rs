@@ -145,7 +145,7 @@ pub enum ToNode {
     /// Have the store do this.
     Store(StoreOrder),
     /// Run the driver of the job with this id and name, unless it is running here already.
-    StartDriver { job: JobId, name: String, driver: Driver },
+    StartDriver { job: JobId, incarnation: Incarnation, name: String, driver: Driver },
     /// Kill this job's driver.
     StopDriver(JobId),
     /// Replace this worker process by a fresh one, unless it has ended. It holds no job.

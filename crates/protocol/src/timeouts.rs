@@ -161,6 +161,12 @@ impl Timeouts {
         [self.request_ms(), 5 * self.failure_timeout_ms]
     }
 
+    /// How long a leader must go on welcoming a node before the node overlooks that its term is low.
+    /// One that is deposed gives up within three heartbeats.
+    pub fn low_term_ms(self) -> u64 {
+        5 * self.failure_timeout_ms
+    }
+
     /// The silence after which a node suspects its connection to the leader, and makes a new one.
     pub fn reconnect_ms(self) -> u64 {
         5 * self.failure_timeout_ms / 3

@@ -195,7 +195,7 @@ impl Member {
     /// The machines whose nodes have witnessed a commit that this log lacks. That is usual on a
     /// follower. If a quorum follows this member, it means that their disks were old.
     pub fn objectors(&self) -> Vec<String> {
-        let (witnessed, history) = (self.witnesses.committed(), self.history());
+        let (witnessed, history) = (self.witnesses.committed(self.group_id()), self.history());
         witnessed.into_iter().filter(|(_, it)| history.lacks(*it)).map(|(name, _)| name).collect()
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::Path;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -72,12 +72,10 @@ async fn rewrite(
     store.update_identity(|_| Identity { id, group_id: Some(GroupId(rand::random())) });
     let raft_term = store.raft_term() + 1;
     store.save_vote(&Vote::new(raft_term, id)).await?;
-    // Nodes refuse a term below one that they have seen, and this log may not know the last.
-    let term_min = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
     let payloads = [
         EntryPayload::Membership(founders.into()),
         EntryPayload::Normal(Record::Witnesses(Box::default())),
-        EntryPayload::Normal(Record::Recovered { term_min, command }),
+        EntryPayload::Normal(Record::Recovered { command }),
     ];
     // A crash can leave the snapshot ahead of the log, and the new entries must follow both.
     let last = member.last_log_id();

@@ -20,6 +20,10 @@ use crate::raft::types::{
 use crate::rejoin::{History, WitnessLists};
 use crate::{LogId, Membership, SnapshotReply, Term, Update};
 
+/// Nodes are slow to follow a term below one that they have seen, and a recovered log may not know
+/// the last.
+const RECOVERY_TERM_JUMP: Term = 1_000_000;
+
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
 
 pub(crate) fn metrics(raft: &Raft) -> Metrics {
@@ -94,8 +98,8 @@ impl Machine {
             EntryPayload::Normal(Record::Witnesses(new)) => {
                 *self.applied.witnesses.lock() = WitnessLists { log_id: Some(log_id), ..*new };
             }
-            EntryPayload::Normal(Record::Recovered { term_min, command }) => {
-                self.term = self.term.max(term_min);
+            EntryPayload::Normal(Record::Recovered { command }) => {
+                self.term += RECOVERY_TERM_JUMP;
                 self.leadership.apply(log_id.index(), command, weight).await;
             }
             EntryPayload::Normal(Record::Begin(_)) => {

@@ -16,9 +16,9 @@ pub(crate) enum Record {
     Begin(RunId),
     /// The owner's command; void unless `term` is the one begun last.
     Command { term: Term, bytes: Bytes },
-    /// The first of a cluster founded from one surviving log: raises the [`Term`] to at least
-    /// `term_min`, and applies the owner's command.
-    Recovered { term_min: Term, command: Bytes },
+    /// The first of a cluster founded from one surviving log: makes the [`Term`] jump, and applies
+    /// the owner's command.
+    Recovered { command: Bytes },
     /// One step in a change of witnesses.
     Witnesses(Box<WitnessLists>),
 }
@@ -28,7 +28,7 @@ impl Record {
     pub fn weight(&self) -> usize {
         match self {
             Self::Begin(_) | Self::Witnesses(_) => OVERHEAD_BYTES,
-            Self::Command { bytes, .. } | Self::Recovered { command: bytes, .. } => {
+            Self::Command { bytes, .. } | Self::Recovered { command: bytes } => {
                 OVERHEAD_BYTES + bytes.len()
             }
         }

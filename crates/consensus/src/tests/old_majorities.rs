@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::cluster::{A_WHILE, Cluster};
 use super::disks::wait_until_waiting;
 use super::witnesses::{wait_for_reason, witnessed};
-use crate::rejoin::History;
+use crate::rejoin::{History, WitnessList};
 use crate::{Compaction, LogId, RunId, Waiting, recover};
 
 /// Copies every member's folder, and starts them again.
@@ -152,6 +152,49 @@ async fn a_witness_that_comes_late_stops_old_logs_until_they_are_recovered_from(
         cluster.converge().await;
     };
     tokio::join!(case(1), case(3));
+}
+
+/// Old logs go on with this many `others` for witnesses, and then the witness that knows better returns.
+/// Also returns copies of the intact folders.
+async fn go_on_with_other_witnesses(size: usize, others: usize) -> (Cluster, Vec<PathBuf>) {
+    let mut cluster = witnessed(size, 1).await;
+    let (all, copies) = (cluster.up(), back_up_all(&mut cluster).await);
+    cluster.commit(1, 0).await;
+    let mut witness = cluster.witnesses.remove(0);
+    witness.stop();
+    cluster.stop_all().await;
+    let intact = all.iter().map(|&i| cluster.copy_folder_of(i)).collect();
+    restore(&mut cluster, &all, &copies).await;
+    *cluster.history.lock() = Default::default();
+    cluster.start_all().await;
+    cluster.commit(20, 0).await;
+    if others > 0 {
+        cluster.add_witnesses(others).await;
+    }
+    witness.start();
+    cluster.witnesses.push(witness);
+    wait_for_reason(&cluster, &all, |it| matches!(it, Waiting::Contradicted(_))).await;
+    (cluster, intact)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_witness_stops_old_logs_although_the_list_has_no_room_for_it() {
+    go_on_with_other_witnesses(1, WitnessList::SIZE_MAX).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_newest_log_can_be_put_back_after_a_late_witness_has_stopped_an_old_one() {
+    let (mut cluster, intact) = go_on_with_other_witnesses(1, 0).await;
+    // The old log has a later term than the intact one by now, and tries to have it recorded.
+    for _ in 0..2 {
+        cluster.stop_all().await;
+        cluster.start_all().await;
+        tokio::time::sleep(A_WHILE / 3).await;
+    }
+    restore(&mut cluster, &[0], &intact).await;
+    *cluster.history.lock() = Default::default();
+    cluster.start_all().await;
+    cluster.converge().await;
 }
 
 /// Members 1 and 2 go on from old copies, with old witnesses, which miss this many `elections`. Then

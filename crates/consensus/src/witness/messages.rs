@@ -10,6 +10,8 @@ use crate::{Address, GroupId, WitnessId};
 pub(crate) struct WitnessHello {
     pub id: WitnessId,
     pub machine: String,
+    /// The committed entry of each of its records. A node that is not listed may never be asked.
+    pub committed: Vec<(GroupId, Position)>,
 }
 
 /// What a witness remembers of one cluster.
@@ -17,7 +19,7 @@ pub(crate) struct WitnessHello {
 pub(crate) struct WitnessRecord {
     /// It bounds the promises that were recorded here.
     pub mark: CatchUpPoint,
-    /// An entry that no later leader may lack. Leaders of old logs raise the mark like any others,
+    /// An entry that no later leader may lack. Old logs soon pass the mark with terms of their own,
     /// so only this exposes them to a witness that was away when they restarted.
     pub committed: Option<Position>,
 }
@@ -35,7 +37,7 @@ impl WitnessRecord {
 pub(crate) struct WitnessQuery {
     pub group_id: GroupId,
     pub record: WitnessRecord,
-    /// That of the controller's log. The witness keeps its committed entry if this lacks it.
+    /// That of the controller's log. The witness raises nothing if this lacks its committed entry.
     pub history: History,
     /// The members' addresses, from which the witness learns of replacements.
     pub controllers: Vec<Address>,

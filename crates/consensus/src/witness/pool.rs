@@ -8,11 +8,11 @@ use stencil_net::Connection;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use crate::WitnessId;
 use crate::error::Fault;
 use crate::raft::link::DISK_TIMEOUT;
 use crate::rejoin::{Position, WitnessReplies};
 use crate::witness::{WitnessHello, WitnessQuery, WitnessRecord};
+use crate::{GroupId, WitnessId};
 
 /// Nodes dial every controller, because a node's own address changes when it restarts. Only the
 /// connections of listed witnesses carry any traffic.
@@ -28,8 +28,9 @@ struct Connected {
     nodes: BTreeMap<WitnessId, Node>,
     /// When each node hung up or was sent a query, unless it has since answered one in good time.
     silent_since: BTreeMap<WitnessId, Instant>,
-    /// The committed entry that each machine has last named. It stays true when the node has gone.
-    committed: BTreeMap<String, Position>,
+    /// The committed entry that each machine has last named for each group. It stays true when the
+    /// node has gone.
+    committed: BTreeMap<(GroupId, String), Position>,
     /// The latest query. Marks only rise, so it can stand in for any earlier one.
     query: Option<WitnessQuery>,
     /// The number of that query.
@@ -64,7 +65,12 @@ impl WitnessPool {
 
     /// Serves one node's connection until it fails, or the node makes another.
     pub async fn serve(&self, mut connection: Connection) -> Result<(), Fault> {
-        let WitnessHello { id, machine } = timeout(DISK_TIMEOUT, connection.recv()).await??;
+        let WitnessHello { id, machine, committed } =
+            timeout(DISK_TIMEOUT, connection.recv()).await??;
+        self.state.send_modify(|state| {
+            let named = committed.into_iter().map(|(of, it)| ((of, machine.clone()), it));
+            state.committed.extend(named);
+        });
         let asked = Arc::new(Notify::new());
         self.state.send_modify(|state| {
             let node = Node { machine, asked: asked.clone(), answer: None };
@@ -109,7 +115,8 @@ impl WitnessPool {
                 if asked_at.elapsed() < self.patience {
                     state.silent_since.remove(&id);
                 }
-                state.committed.extend(record.committed.map(|it| (node.machine.clone(), it)));
+                let key = (query.group_id, node.machine.clone());
+                state.committed.extend(record.committed.map(|it| (key, it)));
             });
         }
     }
@@ -166,9 +173,11 @@ impl WitnessPool {
         state.silent_since.get(&id).or(never_seen).is_none_or(|at| at.elapsed() < self.patience)
     }
 
-    /// The committed entry that each machine has last named.
-    pub fn committed(&self) -> BTreeMap<String, Position> {
-        self.state.borrow().committed.clone()
+    /// The committed entry of this group that each machine has last named.
+    pub fn committed(&self, group_id: Option<GroupId>) -> Vec<(String, Position)> {
+        let state = self.state.borrow();
+        let ours = state.committed.iter().filter(|((of, _), _)| Some(*of) == group_id);
+        ours.map(|((_, machine), it)| (machine.clone(), *it)).collect()
     }
 
     pub fn is_connected(&self, id: WitnessId) -> bool {

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::error::Fault;
 use crate::raft::store::SmallFile;
-use crate::rejoin::History;
+use crate::rejoin::{History, Position};
 use crate::witness::{WitnessHello, WitnessQuery, WitnessRecord};
 use crate::{Address, GroupId, WitnessId};
 
@@ -105,7 +105,9 @@ impl Witness {
         let WitnessConfig { access, machine, .. } = &self.config;
         let mut connection =
             connect_within(address, access, Service::Witness, DIAL_TIMEOUT).await?;
-        connection.send(&WitnessHello { id: self.id, machine: machine.clone() }).await?;
+        let records = self.records.clone();
+        let committed = spawn_blocking(move || records.lock().committed()).await?;
+        connection.send(&WitnessHello { id: self.id, machine: machine.clone(), committed }).await?;
         // A node that has not been chosen hears nothing at all.
         let mut query: WitnessQuery = connection.recv().await?;
         *delay = REDIAL_MIN;
@@ -147,6 +149,10 @@ impl Records {
         Ok(Self { file, stored })
     }
 
+    fn committed(&self) -> Vec<(GroupId, Position)> {
+        self.stored.marks.iter().filter_map(|(of, record)| Some((*of, record.committed?))).collect()
+    }
+
     fn raise(
         &mut self,
         group_id: GroupId,
@@ -155,10 +161,11 @@ impl Records {
     ) -> io::Result<WitnessRecord> {
         let known = self.stored.marks.iter().find(|(of, _)| *of == group_id);
         let known = known.map_or_else(WitnessRecord::default, |(_, record)| *record);
-        let mut raised = known.merge(record);
+        // Even its mark would do harm: the right log would seem old when it is put back.
         if known.committed.is_some_and(|it| history.lacks(it)) {
-            raised.committed = known.committed;
+            return Ok(known);
         }
+        let raised = known.merge(record);
         if raised != known {
             let mut new = self.stored.clone();
             new.marks.retain(|(of, _)| *of != group_id);

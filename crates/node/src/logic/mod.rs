@@ -62,7 +62,7 @@ pub enum Action {
     /// Pass an order to the store.
     Store(StoreOrder),
     /// Run the driver of the job with this id and name, and call [`Node::on_driver_ended`] in the end.
-    StartDriver { job: JobId, name: String, driver: Driver },
+    StartDriver { job: JobId, incarnation: Incarnation, name: String, driver: Driver },
     /// Kill this job's driver, and do not report its end.
     StopDriver(JobId),
 }
@@ -161,8 +161,14 @@ impl Node {
             ToNode::Elected(address) => self.search.take_hint(address, now, actions),
             ToNode::Rejected(why) => self.search.on_rejected(call, &why, now, actions),
             ToNode::Welcome(term, timeouts) => {
+                let is_another_log = term < self.search.term();
                 if let Some(address) = self.search.on_welcome(call, term, timeouts, now, actions) {
                     self.timeouts = timeouts;
+                    if is_another_log {
+                        // Workers remember the terms and the jobs of the log before.
+                        while self.workers.kill(|_| true, actions).is_some() {}
+                        self.unsent = [FromNode::Workers(self.workers.list())].into();
+                    }
                     actions.extend(self.unsent.drain(..).map(|report| Action::Send(call, report)));
                     self.workers.follow(address, actions);
                 }
@@ -182,9 +188,9 @@ impl Node {
                 actions.push_back(Action::Store(StoreOrder::Confirm(self.last_check)));
             }
             ToNode::Store(order) => actions.push_back(Action::Store(order)),
-            ToNode::StartDriver { job, name, driver } => {
+            ToNode::StartDriver { job, incarnation, name, driver } => {
                 if self.drivers.start(job) {
-                    actions.push_back(Action::StartDriver { job, name, driver });
+                    actions.push_back(Action::StartDriver { job, incarnation, name, driver });
                 }
             }
             ToNode::RestartWorker(incarnation) => {

@@ -53,6 +53,8 @@ pub(super) struct Search {
     timeouts: Timeouts,
     /// The highest term that has welcomed this node.
     term: Term,
+    /// A lower term that has welcomed it since a leader last spoke, and when it first did.
+    refused: Option<(Term, u64)>,
     next_call: CallId,
     /// When a leader last spoke.
     led_ms: u64,
@@ -95,7 +97,7 @@ impl Search {
         let from_leader = self.leader() == Some(id);
         if from_leader && let Some(line) = self.line(id) {
             line.enter(Stage::Leader, now);
-            self.led_ms = now;
+            (self.led_ms, self.refused) = (now, None);
         }
         from_leader
     }
@@ -138,6 +140,11 @@ impl Search {
         }
     }
 
+    /// The term of the last leader that this node followed.
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
     /// Returns the new leader's address, unless its term is over.
     pub fn on_welcome(
         &mut self,
@@ -148,8 +155,9 @@ impl Search {
         actions: &mut Actions,
     ) -> Option<String> {
         let (seen, retry_ms) = (self.term, self.retry_time(now));
+        let is_deposed = term < seen && !self.has_outlasted_refusal(term, timeouts, now);
         let line = self.line(id)?;
-        if term < seen {
+        if is_deposed {
             tracing::warn!(address = line.address, %term, %seen, "hung up on a deposed leader");
             line.hang_up(actions);
             line.retry_ms = retry_ms;
@@ -162,9 +170,17 @@ impl Search {
         for line in self.lines.iter_mut().filter(|line| line.call.is_some_and(deposed)) {
             line.hang_up(actions);
         }
-        (self.term, self.timeouts, self.led_ms) = (term, timeouts, now);
+        (self.term, self.timeouts, self.led_ms, self.refused) = (term, timeouts, now, None);
         tracing::info!(address, %term, "joined the leader");
         Some(address)
+    }
+
+    /// Whether this low term has gone on for longer than a deposed leader's could, with no other leader
+    /// to be heard. Then its log was restored or begun afresh, and the terms of another do not count.
+    fn has_outlasted_refusal(&mut self, term: Term, timeouts: Timeouts, now: u64) -> bool {
+        self.refused.take_if(|(refused, _)| *refused != term);
+        let (_, since_ms) = *self.refused.get_or_insert((term, now));
+        now - since_ms >= timeouts.low_term_ms()
     }
 
     pub fn start_over(&mut self, now: u64, actions: &mut Actions) {

@@ -124,6 +124,34 @@ fn a_deposed_leader_is_not_obeyed() {
 }
 
 #[test]
+fn a_lower_term_that_goes_on_leading_alone_is_followed_with_new_workers() {
+    // Each second, `b:1` welcomes the node again. The worker answers, and `a:1` may speak too.
+    let seconds_until_followed = |is_contested: bool| {
+        let mut rig = Rig::led();
+        let mut call = CallId(1);
+        (0..60).find(|_| {
+            let mut actions = rig.pass_with(1000, |node| node.on_worker_answer(0));
+            if is_contested {
+                rig.hear(0, ToNode::Heartbeat);
+            }
+            for action in &actions {
+                if let Action::Dial(id, to) = action
+                    && to == "b:1"
+                {
+                    call = *id;
+                }
+            }
+            rig.node.on_connected(call);
+            actions = rig.hear(call.0, ToNode::Welcome(Term(1), Timeouts::default()));
+            let is_followed = !actions.contains(&Action::HangUp(call));
+            assert_eq!(actions.contains(&Action::KillWorker(0)), is_followed);
+            is_followed
+        })
+    };
+    assert_eq!([false, true].map(seconds_until_followed), [Some(15), None]);
+}
+
+#[test]
 fn a_hint_is_followed_at_once_even_to_a_new_address() {
     let mut rig = Rig::led();
     rig.pass_with(100, healthy);
@@ -224,6 +252,7 @@ fn a_crash_with_no_leader_is_reported_to_the_next() {
 fn a_driver_that_lost_the_cluster_is_run_again() {
     let start = || ToNode::StartDriver {
         job: JobId(1),
+        incarnation: Incarnation(7),
         name: "j".into(),
         driver: Driver { files: vec![], command: vec![] },
     };
@@ -255,7 +284,8 @@ fn a_node_that_is_turned_away_asks_only_once_a_second() {
 fn a_new_leader_hears_of_a_driver_that_ended_since_its_hello() {
     let driver = Driver { files: vec![], command: vec![] };
     let mut rig = Rig::led();
-    rig.hear(0, ToNode::StartDriver { job: JobId(1), name: "j".into(), driver });
+    let incarnation = Incarnation(7);
+    rig.hear(0, ToNode::StartDriver { job: JobId(1), incarnation, name: "j".into(), driver });
     assert!(rig.pass(1100).contains(&Action::Greet(CallId(1))));
     rig.node.on_driver_ended(JobId(1), DriverEnd::Killed);
     let report = FromNode::DriverEnded(JobId(1), DriverEnd::Killed);

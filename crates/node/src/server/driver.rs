@@ -10,8 +10,8 @@ use std::time::Duration;
 use rustix::io::Errno;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use stencil_net::{Access, Role};
-use stencil_protocol::JobId;
 use stencil_protocol::node::{Driver, DriverEnd, Printer};
+use stencil_protocol::{Incarnation, JobId};
 use tokio::process::{Child, Command};
 
 use super::{Config, Shared, output};
@@ -26,9 +26,14 @@ const OUTPUT_WAIT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Runs the driver and reports its end. Dropping this kills the driver and all that it started.
-pub(super) async fn run(shared: Arc<Shared>, job: JobId, name: String, driver: Driver) {
+pub(super) async fn run(
+    shared: Arc<Shared>,
+    (job, incarnation): (JobId, Incarnation),
+    name: String,
+    driver: Driver,
+) {
     let program = driver.command.first().cloned().unwrap_or_default();
-    let end = live(&shared, job, &name, driver).await.unwrap_or_else(|error| {
+    let end = live(&shared, (job, incarnation), &name, driver).await.unwrap_or_else(|error| {
         tracing::error!(job = name, %error, "cannot run a driver");
         let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
         if is_machines_fault(&error) {
@@ -57,15 +62,18 @@ fn is_machines_fault(error: &io::Error) -> bool {
 
 async fn live(
     shared: &Arc<Shared>,
-    job: JobId,
+    (job, incarnation): (JobId, Incarnation),
     name: &str,
     driver: Driver,
 ) -> io::Result<DriverEnd> {
     let home = shared.config.data_dir.join("drivers").join(job.to_string());
     let mut command = command(&shared.config, &driver.command)?;
     let (for_thread, folder) = (shared.clone(), home.clone());
-    tokio::task::spawn_blocking(move || write_files(&for_thread.config, &folder, &driver))
-        .await??;
+    tokio::task::spawn_blocking(move || {
+        claim(&folder, incarnation)?;
+        write_files(&for_thread.config, &folder, &driver)
+    })
+    .await??;
 
     let (lifeline, killer) = start_group_killer(shared).await?;
     command.process_group(killer.id().unwrap_or_default() as i32).stdin(Stdio::null());
@@ -116,6 +124,21 @@ async fn start_group_killer(shared: &Shared) -> io::Result<(io::PipeWriter, Chil
     Ok((lifeline, shared.launcher.spawn(command).await?))
 }
 
+/// Marks `home` as the folder of the job with this incarnation. A log that is new or restored gives
+/// ids again, so a folder that another job left there is first renamed.
+fn claim(home: &Path, incarnation: Incarnation) -> io::Result<()> {
+    let mark = home.join(format!("job-{incarnation}"));
+    if mark.try_exists()? {
+        return Ok(());
+    }
+    if std::fs::read_dir(home).is_ok_and(|mut entries| entries.next().is_some()) {
+        let mut names = (1..).map(|number| home.with_added_extension(format!("earlier-{number}")));
+        std::fs::rename(home, names.find(|name| !name.exists()).unwrap_or_default())?;
+    }
+    write(&mark, &[])?;
+    std::fs::File::open(home)?.sync_all()
+}
+
 /// Writes the driver's files, and a cluster folder without the cluster's own credentials. What an
 /// earlier run of the same job left in its folder stays.
 fn write_files(config: &Config, home: &Path, driver: &Driver) -> io::Result<()> {
@@ -153,6 +176,20 @@ mod tests {
             assert!(is_machines_fault(&error.into()), "{error}");
         }
         assert!(!is_machines_fault(&Errno::NOENT.into()));
+    }
+
+    #[test]
+    fn a_job_neither_finds_nor_overwrites_the_files_of_another_with_its_id() {
+        let drivers = tempfile::TempDir::new().unwrap();
+        let result = |folder: &str| drivers.path().join(folder).join("work/result");
+        for job in [1, 2, 3] {
+            claim(&drivers.path().join("0"), Incarnation(job)).unwrap();
+            assert!(!result("0").exists());
+            write(&result("0"), &[job as u8]).unwrap();
+            claim(&drivers.path().join("0"), Incarnation(job)).unwrap();
+        }
+        let read = |folder| std::fs::read(result(folder)).unwrap();
+        assert_eq!(["0.earlier-1", "0.earlier-2", "0"].map(read), [[1], [2], [3]]);
     }
 
     #[test]

@@ -93,6 +93,7 @@ impl Hosting {
             self.started_after = job.drivers.key;
             let start = ToNode::StartDriver {
                 job: job.id,
+                incarnation: job.incarnation,
                 name: job.spec.name.clone(),
                 driver: submitted.clone(),
             };
