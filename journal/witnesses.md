@@ -27,7 +27,7 @@ never is looks like a lost message, so Raft's own argument is untouched. There a
 
 A witness is a node with a 512-byte file. Nodes dial every controller, and the leader lists up to seven of them in the log. It replaces one
 that has been silent for the failure timeout, in two steps as in joint consensus. A node that loses its file draws a new identity, and so
-counts as absent. Until there are nodes the list is empty. It is not emptied again when the last of them fail.
+counts as absent. Until there are nodes the list is empty. When the last of them fail, it is emptied only after five minutes.
 
 A restarted controller takes its floor from a majority of reports, and from the
 witnesses named in the newest of those logs. It waits if a witness knows of an entry beyond all of them.
@@ -74,7 +74,7 @@ Controllers that are all up must commit when every node is down, or a job could 
 as soon as the nodes that are still in reach have it. Likewise a member that has heard all the others goes on without a read quorum after that time.
 
 **Such a commit cannot be made safe against a majority.** Copy B's and C's disks, stop the nodes, and commit x. Then start the nodes, and B and C on the copies. Every disk that is up is as it was
-at the time of the copy, so this is a power cut from which A never returned, and promise 9 says to go on. Emptying the list of witnesses, as we once did, protected only copies that were made after the nodes had stopped, and
+at the time of the copy, so this is a power cut from which A never returned, and promise 9 says to go on. Emptying the list of witnesses at once, as we used to, protected only copies that were made after the nodes had stopped, and
 made a majority wait for an operator after every orderly shutdown.
 
 Old logs that restart while the nodes are away are caught later. The mark is of no use for that, since their next term raises it. So a witness also keeps the last entry that is known to be committed, and lets
@@ -139,6 +139,8 @@ So for every such S, one of the two histories waits, and a design only chooses w
   A write quorum of one would keep (1) as long as any witness lives, but one node that stayed away after a power cut would then stop the cluster.
 - *S is one of three machines, each with a controller and a node.* Surviving the loss of one machine is the point of having three, so (1) must hold. A power cut from which one never
   returns must therefore wait. It does not if that machine had been excused before, nor if there is a fourth.
+- *S is one controller and all the nodes, which stopped before it.* A power cut or a shutdown reaches the controllers within minutes, while nodes that have been given back stay away for long, and others
+  take their place. So we choose (2) for the first five minutes, and then (1), by emptying the list.
 
 That leaves these waits. `stencil status` and `stencil why` name the controllers and machines that would end each.
 

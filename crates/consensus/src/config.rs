@@ -79,6 +79,12 @@ impl Timing {
         10 * self.failure
     }
 
+    /// The silence after which the last witnesses are taken to have left, and not to be down with
+    /// the controllers about to follow.
+    pub(crate) fn departed(&self) -> Duration {
+        100 * self.failure
+    }
+
     pub(crate) fn raft_config(&self) -> openraft::Config {
         let lease_ms = (self.lease.as_millis() as u64).max(40);
         openraft::Config {

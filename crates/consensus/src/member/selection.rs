@@ -89,9 +89,13 @@ impl Selection {
             excused = to_excuse();
         }
         // When the last nodes fail, they stay listed. No job can run without them, and once they are
-        // back they can vouch for a majority of controllers.
+        // back they can vouch for a majority of controllers. But no commit can leave a controller
+        // out until then, so they do not stay for ever.
+        let have_left =
+            self.heard.values().all(|at| at.elapsed() > member.config.timing.departed());
         let is_answering = |id| pool.last_answer(id).is_some_and(|it| it.1.elapsed() < failure / 2);
-        let is_due = chosen != *current.machines() && chosen.keys().copied().any(is_answering);
+        let is_due = chosen != *current.machines()
+            && (have_left || chosen.keys().copied().any(is_answering));
         if !excused.is_empty() {
             if excused != *current.excused() {
                 let text =

@@ -118,6 +118,22 @@ async fn a_majority_comes_back_although_the_nodes_stopped_before_the_members() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_majority_goes_on_without_nodes_that_left_long_ago() {
+    let mut cluster = witnessed(3, 3).await;
+    cluster.witnesses.drain(..).for_each(|mut witness| witness.stop());
+    cluster.stop_all().await;
+    for slot in &mut cluster.slots {
+        slot.config.timing.failure = Duration::from_millis(20);
+    }
+    cluster.start_all().await;
+    let is_empty = |i| cluster.log(i).member.witness_lists().is_empty();
+    cluster.until("the list to be emptied", || (0..3).all(is_empty)).await;
+    cluster.converge().await;
+    cluster.stop(0).await;
+    cluster.converge().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_witness_that_comes_late_stops_old_logs_until_they_are_recovered_from() {
     let case = async |size| {
         let mut cluster = witnessed(size, 3).await;
