@@ -75,10 +75,14 @@ impl Inventory {
         self.holders(pack).filter(|holder| !self.is_stalled(holder)).count() < COPIES
     }
 
-    /// The packs that must be copied because a holder is stalled.
+    /// The packs that must be copied because one or two holders are stalled. Three are taken to be slow
+    /// together, and waited for. Extra copies may stay for good, so this lets no pack have more than five.
     pub(super) fn stalled_packs(&self) -> impl Iterator<Item = PackId> {
         let stalled = self.connected().filter(|name| self.is_stalled(name));
-        stalled.flat_map(|name| self.packs_on(name)).filter(|&it| self.is_short_without_stalled(it))
+        stalled.flat_map(|name| self.packs_on(name)).filter(|&pack| {
+            self.is_short_without_stalled(pack)
+                && self.holders(pack).filter(|holder| self.is_stalled(holder)).count() < COPIES
+        })
     }
 
     /// Whether this store is stalled, and all its packs have enough copies elsewhere.

@@ -77,6 +77,23 @@ fn a_slow_disk_that_nothing_can_replace_still_counts() {
 }
 
 #[test]
+fn disks_that_often_pause_together_do_not_multiply_what_is_kept_for_good() {
+    let (mut world, mut driver, pages) = with_pages(9);
+    for lively in [0..3, 3..6, 6..9] {
+        world.machines.iter_mut().for_each(|machine| machine.is_slow_to_read = true);
+        while world.machines.iter().any(|machine| machine.verifications.is_empty()) {
+            driver.run(&mut world, crate::TICK_MS);
+        }
+        (0..9).for_each(|it| world.machines[it].is_hung = !lively.contains(&it));
+        world.run(20_000);
+        world.machines.iter_mut().for_each(|machine| machine.is_hung = false);
+        assert!(saves_within(&mut world, &mut driver, 60));
+        let copies = |page| world.machines.iter().filter(|it| it.packs.contains(page)).count();
+        assert_eq!(pages.iter().map(copies).find(|&count| count > 5), None);
+    }
+}
+
+#[test]
 fn a_hung_disk_stops_no_export() {
     // The first machine is also given the draft.
     for (hung, minutes) in [(1, 1), (0, 2)] {
