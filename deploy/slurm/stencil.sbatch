@@ -102,8 +102,9 @@ create_cluster() {
     for n in "${!leaders[@]}"; do echo "${leaders[n]} ${addresses[n]}"; done >"$STENCIL_CLUSTER/placement"
 }
 
-# The cluster's folder names folders that are deleted at the end, so no other account's is believed.
+# The cluster's folder names folders that are deleted at the end, so none that others could fill is believed.
 is_own() { [[ $(stat --format=%u "$1" 2>/dev/null) == "$EUID" ]]; }
+is_private() { is_own "$1" && [[ $(stat --format=%a "$1") == *00 ]]; }
 
 refuse() {
     echo "stencil: $*" >&2
@@ -238,14 +239,14 @@ clean_up() {
 }
 
 driver='' exporter='' is_rerun='' may_hold_work='' may_remove=''
-if ! is_own "$STENCIL_CLUSTER" && is_own "$at_home"; then STENCIL_CLUSTER=$at_home; fi
+if ! is_private "$STENCIL_CLUSTER" && is_private "$at_home"; then STENCIL_CLUSTER=$at_home; fi
 # The folder is there already in a recovery, and when Slurm has requeued this batch job under its old id.
 if is_own "$finished_mark"; then
     rm "$finished_mark"
     refuse "$STENCIL_JOB had finished before this batch job was requeued, so its driver is not run again."
 elif [[ -e $STENCIL_CLUSTER/disposable ]]; then
     refuse "an earlier run had nothing left to keep. Delete ${STENCIL_CLUSTER##*/}, and see its output for how it ended."
-elif is_own "$STENCIL_CLUSTER" && [[ -s $STENCIL_CLUSTER/placement ]]; then
+elif is_private "$STENCIL_CLUSTER" && [[ -s $STENCIL_CLUSTER/placement ]]; then
     may_hold_work=1
 elif [[ -n ${STENCIL_RECOVER:-} || -e $STENCIL_CLUSTER ]]; then
     refuse "$STENCIL_CLUSTER holds no cluster of yours to go on from. Submit from the folder in which that job ran, or start afresh."

@@ -307,7 +307,7 @@ EOF
 
 test_a_killed_driver_is_run_again_only_while_its_job_is_live() {
     local case when code openings
-    for case in "running 0 2" "finishing 3 1" "analysing 137 1"; do
+    for case in "running 0 2" "finishing 3 1" "analysing 137 1" "later 137 1"; do
         read -r when code openings <<<"$case"
         write_mortal
         submit mortal 1 run mortal.py -- "$when"
@@ -358,6 +358,12 @@ test_a_folder_that_another_account_planted_is_not_believed() {
     echo "$root/precious" >planted/folder-n1-controller
     chown -R nobody planted
     mv planted stencil-planted
+    STENCIL_RECOVER=planted ON=n1 submit misled 1 run model.py
+    expect_code 1
+    grep -q "holds no cluster of yours" "slurm-$id.out"
+    # In a project's folder, another account can also rename and fill an open folder of the user's.
+    chown "$EUID" stencil-planted
+    chmod 775 stencil-planted
     STENCIL_RECOVER=planted ON=n1 submit misled 1 run model.py
     expect_code 1
     grep -q "holds no cluster of yours" "slurm-$id.out"

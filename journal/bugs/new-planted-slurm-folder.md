@@ -7,6 +7,6 @@ requeue, read from it where the nodes' data folders were, and at the end deleted
 
 **Cause.** The fixes of safety 2 and 3 made the script believe a folder that it found. It did not ask whose that was.
 
-**Fix.** Only a folder of the user's own is gone on from.
+**Fix.** Only a private folder of the user's own is gone on from. In a project's folder, another account could rename and fill an open one.
 
 **Test.** `test_a_folder_that_another_account_planted_is_not_believed`, under a real Slurm.
