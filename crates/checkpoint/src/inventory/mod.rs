@@ -132,6 +132,7 @@ impl Inventory {
             FromNode::Verified { checkpoint, pack } => {
                 let asked = machine.verifications.get_mut(&pack);
                 asked.into_iter().for_each(|v| v.is_passed |= v.checkpoint == checkpoint);
+                machine.backlog.on_read(pack, now_ms);
             }
             FromNode::NotStored(pack, _) => {
                 self.failed_at_ms.insert(name.clone(), now_ms);
@@ -273,7 +274,9 @@ impl Inventory {
     /// `None` for a machine that should get copies. Of the others, the least is the best.
     /// A drained machine is the worst, since it may be removed at any moment.
     pub(crate) fn reluctance(&self, name: &MachineName, now_ms: u64) -> Option<u64> {
-        let failed = self.failed_at_ms.get(name).filter(|&&at_ms| now_ms < at_ms + SHUN_MS);
-        self.drained.contains(name).then_some(u64::MAX).or(failed.copied())
+        let late = self.machines.get(name).and_then(|machine| machine.backlog.late_at_ms);
+        let failed = self.failed_at_ms.get(name).copied().max(late);
+        let failed = failed.filter(|at_ms| now_ms < at_ms + SHUN_MS);
+        self.drained.contains(name).then_some(u64::MAX).or(failed)
     }
 }

@@ -10,8 +10,11 @@ use stencil_protocol::{ConfirmationId, MachineName, PackId};
 use super::{DISK_BYTES_PER_MS_MIN, Inventory, SHUN_MS};
 use crate::COPIES;
 
+/// The most extra time that a store gets for having proved slow but sound.
+const EXTRA_MS_MAX: u64 = 60_000;
+
 /// What a store has been asked.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Question {
     Verification(PackId),
     Confirmation(ConfirmationId),
@@ -23,11 +26,25 @@ pub(super) struct Backlog {
     questions: VecDeque<Question>,
     /// When the oldest must be answered.
     due_ms: Option<u64>,
+    /// When it was last late, unless it has read a copy since. It is passed over from then on.
+    pub late_at_ms: Option<u64>,
+    /// How much longer than others it may take, since it has answered late before.
+    extra_ms: u64,
 }
 
 impl Backlog {
     pub fn push(&mut self, question: Question) {
         self.questions.push_back(question);
+    }
+
+    /// Notes that the store has read a copy, so it is at worst slow. To replace or avoid such a store
+    /// again and again would only add to the load on the others.
+    pub fn on_read(&mut self, pack: PackId, now_ms: u64) {
+        let is_timed = self.questions.front() == Some(&Question::Verification(pack));
+        if let Some(due_ms) = self.due_ms.take_if(|due_ms| is_timed && *due_ms <= now_ms) {
+            self.extra_ms = EXTRA_MS_MAX.min(self.extra_ms + 2 * (now_ms - due_ms));
+        }
+        self.late_at_ms = None;
     }
 
     fn is_late(&self, now_ms: u64) -> bool {
@@ -38,7 +55,7 @@ impl Backlog {
 impl Inventory {
     /// Forgets the questions that are answered, and times the oldest of the rest.
     pub(super) fn review_backlogs(&mut self) {
-        for (name, machine) in &mut self.machines {
+        for machine in self.machines.values_mut() {
             let backlog = &mut machine.backlog;
             let is_answered = |question: &mut Question| match *question {
                 Question::Verification(pack) => {
@@ -54,14 +71,13 @@ impl Inventory {
                 Some(&Question::Verification(it)) => self.copies.get(it).map_or(0, |it| it.bytes),
                 Some(Question::Confirmation(_)) => 0,
             };
-            let patience_ms = self.stall_ms + bytes / DISK_BYTES_PER_MS_MIN;
+            let patience_ms = self.stall_ms + backlog.extra_ms + bytes / DISK_BYTES_PER_MS_MIN;
             let due_ms = *backlog.due_ms.get_or_insert(self.now_ms + patience_ms);
             if self.now_ms >= due_ms + SHUN_MS {
                 // The question itself may have been lost, so the store gets another chance.
                 *backlog = Backlog::default();
             } else if self.now_ms >= due_ms {
-                let failed_at_ms = self.failed_at_ms.entry(name.clone()).or_default();
-                *failed_at_ms = due_ms.max(*failed_at_ms);
+                backlog.late_at_ms = Some(due_ms);
             }
         }
     }

@@ -1,5 +1,7 @@
 //! Stores that hang, fill or are cut off, while their nodes live.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use stencil_protocol::client::{Exporting, Request, RetryKey};
 use stencil_protocol::status::EventKind;
 
@@ -90,6 +92,33 @@ fn disks_that_often_pause_together_do_not_multiply_what_is_kept_for_good() {
         assert!(saves_within(&mut world, &mut driver, 60));
         let copies = |page| world.machines.iter().filter(|it| it.packs.contains(page)).count();
         assert_eq!(pages.iter().map(copies).find(|&count| count > 5), None);
+    }
+}
+
+/// How many checkpoints are saved in five minutes, if each disk takes this long to read a pack.
+fn saves_on_slow_disks(count: usize, read_ms: u64) -> usize {
+    let (mut world, mut driver) = running(count, |_| ());
+    world.machines.iter_mut().for_each(|machine| machine.is_slow_to_read = true);
+    let (mut queues, mut saved) = (vec![VecDeque::new(); count], BTreeSet::new());
+    for now_ms in (0..300_000).step_by(crate::TICK_MS as usize) {
+        for (index, (queue, machine)) in queues.iter_mut().zip(&mut world.machines).enumerate() {
+            queue.extend(machine.verifications.drain(..));
+            queue.retain(|(_, _, pack)| machine.packs.contains(pack));
+            let is_done = (now_ms + 700 * index as u64).is_multiple_of(read_ms);
+            machine.verifications.extend(queue.pop_front_if(|_| is_done));
+        }
+        driver.run(&mut world, crate::TICK_MS);
+        saved.insert(world.job("job").checkpoint);
+    }
+    saved.len() - 1
+}
+
+#[test]
+fn checkpoints_go_on_when_all_disks_are_late_with_every_pack() {
+    // Each reads three packs for a checkpoint, so eight checkpoints would fit.
+    for count in [4, 12] {
+        let saves = saves_on_slow_disks(count, 12_000);
+        assert!(saves >= 6, "{saves} on {count}");
     }
 }
 
