@@ -247,6 +247,22 @@ def test_the_time_at_which_such_a_package_was_imported_is_in_no_fingerprint(lab)
     lab(FINGERPRINT, ocean=USES_TOOLS, tools=TOOLS)
 
 
+SHAPES = """
+from re._constants import MARK
+TABLE, gain = {"mark": MARK, "rate": 1.0}, 1.0
+def step(t): return t * gain * TABLE["rate"] + MARK + TABLE["mark"]
+"""
+
+
+def test_a_constant_that_looks_like_data_but_cannot_be_pickled_stays_the_hosts(lab):
+    lab(script(["ocean.gain = 2.0", "ocean.TABLE['rate'] = 3.0"]), ocean=SHAPES)
+
+
+def test_nor_does_one_of_pythons_own_matter_because_the_script_assigns_its_name(lab):
+    line = "import re; job.MARK = 1; kernel = lambda: len(re.escape('MARK'))"
+    lab(script([line]))
+
+
 def test_a_second_walk_through_a_large_package_reads_no_code_again():
     scope = {"__name__": "large"}
     exec("\n".join(f"def f{n}(): return f{n + 1}" for n in range(9000)), scope)

@@ -18,6 +18,7 @@ from collections.abc import Iterable, Iterator
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
+import cloudpickle
 import numpy as np
 
 from stencil._capture import code_names, introspect, settings
@@ -420,6 +421,15 @@ def _is_value(value: Any, depth: int) -> bool:
     return depth > 0 and all(_is_value(item, depth - 1) for item in items)
 
 
+def _pickles(value: Any) -> bool:
+    """A subclass of a plain type may forbid that, as the constants of `re` do."""
+    try:
+        cloudpickle.dumps(value)
+    except Exception:
+        return False
+    return True
+
+
 def _is_data(value: Any, depth: int) -> bool:
     """Whether `value` is plain data, or a function of the user's that replaces a package's own."""
     if type(value) is np.ndarray:
@@ -427,7 +437,8 @@ def _is_data(value: Any, depth: int) -> bool:
     if isinstance(value, type):
         return issubclass(value, settings.SIMPLE) or is_users_class(value)
     if isinstance(value, _VALUES):
-        return True
+        is_usual = type(value) in _VALUES or isinstance(value, np.generic)
+        return is_usual or is_users_class(type(value)) or _pickles(value)
     if type(value) is FunctionType:
         return is_users_file(value.__code__.co_filename) and value.__code__.co_filename[0] != "<"
     if depth and type(value) in _CONTAINERS:
