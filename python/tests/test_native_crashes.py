@@ -1,5 +1,6 @@
 """What a user is told when a C or Fortran kernel crashes or stops, and the cache of `build`."""
 
+import locale
 import os
 import shutil
 
@@ -155,6 +156,13 @@ def test_a_stop_fails_once_and_says_so(request, venue, checked, mistake, comment
     if "cluster" in venue:
         cluster = request.getfixturevalue("cluster")
         assert cluster.events(job.name, "resumed") == []
+
+
+def test_an_error_in_a_fortran_read_leaves_the_drivers_locale_alone(checked):
+    before = locale.getencoding()
+    with pytest.raises(stencil.JobFailed), stencil.Job(reference=True) as job:
+        job.launch(checked.step, write(job.grid((1,), (1,)).field("u", 1.0)), 7)
+    assert locale.getencoding() == before
 
 
 @pytest.mark.skipif(not shutil.which("c++"), reason="there is no C++ compiler")

@@ -33,12 +33,19 @@ pub unsafe fn catch<T>(action: impl FnOnce() -> T) -> Result<T, KernelError> {
     let mut result = None;
     PROCESS.with(|_| {});
     PRINTED.with_borrow_mut(Vec::clear);
+    // SAFETY: given no locale, it only returns this thread's.
+    let locale = unsafe { libc::uselocale(std::ptr::null_mut()) };
     call_with_setjmp(|landing| {
         LANDING.set(landing);
         result = Some(action());
         0
     });
     LANDING.set(std::ptr::null());
+    if result.is_none() {
+        // Fortran changes the thread's locale during each read or write, and may have stopped there.
+        // SAFETY: the thread had this locale a moment ago.
+        unsafe { libc::uselocale(locale) };
+    }
     result.ok_or_else(|| REASON.take().into())
 }
 
