@@ -49,6 +49,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 9 | [A lone controller started silently on a damaged log](log-9-lone-log-damaged.md) |
 | log 10 | [A finished job was forgotten, and its script was killed while it wrote its results](log-10-forgotten-job-loses-its-script.md) |
 | log 11, its first case | [A majority did not come back if the nodes had stopped before the controllers](log-11-nodes-stop-first.md) |
+| log 13, and the rest of scale 1 | [Running nodes refused a log whose terms were lower than they had seen](log-13-nodes-refuse-a-lower-term.md) |
 | log 14 | [A controller that was killed at its first start kept the cluster from forming](log-14-killed-at-first-start.md) |
 | log 17 | [Exit codes 3 and 4 were not true for `export`, `resume` and `submit --wait`](log-17-exit-codes.md) |
 | log 18, driver 38 | [`submit --resume-from --key` was applied twice](log-18-resumed-submission-twice.md) |
@@ -99,19 +100,26 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | scale 5 | [After a change of clock, a resume took the older export](scale-5-older-export-after-clock-change.md) |
 | scale 6 | [Periodic exports stopped under a leader whose clock was behind](scale-6-periodic-exports-stop.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
+| new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
 | new | [Hosts got the driver's descriptor for a file that a set-up call opened](new-descriptor-of-a-set-up-call.md) |
+| new | [A submitted driver ran in the folder of an earlier job with the same id](new-driver-folder-of-another-job.md) |
 | new | [An export with no declared state could not be resumed once its output was lost](new-export-needs-its-output.md) |
 | new | [A resumed script that failed by `raise SystemExit(1)` dropped the earlier run's later records](new-failing-exit-drops-records.md) |
 | new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |
 | new | [A package's flag reached hosts without what it stands for](new-first-use-flag-of-a-package.md) |
+| new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
+| new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
 | new | [An export that had lost its description was passed over](new-lost-description-passed-over.md) |
 | new | [Faces that were numbered like their cells were refused](new-numbered-faces-refused.md) |
 | new | [An earlier release's export lent one output's record or sums to another](new-old-outputs-swapped.md) |
+| new | [Disks that paused together multiplied the copies of pages and constant fields](new-paused-disks-multiplied-copies.md) |
 | new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |
+| new | [Choosing one of a package's presets, or adding a hook, gave a wrong answer](new-presets-and-hooks-of-a-package.md) |
 | new | [After `stencil recover`, an output kept the records of the undone history](new-recovered-job-keeps-undone-records.md) |
 | new | [A replaced driver could fail its successor's job](new-replaced-driver-fails-the-job.md) |
 | new | [A rerun was refused for a handle or a work array beside cached input](new-rerun-refused-for-a-cached-handle.md) |
 | new | [A resumed job that ended before its script opened it was begun anew](new-resumed-job-begun-anew.md) |
+| new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
 | new | [The Slurm script could delete the stores without having asked what they held](new-slurm-return-in-a-trap.md) |
 | new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
 | new | [A wait for input files could replace a saved checkpoint with a weaker one](new-unproved-checkpoints-for-input-files.md) |
