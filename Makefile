@@ -144,7 +144,7 @@ test-planted: toolchain
 
 # Shows each open bug, and expects it to fail. It needs root.
 test-known-issues: python debug-build network-tools faketime
-	.venv/bin/pytest -q -rsX --numprocesses auto --maxprocesses 12 --dist worksteal testing/known_issues
+	.venv/bin/pytest -q -rsX --numprocesses auto --maxprocesses 20 --dist worksteal testing/known_issues
 
 # Acts as a second account, so it needs root.
 test-root: python

@@ -3,6 +3,8 @@
 One file for each key design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 An entry describes the code as it was then, so it may name files that have since gone, and [words that have been replaced](names.md).
 
+[bugs](bugs/README.md) has one short file for each bug that was fixed after commit c052d20.
+
 ## Running tasks
 
 - [tape.md](tape.md): a worker's share is a tape and a cursor for each partition, not a task graph.

@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import sys
+import tempfile
 import tomllib
 from contextlib import suppress
 from pathlib import Path
@@ -13,7 +14,9 @@ import pytest
 
 HERE = Path(__file__).parent
 CASES = tomllib.loads((HERE / "cases.toml").read_text())
-PATIENCE_S = 600
+PATIENCE_S = 420
+# A script's processes and mounts end with it, and it cannot signal others. The shell reaps orphans.
+ISOLATED = ["unshare", "--pid", "--kill-child", "--mount-proc", "bash", "-c", '"$@"; exit', "bash"]
 
 
 class StillBroken(Exception):
@@ -27,35 +30,32 @@ def expected_to_fail(name, case):
     return pytest.param(name, case["reason"], is_racy, id=name, marks=mark)
 
 
-def run(name, log):
+def run(name, folder):
     script, *words = name.split()
     path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
-    with log.open("w") as output:
-        child = subprocess.Popen(
-            [sys.executable, HERE / f"{script}.py", *words],
+    with (
+        tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as own,
+        (folder / "output").open("w") as output,
+        suppress(subprocess.TimeoutExpired),
+    ):
+        subprocess.run(
+            [*ISOLATED, sys.executable, HERE / f"{script}.py", *words],
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
             cwd=HERE.parents[1],
-            env=os.environ | {"PATH": path},
+            env=os.environ | {"PATH": path, "TMPDIR": own},
             start_new_session=True,
             preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+            timeout=PATIENCE_S,
         )
-    try:
-        child.wait(PATIENCE_S)
-    except subprocess.TimeoutExpired:
-        child.send_signal(signal.SIGINT)  # The script then stops its own cluster.
-        with suppress(subprocess.TimeoutExpired):
-            child.wait(30)
-        with suppress(ProcessLookupError):
-            os.killpg(child.pid, signal.SIGKILL)
-    return log.read_text(errors="replace")
+    return (folder / "output").read_text(errors="replace")
 
 
 @pytest.mark.timeout(2 * PATIENCE_S)
 @pytest.mark.parametrize("name, reason, is_racy", [expected_to_fail(*it) for it in CASES.items()])
 def test_the_promise_holds(name, reason, is_racy, tmp_path):
-    output = run(name, tmp_path / "output")
+    output = run(name, tmp_path)
     verdict = "".join(re.findall(r"^(?:BROKEN|HELD):.*", output, re.MULTILINE)[-1:])
     if verdict.startswith("BROKEN:") and re.search(reason, verdict):
         raise StillBroken(verdict)
