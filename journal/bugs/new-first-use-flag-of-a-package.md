@@ -6,6 +6,6 @@ Reports: found in the review of driver 6.
 
 **Cause.** Plain data was sent whatever else the same function assigned, and every public float counted as the kernel's data.
 
-**Fix.** Such a flag stays behind, so each host makes its own handle. If the driver chose the arguments of that function, the handle is sent, or its use is refused. A far variable counts as the kernel's only if the driver may assign it and tasks do not. Private numbers and tables of options that the driver's calls set are now sent too.
+**Fix.** Such a flag stays behind, so each host makes its own handle. A variable that the script sets through another function is no such flag, even if it is 1. If the driver chose the arguments of that function, the handle is sent, or its use is refused. A far variable counts as the kernel's only if the driver may assign it and tasks do not. Private numbers and tables of options that the driver's calls set are now sent too.
 
-**Test.** `test_a_package_behind_another_gets_its_settings_and_keeps_its_own_business` and the one that follows it in `python/tests/test_installed.py`.
+**Test.** `test_a_package_behind_another_gets_its_settings_and_keeps_its_own_business` and the two that follow it in `python/tests/test_installed.py`.

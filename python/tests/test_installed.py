@@ -193,6 +193,17 @@ def test_a_packages_own_objects_can_be_chosen_and_added(lab, lines):
     lab(script(lines), ocean=PRESETS)
 
 
+TABLES = """
+earth, mars, low, high = {"gravity": 9.0}, {"gravity": 4.0}, [1.0], [2.0, 5.0]
+body, weights = earth, low
+def step(t): return t * body["gravity"] * sum(weights) + earth["gravity"] + sum(low)
+"""
+
+
+def test_a_preset_may_be_a_dictionary_or_a_list(lab):
+    lab(script(["ocean.body = ocean.mars", "ocean.weights = ocean.high"]), ocean=TABLES)
+
+
 @pytest.mark.parametrize("line", ["STAGES.append(ocean.Locked())", "HOOKS['a'] = ocean.Locked()"])
 def test_the_use_of_an_added_item_that_cannot_travel_is_refused(lab, line):
     assert "job.setup" in lab(script([f"ocean.{line}"]), code=1, ocean=PRESETS)
@@ -230,6 +241,26 @@ def step(t): return tools.work(int(t))
 def test_a_package_behind_another_gets_its_settings_and_keeps_its_own_business(lab, line):
     text = script([line]).replace("    job.graph(2)", "    job.graph(2); ocean.step(1.0)")
     lab(text, ocean=USES_TOOLS, tools=TOOLS)
+
+
+LAZY = """
+import threading
+order, _lock = 2, None
+def set_order(chosen):
+    global order
+    order = chosen
+def start():
+    global order, _lock
+    order, _lock = int(order), threading.Lock()
+def step(t):
+    if _lock is None:
+        start()
+    return t + order
+"""
+
+
+def test_a_setting_of_one_is_not_taken_for_a_first_use_flag(lab):
+    lab(script(["ocean.set_order(1)"]), ocean=LAZY)
 
 
 FINGERPRINT = """

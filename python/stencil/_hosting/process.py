@@ -118,7 +118,7 @@ class PackageVariables:
         self._own: dict[int, Any] = {}
         """By the id of a record that was sent, the package's own that stands for it."""
         self._taken: set[int] = set()
-        """The ids of those."""
+        """The ids of those, and of the containers that have been given their contents."""
         self._guards = Guards()
 
     def assign(self, kept: tuple[Assignment, ...], free: tuple[Assignment, ...]) -> None:
@@ -163,8 +163,9 @@ class PackageVariables:
         if type(value) is Unsent and value.kind == type(present).__name__:
             return
         is_mutable = type(value) in (dict, list, set) or settings.is_preset(value)
-        if id(value) not in self._own and id(present) in self._taken:
-            # The driver has given different records to two names that share one here.
+        is_taken = id(value) not in self._own and id(present) in self._taken
+        if is_taken and (settings.is_preset(present) or not are_equal(present, value)):
+            # The driver has given different objects to two names that share one here.
             self._own[id(value)] = value
         if (own := self._own.get(id(value), present)) is not present:
             self._undo.append((owner, name, scope.get(name, ABSENT if scope is owner else None)))
@@ -172,7 +173,7 @@ class PackageVariables:
         elif type(present) is type(value) and is_mutable:
             if settings.is_preset(value):
                 self._own[id(value)] = present
-                self._taken.add(id(present))
+            self._taken.add(id(present))
             # Other modules may have imported this very object.
             if not are_equal(present, value):
                 self._undo.append((present, "", copy.copy(present)))

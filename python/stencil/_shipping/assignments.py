@@ -213,10 +213,22 @@ class _Chooser:
                 for module, variable in left:
                     self._send_or_bar(_Place(module, (variable,), True), scope[variable])
             elif left and raised:
-                tested = self._read_before(function) - self._assigned
+                tested = self._read_before(function) - self._assigned - self._set_without(left)
                 flags.update(at for at in raised if at[1] in tested)
         for chosen in self.meant, self.spare:
             chosen[:] = [it for it in chosen if (it[0], *it[1]) not in flags]
+
+    def _set_without(self, left: list[tuple[str, str]]) -> set[str]:
+        """The variables that the script may raise by calling something that leaves `left` alone."""
+        found = set[str]()
+        for function in self.driver.functions:
+            code, module = function.__code__, function.__globals__["__name__"]
+            if function.__name__ in self._said and module == left[0][0]:
+                rebound = code_names.names(code).rebound
+                may_raise = code.co_argcount or any(map(_is_raised, code.co_consts))
+                if may_raise and not any(name in rebound for _, name in left):
+                    found |= rebound
+        return found
 
     def _read_before(self, function: FunctionType) -> set[str]:
         """The variables that `function` reads, and those that its callers do."""
