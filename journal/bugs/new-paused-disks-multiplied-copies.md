@@ -9,6 +9,6 @@ Those of pages and constant fields stay until the job ends, so each such pause c
 
 **Fix.** A pack is copied only while one or two of its holders are late, so pauses give none more than five copies.
 
-**Cost.** A pack with three hung holders is waited for, even if it has a fourth. A pause can still fill disks of the advised size for a few checkpoints, as the loss of machines can.
+**Cost.** A pack with three late holders is waited for, [for a minute if it has a fourth](new-third-hung-holder-stops-checkpoints.md). A pause can still fill disks of the advised size for a few checkpoints, as the loss of machines can.
 
 **Test.** `disks_that_often_pause_together_do_not_multiply_what_is_kept_for_good`, in `controller/src/tests/stores.rs`.

@@ -12,6 +12,8 @@ use crate::COPIES;
 
 /// The most extra time that a store gets for having proved slow but sound.
 const EXTRA_MS_MAX: u64 = 60_000;
+/// A store that is this late has hung, and has not merely paused.
+const HUNG_MS: u64 = SHUN_MS / 2;
 
 /// What a store has been asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,18 +88,26 @@ impl Inventory {
         self.machines.get(name).is_some_and(|machine| machine.backlog.is_late(self.now_ms))
     }
 
+    fn is_hung(&self, name: &MachineName) -> bool {
+        let before_ms = self.now_ms.saturating_sub(HUNG_MS);
+        self.machines.get(name).is_some_and(|machine| machine.backlog.is_late(before_ms))
+    }
+
     /// Whether a pack has too few copies in stores that are not stalled.
     pub(super) fn is_short_without_stalled(&self, pack: PackId) -> bool {
         self.holders(pack).filter(|holder| !self.is_stalled(holder)).count() < COPIES
     }
 
     /// The packs that must be copied because one or two holders are stalled. Three are taken to be slow
-    /// together, and waited for. Extra copies may stay for good, so this lets no pack have more than five.
+    /// together, and waited for. Extra copies may stay for good, so this lets no pause give a pack more
+    /// than five. The wait ends if one of the three has hung, and another holder can be read.
     pub(super) fn stalled_packs(&self) -> impl Iterator<Item = PackId> {
         let stalled = self.connected().filter(|name| self.is_stalled(name));
         stalled.flat_map(|name| self.packs_on(name)).filter(|&pack| {
+            let late = self.holders(pack).filter(|holder| self.is_stalled(holder)).count();
+            let has_source = late < self.holders(pack).count();
             self.is_short_without_stalled(pack)
-                && self.holders(pack).filter(|holder| self.is_stalled(holder)).count() < COPIES
+                && (late < COPIES || (has_source && self.holders(pack).any(|it| self.is_hung(it))))
         })
     }
 

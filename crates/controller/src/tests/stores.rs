@@ -95,6 +95,23 @@ fn disks_that_often_pause_together_do_not_multiply_what_is_kept_for_good() {
     }
 }
 
+#[test]
+fn checkpoints_go_on_when_the_first_holders_of_a_page_hang_one_after_another() {
+    let (mut world, mut driver, pages) = with_pages(9);
+    let holders = (0..9).filter(|&it| world.machines[it].packs.contains(&pages[0]));
+    for holder in holders.collect::<Vec<_>>() {
+        world.machines[holder].is_hung = true;
+        let goal = Some(world.job("job").iteration);
+        let is_saved = (0..40).any(|_| {
+            driver.iterate(&mut world, 1);
+            world.run(5000);
+            world.run_store_requests();
+            world.job("job").checkpoint > goal
+        });
+        assert!(is_saved, "{holder}");
+    }
+}
+
 /// How many checkpoints are saved in five minutes, if each disk takes this long to read a pack.
 fn saves_on_slow_disks(count: usize, read_ms: u64) -> usize {
     let (mut world, mut driver) = running(count, |_| ());
