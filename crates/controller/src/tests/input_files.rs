@@ -1,6 +1,7 @@
 //! Checkpoints that a driver waits for, so that it can change the files which kernels have read.
 
 use stencil_protocol::client::{FromDriver, Reply, Request};
+use stencil_protocol::status::JobState;
 
 use super::*;
 
@@ -93,6 +94,32 @@ fn a_saved_checkpoint_is_kept_while_the_job_goes_on_with_provisional_ones() {
         assert!(is_saved(&mut world, &mut driver, 30_000));
         assert!(world.job("job").checkpoint > first);
         assert!(world.machines[0].packs.is_disjoint(&packs));
+    }
+}
+
+#[test]
+fn a_provisional_checkpoint_is_saved_without_new_work_once_a_third_machine_is_back() {
+    for (every_ms, grace_ms) in [(1 << 30, 60_000), (60_000, 1 << 30)] {
+        let (mut world, mut driver) = running(3, |spec| {
+            (spec.checkpoint_every_ms, spec.work_lost_max_ms) = (Some(every_ms), None);
+            spec.driver_grace_ms = Some(grace_ms);
+        });
+        step_and_ask(&mut world, &mut driver);
+        assert!(is_saved(&mut world, &mut driver, 500));
+        world.machines[2].is_up = false;
+        step_and_ask(&mut world, &mut driver);
+        assert!(is_saved(&mut world, &mut driver, 30_000));
+        let before = world.job("job");
+        assert!(before.checkpoint < Some(before.iteration));
+
+        world.add_machine();
+        world.run(120_000);
+        let after = world.job("job");
+        assert_eq!(after.state == JobState::Suspended, grace_ms < every_ms);
+        assert_eq!(after.checkpoint, Some(before.iteration));
+        driver.connect(&mut world);
+        driver.run(&mut world, 5000);
+        driver.finish(&mut world);
     }
 }
 

@@ -269,7 +269,7 @@ impl Checkpointer {
         let pending = job.checkpoints.pending.as_ref()?;
         let is_hopeless = inventory.connected().count() <= COPIES
             || self.is_failing()
-            || job.checkpoints.saved.as_ref().is_some_and(|saved| saved.is_provisional);
+            || job.checkpoints.is_provisional();
         if !(is_hopeless && now.has_heard_all()) {
             return None;
         }
@@ -380,7 +380,10 @@ impl Checkpointer {
         now: Clock,
         out: &mut Output,
     ) {
-        let has_news = job.run.sequenced != job.history.base || demand.is_saved_lost;
+        // A provisional checkpoint is worth repeating, even with no new work.
+        let has_news = job.run.sequenced != job.history.base
+            || demand.is_saved_lost
+            || job.checkpoints.is_provisional();
         let Some(schedule) = &mut self.schedule else { return };
         if !(job.run.placed && has_news && schedule.should_begin(now.ms, demand)) {
             return;

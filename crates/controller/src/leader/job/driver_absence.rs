@@ -30,7 +30,9 @@ impl DriverAbsence {
 
     /// Whether the job is to be suspended as soon as a newer checkpoint is saved.
     pub fn wants_checkpoint(&self, job: &Job) -> bool {
-        self.goal.is_some_and(|goal| job.run.placed && job.history.base.statement < goal)
+        let is_unsaved =
+            |goal| job.history.base.statement < goal || job.checkpoints.is_provisional();
+        job.run.placed && self.goal.is_some_and(is_unsaved)
     }
 
     /// Why a job keeps its workers although its driver's grace period is over.
@@ -112,9 +114,7 @@ impl DriverAbsence {
         if !may_release {
             return None;
         }
-        if !self.wants_checkpoint(job)
-            && job.checkpoints.saved.as_ref().is_none_or(|it| !it.is_provisional)
-        {
+        if !self.wants_checkpoint(job) {
             return Some(format!("iteration {iteration} is saved"));
         }
         if !job.history.record.withheld().is_empty() {

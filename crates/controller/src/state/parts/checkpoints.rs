@@ -64,6 +64,11 @@ impl Checkpoints {
         self.saved.as_ref().filter(|saved| !saved.is_provisional)
     }
 
+    /// Whether the job would roll back to a provisional checkpoint.
+    pub fn is_provisional(&self) -> bool {
+        self.saved.as_ref().is_some_and(|saved| saved.is_provisional)
+    }
+
     /// The checkpoint that counts as saved: it is on three machines, and a driver can continue from it.
     pub fn reported(&self) -> Option<&CheckpointPosition> {
         let fallback = self.fallback.as_ref().map(|it| &it.position);
