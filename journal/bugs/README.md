@@ -119,6 +119,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A replaced driver could fail its successor's job](new-replaced-driver-fails-the-job.md) |
 | new | [A rerun was refused for a handle or a work array beside cached input](new-rerun-refused-for-a-cached-handle.md) |
 | new | [A resumed job that ended before its script opened it was begun anew](new-resumed-job-begun-anew.md) |
+| new | [A set-up function that reached an unchanged data array was refused](new-set-up-call-refused-for-a-data-array.md) |
 | new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
 | new | [The Slurm script could delete the stores without having asked what they held](new-slurm-return-in-a-trap.md) |
 | new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |

@@ -500,6 +500,16 @@ def test_each_launch_follows_the_set_up_calls_before_it(job):
         job.launch(lambda: None)
 
 
+def test_a_set_up_function_may_read_a_data_array_without_attributes(job):
+    forcing = xr.DataArray([1.0, 2.0], dims="x", coords={"x": [0.0, 5.0]})
+    job.graph(2)
+    job.setup(lambda: forcing.sizes)
+    assert job.launch(lambda: 1, reduce="min") == 1
+    forcing.values[0] = 3.0
+    with pytest.raises(stencil.BadInput, match=r"changed since it was given to job\.setup"):
+        job.launch(lambda: None)
+
+
 def test_each_process_keeps_the_descriptor_that_its_set_up_call_opened(job, tmp_path):
     (path := tmp_path / "table").write_bytes(b"\7")
 

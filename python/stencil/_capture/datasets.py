@@ -13,6 +13,14 @@ def is_read_on_demand(thing: Any) -> bool:
     return is_variable(thing) and not thing._in_memory
 
 
+def fill_defaults(thing: Any) -> None:
+    """Has xarray make the empty dictionaries that it would otherwise make when they are first read.
+
+    `thing` then pickles alike before and after that.
+    """
+    _ = thing.attrs, thing.encoding
+
+
 def contents(thing: Any) -> Any:
     """What a dataset, a data array or a variable holds, without its caches; or else None."""
     match type(thing).__module__:

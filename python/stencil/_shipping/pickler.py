@@ -263,6 +263,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.packages.add(home[0].partition(".")[0])
             return restoring.installed, home
         if datasets.is_variable(obj) or datasets.contents(obj) is not None:
+            datasets.fill_defaults(obj)
             self.has_caches = True
             if not self.reach.sends_caches:
                 return restoring.itself, (_stored_form(obj),)
