@@ -25,6 +25,7 @@ from support import is_running, run, wait_for
 
 import stencil
 from stencil import TASK, write
+from stencil._capture.origin import is_users
 from stencil._shipping import snapshots
 
 CASES = []
@@ -400,6 +401,10 @@ def folder(tmp_path, monkeypatch):
 
 
 def test_a_package_that_only_the_driver_has(job, folder, monkeypatch):
+    # `import_module` reaches all the user's modules, and so whatever other tests have left in them.
+    for name, module in [*sys.modules.items()]:
+        if is_users(module) and name != "__main__":
+            monkeypatch.delitem(sys.modules, name)
     (folder / "sea").mkdir()
     (folder / "sea/__init__.py").write_text("import threading\nLOCK = threading.Lock()\n")
     (folder / "sea/constants.py").write_text("DT = 1.0\n")
