@@ -12,4 +12,4 @@ Taking the kernel's fingerprint then read `attrs`, and so changed the digest.
 
 **Cost.** None. A kernel that names `sys.modules` still takes about twice as long to launch as in c052d20, if the script has many modules.
 
-**Test.** `test_a_set_up_function_may_read_a_data_array_without_attributes`, and `test_a_record_that_lacks_a_file_is_not_shown` with the whole suite collected.
+**Test.** `test_a_set_up_function_may_read_a_data_array_without_attributes`.

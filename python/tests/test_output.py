@@ -3,7 +3,6 @@
 import os
 import queue
 import signal
-import sys
 
 import numpy as np
 import pytest
@@ -311,10 +310,10 @@ pathlib.Path.replace = replace
 def test_a_record_that_lacks_a_file_is_not_shown(tmp_path, lost):
     def write_only_when_settling():
         # The background thread of the kernels' process could put the deleted file back.
-        sys.modules["stencil._io.records"]._background = queue.Queue
+        records._background = queue.Queue
 
     def has_no_background():
-        return int(sys.modules["stencil._io.records"]._background is queue.Queue)
+        return int(records._background is queue.Queue)
 
     refusal = pytest.raises(stencil.BadInput, match="record 0 lacks a file")
     with refusal, stencil.Job(reference=True) as job:
