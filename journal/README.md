@@ -3,7 +3,7 @@
 One file for each key design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 An entry describes the code as it was then, so it may name files that have since gone, and [words that have been replaced](names.md).
 
-[bugs](bugs/README.md) has one short file for each bug that was fixed after commit c052d20.
+[bugs](bugs/README.md) has one short file for each bug that was fixed after commit c052d20, and [cost-of-the-fixes.md](cost-of-the-fixes.md) times them.
 
 ## Running tasks
 

@@ -115,6 +115,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Disks that paused together multiplied the copies of pages and constant fields](new-paused-disks-multiplied-copies.md) |
 | new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |
 | new | [Choosing one of a package's presets, or adding a hook, gave a wrong answer](new-presets-and-hooks-of-a-package.md) |
+| new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |
 | new | [After `stencil recover`, an output kept the records of the undone history](new-recovered-job-keeps-undone-records.md) |
 | new | [A replaced driver could fail its successor's job](new-replaced-driver-fails-the-job.md) |
 | new | [A rerun was refused for a handle or a work array beside cached input](new-rerun-refused-for-a-cached-handle.md) |
@@ -123,5 +124,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
 | new | [The Slurm script could delete the stores without having asked what they held](new-slurm-return-in-a-trap.md) |
 | new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
+| new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
+| new | [A kernel was refused for a package's constant that cannot be pickled](new-unpicklable-constant-of-a-package.md) |
 | new | [A wait for input files could replace a saved checkpoint with a weaker one](new-unproved-checkpoints-for-input-files.md) |
 | new | [A kernel that used SymPy took minutes to launch](new-walk-through-sympy.md) |

@@ -72,3 +72,25 @@ def test_a_package_that_pip_has_put_in_any_folder_is_not_the_users(tmp_path, mon
     monkeypatch.syspath_prepend(tmp_path)
     assert not origin.is_users_file(str(tmp_path / "theirs/core.py"))
     assert origin.is_users_file(str(tmp_path / "mine.py"))
+
+
+@pytest.mark.xfail(
+    sys.version_info >= (3, 13), reason="compiled 12", raises=stencil.JobFailed, strict=True
+)
+def test_a_kernel_may_use_a_jitclass():
+    """Under Python 3.13 this is a known issue."""
+    import numba
+    from numba.experimental import jitclass
+
+    @jitclass([("factor", numba.f8)])
+    class Scaler:
+        def __init__(self, factor):
+            self.factor = factor
+
+    def kernel(u):
+        u *= Scaler(2.0).factor
+
+    with stencil.Job(reference=True) as job:
+        u = job.grid((4,), (2,)).field("u", 1.0)
+        job.launch(kernel, stencil.write(u))
+        assert u.fetch()[0] == 2.0

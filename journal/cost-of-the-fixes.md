@@ -1,0 +1,21 @@
+# What the fixes after c052d20 cost
+
+**Real,** on a quiet host of 32 cores, in release builds. The two commits took turns, three times each, and gave the same digests.
+
+| Seconds | c052d20 | After | Ratio of medians |
+|---|---|---|---|
+| The ocean with three checkpoints (7fead7f) | 19.21, 18.94, 18.86 | 18.91, 18.85, 18.86 | 1.00 |
+| A value read in each of 3,000 steps, with three controllers (4e71216) | 17.95, 17.11, 17.85 | 22.88, 25.91, 23.69 | 1.33 |
+| The same with one controller | 12.39, 13.51, 12.39 | 18.27, 19.23, 18.42 | 1.49 |
+
+    stencil bench ocean --grid 16x12 --steps 400 --state-mib 4 --checkpoint-every 5 --machines 3 --cores 8
+    stencil bench ocean --grid 4x3 --steps 3000 --task-us 50 --read --lag 1 --machines 3 --cores 2 --controllers 3
+
+A driver that waits for every step pays about 2 ms more for each, since [every commit is now witnessed](bugs/log-20-last-commits-lost.md). One that runs ahead pays nothing that we could measure.
+Slow disks under the witnesses slow every commit: with syncs of 1.2 s, a job that read a value in every fifth step fell from about 100 steps a second to one.
+
+That ocean's state is under 1 GiB, so it says little about [reading every copy again](bugs/audit-1-copies-never-sound-at-once.md) before a large checkpoint counts as saved. That was not timed.
+Nor was [the checkpoint that `job.wait()` takes](bugs/driver-2-input-files-read-again.md) after a kernel that can read files, which reads the unchanged fields again too.
+
+The log, its snapshots, the witnesses' files and the messages have new formats, so export your jobs before you upgrade. Packs are as they were, and earlier exports and outputs still load.
+Each file in [bugs](bugs/README.md) gives its own fix's other costs.
