@@ -4,6 +4,27 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The ninth audit
+
+It used [the black-box audit](../testing/audit/README.md) on all five shapes of cluster, on one busy host, after [the first fixes](bugs/README.md) of the bugs in c052d20.
+It added edited, stray and interrupted drivers, changing input files, moved and copied outputs, a majority on old disks, clocks that jump, and hung disks.
+
+| Commit | Seeds | Faults |
+|---|---|---|
+| dbd5907 | 20271 to 20275 | 1,485 |
+| a83b3b5, with storms only | 20291 to 20295 | 543 |
+
+**No answer was wrong, no checkpoint was lost, and no commit was undone.** In the first set, 96 finished jobs, 58,414 values and 421 exports were NumPy's, and 3,061 checkpoints were on three disks.
+
+- Trial runs found that the first fix for input files let an unproved checkpoint replace the saved one, and stalled on a hung disk. Both were mended before these runs.
+- Promises 40, 44, 45, 48 and 50 were broken by [known issues](../README.md#known-issues). Two cases were new: a capped job stalled for 72 s while one disk of three hung, and a job stayed queued as long behind a quarantine.
+  Neither has a test of its own yet. Two smaller imitations of the hung disk did not show the first.
+- Seed 20272 stopped for good after two controllers lost their disks. The fault had killed the third first, so it had probably destroyed every log that held some commits, and waiting was right. That was not proved.
+  The fault now makes sure that the third has every commit, so it no longer tries one that lags.
+- One controller died of a SIGKILL that the audit did not send. No cause was found.
+
+Promises 12, 42, 43, 55 to 58, 61, 63 to 66, 69 and 70 were not checked.
+
 ## The eighth audit
 
 It follows the restructured leader, jobs that start again, sleeping partitions, the new layouts and the fold, withheld answers, and output in shards. The last pass was of commit f7a49e0, installed as a user
