@@ -21,6 +21,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 10 | [Workers went on reading a file that was replaced](driver-10-replaced-file-not-seen.md) |
 | driver 12 | [A script that exited with an error finished its job, and lost its checkpoint](driver-12-exit-finishes-the-job.md) |
 | driver 34 | [A forked child that used its parent's job hung](driver-34-forked-child-hangs.md) |
+| driver 36 | [Resizing a captured array crashed the driver](driver-36-resized-array.md) |
 | engine 1 | [A fused task showed land through `halo` on a grid with one axis](engine-1-land-across-bands.md) |
 | engine 2, engine 5 | [A worker with output, or with lists that move, grew to many times its state](engine-2-memory-of-messages.md) |
 | engine 3 | [What kernels wrote to files that they kept open was lost](engine-3-open-files-not-flushed.md) |

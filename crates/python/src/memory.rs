@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -19,6 +20,8 @@ pub struct Memory {
     /// Declared first, so that tracking ends before the array can be freed.
     pages: Option<TrackedPages>,
     live: PyBuffer<u8>,
+    /// The array that owns the bytes, and its extent. Resizing it frees them, despite `live`.
+    owner: Option<(Py<PyAny>, Extent)>,
     /// The bytes as they were.
     #[pyo3(get)]
     copy: Py<PyBytes>,
@@ -27,14 +30,20 @@ pub struct Memory {
 
 #[pymethods]
 impl Memory {
-    /// `is_private` promises that no other process or device writes to the bytes.
+    /// `owner` is the NumPy array that allocated the bytes, which no other process then writes to.
     #[new]
-    fn new(py: Python<'_>, live: PyBuffer<u8>, is_private: bool) -> PyResult<Self> {
+    fn new(py: Python<'_>, live: PyBuffer<u8>, owner: Option<Bound<'_, PyAny>>) -> PyResult<Self> {
         let bytes = bytes_of(&live)?;
-        let is_tracked = is_private && bytes.len() >= TRACKED_BYTES_MIN;
+        if let Some(owner) = &owner
+            && !owner.get_type().is_subclass(&py.import("numpy")?.getattr("ndarray")?)?
+        {
+            return Err(PyValueError::new_err("the owner is not a NumPy array"));
+        }
+        let owner = owner.map(|it| (it.clone().unbind(), extent(&it)));
+        let is_tracked = owner.is_some() && bytes.len() >= TRACKED_BYTES_MIN;
         let pages = is_tracked.then(|| TrackedPages::within(bytes)).flatten();
         let copy = PyBytes::new(py, bytes).unbind();
-        Ok(Self { pages, live, copy, has_changed: AtomicBool::new(false) })
+        Ok(Self { pages, live, owner, copy, has_changed: AtomicBool::new(false) })
     }
 
     /// Whether Linux reports the pages that are written, so that only those are compared.
@@ -48,17 +57,33 @@ impl Memory {
         if self.has_changed.load(Relaxed) {
             return false;
         }
-        let (live, copy) = (bytes_of(&self.live).unwrap_or_default(), self.copy.as_bytes(py));
-        let is_equal = match self.pages.as_ref().and_then(TrackedPages::take_suspects) {
-            Some(suspects) => suspects.into_iter().all(|span| live[span.clone()] == copy[span]),
-            None => live == copy,
-        };
+        let is_in_place = self.owner.as_ref().is_none_or(|(it, was)| extent(it.bind(py)) == *was);
+        let is_equal = is_in_place && self.equals_copy(py);
         if !is_equal {
             self.has_changed.store(true, Relaxed);
             self.pages.iter().for_each(TrackedPages::stop);
         }
         is_equal
     }
+}
+
+impl Memory {
+    fn equals_copy(&self, py: Python<'_>) -> bool {
+        let (live, copy) = (bytes_of(&self.live).unwrap_or_default(), self.copy.as_bytes(py));
+        match self.pages.as_ref().and_then(TrackedPages::take_suspects) {
+            Some(suspects) => suspects.into_iter().all(|span| live[span.clone()] == copy[span]),
+            None => live == copy,
+        }
+    }
+}
+
+/// The address of an array's items, and how many bytes they take.
+type Extent = (usize, Option<usize>);
+
+fn extent(array: &Bound<'_, PyAny>) -> Extent {
+    let size = array.getattr(intern!(array.py(), "nbytes")).and_then(|it| it.extract()).ok();
+    // SAFETY: it is a NumPy array, whose stable layout has this pointer right after the header.
+    (unsafe { array.as_ptr().add(1).cast::<usize>().read() }, size)
 }
 
 /// The contents of an array or a `bytes`, without a copy.

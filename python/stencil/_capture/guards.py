@@ -87,8 +87,8 @@ def copy_of(array: np.ndarray[Any, Any]) -> _native.Memory:
     place = (flat.__array_interface__["data"][0], flat.size)
     memory = _memories.get(place)
     if memory is None or not memory.is_unchanged():
-        is_private = root(array).flags.owndata
-        memory = _memories[place] = _native.Memory(flat, is_private)
+        base = root(array)
+        memory = _memories[place] = _native.Memory(flat, base if base.flags.owndata else None)
     return memory
 
 

@@ -347,7 +347,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.guards.memory(array, memory)
         else:
             copy = np.array(array, order="K")
-            memory, strides = _native.Memory(copy.ravel("K").view(np.uint8), False), copy.strides
+            memory, strides = _native.Memory(copy.ravel("K").view(np.uint8), None), copy.strides
             self.guards.returns(array, array.tobytes, copy.tobytes())
         data: Any = memory if array.nbytes > INLINE_BYTES_MAX else memory.copy
         # What scratch happens to hold, such as the leavings of `np.empty`, may differ in a rerun.
