@@ -18,6 +18,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 6 | [Variables that a script set in an installed package did not travel](driver-6-package-variables-stay-behind.md) |
 | driver 7 | [A rerun with another forcing file was accepted, and mixed two runs](driver-7-rerun-mixes-two-forcings.md) |
 | driver 8 | [The export of a script's second job went to its first](driver-8-sweep-resumes-wrong-job.md) |
+| driver 9 | [A cache that the driver cleared stayed filled on the workers](driver-9-cleared-cache.md) |
 | driver 10 | [Workers went on reading a file that was replaced](driver-10-replaced-file-not-seen.md) |
 | driver 12 | [A script that exited with an error finished its job, and lost its checkpoint](driver-12-exit-finishes-the-job.md) |
 | driver 34 | [A forked child that used its parent's job hung](driver-34-forked-child-hangs.md) |

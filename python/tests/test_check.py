@@ -111,6 +111,22 @@ def test_state_that_passes_between_tiles_that_never_meet_in_serial_order(breach)
     breach(script, run="shuffled", kernel="step", partition=0, variables=["`last`"])
 
 
+def test_scratch_that_the_driver_resets_without_a_trace(breach):
+    script = """
+        kept = None
+        @stencil.scratch
+        def step(u, month):
+            global kept
+            u += (kept := kept or month)
+        with stencil.Job() as job:
+            u = field(job)
+            for month in range(1, 12):
+                kept = None
+                job.launch(step, write(u), month)
+    """
+    breach(script, run="lasting", kernel="step", variables=["`kept`"])
+
+
 def test_a_switch_that_is_set_late_in_a_run(breach):
     script = """
         body = "*x += kept; if (task->iteration >= 30) kept = 1"
@@ -427,7 +443,8 @@ def test_a_script_with_files_output_arguments_and_state_passes_and_leaves_no_tra
     shared = tmp_path_factory.mktemp("shared")
     np.save(shared / "start.npy", np.arange(64.0).reshape(8, 8))
     events = check(script, shared.name, shared / "out.zarr", code=0)
-    assert runs(events) == ["serial", "isolated", "repeated", "shuffled", "retiled", "restarted"]
+    on_one_tiling = ["serial", "isolated", "repeated", "shuffled", "lasting"]
+    assert runs(events) == [*on_one_tiling, "retiled", "restarted"]
     assert [each["event"] for each in events if each["event"] != "run"] == [
         "folder",
         "changed",

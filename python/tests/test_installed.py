@@ -412,3 +412,29 @@ def test_a_driver_that_is_run_again_brings_its_rebuilt_code(tmp_path, monkeypatc
             (tmp_path / "site-packages/reinstalled.py").write_text(source)
             words = "model.py", "--name", "job", "--", 5 * version, ending
             assert cluster.run("run", *words, cwd=tmp_path)[0].split() == [str(version)] * 2
+
+
+CACHES = """
+import functools
+rate, _tables = 1.0, {}
+@functools.cache
+def table(): return rate
+class Model:
+    @staticmethod
+    @functools.lru_cache(4)
+    def table(): return 10 * rate
+def forget(): _tables.clear()
+def step(t): return t * table() + Model.table()
+def read(u): return _tables.setdefault("first", u[0])
+"""
+
+
+def test_a_packages_caches_can_be_cleared(lab):
+    lines = ["ocean.rate = 2.0; ocean.table.cache_clear(); ocean.Model.table.cache_clear()"]
+    more = """
+    u = job.grid((2,), (2,)).field("u")
+    for month in range(3):
+        u.upload(float(month))
+        ocean.forget()
+        assert job.launch(lambda u: ocean.read(u), u, reduce="min") == month"""
+    lab(script(lines) + more, ocean=CACHES)

@@ -30,6 +30,7 @@ _WAYS = {
     "isolated": "when tasks are isolated, as on a cluster",
     "repeated": "when each task runs twice, as it may after a rollback",
     "shuffled": "when the tasks of a launch run in another order",
+    "lasting": "when processes last from launch to launch, as on a cluster",
     "retiled": "on other tiles",
     "restarted": "when the driver is stopped halfway and run again in the same folder",
 }
@@ -43,6 +44,9 @@ _CAUSES = {
     "repeated": "So a result depends on what the same task left when it ran before, as it does if "
     "a work array is read before it is written (rules 3 and 6).",
     "shuffled": "So a result depends on which task ran before it (rule 3).",
+    "lasting": "So a result depends on what an earlier task left (rule 3), which the driver has "
+    "reset only in its own copy. Key what is kept by all that it depends on, or keep it in a "
+    "dictionary or a cached function, and clear that.",
     "retiled": "With automatic tiles or a mask, results must not depend on the tiling, and land "
     "must not count in a subtotal (rule 7).",
     "restarted": "So the driver does not go on from its stencil.State as it would have. Put all "
@@ -89,6 +93,7 @@ class Check:
             self._compare(isolated := self._run("isolated"))
             self._compare(self._run("repeated"))
             self._compare(self._run("shuffled"))
+            self._compare(self._run("lasting"))
             self._retile()
             for job in self._jobs():
                 self._restart(job, isolated)

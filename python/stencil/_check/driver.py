@@ -32,7 +32,7 @@ class Plan:
     """What a run is to do."""
 
     run: str
-    """`serial`, `isolated`, `repeated`, `shuffled`, `retiled` or `restarted`."""
+    """`serial`, `isolated`, `repeated`, `shuffled`, `lasting`, `retiled` or `restarted`."""
     token: str
     """The same in all runs of one check. It lets each take over the output of the last."""
     outputs_max: int | None = None

@@ -41,7 +41,7 @@ class Loaded:
         self.function, setups = unpickler.load()
         meant, spare = unpickler.load(), unpickler.load()
         self._source, modules, self._scratch, names, keys, *setting_up = unpickler.load()
-        self._addresses, self.recompiled = setting_up
+        self._addresses, self.recompiled, self.package_caches = setting_up
         self.objects = unpickler.objects()
         self.modules = {module.__name__: module for module in modules}
         self.scratch_names = frozenset(names)
@@ -128,6 +128,7 @@ class Kernels:
         self._loaded: OrderedDict[tuple[Any, ...], Loaded] = OrderedDict()
         self._settings = functools.lru_cache(_SNAPSHOTS_KEPT)(self._load_settings)
         self._setups_done: list[Any] = []
+        self._cache_tokens: dict[Any, bytes] = {}
 
     def load(self, key: bytes, given: tuple[Any, ...]) -> tuple[Loaded, Sequence[Any]]:
         """Activates the snapshot that a task needs. Returns it, and the kernel's own arguments.
@@ -212,6 +213,10 @@ class Kernels:
         self._process.folder.enter(loaded.folder)
         self._process.adopt(loaded.settings)
         self._packages.assign(loaded.kept_variables, loaded.free_variables)
+        for function, token in loaded.package_caches:
+            if self._cache_tokens.get(function) != token:
+                function.cache_clear()
+                self._cache_tokens[function] = token
         for function in loaded.recompiled if is_new else ():
             _recompile_once(function)
         if is_new or (loaded.shared_setups and self._setups_done != [*loaded.shared_setups]):

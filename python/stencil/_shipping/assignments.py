@@ -52,6 +52,8 @@ class Assignments(NamedTuple):
     """Those that are sent in case they have changed. They may be the package's own business."""
     compiled: list[Any]
     """The functions of Numba and JAX that the kernel may call, and that may read any of them."""
+    cached: list[Any]
+    """The functions of `functools.lru_cache` that it may call."""
     words: set[str]
     """The words of the script, and of the installed functions that it may call."""
 
@@ -82,9 +84,8 @@ def assignments(pickler: Pickler, words: set[str], driver: Iterable[CodeType]) -
         for module in _loaded((packages | kernel.packages) - _NEVER_SET):
             chooser.add(module)
         chooser.keep_flags_true()
-    return Assignments(
-        tuple(chooser.meant), tuple(chooser.spare), kernel.compiled, chooser.driver.words
-    )
+    chosen = tuple(chooser.meant), tuple(chooser.spare)
+    return Assignments(*chosen, kernel.compiled, kernel.cached, chooser.driver.words)
 
 
 class _Place(NamedTuple):

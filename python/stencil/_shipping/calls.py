@@ -55,6 +55,8 @@ class Calls:
         """The installed functions that may be called."""
         self.compiled: list[Any] = []
         """The functions that Numba or JAX compiles, installed or not."""
+        self.cached: list[Any] = []
+        """The functions of `functools.lru_cache`, installed or not."""
         self.variables: dict[Variable, set[str] | None] = {}
         """Those that may be read. A dictionary that is only indexed with literals has its keys."""
         self.packages: set[str] = set()
@@ -84,6 +86,8 @@ class Calls:
                 self._offer(vars(thing))
                 self._pending += thing.__bases__
         elif kind in _WRAPPERS:
+            if kind is introspect.CACHED_FUNCTION:
+                self.cached.append(thing)
             self._pending += (getattr(thing, name, None) for name in _WRAPPERS[kind])
         elif (body := introspect.body_of_compiled(thing)) is not None:
             self.compiled.append(thing)

@@ -26,7 +26,7 @@ from stencil._capture import code_names, introspect, platform, scratch
 from stencil._capture.guards import Guards
 from stencil._capture.restoring import PYTHON, Manifest
 from stencil._driver import venue
-from stencil._shipping import frozen, mapped, reading, surroundings
+from stencil._shipping import frozen, mapped, reading, resets, surroundings
 from stencil._shipping.assignments import Assignments, assignments
 from stencil._shipping.cached_inputs import CachedInputs
 from stencil._shipping.driver_code import driver_code
@@ -261,7 +261,7 @@ def image_of(
     marks = fingerprint(trace, header.out.getvalue())
     stamps = surroundings.stamps(words, pickler.packages) | frozen_variables
     header.dump(tuple(sorted(stamps.items())))
-    _add_facts(pickler, words, setups, frozen.to_recompile(sent))
+    _add_facts(pickler, words, setups, sent)
     data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue()
     code = zlib.crc32(b"".join([name.encode(), *sorted(it.co_code for it in pickler.codes)]))
     # The digest of a compiled or set-up function depends on the floats that it reaches. Unlike
@@ -270,22 +270,25 @@ def image_of(
     floats = None if pickler.compiled or setups or has_frozen_objects else pickler.floats
     # Hosts must not take an earlier image's view of a file for this one's, however alike they are.
     nonce = os.urandom(16) if reads_files and reading.holds_a_file(pickler) else b""
-    whole = pickle.dumps(data, 5) + nonce
+    whole = pickle.dumps(data, 5) + nonce + resets.of_own(pickler, sent)
     folders = pickler.folders() if reads_files and files else frozenset()
     image = Image(whole, marks, code, files, reads_files, folders, pickler.guards.hold, floats)
     return image, pickler
 
 
-def _add_facts(pickler: Pickler, words: set[str], setups: Sequence[Setup], recompiled: Any) -> None:
+def _add_facts(
+    pickler: Pickler, words: set[str], setups: Sequence[Setup], sent: Assignments
+) -> None:
     """Pickles the kernel's source lines and modules, its scratch, and what sets it up."""
     source = tuple((file, *sorted(lines.items())) for file, lines in pickler.source.items())
     declared = tuple(pickler.scratch.values()), tuple(sorted(scratch.variables))
     keys = tuple(_key(at, it.function, it.digest, pickler) for at, it in enumerate(setups))
     addresses = frozenset[int]().union(*(setup.addresses for setup in setups))
+    renewed = frozen.to_recompile(sent), resets.of_installed(pickler, sent)
     # Source lines can look like format strings, and must not add to the names that the kernel
     # reaches.
     pickler.reach = Reach()
-    pickler.dump((source, tuple(pickler.modules.values()), *declared, keys, addresses, recompiled))
+    pickler.dump((source, tuple(pickler.modules.values()), *declared, keys, addresses, *renewed))
     scratch.captured.update(pickler.scratch, (name for _, name in declared[1] if name in words))
     pickler.guards.keys(scratch.objects)
     pickler.guards.items(scratch.variables)

@@ -1,0 +1,89 @@
+"""Notices that the driver has emptied or replaced a cache which only its kernels fill.
+
+The driver's copy is empty before and after, so the kernel pickles as it did, and hosts would go on
+with the snapshot that their tasks have filled. So each cache has a random token, which is part of
+the image and not of the fingerprint, and which changes at each reset.
+"""
+
+import os
+import sys
+import weakref
+from collections import OrderedDict
+from collections.abc import Iterator
+from typing import Any
+
+from stencil._capture import caches, introspect, scratch
+from stencil._capture.guards import Guards
+from stencil._capture.origin import is_importable
+from stencil._capture.scratch import EVERY_VARIABLE
+from stencil._shipping.assignments import Assignments
+from stencil._shipping.pickler import Pickler
+
+
+class _Generation:
+    """An object, from one reset to the next. It lasts while a snapshot's guards hold it."""
+
+    def __init__(self, thing: Any) -> None:
+        self.thing, self.token, self.guards = thing, os.urandom(8), Guards()
+        if type(thing) is dict and thing:
+            self.guards.items(thing)
+        elif isinstance(thing, dict) and not dict.__len__(thing):
+            # A dictionary keeps the table that a passing entry has made, until it is cleared.
+            kind: Any = OrderedDict if isinstance(thing, OrderedDict) else dict
+            kind.__setitem__(thing, self, None)
+            kind.__delitem__(thing, self)
+            self.guards.returns(thing, thing.__sizeof__, thing.__sizeof__())
+            self.guards.returns(thing, thing.__len__, len(thing))
+
+    def end(self) -> None:
+        """Breaks its guards for good, in every snapshot that has them."""
+        self.guards.returns(self.thing, bool, True)
+
+
+_generations: weakref.WeakValueDictionary[int, _Generation] = weakref.WeakValueDictionary()
+
+
+def of_own(pickler: Pickler, sent: Assignments) -> bytes:
+    """The tokens of the caches and scratch that travel with a kernel."""
+    return b"".join(_token(it, pickler.guards) for it in _resettable(pickler, sent))
+
+
+def of_installed(pickler: Pickler, sent: Assignments) -> tuple[tuple[Any, bytes], ...]:
+    """The cached functions of packages that the driver may clear, each with its token."""
+    return tuple(
+        (function, _token(caches.entries(function)[0], pickler.guards))
+        for function in (sent.cached if "cache_clear" in sent.words else ())
+        if is_importable(function) and not _is_standard(function.__module__)
+    )
+
+
+def _resettable(pickler: Pickler, sent: Assignments) -> Iterator[Any]:
+    yield from (caches.entries(function)[0] for function in pickler.cached)
+    names = {name for _, name in scratch.variables}
+    whole = (pickler.modules.get(home) for home, it in scratch.variables if it == EVERY_VARIABLE)
+    names.update(*map(vars, filter(None, whole)))
+    roots = [*pickler.scratch.values(), *(it for name, it in pickler.variables if name in names)]
+    if held := introspect.parts(roots):
+        yield from (it for it in roots if id(it) in held and type(it) is not tuple)
+        yield from (it for it in pickler.trace if id(it) in held and _is_empty(it))
+    for module, _, value in (*sent.meant, *sent.spare):
+        if _is_empty(value) and not _is_standard(module):
+            yield value
+
+
+def _token(thing: Any, guards: Guards) -> bytes:
+    known = _generations.get(id(thing))
+    if known is None or not known.guards.hold():
+        if known is not None:
+            known.end()
+        known = _generations[id(thing)] = _Generation(thing)
+    guards.returns(known, known.guards.hold, True)
+    return known.token
+
+
+def _is_empty(thing: Any) -> bool:
+    return issubclass(type(thing), dict | list | set) and not len(thing)
+
+
+def _is_standard(module: str) -> bool:
+    return module.partition(".")[0] in sys.stdlib_module_names

@@ -1,0 +1,57 @@
+"""What the driver empties or replaces, the workers do not go on using."""
+
+import collections
+import functools
+
+import pytest
+
+import stencil
+
+
+def assert_resets(job, kernels, reset):
+    """Each kernel remembers the first value that it reads from its tile."""
+    u, values = job.grid((4,), (2,)).field("u"), []
+    for month in range(4):
+        u.upload(float(month))
+        reset()
+        values += [job.launch(it, u, reduce=how) for it in kernels for how in ("min", "max")]
+    assert [*map(float, values)] == [month for month in range(4) for _ in 2 * kernels]
+
+
+@pytest.mark.parametrize("size", [None, 8])
+def test_a_cached_function_that_is_cleared(job, size):
+    remembered = functools.lru_cache(size)(lambda: [])
+    first = lambda u: remembered().append(u[0]) or remembered()[0]  # noqa: E731
+    assert_resets(job, [first, lambda u: first(u)], remembered.cache_clear)
+
+
+@pytest.mark.parametrize("kind", [dict, collections.OrderedDict, collections.defaultdict])
+def test_a_dictionary_that_is_cleared(job, kind):
+    class Solver:
+        def first(self, u):
+            return self.known.setdefault("first", u[0])
+
+    solver = stencil.scratch(Solver())
+    solver.known = kind()
+    assert_resets(job, [solver.first], solver.known.clear)
+    assert not solver.known
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_scratch_that_is_replaced(job, is_named):
+    def reset():
+        nonlocal seen
+        seen = [] if is_named else stencil.scratch([])
+
+    seen = None
+    stencil.scratch("seen" if is_named else "another")
+    assert_resets(job, [lambda u: seen.append(u[0]) or seen[0]], reset)
+
+
+def test_a_cache_that_is_left_alone_lasts():
+    calls = stencil.scratch({})
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        for _ in range(40):
+            count = job.launch(lambda: calls.setdefault(len(calls), len(calls)), reduce="max")
+        assert count > 0
