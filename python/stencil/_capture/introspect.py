@@ -32,9 +32,20 @@ _PICKLING = {"__reduce__", "__reduce_ex__", "__getstate__", "__getnewargs__", "_
 
 def root(array: np.ndarray[Any, Any]) -> np.ndarray[Any, Any]:
     """The array that `array` is a view of, or else itself."""
-    while isinstance(array.base, np.ndarray):
-        array = array.base
+    while (base := array.base) is not None:
+        if not isinstance(base, np.ndarray):
+            # NumPy's stride tricks put an object of their own in between.
+            name = {"memoryview": "obj", "DummyArray": "base"}.get(type(base).__name__, "")
+            base = getattr(base, name, None)
+            if not isinstance(base, np.ndarray) or not _lies_within(array, base):
+                break
+        array = base
     return array
+
+
+def _lies_within(view: np.ndarray[Any, Any], base: np.ndarray[Any, Any]) -> bool:
+    (start, end), (low, high) = map(np.lib.array_utils.byte_bounds, (view, root(base)))
+    return low <= start and end <= high
 
 
 def is_flat(array: np.ndarray[Any, Any]) -> bool:
@@ -136,7 +147,8 @@ def parts(things: Iterable[Any]) -> dict[int, Any]:
         is_data = not issubclass(type(part), (*CODE, str, bytes, int, float, type(None)))
         if is_data and part is not ABSENT and id(part) not in found:
             found[id(part)] = part
-            pending += [root(part)] if type(part) is np.ndarray else gc.get_referents(part)
+            pending += [root(part)] if issubclass(type(part), np.ndarray) else []
+            pending += gc.get_referents(part)
     return found
 
 

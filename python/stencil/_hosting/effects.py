@@ -160,7 +160,8 @@ class Watch:
         if hasattr(thing, "_mask"):
             self._guards.attributes(thing, "_mask")
             arrays.append(np.asarray(thing._mask))
-        for array in filter(introspect.is_flat, arrays):
+        kept = (it for it in arrays if id(introspect.root(it)) not in self._scratch)
+        for array in filter(introspect.is_flat, kept):
             copy = copy_of(array)
             is_cheap = copy.is_tracked or array.nbytes <= _COMPARED_BYTES_MAX
             (self._guards if is_cheap else self._large_arrays).memory(thing, copy)

@@ -40,7 +40,7 @@ from stencil._capture import caches, code_names, datasets, introspect, restoring
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import is_importable, is_users, is_users_class
 from stencil._capture.settings import is_fortran
-from stencil._shipping import contents, mapped
+from stencil._shipping import contents, mapped, subclasses
 from stencil._shipping.fingerprints import BEGIN, END
 from stencil._shipping.floats import Floats
 
@@ -81,6 +81,8 @@ class Reach:
     words: set[str] = field(default_factory=lambda: set(_PROTOCOLS))
     shared_bases: set[int] = field(default_factory=set)
     """The ids of arrays that are reached through several views, which must stay aliases."""
+    over_scratch: set[int] = field(default_factory=set)
+    """The ids of masked arrays, and of those of other subclasses, that are views of scratch."""
     sends_caches: bool = True
     """Whether what caches hold is included."""
 
@@ -127,6 +129,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._left_out: set[str] = set()
         self._is_sliced = self._is_trial = self._is_for_digest = False
         self._copied: set[int] = set()
+        self._subclassed: list[Any] = []
         self._views: dict[int, int] = {}
         self._strings: dict[str | bytes, str | bytes] = {}
         self._scalars: dict[bytes, Any] = {}
@@ -138,7 +141,18 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Whether nothing was left out that code which was found later can reach."""
         words = self.reach.words
         missed = words & self._left_out or (self._is_sliced and words & _REFLECTION)
-        return not missed and not self._copied & self.reach.shared_bases
+        held = introspect.parts(self.scratch_roots()) if self._subclassed else {}
+        views = {id(it) for it in self._subclassed if subclasses.is_view_of(it, held)}
+        self.reach.over_scratch |= views
+        return not (missed or views or self._copied & self.reach.shared_bases)
+
+    def scratch_roots(self) -> list[Any]:
+        """The objects that it reaches and that are scratch, by themselves or by their names."""
+        names = {name for _, name in scratch.variables}
+        for home, name in scratch.variables:
+            if name == scratch.EVERY_VARIABLE and home in sys.modules:
+                names.update(vars(sys.modules[home]))
+        return [*self.scratch.values(), *(it for name, it in self.variables if name in names)]
 
     def file_names(self) -> frozenset[str]:
         """The strings that the user's code can reach and that may name files, without folders.
@@ -279,6 +293,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if introspect.is_compiled(obj):
             self.numerics.add("jax")
             return self._compiled(obj, (restoring.jax_jit, (kind, obj.__getstate__())))
+        if kind is memoryview and isinstance(obj.obj, np.ndarray):
+            return memoryview, (np.asarray(obj),)
+        if issubclass(kind, np.ndarray) and obj.nbytes and not obj.dtype.hasobject:
+            if id(obj) in self.reach.over_scratch:
+                return subclasses.as_view(obj, self.guards)
+            self._subclassed.append(obj)
         if kind in _VIEWS:
             return self.guards.reduced(obj, self._dispatch_table[kind])
         if kind in self._dispatch_table:

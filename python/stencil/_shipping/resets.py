@@ -12,10 +12,9 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from typing import Any
 
-from stencil._capture import caches, introspect, scratch
+from stencil._capture import caches, introspect
 from stencil._capture.guards import Guards
 from stencil._capture.origin import is_importable
-from stencil._capture.scratch import EVERY_VARIABLE
 from stencil._shipping.assignments import Assignments
 from stencil._shipping.pickler import Pickler
 
@@ -59,10 +58,7 @@ def of_installed(pickler: Pickler, sent: Assignments) -> tuple[tuple[Any, bytes]
 
 def _resettable(pickler: Pickler, sent: Assignments) -> Iterator[Any]:
     yield from (caches.entries(function)[0] for function in pickler.cached)
-    names = {name for _, name in scratch.variables}
-    whole = (pickler.modules.get(home) for home, it in scratch.variables if it == EVERY_VARIABLE)
-    names.update(*map(vars, filter(None, whole)))
-    roots = [*pickler.scratch.values(), *(it for name, it in pickler.variables if name in names)]
+    roots = pickler.scratch_roots()
     if held := introspect.parts(roots):
         yield from (it for it in roots if id(it) in held and type(it) is not tuple)
         yield from (it for it in pickler.trace if id(it) in held and _is_empty(it))
