@@ -1,7 +1,12 @@
 """Objects whose identity, memory or class a plain copy would not keep."""
 
+import collections
+import math
+import zlib
+
 import numpy as np
 import pytest
+import scipy.constants
 from numpy.lib import stride_tricks
 from support import run
 
@@ -82,3 +87,72 @@ def test_a_kernel_may_write_scratch_through_a_masked_view():
     work = stencil.scratch(np.zeros(4))
     sea = np.ma.array(work, mask=[1, 0, 0, 0])
     assert_like_plain_python(kernel)
+
+
+def test_objects_that_a_kernel_compares_keep_their_identity():
+    def kernel(default=(fill := float("-999"))):
+        found = (
+            *(missing is np.nan, missing in [np.nan], missing is math.nan, limit is np.inf),
+            *(scheme is upwind, scheme is schemes["a"], any(scheme is it for it in (upwind,))),
+            *(value is fill, default is fill, count is never, ratio is scipy.constants.golden),
+        )
+        return sum(int(it) << at for at, it in enumerate(found))
+
+    upwind, never = (1.0, float("0")), int("-9999")
+    schemes, ratio = {"a": upwind}, scipy.constants.golden
+    missing, limit, scheme, value, count = np.nan, np.inf, upwind, fill, never
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        assert job.launch(kernel, reduce="max") == kernel()
+        for value in float("-999"), fill, 1.0:  # noqa: B007
+            assert job.launch(kernel, reduce="max") == kernel()
+        missing, limit, scheme, count = math.nan, float("inf"), (*[*upwind],), int("-9999")
+        assert job.launch(kernel, reduce="max") == kernel()
+
+
+def test_a_changing_number_may_become_numpys_nan(job):
+    job.graph(1)
+    for missing in 1.0, np.nan, float("nan"), np.nan, 2.0:
+        assert job.launch(lambda: missing in [np.nan], reduce="max") == (missing is np.nan)  # noqa: B023
+
+
+def converting(base):
+    class Converts(base):
+        def __new__(cls, *given):
+            doubled = ([*it, *it] if isinstance(it, list) else it + it for it in given)
+            made = super().__new__(cls, *doubled)
+            made.unit = "m"
+            return made
+
+    return Converts
+
+
+def doubling(base):
+    class Doubles(base):
+        def __setitem__(self, key, value):
+            super().__setitem__(key, 2 * value)
+
+        def extend(self, values):
+            super().extend(2 * it for it in values)
+
+    made = Doubles(float) if base is collections.defaultdict else Doubles()
+    made.unit = "m"
+    return made
+
+
+def test_a_subclass_does_not_convert_its_values_again(job):
+    def kernel():
+        return zlib.crc32(repr((things, [it.unit for it in things], tables[2]["new"])).encode())
+
+    things = [converting(type(it))(it) for it in (1.5, 3, 1j, "a", b"a")]
+    things += [converting(tuple)([1]), converting(collections.namedtuple("Place", "lat"))(1.0)]
+    tables = [*map(doubling, (dict, collections.OrderedDict, collections.defaultdict))]
+    things += [*tables, layers := doubling(list)]
+    job.graph(1)
+    for step in 1, 2:
+        layers.extend([step])
+        for table in tables:
+            table["new"] = step
+        assert job.launch(kernel, reduce="max") == kernel()
+    tables[0].unit = "km"
+    assert job.launch(kernel, reduce="max") == kernel()

@@ -51,10 +51,13 @@ class Unpickler(pickle.Unpickler):
         super().__init__(io.BytesIO(image))
         self._fetch, self._arrays = fetch, arrays
         self._sets: dict[int, set[Any]] = {}
+        self._compared: dict[int, Any] = {}
 
     def persistent_load(self, pid: Any) -> Any:
         if type(pid) is not tuple:
             return pid
+        if type(pid[0]) is str:
+            return self._identical(pid[1], pid[3:])
         if pid[0] == MEMORY:
             memory = self._arrays.get(pid)
             if memory is None:
@@ -63,6 +66,15 @@ class Unpickler(pickle.Unpickler):
         if pid[0] == SET:
             return self._sets.setdefault(id(pid), set(pid[1:]))
         return pid[1:] if pid[0] == TUPLE else frozenset(pid[1:])
+
+    def _identical(self, label: bytes, items: tuple[Any, ...]) -> Any:
+        """A number or a tuple that is one object wherever it is met, and in its package."""
+        serial, home, number = pickle.loads(label)
+        if serial not in self._compared:
+            value = self.persistent_load(items) if items else number
+            own = getattr(importlib.import_module(home[0]), home[1], None) if home else value
+            self._compared[serial] = own if own is value or repr(own) == repr(value) else value
+        return self._compared[serial]
 
     def objects(self) -> list[Any]:
         """Every object that has been loaded."""
@@ -182,6 +194,19 @@ def fill_instance(made: Any, members: _Members) -> None:
             slot.__set__(made, value)  # type: ignore[union-attr]
         else:
             vars(made)[name] = value
+
+
+def derived(kind: type, base: Any, *value: Any) -> Any:
+    return base.__new__(kind, *value)
+
+
+def fill_derived(made: Any, state: tuple[Any, list[Any], _Members]) -> None:
+    base, items, members = state
+    if base is list:
+        list.extend(made, items)
+    for key, value in items if issubclass(base, dict) else ():
+        base.__setitem__(made, key, value)
+    fill_instance(made, members)
 
 
 def array(data: bytes | Array, dtype: Any, shape: Any, strides: Any) -> Array:

@@ -3,7 +3,7 @@
 import pickle
 import struct
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from types import CellType
 from typing import Any
 
@@ -14,8 +14,9 @@ from stencil._capture.introspect import read
 class Floats:
     """The variables of a kernel that hold floats. Each has one guard and one place in the image."""
 
-    def __init__(self, guards: Guards) -> None:
-        self._guards = guards
+    def __init__(self, guards: Guards, compared: Container[int]) -> None:
+        """`compared` has the ids of those floats that cannot be replaced by their bytes alone."""
+        self._guards, self._compared = guards, compared
         self._held: list[list[Any]] = []
 
     def add(self, owner: dict[str, Any] | CellType, variables: Iterable[tuple[str, Any]]) -> None:
@@ -26,6 +27,8 @@ class Floats:
         """The pickles with their new values, or None, after which the guards are of no more use."""
         changed = [(each, now) for each in self._held if (now := read(*each[:2])) is not each[2]]
         if any(type(now) is not float for _, now in changed):
+            return None
+        if any(id(it) in self._compared for each, now in changed for it in (each[2], now)):
             return None
         if len(self._guards.take_broken()) != len(changed):
             return None

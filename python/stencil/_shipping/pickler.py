@@ -40,7 +40,7 @@ from stencil._capture import caches, code_names, datasets, introspect, restoring
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import is_importable, is_users, is_users_class
 from stencil._capture.settings import is_fortran
-from stencil._shipping import contents, mapped, subclasses
+from stencil._shipping import contents, identities, mapped, subclasses
 from stencil._shipping.fingerprints import BEGIN, END
 from stencil._shipping.floats import Floats
 
@@ -83,6 +83,8 @@ class Reach:
     """The ids of arrays that are reached through several views, which must stay aliases."""
     over_scratch: set[int] = field(default_factory=set)
     """The ids of masked arrays, and of those of other subclasses, that are views of scratch."""
+    compared: identities.Homes = field(default_factory=identities.CONSTANTS.copy)
+    """The numbers and tuples that keep their identity."""
     sends_caches: bool = True
     """Whether what caches hold is included."""
 
@@ -101,7 +103,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.out = io.BytesIO()
         super().__init__(self.out, protocol=5)
         self.guards = guards or Guards()
-        self.floats = Floats(self.guards)
+        self.floats = Floats(self.guards, reach.compared)
         self.trace: list[Any] = []
         """Every object that has been visited, for the kernel's fingerprint."""
         self.has_caches = False
@@ -130,6 +132,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._is_sliced = self._is_trial = self._is_for_digest = False
         self._copied: set[int] = set()
         self._subclassed: list[Any] = []
+        self._serials: dict[int, int] = {}
         self._views: dict[int, int] = {}
         self._strings: dict[str | bytes, str | bytes] = {}
         self._scalars: dict[bytes, Any] = {}
@@ -144,7 +147,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         held = introspect.parts(self.scratch_roots()) if self._subclassed else {}
         views = {id(it) for it in self._subclassed if subclasses.is_view_of(it, held)}
         self.reach.over_scratch |= views
-        return not (missed or views or self._copied & self.reach.shared_bases)
+        found = identities.compared(self.codes, self.variables)
+        compared = {key: it for key, it in found.items() if key not in self.reach.compared}
+        self.reach.compared |= compared
+        return not (missed or views or compared or self._copied & self.reach.shared_bases)
 
     def scratch_roots(self) -> list[Any]:
         """The objects that it reaches and that are scratch, by themselves or by their names."""
@@ -191,6 +197,10 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Sees every object. It replaces those whose identity or order is an accident."""
         kind = type(obj)
         self.trace.append(obj)
+        if (home := self.reach.compared.get(id(obj))) is not None:
+            serial = self._serials.setdefault(id(obj), len(self._serials))
+            items = () if kind in _ATOMS else _by_value(obj)
+            return BEGIN, identities.label(obj, serial, home), END, *items
         if kind in _ATOMS:
             return None
         if scratch.objects and scratch.is_declared(obj):
@@ -200,10 +210,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.reach.words.update(re.findall(r"(?<=\w\.)\w+", obj))
         if kind is str or kind is bytes:
             return self._strings.setdefault(obj, obj)
-        if kind is tuple:
-            return (restoring.TUPLE, *obj)
-        if kind is frozenset:
-            return (restoring.FROZENSET, *_in_order(obj))
+        if kind is tuple or kind is frozenset:
+            return _by_value(obj)
         if kind is _native.Memory:
             self._arrays += 1
             return (restoring.MEMORY, self._arrays, self._ship(obj))
@@ -313,7 +321,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(obj, np.ndarray) and getattr(obj, "hardmask", False):
             # NumPy would make the mask soft.
             return restoring.hardened, (_Call(self.guards.reduced(obj)),)
-        return self.guards.reduced(obj)
+        return self.guards.reduced(obj, subclasses.reducer(kind))
 
     def _needs_no_own_pickling(self, obj: Any) -> bool:
         """Whether a user's object can be copied exactly, which its `__getstate__` may not do."""
@@ -569,6 +577,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         for number in {number for _, _, number in code.co_lines() if number}:
             lines[number] = linecache.getline(code.co_filename, number)
         return name
+
+
+def _by_value(items: tuple[Any, ...] | frozenset[Any]) -> tuple[Any, ...]:
+    if type(items) is tuple:
+        return restoring.TUPLE, *items
+    return restoring.FROZENSET, *_in_order(items)
 
 
 def _no_data(item: Any) -> _Call:

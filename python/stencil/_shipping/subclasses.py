@@ -1,12 +1,48 @@
 """Takes apart instances of subclasses that their own way of pickling would change."""
 
-from collections.abc import Collection
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Collection
+from types import FunctionType
 from typing import Any
 
 import numpy as np
 
 from stencil._capture import introspect, restoring
 from stencil._capture.guards import Guards
+from stencil._capture.origin import is_users_class
+
+_BASES = (OrderedDict, defaultdict, dict, list, tuple, int, float, complex, str, bytes)
+_CALLED_BY_PICKLE = ("__new__", "__init__", "__setitem__", "items", "__iter__", "append", "extend")
+_OWN_PICKLING = ("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__")
+
+
+def reducer(kind: type) -> Callable[[Any], Any] | None:
+    """For a user's subclass of a built-in type, a way to pickle that calls none of its methods.
+
+    Those may convert what they are given, as from degrees to radians.
+    """
+    own = [vars(it) for it in kind.__mro__ if is_users_class(it)]
+    if not issubclass(kind, _BASES) or any(name in it for it in own for name in _OWN_PICKLING):
+        return None
+    methods = (it.get(name) for it in own for name in _CALLED_BY_PICKLE)
+    bodies = (getattr(it, "__func__", it) for it in methods)
+    # Python itself writes the methods of a named tuple.
+    if any(type(it) is FunctionType and it.__code__.co_filename != "<string>" for it in bodies):
+        return _by_its_base
+    return None
+
+
+def _by_its_base(thing: Any) -> Any:
+    base: Any = next(it for it in _BASES if isinstance(thing, it))
+    members, items, value = introspect.attributes(thing), [], ()
+    if isinstance(thing, defaultdict):
+        members["default_factory"] = thing.default_factory
+    if isinstance(thing, dict | list):
+        items = [*(list.__iter__(thing) if isinstance(thing, list) else base.items(thing))]
+    else:
+        value = base.__getnewargs__(thing)
+    made, state = (type(thing), base, *value), (base, items, tuple(members.items()))
+    return restoring.derived, made, state, None, None, restoring.fill_derived
 
 
 def is_view_of(array: Any, roots: Collection[int]) -> bool:

@@ -1,0 +1,75 @@
+"""The numbers and tuples whose identity a kernel can tell.
+
+Any other is sent by value wherever it is met, since which equal ones are one object is an accident.
+"""
+
+import itertools
+import math
+import pickle
+from collections.abc import Iterable
+from functools import lru_cache
+from types import CodeType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from stencil._capture import code_names
+from stencil._capture.origin import is_users
+
+Homes = dict[int, tuple[str, ...]]
+"""By the id of an object, the installed module that holds it and its name there, or nothing."""
+
+CONSTANTS: Homes = {
+    id(getattr(it, name)): (it.__name__, name) for it in (math, np) for name in ("nan", "inf")
+}
+"""Libraries test for these with `is`, and a NaN is `in` a list only if it is the same object."""
+_NUMBERS = (int, float, complex)
+_KINDS = (*_NUMBERS, tuple, frozenset)
+_ANY = "<any variable>"
+
+
+def compared(codes: Iterable[CodeType], variables: list[tuple[str, Any]]) -> Homes:
+    """Those among the values of `variables`, and in their modules, that `codes` may give `is`."""
+    names = frozenset[str]().union(*map(_operands, codes))
+    found: Homes = {}
+    for name, value in variables if names else ():
+        if _can_be_copied(value) and (name in names or _ANY in names):
+            found.setdefault(id(value), ())
+        elif type(value) is ModuleType and not is_users(value):
+            found |= _constants(value, names)
+    return found
+
+
+def _constants(module: ModuleType, names: frozenset[str]) -> Homes:
+    found: Homes = {}
+    for name in sorted(names):
+        if _can_be_copied(member := vars(module).get(name)):
+            found[id(member)] = module.__name__, name
+        elif type(member) is ModuleType and member.__name__ == f"{module.__name__}.{name}":
+            found |= _constants(member, names)
+    return found
+
+
+def label(thing: Any, serial: int, home: tuple[str, ...]) -> bytes:
+    """What tells a host which object `thing` is, and its value if it is a number."""
+    return pickle.dumps((serial, home, thing if type(thing) in _NUMBERS else None), 5)
+
+
+def _can_be_copied(value: Any) -> bool:
+    # Python has only one of each small whole number.
+    return type(value) in _KINDS and not (type(value) is int and -5 <= value <= 256)
+
+
+@lru_cache(maxsize=8192)
+def _operands(code: CodeType) -> frozenset[str]:
+    """The names on the lines on which `is` compares anything but a constant."""
+    steps, names = code_names.instructions(code), set[str]()
+    for before, test in itertools.pairwise(steps if code.co_filename != "<string>" else ()):
+        if test.opname == "IS_OP" and before.opname != "LOAD_CONST" and test.positions:
+            lines = range(test.positions.lineno or 0, (test.positions.end_lineno or 0) + 1)
+            near = (it for it in steps if it.positions and it.positions.lineno in lines)
+            names.update(it.argval for it in near if type(it.argval) is str)
+            # A local variable may hold anything.
+            if "LOAD_FAST" in before.opname:
+                names.add(_ANY)
+    return frozenset(names)
