@@ -2,6 +2,7 @@
 
 import collections
 import math
+import sys
 import zlib
 
 import numpy as np
@@ -156,3 +157,40 @@ def test_a_subclass_does_not_convert_its_values_again(job):
         assert job.launch(kernel, reduce="max") == kernel()
     tables[0].unit = "km"
     assert job.launch(kernel, reduce="max") == kernel()
+
+
+ANNOTATED = """
+import dataclasses, typing, stencil
+{}
+@dataclasses.dataclass
+class Parameters:
+    warming: Kelvin
+parameters = Parameters(2.0)
+with stencil.Job() as job:
+    job.graph(1)
+    assert job.launch(lambda: parameters.warming + {}, reduce="max") == 3
+"""
+ANNOTATIONS = [
+    ('Kelvin = typing.NewType("Kelvin", float)', "Kelvin(1)"),
+    ('Kelvin = list[typing.NewType("Level", int)] | None', "1"),
+    ('Kelvin = typing.Callable[typing.ParamSpec("P"), typing.TypeVar("T")]', "1"),
+    ('Kelvin = tuple[*typing.TypeVarTuple("Axes")]', "1"),
+    ('Kelvin = typing.Annotated[typing.Optional["Parameters"], "K"]', "1"),
+]
+if sys.version_info >= (3, 12):
+    ANNOTATIONS += [
+        ("type Kelvin = float", "Kelvin.__value__(1)"),
+        ("type Kelvin = list[Kelvin] | Parameters", "1"),
+        ("type Kelvin = OnlyForTypeCheckers", "1"),
+        ("type Pair[T] = tuple[T, T]\nKelvin = Pair[float]", "1"),
+        (
+            "class Kelvin[T: float, *A, **P]:\n    def one[U](x: U) -> U: return x",
+            "Kelvin.one(1)",
+        ),
+    ]
+
+
+@pytest.mark.parametrize(("definition", "one"), ANNOTATIONS)
+def test_the_scripts_own_types_travel(tmp_path, definition, one):
+    (tmp_path / "model.py").write_text(ANNOTATED.format(definition, one))
+    run("run", "model.py", "--reference", cwd=tmp_path)

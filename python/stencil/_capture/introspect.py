@@ -121,7 +121,8 @@ def has_only_attributes(kind: type) -> bool:
 
 def attributes(thing: Any) -> dict[str, Any]:
     """The attributes of a plain object, from its dictionary and its slots."""
-    found = dict(vars(thing)) if type(thing).__dictoffset__ else {}
+    # From Python 3.12, a `TypeVar` has room for a dictionary but does not show it.
+    found = dict(getattr(thing, "__dict__", {})) if type(thing).__dictoffset__ else {}
     return found | {n: it for n in slots(type(thing)) if (it := read(thing, n)) is not ABSENT}
 
 

@@ -261,6 +261,18 @@ def cached_property(getter: Callable[..., Any], name: str) -> Any:
     return made
 
 
+def type_alias(name: str, parameters: tuple[str, ...], value: list[Any]) -> Any:
+    """`value` is read only when the alias is, so it may be filled later."""
+    scope = {"__value": value}
+    generic = f"[{', '.join(parameters)}]" if parameters else ""
+    exec(f"type {name}{generic} = __value[0]", scope)
+    return scope[name]
+
+
+def fill_alias(_: Any, state: tuple[list[Any], list[Any]]) -> None:
+    state[0].extend(state[1])
+
+
 def numba_jit(body: Any, options: _Members, types: _Members, signatures: tuple[Any, ...]) -> Any:
     import numba
 

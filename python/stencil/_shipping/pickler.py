@@ -289,6 +289,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.has_caches = True
             if not self.reach.sends_caches:
                 return restoring.itself, (_stored_form(obj),)
+        if kind.__module__ == "typing" and (parts := _own_type(obj)):
+            return parts
         if kind is functools.cached_property:
             return restoring.cached_property, (obj.func, obj.attrname)
         if introspect.is_numba(obj):
@@ -583,6 +585,25 @@ def _by_value(items: tuple[Any, ...] | frozenset[Any]) -> tuple[Any, ...]:
     if type(items) is tuple:
         return restoring.TUPLE, *items
     return restoring.FROZENSET, *_in_order(items)
+
+
+def _own_type(thing: Any) -> Any:
+    """Takes apart what `typing` would send by its name, in a module that hosts do not import."""
+    match type(thing).__name__:
+        case "NewType":
+            return typing.NewType, (thing.__name__, thing.__supertype__)
+        case "ParamSpec" | "TypeVarTuple":
+            return type(thing), (thing.__name__,)
+        case "TypeAliasType":
+            # Its value may refer to itself, or to a name that only a type checker imports.
+            box: list[Any] = []
+            value = []
+            with suppress(NameError, AttributeError):
+                value.append(thing.__value__)
+            names = tuple(it.__name__ for it in thing.__type_params__)
+            made, state = (thing.__name__, names, box), (box, value)
+            return restoring.type_alias, made, state, None, None, restoring.fill_alias
+    return None
 
 
 def _no_data(item: Any) -> _Call:
