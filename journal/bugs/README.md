@@ -42,6 +42,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | grids 20 | [An empty last axis panicked on a fold](grids-20-empty-axis-on-fold.md) |
 | hangs 1, hangs 4, grids 13, driver 24 | [A closed Python host was started again without end](hangs-1-closed-host-starts-again.md) |
 | hangs 5 | [Three kills from outside failed a Python job](hangs-5-three-kills-fail-a-job.md) |
+| leader 4 | [Placement gave workers more than their memory](leader-4-placement-ignores-memory.md) |
+| leader 5 | [A pause of one machine failed a queued job](leader-5-pause-fails-a-queued-job.md) |
+| leader 9 | [After a failover, a rollback overfilled the workers that were left](leader-9-rollback-overfills-workers.md) |
 | leader 11 | [A machine that was drained and removed could stop checkpoints for good](leader-11-removed-machine-blocks-quarantine.md) |
 | leader 12 | [A store behind a firewall that rejects could stop checkpoints](leader-12-rejecting-firewall.md) |
 | log 1, saved 14, driver 19 | [A resume from another export was accepted and ignored](log-1-named-export-ignored.md) |

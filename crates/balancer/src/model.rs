@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stencil_model::Structure;
-use stencil_placement::{Capacity, Ranks, neighbours};
+use stencil_placement::{Capacity, Footprint, Ranks, neighbours};
 use stencil_protocol::RankId;
 use stencil_protocol::worker::Loads;
 
@@ -48,6 +48,8 @@ pub(crate) struct Model {
     /// The time that a cut link takes in an iteration at each end: of a core, and of the network.
     link_ms: f64,
     wire_ms: f64,
+    /// What a partition will hold at least, once all of its fields have been used.
+    declared_bytes: f64,
 }
 
 /// Sums over the partitions of one rank.
@@ -103,6 +105,7 @@ impl Model {
             latency_ms: exchanges * round_trip_ms,
             link_ms: exchanges * HALO_MS + link_bytes / HALO_BYTES_PER_MS,
             wire_ms: proven_ms.min(link_bytes / BYTES_PER_ROUND_TRIP * round_trip_ms),
+            declared_bytes: Footprint::of(structure).partition_bytes() as f64,
         };
         // No placement beats the work shared by power, or the costliest tile on the fastest rank.
         let costs = || model.tiles.iter().map(|tile| model.cost_ms(tile));
@@ -130,7 +133,7 @@ impl Model {
         let urgency = (time_ms.min(self.ideal_ms) + self.latency_ms) / self.ideal_ms;
         load.core_ms += sign * (time_ms * urgency.clamp(1.0, 1.5) + cut_links * self.link_ms);
         load.cut_links += sign * cut_links;
-        load.bytes += sign * self.tiles[tile].bytes;
+        load.bytes += sign * self.tiles[tile].bytes.max(self.declared_bytes);
         if time_ms > LONG * self.ideal_ms {
             (0..).zip(&mut load.long).for_each(|(power, sum)| *sum += sign * time_ms.powi(power));
         }

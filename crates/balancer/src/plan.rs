@@ -72,6 +72,9 @@ impl Planner {
         let draft = Draft::new(model, model.tiles.iter().map(|tile| owners[&tile.id]));
         // A scattered placement is not fitted to the present costs, since they are expected to change.
         let draft = if scatters { draft } else { draft.refined() };
+        if !draft.fits() {
+            return vec![refined];
+        }
         let restyled = self.plan(model, before_ms, draft, Some(scatters));
         // It must do a quarter as well as the small patch, which it cannot if a machine is slow.
         let is_rival = before_ms - restyled.after_ms > (before_ms - refined.after_ms) / 4.0;

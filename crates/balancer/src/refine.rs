@@ -45,6 +45,11 @@ impl<'a> Draft<'a> {
         self.time_ms(self.busiest())
     }
 
+    /// Whether every rank has the memory for its tiles.
+    pub fn fits(&self) -> bool {
+        self.ranks().all(|rank| self.model.fits(rank, &self.loads[rank]))
+    }
+
     /// Relieves the busiest rank for as long as that is possible.
     pub fn refined(mut self) -> Self {
         let work_ms = self.ranks().map(|rank| self.model.work_ms(rank, &self.loads[rank]));

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use stencil_model::{Change, Declaration, Edit, PartitionId, Structure};
 
 use crate::graph::linked;
-use crate::plan::Draft;
 use crate::{Patches, Placement, lay_out};
 
 impl Placement {
@@ -59,18 +58,26 @@ impl Placement {
         if orphans.is_empty() {
             return;
         }
-        let plan = if self.owners.is_empty() {
+        let is_first = self.owners.is_empty();
+        let plan = if is_first {
             let ranks = self.ranks().map(|rank| (rank, self.capacity(rank))).collect();
             lay_out(structure, &ranks, self.is_scattered)
         } else {
-            let mut draft = Draft::new(self.planner(structure, &|_| 0));
-            draft.adopt(orphans).expect("a partition of no known size fits anywhere");
-            draft.finish()
+            self.planner(structure, &|_| 0).house(orphans)
         };
         self.assign_all(&plan.moves);
         if plan.measured {
             Vec::from_iter(self.ranks()).into_iter().for_each(|rank| self.count_as_fair(rank));
         }
+        if is_first {
+            self.fit_memories(structure);
+        }
+    }
+
+    /// Corrects shares that no rank has been told of yet, if they were chosen without regard to memory.
+    pub(crate) fn fit_memories(&mut self, structure: &Structure) {
+        let plan = self.planner(structure, &|_| 0).relieve();
+        self.assign_all(&plan.moves);
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod error;
 mod follow;
+mod footprint;
 mod graph;
 mod layout;
 mod owners;
@@ -17,6 +18,7 @@ mod share;
 mod tree;
 
 pub use error::PlacementError;
+pub use footprint::Footprint;
 pub use graph::neighbours;
 pub use layout::{SCATTER_PARTITIONS_MIN, is_worth_scattering, lay_out};
 pub use placement::{Capacity, Patches, Placement, Ranks};

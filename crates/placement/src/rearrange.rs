@@ -31,6 +31,7 @@ impl Placement {
         plan: &Rearrangement,
     ) -> Result<Patches, PlacementError> {
         let moved = self.check(plan)?;
+        self.planner(structure, &|_| 0).check_memory(plan)?;
         self.is_scattered = plan.scatters.unwrap_or(self.is_scattered);
         let (mut patches, mut branches) = (Patches::new(), BTreeSet::new());
         plan.join.iter().for_each(|(&id, &capacity)| self.admit(id, capacity, &mut branches));

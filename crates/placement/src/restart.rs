@@ -12,7 +12,8 @@ impl Placement {
     ///
     /// Fresh ranks take over the partitions of lost ones whole, in order. Those of the other
     /// lost ranks are spread evenly, and the other fresh ranks get a fair share. Everything
-    /// else stays where it is, near its own checkpoint. Costs O(job), as the rollback does.
+    /// else stays where it is, near its own checkpoint, if its rank has the memory. Costs O(job), as
+    /// the rollback does.
     pub fn restart(
         &mut self,
         structure: &Structure,
@@ -51,6 +52,7 @@ impl Placement {
         self.assign_all(&growth);
         let orphans = structure.partitions().iter().filter(|p| self.owner(**p).is_none());
         self.place(structure, &orphans.copied().collect());
+        self.fit_memories(structure);
         Ok(self.seal(self.shares(structure)))
     }
 }

@@ -1,7 +1,7 @@
 //! What the balancer must do. Each bound comes from the requirement that `docs/balancing.md` lists
 //! under the same number, and not from what the code happens to reach.
 
-use stencil_model::{Change, Edit, PartitionId};
+use stencil_model::{Change, CostHint, Edit, PartitionId};
 use stencil_placement::RankId;
 
 use crate::run::Run;
@@ -120,6 +120,19 @@ fn r7_no_worker_is_filled_beyond_its_memory() {
     let mut run = Run::new(world);
     assert!(run.until(400).moves() > 0);
     assert!(run.placement.ranks().all(|rank| run.placement.partitions(rank).len() <= 21));
+}
+
+#[test]
+fn r7_a_job_is_not_gathered_into_shares_that_do_not_fit() {
+    let mut world = World::named("ring", 8, 1);
+    let cost = |partition| if partition < 80 { 1.0 } else { 2.0 };
+    let hints = (0..160).map(|it| (PartitionId(it), CostHint::new(cost(it as usize)))).collect();
+    world.structure.apply(&Change::CostHints(hints));
+    (world.work, world.begins_scattered) = (Box::new(move |it, _, _| 0.07 * cost(it)), true);
+    (world.partition_bytes, world.memory_bytes) = (1 << 16, 22 << 16);
+    let mut run = Run::new(world);
+    run.until(1000);
+    assert!(run.placement.ranks().all(|rank| run.placement.partitions(rank).len() <= 22));
 }
 
 #[test]

@@ -127,6 +127,8 @@ pub enum JobOp {
     PagesLost(Option<std::ops::RangeInclusive<u64>>),
     /// The driver waits for a checkpoint, after which it may change the files that kernels read.
     InputFilesChange,
+    /// The cluster has room for this many bytes of its fields. If it loses that room, the job waits.
+    Fitted(u64),
 }
 
 /// A change to one attempt.

@@ -21,7 +21,6 @@ pub use command::{
 pub(crate) use command::{Applying, Effect};
 pub(crate) use job::{Batch, Job, Phase};
 pub(crate) use keys::Answer;
-pub(crate) use parts::footprint::Footprint;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Owner;
 use stencil_protocol::status::EventKind;

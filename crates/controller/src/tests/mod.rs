@@ -13,6 +13,7 @@ mod input_files;
 mod jobs;
 mod lifecycle;
 mod machine;
+mod memory;
 mod new_leader;
 mod old_logs;
 mod ownership;

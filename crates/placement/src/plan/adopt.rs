@@ -34,7 +34,7 @@ impl Frontier {
 }
 
 impl Draft<'_> {
-    /// Assigns `orphans`, which have no owner or one that is leaving.
+    /// Assigns `orphans`, which have no owner or one that is leaving or too full.
     pub fn adopt(&mut self, orphans: &BTreeSet<PartitionId>) -> Result<(), PlacementError> {
         let structure = self.planner.structure;
         if self.planner.placement.is_scattered {
@@ -79,10 +79,10 @@ impl Draft<'_> {
     fn water_level(&self, count: usize) -> (u64, usize) {
         let (mut trial, mut level, mut places) = (self.clone(), 0, 0);
         for _ in 0..count {
-            let Some(rank) = trial.lightest(|_, _| true) else { break };
+            let Some(rank) = trial.lightest(Self::has_room) else { break };
             let next = trial.tally(rank).next_level();
             (level, places) = (next, if next == level { places + 1 } else { 1 });
-            trial.update(rank, |tally| tally.fill += 1);
+            trial.update(rank, |tally| tally.gain(self.planner.declared_bytes));
         }
         (level, places)
     }

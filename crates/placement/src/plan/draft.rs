@@ -5,17 +5,17 @@ use std::iter::Peekable;
 
 use stencil_model::PartitionId;
 
-use crate::{Capacity, Move, PlacementError, Planner, RankId, Rearrangement};
+use crate::{Capacity, Move, Planner, RankId, Rearrangement};
 
 /// A plan in the making.
 #[derive(Clone)]
-pub(crate) struct Draft<'a> {
+pub(super) struct Draft<'a> {
     pub(super) planner: Planner<'a>,
     plan: Rearrangement,
     owners: BTreeMap<PartitionId, RankId>,
     /// The ranks that have been looked at. These tallies override the placement's.
     tallies: BTreeMap<RankId, Tally>,
-    /// Those of them that stay, by [`Tally::next_level`].
+    /// Those of them that stay and are not full, by [`Tally::next_level`].
     by_level: BTreeSet<(u64, RankId)>,
     /// The placement's own index, less a prefix that has been looked at.
     unseen: Peekable<btree_set::Iter<'a, (u64, RankId)>>,
@@ -30,6 +30,11 @@ pub(super) struct Tally {
 }
 
 impl Tally {
+    /// Adds a partition of this size.
+    pub fn gain(&mut self, bytes: u64) {
+        (self.fill, self.bytes) = (self.fill + 1, self.bytes.saturating_add(bytes));
+    }
+
     /// The level that one more partition would bring it to.
     pub fn next_level(self) -> u64 {
         self.capacity.level(self.fill + 1)
@@ -73,13 +78,19 @@ impl<'a> Draft<'a> {
     pub(super) fn tally(&self, id: RankId) -> Tally {
         self.tallies.get(&id).copied().unwrap_or_else(|| {
             let rank = &self.planner.placement.ranks[&id];
-            Tally { capacity: rank.capacity, fill: rank.fill, bytes: (self.planner.held)(id) }
+            Tally { capacity: rank.capacity, fill: rank.fill, bytes: self.planner.held(id) }
         })
     }
 
     pub(super) fn fits(&self, Move { partition, to }: Move) -> bool {
         let tally = self.tally(to);
-        tally.capacity.holds(tally.bytes + self.planner.bytes(partition))
+        tally.capacity.holds(tally.bytes.saturating_add(self.planner.bytes(partition)))
+    }
+
+    /// Whether `rank` has the memory for one more of the smallest partitions.
+    pub(super) fn has_room(&self, rank: RankId) -> bool {
+        let tally = self.tally(rank);
+        tally.capacity.holds(tally.bytes.saturating_add(self.planner.declared_bytes))
     }
 
     pub(super) fn join(&mut self, rank: RankId, capacity: Capacity) {
@@ -101,7 +112,7 @@ impl<'a> Draft<'a> {
                 tally.bytes = tally.bytes.saturating_sub(bytes);
             });
         }
-        self.update(to, |tally| (tally.fill, tally.bytes) = (tally.fill + 1, tally.bytes + bytes));
+        self.update(to, |tally| tally.gain(bytes));
         self.owners.insert(partition, to);
     }
 
@@ -110,7 +121,7 @@ impl<'a> Draft<'a> {
         self.by_level.remove(&(tally.next_level(), rank));
         change(&mut tally);
         self.tallies.insert(rank, tally);
-        if !self.is_leaving(rank) {
+        if !self.is_leaving(rank) && self.has_room(rank) {
             self.by_level.insert((tally.next_level(), rank));
         }
     }
@@ -125,16 +136,5 @@ impl<'a> Draft<'a> {
             }
         }
         best.map(|(_, rank)| rank)
-    }
-
-    /// Checks that no rank has grown beyond its memory.
-    pub(super) fn check_memory(&self) -> Result<(), PlacementError> {
-        for (&rank, &Tally { capacity, bytes, .. }) in &self.tallies {
-            if !capacity.holds(bytes) && bytes > (self.planner.held)(rank) {
-                let limit = capacity.memory_bytes;
-                return Err(PlacementError::OutOfMemory { rank, needed: bytes, limit });
-            }
-        }
-        Ok(())
     }
 }

@@ -7,11 +7,11 @@ mod shuffle;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(crate) use draft::Draft;
 use stencil_model::{PartitionId, Structure};
 
+use self::draft::Draft;
 use crate::graph::neighbours;
-use crate::{Move, Placement, PlacementError, RankId, Ranks, Rearrangement};
+use crate::{Footprint, Move, Placement, PlacementError, RankId, Ranks, Rearrangement};
 
 type Planned = Result<Rearrangement, PlacementError>;
 
@@ -21,18 +21,21 @@ type Planned = Result<Rearrangement, PlacementError>;
 pub struct Planner<'a> {
     placement: &'a Placement,
     structure: &'a Structure,
-    held: &'a dyn Fn(RankId) -> u64,
+    reported: &'a dyn Fn(RankId) -> u64,
+    /// The least that a partition takes.
+    declared_bytes: u64,
 }
 
 impl Placement {
-    /// A planner. `held` gives the bytes that a rank holds, or zero if that is not known; each
-    /// of its partitions is taken to be an equal part of that.
+    /// A planner. `reported` gives the bytes that a rank holds, or zero if that is not known. Each
+    /// of its partitions is taken to be an equal part of that, and no smaller than it is declared.
     pub fn planner<'a>(
         &'a self,
         structure: &'a Structure,
-        held: &'a dyn Fn(RankId) -> u64,
+        reported: &'a dyn Fn(RankId) -> u64,
     ) -> Planner<'a> {
-        Planner { placement: self, structure, held }
+        let declared_bytes = Footprint::of(structure).partition_bytes();
+        Planner { placement: self, structure, reported, declared_bytes }
     }
 }
 
@@ -52,8 +55,7 @@ impl Planner<'_> {
             let to = to.map_or_else(|| draft.elsewhere(partition, from), Ok)?;
             draft.assign(partition, to);
         }
-        draft.check_memory()?;
-        Ok(draft.finish())
+        self.checked(draft.finish())
     }
 
     /// Empties the `leaving` ranks and lets them go. Each of the `replacements` takes over one's
@@ -66,7 +68,7 @@ impl Planner<'_> {
         let (mut unused, mut orphans) = (replacements.iter(), BTreeSet::new());
         for &rank in leaving {
             let partitions = self.placement.partitions(rank);
-            match unused.next().filter(|(_, capacity)| capacity.holds((self.held)(rank))) {
+            match unused.next().filter(|(_, capacity)| capacity.holds(self.held(rank))) {
                 Some((&replacement, _)) => {
                     partitions.iter().for_each(|&p| draft.assign(p, replacement))
                 }
@@ -77,10 +79,71 @@ impl Planner<'_> {
         Ok(draft.finish())
     }
 
+    /// Takes from each rank the partitions that it has no memory for, as far as others have room.
+    /// Unlike the other plans, it looks at every rank.
+    pub fn relieve(self) -> Rearrangement {
+        let excess = self.placement.ranks.iter().flat_map(|(&id, rank)| {
+            let each = self.bytes_each(id);
+            let fits = move |count: u64| rank.capacity.holds(count.saturating_mul(each));
+            let counts = (1..=rank.partitions.len() as u64).rev().take_while(move |&it| !fits(it));
+            rank.partitions.iter().rev().zip(counts).map(|(&partition, _)| partition)
+        });
+        let mut draft = Draft::new(self);
+        draft.adopt(&excess.collect()).ok();
+        draft.finish()
+    }
+
+    /// Finds owners for `orphans`, which have none. If there is no room, memory is ignored.
+    pub(crate) fn house(self, orphans: &BTreeSet<PartitionId>) -> Rearrangement {
+        let plan = |planner| {
+            let mut draft = Draft::new(planner);
+            draft.adopt(orphans).map(|()| draft.finish())
+        };
+        let plan = plan(self).or_else(|_| plan(Self { declared_bytes: 0, ..self }));
+        plan.expect("a partition of no known size fits anywhere")
+    }
+
+    /// Checks that `plan` makes no rank grow beyond its memory. Moves that name a partition or a rank
+    /// that is not in the job are passed over.
+    pub fn check_memory(self, plan: &Rearrangement) -> Result<(), PlacementError> {
+        let mut changes = BTreeMap::<RankId, i128>::new();
+        for &Move { partition, to } in &plan.moves {
+            if let Some(from) = self.placement.owner(partition) {
+                let bytes = i128::from(self.bytes_each(from));
+                *changes.entry(from).or_default() -= bytes;
+                *changes.entry(to).or_default() += bytes;
+            }
+        }
+        for (rank, gain) in changes.into_iter().filter(|&(_, gain)| gain > 0) {
+            let needed = self.held(rank).saturating_add(gain.try_into().unwrap_or(u64::MAX));
+            let present = self.placement.ranks.get(&rank).map(|rank| &rank.capacity);
+            if let Some(capacity) = present.or(plan.join.get(&rank))
+                && !capacity.holds(needed)
+            {
+                let limit = capacity.memory_bytes;
+                return Err(PlacementError::OutOfMemory { rank, needed, limit });
+            }
+        }
+        Ok(())
+    }
+
+    /// The estimated size of what `rank` holds.
+    pub fn held(self, rank: RankId) -> u64 {
+        let count = self.placement.partitions(rank).len() as u64;
+        (self.reported)(rank).max(count.saturating_mul(self.declared_bytes))
+    }
+
+    fn checked(self, plan: Rearrangement) -> Planned {
+        self.check_memory(&plan).map(|()| plan)
+    }
+
     /// The estimated size of `partition`.
     fn bytes(self, partition: PartitionId) -> u64 {
-        let share = |owner| (self.held)(owner) / self.placement.partitions(owner).len() as u64;
-        self.placement.owner(partition).map_or(0, share)
+        self.placement.owner(partition).map_or(self.declared_bytes, |rank| self.bytes_each(rank))
+    }
+
+    fn bytes_each(self, rank: RankId) -> u64 {
+        self.held(rank) / self.placement.partitions(rank).len().max(1) as u64
     }
 }
 

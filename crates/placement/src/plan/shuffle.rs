@@ -57,8 +57,7 @@ impl Planner<'_> {
                 return Err(PlacementError::NoRoom(staying.next().unwrap_or_default()));
             }
         }
-        shuffle.draft.check_memory()?;
-        Ok(shuffle.draft.finish())
+        self.checked(shuffle.draft.finish())
     }
 }
 

@@ -1,12 +1,12 @@
 //! Hands out idle workers: to queued jobs in turn, and to running jobs that lack some.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use stencil_protocol::words::list;
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{RankId, WorkerName};
 
-use super::memory_admission::arrange;
+use super::memory_admission::{arrange, fill_vacancies, largest_share};
 use crate::State;
 use crate::leader::job::{Ranks, Topic};
 use crate::leader::{Clock, Jobs, Output, Proposal, Registry};
@@ -158,21 +158,20 @@ impl Review<'_> {
         let spares = job.allocation.spares().filter(|name| !is_excluded(name));
         let spares: Vec<_> = spares.filter_map(|name| registry.usable(name)).collect();
         let idle = idle.iter().filter(|worker| !is_excluded(&worker.name));
-        let mut candidates: VecDeque<_> = spares.iter().copied().chain(idle).cloned().collect();
+        let candidates: Vec<_> = spares.iter().copied().chain(idle).collect();
 
         let mut vacancies = (job.allocation.strength + evicted.len())
             .saturating_sub(job.allocation.staying().count());
         if expand && job.spec.workers.is_none() {
             vacancies = vacancies.max(candidates.len().saturating_sub(job.spec.spares as usize));
         }
-        let new_workers: Vec<_> = candidates.drain(..vacancies.min(candidates.len())).collect();
-        if !evicted.is_empty() || !new_workers.is_empty() {
+        if !evicted.is_empty() || (vacancies > 0 && !candidates.is_empty()) {
             let more_may_come = !registry.is_unchanged_for(ARRIVALS_MS, now.ms);
             if !ranks.is_steady(job, out) || (more_may_come && evicted.is_empty()) {
                 self.must_repeat = true;
                 return None;
             }
-            let patch = Box::new(plan_allocation(job, ranks, evicted, new_workers)?);
+            let patch = Box::new(plan_allocation(job, ranks, evicted, candidates, vacancies)?);
             let proposal = out.propose_for_attempt(job, AttemptOp::Patch(patch));
             ranks.await_change(proposal);
             return Some(proposal);
@@ -180,18 +179,24 @@ impl Review<'_> {
         // A spare that is away may only be restarting, or finding the new leader.
         let settled = registry.is_unchanged_for(now.timeouts.failure_ms(), now.ms);
         let away = job.allocation.spares().len() - spares.len();
-        candidates.truncate(job.spec.spares as usize);
+        let candidates =
+            Vec::from_iter(candidates.into_iter().take(job.spec.spares as usize).cloned());
         let improves = if away > 0 { settled } else { candidates.len() > spares.len() };
-        improves.then(|| out.propose_for_job(job, JobOp::Reserve(candidates.into())))
+        improves.then(|| out.propose_for_job(job, JobOp::Reserve(candidates)))
     }
 }
 
-fn plan_allocation(
+/// The patch that empties the `evicted` ranks and fills the `vacancies`, if the job would still fit.
+pub fn plan_allocation(
     job: &Job,
     ranks: &Ranks,
     evicted: BTreeSet<RankId>,
-    new_workers: Vec<WorkerInfo>,
+    candidates: Vec<&WorkerInfo>,
+    vacancies: usize,
 ) -> Option<PlannedPatch> {
+    let kept = job.allocation.staying().filter(|(id, _)| !evicted.contains(id));
+    let (kept, share) = (Vec::from_iter(kept.map(|it| it.1)), largest_share(job, ranks, &evicted));
+    let new_workers = fill_vacancies(job, &kept, candidates, vacancies, share)?;
     let held = |rank| ranks.state_bytes_of(rank);
     let planner = job.placement.planner(&job.run.structure, &held);
     let joining = job.allocation.capacities(&new_workers);

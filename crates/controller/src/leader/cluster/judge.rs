@@ -3,6 +3,8 @@
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{Moves, Refusal, Request};
 
+use super::allocator::plan_allocation;
+use super::memory_admission::fill_vacancies;
 use crate::State;
 use crate::leader::{Clock, Jobs, Registry};
 use crate::state::{Ask, PlannedPatch};
@@ -82,14 +84,25 @@ fn check_drain(
         let need = if left == 0 { "jobs need one" } else { "checkpoints need three" };
         return refuse(format!("{left} machines would be left, and {need}; add a machine first"));
     }
-    for job in state.live.values().filter(|job| job.is_running()) {
-        let leaving = job.allocation.ranks_on(machine).count();
-        let others = registry.replacements(job, state).filter(|w| stays(&w.name.machine));
-        let present = job.allocation.staying().map(|(_, worker)| worker);
-        let after = present.filter(|w| stays(&w.name.machine)).chain(others.take(leaving));
-        let memory = after.map(|worker| worker.memory_bytes).reduce(u64::saturating_add);
-        let needed = jobs.get(job.id).map_or(0, |it| it.ranks.state_bytes());
-        if leaving > 0 && memory < Some(needed) {
+    let running = state.live.values().filter(|job| job.is_running());
+    for job in running.filter(|job| job.allocation.has_ranks_on(machine)) {
+        let (kept, evicted): (Vec<_>, Vec<_>) =
+            job.allocation.staying().partition(|(_, worker)| stays(&worker.name.machine));
+        let suits = |name| stays(name) && !job.unlike.contains_key(name);
+        let others = registry.replacements(job, state).filter(|it| suits(&it.name.machine));
+        let vacancies = job.allocation.strength.saturating_sub(kept.len()).max(evicted.len());
+        let can_move = match jobs.get(job.id).filter(|_| job.run.placed) {
+            Some(led) => {
+                let evicted = evicted.iter().map(|it| it.0).collect();
+                plan_allocation(job, &led.ranks, evicted, others.collect(), vacancies).is_some()
+            }
+            None => {
+                let kept = Vec::from_iter(kept.iter().map(|it| it.1));
+                let chosen = fill_vacancies(job, &kept, others.collect(), vacancies, 0);
+                chosen.is_some_and(|chosen| kept.len() + chosen.len() > 0)
+            }
+        };
+        if !can_move {
             let name = &job.spec.name;
             return refuse(format!(
                 "the workers left could not hold the job `{name}`; add a machine first"

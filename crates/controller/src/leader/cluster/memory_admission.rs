@@ -1,17 +1,24 @@
 //! Decides about a job that has declared more state than its workers may hold.
 //!
 //! The state machine has stopped sequencing it (`Job::unadmitted`). If other workers could hold
-//! it, it goes back to the queue. If the cluster could not, it is refused.
+//! it, it goes back to the queue. If the cluster never could, it is refused.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use stencil_model::Failure;
+use stencil_placement::Footprint;
+use stencil_protocol::RankId;
 use stencil_protocol::words::{count, size};
 use stencil_protocol::worker::WorkerInfo;
 
 use crate::State;
+use crate::leader::job::Ranks;
 use crate::leader::{Clock, Output, Proposal, Registry};
-use crate::state::{Footprint, Job, JobOp, Phase};
+use crate::state::{Job, JobOp, Phase};
+
+/// No job is refused until every machine that is missing has been so for this many failure timeouts.
+const RETURN_TIMEOUTS: u64 = 20;
 
 #[derive(Default)]
 pub struct MemoryAdmission {
@@ -39,16 +46,26 @@ impl MemoryAdmission {
         let all = registry.undrained(state);
         let spares = job.spec.spares as usize;
         let wanted = job.spec.workers.map_or(all.len().saturating_sub(spares), |n| n as usize);
-        // A fault must not fail a job, so nothing is decided while workers are missing or arriving.
-        if !registry.is_unchanged_for(now.timeouts.failure_ms(), now.ms)
-            || wanted == 0
-            || wanted + spares > all.len()
-            || wanted < job.allocation.strength
-        {
+        if wanted == 0 || wanted + spares > all.len() || wanted < job.allocation.strength {
             return;
         }
         let best = roomiest(all, wanted);
-        let op = if !declared.fits(memories(&best)) {
+        // A fault must not fail a job, so none is refused while workers are missing or arriving.
+        let failure_ms = now.timeouts.failure_ms();
+        let may_return = |machine| {
+            registry.node_conn(machine).is_none()
+                && !state.is_drained(machine)
+                && registry.quiet_ms(machine, now.ms) < RETURN_TIMEOUTS * failure_ms
+        };
+        let has_fitted = declared.bytes <= job.fitted_bytes.max(job.admitted.bytes);
+        let op = if !has_fitted && declared.fits(memories(&best)) {
+            JobOp::Fitted(declared.bytes)
+        } else if !registry.is_unchanged_for(failure_ms, now.ms) {
+            return;
+        } else if !has_fitted {
+            if registry.machines().any(may_return) {
+                return;
+            }
             JobOp::Fail(refusal(declared, &best))
         } else if !job.is_running() {
             return;
@@ -71,6 +88,40 @@ pub fn arrange(job: &Job, idle: &[WorkerInfo], wanted: usize) -> Option<Vec<Work
     // In order of name, so that one machine's workers get neighbouring partitions.
     sorted[..wanted].sort_by(|a, b| a.name.cmp(&b.name));
     declared.fits(memories(&sorted[..wanted])).then_some(sorted)
+}
+
+/// Chooses among `candidates` the workers for so many `vacancies` beside those that are `kept`.
+/// The first that can hold a `share` of this many bytes are preferred. If the job's fields would not
+/// fit then, the largest are chosen, and more of them if the job may have more.
+///
+/// Returns `None` if the fields would not fit even so.
+pub fn fill_vacancies(
+    job: &Job,
+    kept: &[&WorkerInfo],
+    mut candidates: Vec<&WorkerInfo>,
+    vacancies: usize,
+    share: u64,
+) -> Option<Vec<WorkerInfo>> {
+    let choose = |candidates: &[&WorkerInfo], count: usize| {
+        let chosen = &candidates[..count.min(candidates.len())];
+        let fits = job.would_fit(kept.iter().chain(chosen).copied());
+        fits.then(|| chosen.iter().copied().cloned().collect())
+    };
+    candidates.sort_by_key(|worker| Reverse(worker.memory_bytes.min(share)));
+    choose(&candidates, vacancies).or_else(|| {
+        candidates.sort_by_key(|worker| Reverse(worker.memory_bytes));
+        let most =
+            job.spec.workers.map_or(candidates.len(), |n| (n as usize).saturating_sub(kept.len()));
+        choose(&candidates, most)?;
+        (vacancies.min(most)..=most).find_map(|count| choose(&candidates, count))
+    })
+}
+
+/// The most that one of `these` ranks holds.
+pub fn largest_share(job: &Job, ranks: &Ranks, these: &BTreeSet<RankId>) -> u64 {
+    let reported = |rank| ranks.state_bytes_of(rank);
+    let planner = job.placement.planner(&job.run.structure, &reported);
+    these.iter().map(|&rank| planner.held(rank)).max().unwrap_or(0)
 }
 
 fn roomiest(mut workers: Vec<WorkerInfo>, count: usize) -> Vec<WorkerInfo> {

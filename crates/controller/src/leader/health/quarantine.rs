@@ -172,5 +172,6 @@ fn cost_of_losing(machine: &MachineName, job: &Job, review: Review) -> f64 {
     let cores = |worker: &WorkerInfo| f64::from(worker.cores);
     let kept = after.iter().copied().map(cores).sum::<f64>() / present().map(cores).sum::<f64>();
     let memory: f64 = after.iter().map(|worker| worker.memory_bytes as f64).sum();
-    if memory < needs(job.id).state_bytes as f64 { 1.0 } else { (1.0 - kept).max(0.0) }
+    let fits = memory >= needs(job.id).state_bytes as f64 && job.would_fit(after.into_iter());
+    if fits { (1.0 - kept).max(0.0) } else { 1.0 }
 }

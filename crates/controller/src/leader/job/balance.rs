@@ -39,6 +39,11 @@ pub fn review(led: &mut JobCoordinator, job: &Job, now: Clock, out: &mut Output)
         }
         Some(Advice::Plan(planner)) => out.push(Action::Plan(planner)),
         Some(Advice::Rearrange { plan, restarts, reason }) => {
+            // Lists may have grown since the plan was made, above all if it undoes an earlier one.
+            let reported = |rank| led.ranks.state_bytes_of(rank);
+            if job.placement.planner(&run.structure, &reported).check_memory(&plan).is_err() {
+                return;
+            }
             let base = job.placement.epoch();
             let patch = Box::new(PlannedPatch { base, plan, new_workers: Vec::new(), reason });
             let op = if restarts { AttemptOp::StartAgain(patch) } else { AttemptOp::Patch(patch) };

@@ -7,6 +7,7 @@ use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{MachineName, RankId};
 
 use crate::State;
+use crate::leader::cluster::memory_admission::{fill_vacancies, largest_share};
 use crate::leader::job::{Notices, Ranks, Topic};
 use crate::leader::{Clock, Output, Registry};
 use crate::state::{Job, JobOp, Rollback};
@@ -30,22 +31,34 @@ pub fn plan_rollback(
     // A rank that is leaving is freed only by a commit or by this rollback, so it is not idle yet.
     let leavers = job.allocation.iter().filter(|(_, rank)| rank.left.is_some());
     let leavers = leavers.filter_map(|(_, rank)| registry.usable(&rank.info.name));
-    let mut others = registry.replacements(job, state).chain(leavers).filter(is_fit);
-    let (mut gone, mut new_workers, mut memory) = (BTreeSet::new(), Vec::new(), 0_u64);
+    let others = registry.replacements(job, state).chain(leavers).filter(is_fit).collect();
+    // For each rank that goes, the successor is its machine's new worker, if there is one.
+    let (mut gone, mut kept, mut successors) = (BTreeSet::new(), Vec::new(), Vec::new());
     for (id, worker) in job.allocation.staying() {
         // A drained machine is sound, so it keeps its ranks until a patch moves them.
         let machine = &worker.name.machine;
         let may_stay = is_fit(&worker) || (suits(machine) && state.is_drained(machine));
-        let mut successor = Some(worker);
         if lost.contains_key(&id) || !may_stay {
-            successor = registry.usable(&worker.name).filter(is_fit).or_else(|| others.next());
+            let successor = registry.usable(&worker.name).filter(is_fit);
             gone.insert(id);
-            new_workers.extend(successor.cloned());
+            kept.extend(successor);
+            successors.push(successor.cloned());
+        } else {
+            kept.push(worker);
         }
-        memory = memory.saturating_add(successor.map_or(0, |worker| worker.memory_bytes));
     }
-    let has_ranks = gone.len() < job.allocation.staying().count() || !new_workers.is_empty();
-    let fits = new_workers.len() == gone.len() || memory >= ranks.state_bytes();
+    let vacancies = successors.iter().filter(|it| it.is_none()).count();
+    let share = largest_share(job, ranks, &gone);
+    let others = fill_vacancies(job, &kept, others, vacancies, share)?;
+    let memories = kept.iter().copied().chain(&others).map(|worker| worker.memory_bytes);
+    let has_ranks = !kept.is_empty() || !others.is_empty();
+    // Only workers know how large the lists are.
+    let fits =
+        others.len() >= vacancies || memories.fold(0, u64::saturating_add) >= ranks.state_bytes();
+    let mut others = others.into_iter();
+    let successors = successors.into_iter().filter_map(|own| own.or_else(|| others.next()));
+    let mut new_workers = Vec::from_iter(successors);
+    new_workers.extend(others);
     // Lost ranks are named first, since other faults tend to follow from them.
     let fault = ranks.fault().filter(|_| lost.is_empty());
     let mut reason = fault.map_or_else(|| list(BTreeSet::from_iter(lost.values())), str::to_owned);

@@ -11,9 +11,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{Debugging, Failure};
-use stencil_placement::Placement;
+use stencil_placement::{Footprint, Placement};
 use stencil_protocol::client::{InputFiles, JobSpec, Outcome, Receipt};
 use stencil_protocol::status::{EventKind, JobState, JobStatus, ScriptState, Traffic};
+use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -27,7 +28,7 @@ use super::parts::events::Events;
 use super::parts::exports::Exports;
 use super::parts::history::{History, Mark};
 use super::parts::record::Record;
-use super::{Applying, AttemptOp, Footprint, JobOp, Rollback};
+use super::{Applying, AttemptOp, JobOp, Rollback};
 
 /// The size of the random jumps in the ids of packs. Their 62 bits have room for eight million
 /// elections, and a lost history's packs lie where a given id lands once in a million million.
@@ -62,7 +63,9 @@ pub(crate) struct Job {
     /// The least round trip between two typical machines of those on which it started.
     pub round_trip_us: u32,
     /// What it had declared when its workers were last found to have room.
-    admitted: Footprint,
+    pub admitted: Footprint,
+    /// The most that it has declared, and that the cluster had room for while the job waited.
+    pub fitted_bytes: u64,
     pub allocation: Allocation,
     pub placement: Placement,
     pub attempt: Attempt,
@@ -119,6 +122,12 @@ impl Job {
     /// sequenced until it has, so no worker ever tries to allocate it.
     pub fn unadmitted(&self) -> Option<Footprint> {
         self.admitted.changed_in(&self.history.head_structure)
+    }
+
+    /// Whether these workers have room for the fields that were admitted, if the present ones have.
+    pub fn would_fit<'a>(&self, workers: impl Iterator<Item = &'a WorkerInfo>) -> bool {
+        self.admitted.fits(workers.map(|worker| worker.memory_bytes))
+            || !self.admitted.fits(self.allocation.staying().map(|(_, it)| it.memory_bytes))
     }
 
     /// What to tell the user, if the job is rolled back again and again, and gets nowhere.
@@ -179,6 +188,7 @@ impl Job {
             JobOp::Suspend { reason } => self.suspend(reason, cx),
             JobOp::Wake if self.phase == Phase::Suspended => self.phase = Phase::Queued,
             JobOp::Wake => {}
+            JobOp::Fitted(bytes) => self.fitted_bytes = bytes,
             JobOp::Fail(failure) => self.fail(failure, cx),
             JobOp::DriverFailed { key, why } if key == self.drivers.key => {
                 self.fail(Failure::Driver(why), cx)

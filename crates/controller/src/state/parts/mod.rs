@@ -9,7 +9,6 @@ pub(super) mod checkpoints;
 pub(super) mod drivers;
 pub(super) mod events;
 pub(super) mod exports;
-pub(super) mod footprint;
 pub(super) mod history;
 pub(super) mod record;
 mod rope;

@@ -46,6 +46,23 @@ impl Job {
         true
     }
 
+    /// Moves partitions off the ranks that a new field would overfill. Workers allocate a field only
+    /// when they first use it.
+    pub(super) fn order_relief(&mut self, batch: &mut Batch, cx: &Applying) {
+        let structure = &self.run.structure;
+        let plan = self.placement.planner(structure, &|_| 0).relieve();
+        let patches = self.placement.rearrange(structure, &plan).unwrap_or_default();
+        if !patches.is_empty() {
+            self.run.placed_at = self.run.sequenced.iteration;
+            self.order_patches(patches, Vec::new(), batch);
+            self.note_patch(
+                plan.moves.len(),
+                "their workers lack memory for a new field".into(),
+                cx,
+            );
+        }
+    }
+
     pub(super) fn order_patches(
         &mut self,
         patches: Patches,

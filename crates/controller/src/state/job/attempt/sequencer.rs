@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stencil_checkpoint::binding_cap_ms;
 use stencil_model::{
-    Arg, Block, Change, FieldId, PartitionId, Selection, Slice, Statement, ValueId,
+    Arg, Block, Change, Declaration, FieldId, PartitionId, Selection, Slice, Statement, ValueId,
 };
 use stencil_protocol::RankId;
 use stencil_protocol::client::InputFiles;
@@ -199,7 +199,9 @@ impl Job {
         let patches = self.placement.follow(structure, &change);
         let patched = !patches.is_empty();
         self.order_patches(patches, self.run.halos.iter().collect(), batch);
-        if let Change::Edit(edit) = change {
+        if let Change::Declare(Declaration::Field(_)) = change {
+            self.order_relief(batch, cx);
+        } else if let Change::Edit(edit) = change {
             self.checkpoints.manifest_mut().mark_all_written();
             if patched && self.run.sequenced.statement >= self.sequenced_max.statement {
                 let reason = "the driver changed the graph".into();

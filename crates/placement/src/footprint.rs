@@ -6,8 +6,10 @@ use stencil_model::{FieldId, PartitionId, Structure};
 /// The state that a job has declared. Lists and messages are left out, since only kernels know
 /// their size. Tiles of one field count as equal, although they may differ by a row.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Footprint {
+pub struct Footprint {
+    /// In all partitions together.
     pub bytes: u64,
+    /// How many there are.
     pub partitions: u64,
     fields: usize,
 }
@@ -30,6 +32,7 @@ impl Footprint {
         Self { bytes, partitions, fields }
     }
 
+    /// What each partition is taken to hold.
     pub fn partition_bytes(self) -> u64 {
         self.bytes / self.partitions.max(1)
     }

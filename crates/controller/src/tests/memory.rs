@@ -1,0 +1,128 @@
+//! No worker is given more than its memory, and a job that fits is not failed.
+
+use stencil_model::{Change, Declaration, Dtype, Edit, Field, Layout, PartitionId, Statement};
+use stencil_protocol::client::Outcome;
+
+use super::*;
+
+const MIB: u64 = 1 << 20;
+
+/// Machines whose workers may hold so many MiB.
+fn cluster(memories: &[f64]) -> World {
+    let mut world = World::new(0);
+    add_machines(&mut world, memories);
+    world.run(500);
+    world
+}
+
+fn add_machines(world: &mut World, memories: &[f64]) {
+    for mib in memories {
+        world.add_machine();
+        let worker = &mut world.machines.last_mut().unwrap().worker;
+        worker.logic.info.memory_bytes = (mib * MIB as f64) as u64;
+    }
+}
+
+/// Declares a field that takes 1 MiB in each partition.
+fn declare(world: &mut World, driver: &mut Driver, name: &str) {
+    let field = Field::new(name, Layout::Array { dtype: Dtype::U8, shape: vec![MIB] });
+    driver.issue(world, vec![Statement::Change(Change::Declare(Declaration::Field(field)))]);
+}
+
+/// A job with 24 partitions of 1 MiB.
+fn start(world: &mut World, name: &str, workers: Option<u32>) -> Driver {
+    let spec = JobSpec { checkpoint_every_ms: Some(1000), balance: false, workers, ..spec(name) };
+    let mut driver = Driver::open(world, spec, 6);
+    declare(world, &mut driver, "large");
+    driver.run(world, 1500);
+    driver
+}
+
+fn drain(world: &mut World, machine: u32) -> Result<(), String> {
+    let machine = fixtures::machine_name(machine);
+    world.order(|key| Request::Drain { key, machine, drained: true })
+}
+
+#[test]
+fn shares_keep_within_memory_as_fields_and_partitions_are_added() {
+    let mut world = cluster(&[40.0, 40.0, 2.0]);
+    let mut driver = start(&mut world, "job", None);
+    assert_eq!(world.shares(), [11, 11, 2]);
+    declare(&mut world, &mut driver, "later");
+    driver.run(&mut world, 200);
+    assert_eq!(world.shares()[2], 1);
+    let some = Vec::from_iter((0..6).map(PartitionId));
+    let edits =
+        [Edit { remove: some.clone(), ..Edit::default() }, Edit { add: some, ..Edit::default() }];
+    driver.issue(&mut world, edits.map(|it| Statement::Change(Change::Edit(it))).into());
+    driver.run(&mut world, 200);
+    assert_eq!((world.shares()[2], world.shares().iter().sum()), (1, 24));
+    driver.finish(&mut world);
+}
+
+#[test]
+fn a_lost_or_drained_worker_is_replaced_by_one_that_fits() {
+    for is_lost in [true, false] {
+        let mut world = cluster(&[10.0, 10.0, 10.0, 2.0, 10.0]);
+        let mut driver = start(&mut world, "job", Some(3));
+        if is_lost {
+            world.lose_worker(0)
+        } else {
+            drain(&mut world, 0).unwrap()
+        }
+        driver.run(&mut world, 5000);
+        assert_eq!(world.shares()[1..], [8, 8, 0, 8]);
+        driver.finish(&mut world);
+    }
+}
+
+#[test]
+fn a_new_leader_waits_for_workers_that_can_hold_the_job() {
+    let mut world = cluster(&[7.0; 4]);
+    let mut driver = start(&mut world, "job", None);
+    world.machines[3].is_up = false;
+    world.fail_over();
+    driver.run(&mut world, 10_000);
+    assert!(world.rollbacks("job").is_empty() && driver.has_heard("too few are left"));
+    add_machines(&mut world, &[2.0, 1.0]);
+    driver.run(&mut world, 2000);
+    assert_eq!(world.shares(), [7, 7, 7, 6, 2, 1]);
+    driver.finish(&mut world);
+}
+
+#[test]
+fn a_drain_is_accepted_only_if_there_is_room_for_whole_partitions() {
+    let mut world = cluster(&[7.9, 7.9, 9.0, 9.0]);
+    let mut driver = start(&mut world, "job", None);
+    assert!(drain(&mut world, 3).unwrap_err().contains("could not hold the job"));
+    drain(&mut world, 0).unwrap();
+    driver.run(&mut world, 1000);
+    assert_eq!(world.shares()[..2], [0, 7]);
+}
+
+#[test]
+fn a_queued_job_that_has_fitted_waits_for_a_machine_that_is_away() {
+    let mut world = cluster(&[7.0; 4]);
+    let mut first = Driver::open(&mut world, spec("first"), 6);
+    first.run(&mut world, 500);
+    let mut driver = start(&mut world, "job", None);
+    world.machines[3].is_up = false;
+    world.fail_over();
+    first.run(&mut world, 10_000);
+    world.machines[3].is_up = true;
+    first.finish(&mut world);
+    driver.finish(&mut world);
+}
+
+#[test]
+fn a_job_is_not_refused_just_after_a_machine_has_gone() {
+    let mut world = cluster(&[7.0; 4]);
+    world.machines[3].is_up = false;
+    world.run(5000);
+    let mut driver = start(&mut world, "job", None);
+    for (wait_ms, is_refused) in [(10_000, false), (60_000, true)] {
+        world.run(wait_ms);
+        driver.listen(&mut world);
+        assert_eq!(matches!(driver.outcome, Some(Outcome::Failed(_))), is_refused);
+    }
+}
