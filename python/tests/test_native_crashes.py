@@ -254,6 +254,48 @@ def test_only_what_has_changed_is_compiled_again(compiled, tmp_path):
     assert compiled(folder, "-O1")[:2] == (22, EVERYTHING)
 
 
+RATE = """#include "stencil.h"
+#include "rate.h"
+int kernel(stencil_task *task) { stencil_contribute(task, 0, RATE); return STENCIL_OK; }"""
+TABLE = r"""asm(".section .rodata\ntable: .incbin \"%s/table\"\n.text");
+extern const char table[] __attribute__((visibility("hidden")));
+#define RATE (table[0] - '0')"""
+
+
+@pytest.mark.parametrize(
+    ("flags", "file", "text"),
+    [
+        ("-MMD -MP", "rate.h", "#define RATE %d"),
+        ("-MD -MF other.d", "rate.h", "#define RATE %d"),
+        ("-Wp,-MMD,other.d", "rate.h", "#define RATE %d"),
+        ("@{}/options", "options", "-DRATE=%d"),
+        ("", "wrapper", 'exec cc -DRATE=%d "$@"'),
+        ("", "site", "set -- -DRATE=%d $*"),
+        ("", "table", "%d"),
+    ],
+)
+def test_no_stale_object_is_used(tmp_path, monkeypatch, flags, file, text):
+    files = {"k.c": RATE, "site": "", "wrapper": f'. {tmp_path}/site; exec cc "$@"'}
+    for name, it in (files | {"rate.h": TABLE % tmp_path * (file == "table")}).items():
+        (tmp_path / name).write_text(it)
+    monkeypatch.setenv("CC", f"sh {tmp_path}/wrapper")
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        for rate in 1, 2:
+            (tmp_path / file).write_text(text % rate)
+            library = stencil.build(tmp_path / "k.c", flags=flags.format(tmp_path).split())
+            assert job.launch(library.kernel, reduce="sum") == rate
+
+
+def test_fortran_is_compiled_again_with_the_flags_of_a_makefile(compiled, tmp_path):
+    folder = model(tmp_path / "model")
+    (folder / "constants.f90").write_text('module constants\n#include "deep/ones.inc"\nend\n')
+    (folder / "options").write_text("-cpp -MMD -MP")
+    assert compiled(folder, f"@{folder}/options")[:2] == (11, EVERYTHING)
+    (folder / "deep/ones.inc").write_text("integer, parameter :: ones = 2\n")
+    assert compiled(folder, f"@{folder}/options")[:2] == (12, ["constants.f90", "term.f90"])
+
+
 def test_the_library_depends_neither_on_its_folder_nor_on_a_cache(compiled, tmp_path, monkeypatch):
     first = compiled(model(tmp_path / "here"))
     monkeypatch.setenv("XDG_CACHE_HOME", "/proc/no such folder")

@@ -4,15 +4,16 @@ The library's bytes must not depend on where its sources lie, since a driver tha
 on another machine, must ship the same code. So each file is compiled as a copy in a temporary
 folder, and no folder's name is left in the debugging data.
 
-An object file is cached under a digest of its command, its compiler, and every file that the
-compiler reads. A quick pass of the compiler lists those files at each build. For Fortran, that pass
-also writes the module files that later sources use.
+An object file is cached under a digest of the commands that its compiler would run, and of every
+file that those read. A quick pass of the compiler lists the files at each build. For Fortran, that
+pass also writes the module files that later sources use.
 """
 
 import functools
 import gzip
 import hashlib
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -34,6 +35,10 @@ _FLAGS = ["-O3", "-fPIC", "-fno-semantic-interposition", "-ffp-contract=off", "-
 _LINE_NUMBERS = ["-g1", "-gno-record-gcc-switches"]
 _COMPILERS = {"CC": "cc", "CXX": "c++", "FC": "gfortran"}
 _LANGUAGES = {".c": "CC", ".cc": "CXX", ".cpp": "CXX", ".f": "FC", ".f90": "FC"}
+_READS_UNLISTED = re.compile(
+    rb'\.inc(bin|lude) +\\"|-f(profile-use|profile-instr|auto-profile|plugin)'
+)
+"""Directives and options by which a compiler reads files that it does not list."""
 _KEPT_S = 30 * 86400
 """How long an object file stays in the cache without being used."""
 
@@ -89,18 +94,28 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str]) -> str:
 
 def _digest(language: str, source: str, options: list[str], folder: Path) -> str:
     """A digest of all on which the object file of `source` depends."""
-    scanned = Path(source)
-    if scanned.suffix in (".f", ".f90") and "-cpp" not in options:
+    # A wrapper or a file of options may add to the command. `-save-temps` avoids random names.
+    plan = _run(language, [*options, "-###", "-save-temps", source], folder).stderr
+    plan = plan.replace(str(folder.resolve()), ".")
+    scanned, listing = Path(source), folder / f"{source}.listed"
+    if scanned.suffix in (".f", ".f90") and not re.search(r"[ '\"]-cpp\b", plan):
         # Only the preprocessor lists files, and it could change this one. It leaves Fortran's own
         # `include` lines to the compiler.
         scanned = scanned.with_name("_scan" + scanned.suffix.upper())
         (folder / scanned).write_text(f'      include "{Path(source).name}"\n')
-    rule = _run(language, [*options, "-M", str(scanned)], folder).partition(": ")[2]
-    read = [folder / name for name in (source, *shlex.split(rule.replace("\\\n", " ")))]
-    contents = [hashlib.sha256(_contents(path)).digest() for path in read]
-    compiler = os.environ.get(language), _run(language, ["--version"], folder)
+    _run(language, [*options, "-M", "-MF", str(listing), str(scanned)], folder)
+    rule = listing.read_text().replace("\\\n", " ").partition("\n")[0]
+    names = shlex.split(rule.partition(": ")[2])
+    contents = [_contents(folder / name) for name in (source, *names)]
+    if not names or any(map(_READS_UNLISTED.search, (plan.encode(), *contents))):
+        raise ValueError("what it depends on is not known")
+    programs = filter(None, map(shutil.which, _compiler(language)))
+    digests = [
+        hashlib.sha256(it).digest() for it in (*contents, *map(_contents, map(Path, programs)))
+    ]
+    compiler = _compiler(language), _run(language, ["--version"], folder).stdout, plan
     # With -march=native, the code depends on the processor.
-    described = compiler, sorted(processor_flags()), source, options, contents
+    described = compiler, sorted(processor_flags()), source, options, digests
     return hashlib.sha256(repr(described).encode()).hexdigest()
 
 
@@ -124,13 +139,17 @@ def _cache() -> Path:
     return folder
 
 
-def _run(language: str, arguments: list[str], folder: Path) -> str:
-    """Runs the compiler of `language` in `folder`, and returns its output."""
-    compiler = shlex.split(os.environ.get(language, _COMPILERS[language]))
+def _compiler(language: str) -> list[str]:
+    return shlex.split(os.environ.get(language, _COMPILERS[language]))
+
+
+def _run(language: str, arguments: list[str], folder: Path) -> subprocess.CompletedProcess[str]:
+    """Runs the compiler of `language` in `folder`."""
+    compiler = _compiler(language)
     try:
         run = subprocess.run([*compiler, *arguments], cwd=folder, capture_output=True, text=True)
     except FileNotFoundError:
         raise BadInput(f"`{compiler[0]}` is not installed; install it, or set {language}") from None
     if run.returncode != 0:
         raise BadInput(f"`{compiler[0]}` failed:\n{run.stderr.rstrip()}")
-    return run.stdout
+    return run
