@@ -25,6 +25,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 18 | [Some views of a work array arrived as copies](driver-18-views-of-scratch.md) |
 | driver 22 | [Some captured objects changed on the way](driver-22-objects-change-on-the-way.md) |
 | driver 21 | [`stencil.build` ran old code from its cache](driver-21-stale-objects.md) |
+| driver 29 | [A library differed from build to build, so its job refused the next driver](driver-29-library-differs-by-build.md) |
 | driver 34 | [A forked child that used its parent's job hung](driver-34-forked-child-hangs.md) |
 | driver 36 | [Resizing a captured array crashed the driver](driver-36-resized-array.md) |
 | engine 1 | [A fused task showed land through `halo` on a grid with one axis](engine-1-land-across-bands.md) |

@@ -2,7 +2,7 @@
 
 The library's bytes must not depend on where its sources lie, since a driver that is run again, even
 on another machine, must ship the same code. So each file is compiled as a copy in a temporary
-folder, and no folder's name is left in the debugging data.
+folder, and no folder's name is left in the debugging data or in the messages of assertions.
 
 An object file is cached under a digest of the commands that its compiler would run, and of every
 file that those read. A quick pass of the compiler lists the files at each build. For Fortran, that
@@ -12,13 +12,14 @@ pass also writes the module files that later sources use.
 import functools
 import gzip
 import hashlib
+import itertools
 import os
 import re
 import shlex
 import shutil
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -35,10 +36,10 @@ _FLAGS = ["-O3", "-fPIC", "-fno-semantic-interposition", "-ffp-contract=off", "-
 _LINE_NUMBERS = ["-g1", "-gno-record-gcc-switches"]
 _COMPILERS = {"CC": "cc", "CXX": "c++", "FC": "gfortran"}
 _LANGUAGES = {".c": "CC", ".cc": "CXX", ".cpp": "CXX", ".f": "FC", ".f90": "FC"}
-_READS_UNLISTED = re.compile(
-    rb'\.inc(bin|lude) +\\"|-f(profile-use|profile-instr|auto-profile|plugin)'
+_NOT_CACHED = re.compile(
+    rb'\.inc(bin|lude) +\\"|-f(profile-use|profile-instr|auto-profile|plugin|lto)'
 )
-"""Directives and options by which a compiler reads files that it does not list."""
+"""With these, a compiler reads files that it does not list, or notes its folder for the linker."""
 _KEPT_S = 30 * 86400
 """How long an object file stays in the cache without being used."""
 
@@ -54,8 +55,13 @@ def build(sources: list[Path], flags: Sequence[str], folder: Path) -> Path:
     runtimes = ["-lstdc++", "-lm"] if "CXX" in languages else ["-lm"]
     # Symbolic, so that a kernel's helper called `step` is not the C library's.
     link = ["-shared", "-Wl,-Bsymbolic", "-o", "kernels.so", *objects, *flags, *runtimes]
-    _run(linker, link, folder)
+    # With -flto, the linker compiles too.
+    _run(linker, [_unnamed(folder), "-gno-record-gcc-switches", *link], folder)
     return folder / "kernels.so"
+
+
+def _unnamed(folder: Path) -> str:
+    return f"-ffile-prefix-map={folder.resolve()}=."
 
 
 def _language(path: Path) -> str:
@@ -73,9 +79,9 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str]) -> str:
     language, source, folder = _language(path), f"{own_folder.name}/{path.name}", own_folder.parent
     # Fortran would otherwise keep large local arrays in static memory, where writes cause audits.
     options = [*_FLAGS, *_LINE_NUMBERS, *(["-frecursive"] if language == "FC" else [])]
-    for included in (path.parent, INCLUDE_FOLDER):
-        options += [f"-I{included}", f"-fdebug-prefix-map={included}=."]
-    options += flags
+    options += [f"-frandom-seed={source}", f"-ffile-prefix-map={INCLUDE_FOLDER}=."]
+    options += [*_linked([f"-I{path.parent}"], own_folder), f"-I{INCLUDE_FOLDER}"]
+    options += _linked(flags, own_folder)
     made, cached = folder / f"{source}.o", None
     # The file is compiled if it is not in the cache, or if the cache cannot be used.
     with suppress(BadInput, OSError, RuntimeError, ValueError):
@@ -83,13 +89,24 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str]) -> str:
         shutil.copy(cached, made)
         os.utime(cached)
         return f"{source}.o"
-    unnamed = f"-fdebug-prefix-map={folder.resolve()}=."
-    _run(language, [*options, unnamed, "-c", source, "-o", f"{source}.o"], folder)
+    _run(language, [*options, _unnamed(folder), "-c", source, "-o", f"{source}.o"], folder)
     with suppress(OSError):
         if cached:
             # Another driver must never find half a file.
             Path(shutil.copy(made, cached.with_suffix(f".{folder.name}"))).replace(cached)
     return f"{source}.o"
+
+
+def _linked(flags: Sequence[str], own_folder: Path) -> Iterator[str]:
+    """`flags`, with links in place of the folders of headers, whose paths Fortran would keep."""
+    for before, flag in itertools.pairwise(("", *flags)):
+        option = "" if before == "-I" else "-I"
+        if flag.startswith(f"{option}/"):
+            link = f"{own_folder.name}/_{len(os.listdir(own_folder))}"
+            (own_folder.parent / link).symlink_to(flag.removeprefix(option))
+            yield from (option + link, f"-ffile-prefix-map={link}=.")
+        else:
+            yield flag
 
 
 def _digest(language: str, source: str, options: list[str], folder: Path) -> str:
@@ -107,8 +124,8 @@ def _digest(language: str, source: str, options: list[str], folder: Path) -> str
     rule = listing.read_text().replace("\\\n", " ").partition("\n")[0]
     names = shlex.split(rule.partition(": ")[2])
     contents = [_contents(folder / name) for name in (source, *names)]
-    if not names or any(map(_READS_UNLISTED.search, (plan.encode(), *contents))):
-        raise ValueError("what it depends on is not known")
+    if not names or any(map(_NOT_CACHED.search, (plan.encode(), *contents))):
+        raise ValueError("it cannot be cached")
     programs = filter(None, map(shutil.which, _compiler(language)))
     digests = [
         hashlib.sha256(it).digest() for it in (*contents, *map(_contents, map(Path, programs)))
