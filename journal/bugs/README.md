@@ -10,6 +10,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | compiled 2 | [From Python 3.12, a comprehension hid a carried variable](compiled-2-comprehension-hides-a-variable.md) |
 | compiled 3 | [A rebuilt f2py module was ignored, or mixed with the old one](compiled-3-rebuilt-module-is-ignored.md) |
 | compiled 13 | [A `NewType` or a `type` alias in an annotation failed the job](compiled-13-own-types.md) |
+| compiled 9 | [OpenMP was not held to one thread](compiled-9-openmp-teams.md) |
 | compiled 16 | [The documents made false or stale statements](compiled-16-false-statements.md) |
 | driver 1 | [Forked drivers shared one job, and their answers mixed](driver-1-forked-drivers.md) |
 | driver 2, leader 1 | [Input files were read again after they had changed](driver-2-input-files-read-again.md) |

@@ -87,3 +87,43 @@ static volatile double one = 1;"""
     job.graph(8)
     kernel = contributing(tmp_path / "k.c", "one + 1e-30", prelude)
     assert float(job.launch(kernel, reduce="max")) == 1
+
+
+TEAMS = """#include <omp.h>
+#include "stencil.h"
+int teams(stencil_task *task) {
+  int threads = 0, items = 0;
+  omp_set_num_threads(3);
+  omp_set_max_active_levels(2);
+  #pragma omp parallel reduction(+:threads)
+  threads++;
+  #pragma omp parallel num_threads(4) reduction(+:threads)
+  threads++;
+  #pragma omp parallel for num_threads(4) schedule(dynamic)
+  for (int i = 0; i < 8; i++) if (omp_in_parallel()) threads = 100;
+  #pragma omp parallel for num_threads(4) reduction(+:items)
+  for (int i = 0; i < 8; i++) items++;
+  int size = omp_get_max_threads();
+  #pragma omp parallel reduction(+:items)
+  for (int i = omp_get_thread_num(); i < 8; i += size) items++;
+  stencil_contribute(task, 0, 100 * threads + items);
+  return STENCIL_OK;
+}
+int by_hand(stencil_task *task) {
+  int items = 0;
+  #pragma omp parallel num_threads(4) reduction(+:items)
+  for (int i = omp_get_thread_num(); i < 8; i += 4) items++;
+  stencil_contribute(task, 0, items);
+  return STENCIL_OK;
+}"""
+
+
+def test_openmp_has_one_thread_whatever_a_kernel_asks_for(venue, tmp_path):
+    (tmp_path / "teams.c").write_text(TEAMS)
+    library = stencil.build(tmp_path / "teams.c", flags=["-fopenmp"])
+    with stencil.Job(**venue) as job:
+        job.graph(2)
+        assert float(job.launch(library.teams, reduce="max")) == 216
+    with pytest.raises(stencil.JobFailed, match="has only one"), stencil.Job(**venue) as job:
+        job.graph(2)
+        float(job.launch(library.by_hand, reduce="max"))

@@ -23,6 +23,7 @@ use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
 use super::elf::Elf;
 use super::files;
+use super::openmp::Threads;
 use super::redirect::{self, OwnVariables};
 use super::statics::{self, Statics};
 use super::stops;
@@ -33,9 +34,6 @@ use crate::platform::Platform;
 /// Fortran's run-time library holds the open units and the random generator. Each instance gets a
 /// copy of the machine's own, so that two cores can both read a namelist from unit 10.
 const FORTRAN_RUNTIME: &str = "libgfortran";
-
-const THREAD_SETTERS: [&str; 3] =
-    ["omp_set_num_threads", "openblas_set_num_threads", "MKL_Set_Num_Threads"];
 
 /// The files from which instances are made.
 pub struct Image {
@@ -193,7 +191,7 @@ pub struct Instance {
     /// library has thread-local variables, or the dynamic linker would not unload the previous
     /// copy.
     leaks_unseen: bool,
-    thread_setters: Vec<unsafe extern "C" fn(c_int)>,
+    threads: Threads,
     /// Whether it has ever opened a file for writing, and whether it can do so as a stream of C.
     has_output: bool,
     has_streams: bool,
@@ -243,15 +241,13 @@ impl Instance {
             segments.extend(elf.writable.iter().map(shifted));
             variables.extend(elf.variables.iter().map(|(name, at)| (name.clone(), shifted(at))));
         }
-        // SAFETY: each of them takes one integer.
-        let setters = THREAD_SETTERS.iter().filter_map(|&name| unsafe { library.get(name) }.ok());
         let mut instance = Self {
             base: base(0).unwrap_or_default(),
             segments,
             variables,
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
-            thread_setters: setters.map(|setter| *setter).collect(),
+            threads: Threads::of(&library),
             has_output: false,
             has_streams: image.imports.iter().any(|it| it.starts_with("fopen") || it == "fdopen"),
             // SAFETY: it takes the address of a unit's number.
@@ -265,10 +261,9 @@ impl Instance {
         if let Some(init) = instance.own_symbol("stencil_init") {
             // SAFETY: `stencil.h` gives it this type.
             let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
-            instance.hold_to_one_thread();
             // SAFETY: it is the user's code.
-            let (outcome, _) =
-                instance.process.set_up(environment, || unsafe { stops::catch(|| init()) });
+            let call = || instance.threads.hold(|| unsafe { stops::catch(|| init()) });
+            let (outcome, _) = instance.process.set_up(environment, call);
             outcome.map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
         }
         instance.flush();
@@ -320,8 +315,9 @@ impl Instance {
         environment: Environment,
         task: &mut Task<'_>,
     ) -> Result<(), KernelError> {
-        let entry = self.prepare(function);
-        let outcome = self.process.run(environment, || calls::call(entry, signature, task));
+        let entry = self.entry(function);
+        let call = || self.threads.hold(|| calls::call(entry, signature, task));
+        let outcome = self.process.run(environment, call);
         if outcome.0.is_ok() {
             self.flush();
         }
@@ -345,8 +341,9 @@ impl Instance {
         environment: Environment,
         task: &mut Task<'_>,
     ) -> Result<(), KernelError> {
-        let entry = self.prepare(function);
-        let (result, _) = self.process.set_up(environment, || calls::call(entry, signature, task));
+        let entry = self.entry(function);
+        let call = || self.threads.hold(|| calls::call(entry, signature, task));
+        let (result, _) = self.process.set_up(environment, call);
         if result.is_ok() {
             self.flush();
         }
@@ -370,19 +367,9 @@ impl Instance {
         }
     }
 
-    fn prepare(&self, function: Function) -> Entry {
-        self.hold_to_one_thread();
+    fn entry(&self, function: Function) -> Entry {
         // SAFETY: the user named this symbol as a kernel, and the interface gives kernels this type.
         unsafe { std::mem::transmute::<usize, Entry>(self.base + function.0) }
-    }
-
-    /// Limits OpenMP and BLAS to one thread. Every core is busy with its own task, and the rounding
-    /// of a sum depends on how many threads share it.
-    fn hold_to_one_thread(&self) {
-        for set_threads in &self.thread_setters {
-            // SAFETY: it only changes a setting.
-            unsafe { set_threads(1) };
-        }
     }
 
     /// Starts to watch its static variables. The watch must not outlive the instance.

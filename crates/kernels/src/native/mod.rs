@@ -12,6 +12,7 @@ mod files;
 mod instance;
 mod last_words;
 mod library;
+mod openmp;
 mod redirect;
 mod setup;
 mod statics;
