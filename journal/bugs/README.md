@@ -10,6 +10,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | compiled 2 | [From Python 3.12, a comprehension hid a carried variable](compiled-2-comprehension-hides-a-variable.md) |
 | compiled 3 | [A rebuilt f2py module was ignored, or mixed with the old one](compiled-3-rebuilt-module-is-ignored.md) |
 | compiled 13 | [A `NewType` or a `type` alias in an annotation failed the job](compiled-13-own-types.md) |
+| compiled 4 | [Fortran variables that a helper module set stayed behind](compiled-4-fortran-settings-stay-behind.md) |
+| compiled 5 | [A name for a Fortran module's array arrived as a copy](compiled-5-fortran-array-copied.md) |
+| compiled 8 | [`repeat` accepted a change to an f2py variable](compiled-8-fortran-change-in-repeat.md) |
 | compiled 9 | [OpenMP was not held to one thread](compiled-9-openmp-teams.md) |
 | compiled 16 | [The documents made false or stale statements](compiled-16-false-statements.md) |
 | driver 1 | [Forked drivers shared one job, and their answers mixed](driver-1-forked-drivers.md) |
@@ -139,3 +142,4 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A kernel was refused for a package's constant that cannot be pickled](new-unpicklable-constant-of-a-package.md) |
 | new | [A wait for input files could replace a saved checkpoint with a weaker one](new-unproved-checkpoints-for-input-files.md) |
 | new | [A kernel that used SymPy took minutes to launch](new-walk-through-sympy.md) |
+| new | [A set-up call found the Fortran variables of the launch](new-set-up-call-finds-later-fortran-variables.md) |

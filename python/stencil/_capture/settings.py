@@ -213,8 +213,3 @@ def is_record(value: Any) -> bool:
 def is_preset(value: Any) -> bool:
     """Whether `value` is a record or a marker, which a package may hold under several names."""
     return type(value) is object or is_record(value)
-
-
-def is_fortran(value: object) -> bool:
-    """Whether `value` is a Fortran module, common block or routine that f2py has wrapped."""
-    return type(value).__name__ == "fortran"

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple, NoReturn
 import numpy as np
 from numpy.random import SeedSequence
 
-from stencil._capture import introspect
+from stencil._capture import fortran, introspect
 from stencil._capture.datasets import is_read_on_demand
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import SHIPPED, is_users_class
@@ -28,7 +28,13 @@ from stencil.errors import BadInput
 _STATELESS = (
     *(str, bytes, tuple, frozenset, CodeType, CellType, Withheld, functools.partial, property),
     *(classmethod, staticmethod, functools.cached_property, introspect.CACHED_FUNCTION),
-    *(np.random.Generator, np.random.RandomState, *introspect.IMMUTABLE, *introspect.CODE),
+    *(
+        np.random.Generator,
+        np.random.RandomState,
+        fortran.Tie,
+        *introspect.IMMUTABLE,
+        *introspect.CODE,
+    ),
 )
 _NO_STATE = re.compile(r"(pathlib|logging|jaxlib|pandas\.core\.(indexes|arrays))\b")
 """The objects of these modules need no guards: they are values, or only wrap arrays."""
@@ -82,6 +88,11 @@ class Watch:
         self._scopes: dict[int, tuple[Any, Collection[str]]] = {}
         objects = [each for each in objects if type(each) is not str]
         self._scratch = {*map(id, declared), *introspect.parts((*declared, *_caches(objects)))}
+        for tie in (each for each in objects if type(each) is fortran.Tie):
+            if tie.is_copy:
+                self._guards.returns(tie, tie.holds, True)
+            else:
+                self._scratch.add(id(tie.array))
         for thing in (each for each in objects if isinstance(each, introspect.CODE)):
             self._watch_code(thing)
         self._scratch.update(introspect.parts(it.value for it in self._variables if it.is_scratch))
@@ -110,6 +121,12 @@ class Watch:
                 added = (it for it in subject.keys() - known if not _is_lazy(holder, it))
                 yield from (self._assignment(name, holder) for name in sorted(added))
                 self._guards.keys(subject)
+            elif type(subject) is fortran.Tie:
+                raise BadInput(
+                    f"it has its own name for the allocatable Fortran array `{subject.name}`, and "
+                    "one of the two has changed. That name stands for a copy here, so write "
+                    f"`the_module.{subject.name}` in the kernel"
+                )
             elif isinstance(subject, _GENERATORS):
                 described, declaration = self._describe(subject)
                 yield Change(f"drew from the shared generator {described}", declaration, _DRAW)

@@ -14,7 +14,8 @@ from typing import Any
 import numpy as np
 
 from stencil import _native
-from stencil._capture.restoring import PYTHON, Manifest, Unpickler
+from stencil._capture import fortran
+from stencil._capture.restoring import PYTHON, Manifest, Unpickler, installed
 from stencil._capture.settings import Settings
 from stencil._hosting.effects import GlobalGenerators, Watch
 from stencil._hosting.process import PackageVariables, Process, is_scratch
@@ -41,7 +42,8 @@ class Loaded:
         self.function, setups = unpickler.load()
         meant, spare = unpickler.load(), unpickler.load()
         self._source, modules, self._scratch, names, keys, *setting_up = unpickler.load()
-        self._addresses, self.recompiled, self.package_caches = setting_up
+        found, self._addresses, self.recompiled, self.package_caches = setting_up
+        setups = [functools.partial(_set_up_from, *it) for it in zip(found, setups, strict=True)]
         self.objects = unpickler.objects()
         self.modules = {module.__name__: module for module in modules}
         self.scratch_names = frozenset(names)
@@ -75,6 +77,13 @@ class Loaded:
             lines = dict(numbered)
             text = [lines.get(number + 1, "\n") for number in range(max(lines, default=0))]
             linecache.cache[name] = (0, None, text, name)
+
+
+def _set_up_from(found: Sequence[Any], function: Callable[[], object]) -> None:
+    """Gives it the Fortran variables that it found in the driver, and not those of the launch."""
+    for module, (block, name), value in found:
+        fortran.assign(installed(module, block), name, value)
+    function()
 
 
 @functools.cache

@@ -11,9 +11,7 @@ from collections.abc import Collection
 from contextlib import suppress
 from typing import Any
 
-import numpy as np
-
-from stencil._capture import platform, settings
+from stencil._capture import fortran, platform, settings
 from stencil._capture.guards import Guards, are_equal
 from stencil._capture.introspect import ABSENT, attributes
 from stencil._capture.restoring import Unsent, fill_instance
@@ -137,10 +135,8 @@ class PackageVariables:
                     self._assign(owner, name[0], value)
                     if at < len(kept):
                         self._guard_entry((module, name[0]), owner, name[0])
-            elif settings.is_fortran(owner):
-                # A Fortran parameter cannot be written, but it never differs either.
-                if not np.array_equal(getattr(owner, name), value):
-                    setattr(owner, name, value)
+            elif fortran.is_fortran(owner):
+                fortran.assign(owner, name, value)
             # A package may make the owner on demand, and not have done so here.
             elif hasattr(owner, "__dict__"):
                 self._assign(owner, name, value)

@@ -13,6 +13,8 @@ from typing import NamedTuple
 
 from stencil._capture import code_names
 
+_LAUNCHES = (".launch", ".map_overlap")
+
 
 @dataclass
 class Names:
@@ -21,9 +23,12 @@ class Names:
     assigned: set[str] = field(default_factory=set)
     read_first: set[str] = field(default_factory=set)
     """Those that it reads before it has assigned them."""
+    assigned_after_launch: set[str] = field(default_factory=set)
 
     def note(self, name: str, is_assigned: bool) -> None:
         if is_assigned:
+            if name not in self.assigned and not self.read_first.isdisjoint(_LAUNCHES):
+                self.assigned_after_launch.add(name)
             self.assigned.add(name)
         elif name not in self.assigned:
             self.read_first.add(name)
@@ -33,7 +38,7 @@ class Names:
 def of_function(code: CodeType) -> Names:
     """What a function uses from outside itself."""
     names, own = _scan(code, code_names.instructions(code)), code_names.own_variables(code)
-    return Names(names.assigned - own, names.read_first - own)
+    return Names(names.assigned - own, names.read_first - own, names.assigned_after_launch)
 
 
 @lru_cache(maxsize=4096)

@@ -30,7 +30,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil._capture import introspect
+from stencil._capture import fortran, introspect
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.introspect import ABSENT, is_flat, root
 from stencil._capture.origin import PACKAGE_FOLDER, is_users_file
@@ -80,6 +80,8 @@ class Bindings:
             self._add_block(each)
         while self._pending:
             self._visit(*self._pending.pop())
+        for label, block in [it for it in self._foreign if fortran.is_fortran(it[1])]:
+            self._add_fortran(label, block)
         for name in self._names.assigned:
             for label, owner in self._foreign if name[0] == "." else ():
                 if name[1:] in vars(owner):
@@ -161,6 +163,7 @@ class Bindings:
 
     def _add_names(self, names: bytecode.Names) -> None:
         self._names.assigned |= names.assigned
+        self._names.assigned_after_launch |= names.assigned_after_launch
         self._names.read_first |= names.read_first
         for name in names.read_first & self._unnamed.keys():
             self._pending += self._unnamed.pop(name)
@@ -183,6 +186,15 @@ class Bindings:
             self._add_place(f"{label}.{name}", f".{name}", partial(namespace.get, name, ABSENT))
         for name in getattr(type(owner), "__slots__", ()):
             self._add_place(f"{label}.{name}", f".{name}", partial(getattr, owner, name, ABSENT))
+
+    def _add_fortran(self, label: str, block: Any) -> None:
+        """f2py assigns in place, and a launched kernel may read any variable without naming it."""
+        names = self._names
+        for name in fortran.variables(block):
+            if f".{name}" in names.read_first | names.assigned_after_launch:
+                self._add_place(f"{label}.{name}", None, partial(_fortran_bits, block, name))
+            elif f".{name}" in names.assigned:
+                self._add_place(f"{label}.{name}", f".{name}", partial(_fortran_bits, block, name))
 
     def _add_array(self, label: str, array: Any) -> None:
         array = np.asarray(array)
@@ -217,6 +229,8 @@ class Bindings:
             self._add_attributes(label, module)
         else:
             self._foreign.append((label, module))
+            blocks = (it for it in vars(module).items() if fortran.is_fortran(it[1]))
+            self._pending += [(f"{label}.{name}", block) for name, block in blocks]
         if module is random:
             self._add_place(label, None, random.getstate)
         elif module is os:
@@ -348,6 +362,10 @@ def _is_own(module: str | None, package: str) -> bool:
 def _variable(frame: FrameType, name: str) -> Any:
     found = frame.f_locals.get(name, ABSENT)
     return frame.f_globals.get(name, ABSENT) if found is ABSENT else found
+
+
+def _fortran_bits(block: Any, name: str) -> Any:
+    return fortran.bits(getattr(block, name)) or ()
 
 
 def _state(thing: Any) -> Any:

@@ -22,11 +22,13 @@ import cloudpickle
 import numpy as np
 
 from stencil._capture import code_names, introspect, settings
+from stencil._capture.fortran import is_fortran
 from stencil._capture.guards import Guards
 from stencil._capture.introspect import attributes, class_scope
 from stencil._capture.origin import is_importable, is_users, is_users_class, is_users_file
 from stencil._capture.restoring import ANY_VARIABLE, Unsent
 from stencil._capture.settings import KNOWN_PACKAGES, Assignment, Step
+from stencil._shipping import fortran_settings
 from stencil._shipping.calls import Calls
 from stencil._shipping.pickler import Pickler
 
@@ -56,6 +58,8 @@ class Assignments(NamedTuple):
     """The functions of `functools.lru_cache` that it may call."""
     words: set[str]
     """The words of the script, and of the installed functions that it may call."""
+    stamps: dict[str, bytes]
+    """What a host must be replaced for, if it changes."""
 
 
 def assignments(pickler: Pickler, words: set[str], driver: Iterable[CodeType]) -> Assignments:
@@ -84,8 +88,10 @@ def assignments(pickler: Pickler, words: set[str], driver: Iterable[CodeType]) -
         for module in _loaded((packages | kernel.packages) - _NEVER_SET):
             chooser.add(module)
         chooser.keep_flags_true()
+    reached = (packages | kernel.packages) - KNOWN_PACKAGES
+    stamps = fortran_settings.add(reached, chooser.meant, chooser.spare, pickler.guards)
     chosen = tuple(chooser.meant), tuple(chooser.spare)
-    return Assignments(*chosen, kernel.compiled, kernel.cached, chooser.driver.words)
+    return Assignments(*chosen, kernel.compiled, kernel.cached, chooser.driver.words, stamps)
 
 
 class _Place(NamedTuple):
@@ -260,7 +266,7 @@ class _Chooser:
         """Adds the `chosen` members of a module, class or record, and the `named` within those."""
         scope = class_scope(holder) if isinstance(holder, type) else vars(holder)
         if chosen:
-            for name in sorted(name for name in scope if settings.is_fortran(scope[name])):
+            for name in sorted(name for name in scope if is_fortran(scope[name])):
                 for variable, value in _fortran_variables(scope[name], named, self._guards):
                     self.meant.append((at.module, (*at.path, name, variable), value))
         known_as = at.path[-1] if at.path else at.module.rpartition(".")[2]
@@ -273,7 +279,7 @@ class _Chooser:
             self._add(_Place(at.module, (*at.path, name), is_readable, is_set), value, named)
 
     def _add(self, at: _Place, value: Any, named: set[str]) -> None:
-        if settings.is_fortran(value):
+        if is_fortran(value):
             return
         is_rebound = len(at.path) == 1 and (at.module, *at.path) in self._rebound
         if _is_data(value, _ATTRIBUTE_DEPTH):

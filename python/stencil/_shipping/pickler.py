@@ -36,10 +36,10 @@ import cloudpickle
 import numpy as np
 
 from stencil import _native
-from stencil._capture import caches, code_names, datasets, introspect, restoring, scratch
+from stencil._capture import caches, code_names, datasets, fortran, introspect, restoring, scratch
+from stencil._capture.fortran import is_fortran
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import is_importable, is_users, is_users_class
-from stencil._capture.settings import is_fortran
 from stencil._shipping import contents, identities, mapped, subclasses
 from stencil._shipping.fingerprints import BEGIN, END
 from stencil._shipping.floats import Floats
@@ -137,6 +137,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._strings: dict[str | bytes, str | bytes] = {}
         self._scalars: dict[bytes, Any] = {}
         self._scopes: dict[int, _Call] = {}
+        self._ties: dict[tuple[Any, str], _Call] = {}
         self._seen: dict[int, Any] = {}
         self._arrays = 0
 
@@ -362,6 +363,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             file = _Call((restoring.mapped, (path, vars(base)["offset"], base.nbytes, checksum)))
             offset = _address(array) - _address(base)
             return restoring.view, (file, offset, array.dtype, array.shape, array.strides)
+        if base.base is None and not base.flags.owndata and (held := fortran.holder(base)):
+            offset = _address(array) - _address(held[2])
+            return fortran.view, (self._tie(*held), offset, array.dtype, array.shape, array.strides)
         if self._views.setdefault(id(base), id(array)) != id(array):
             self.reach.shared_bases.add(id(base))
         if base is not array and introspect.is_flat(base) and type(base) in (np.ndarray, np.memmap):
@@ -383,6 +387,13 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # What scratch happens to hold, such as the leavings of `np.empty`, may differ in a rerun.
         data = _no_data(data) if scratch.is_declared(array) else data
         return restoring.array, (data, array.dtype, array.shape, strides)
+
+    def _tie(self, block: Any, name: str, whole: Any) -> _Call:
+        if (block, name) not in self._ties:
+            self.reach.words.add(name)
+            self.guards.equals(block, block, name, kept := whole.copy("K"))
+            self._ties[block, name] = _Call((fortran.Tie, (block, name, kept)))
+        return self._ties[block, name]
 
     def _function(self, function: FunctionType) -> Any:
         code, scope = function.__code__, function.__globals__
@@ -642,12 +653,10 @@ def _as_read(code: CodeType, name: str, variable: Any) -> Any:
 
 def _fortran_home(wrapped: Any) -> tuple[str, str] | None:
     """The compiled module that f2py has put `wrapped` in, and its dotted name there."""
-    for module, scope in [(name, getattr(it, "__dict__", {})) for name, it in sys.modules.items()]:
-        for name, block in scope.items() if "__f2py_numpy_version__" in scope else ():
-            members = vars(block).items() if is_fortran(block) else ()
-            for path, member in ((name, block), *((f"{name}.{n}", it) for n, it in members)):
-                if member is wrapped:
-                    return module, path
+    for module, name, block in fortran.wrapped():
+        for path, member in (name, block), *((f"{name}.{n}", it) for n, it in vars(block).items()):
+            if member is wrapped:
+                return module, path
     return None
 
 

@@ -25,8 +25,9 @@ from stencil import _native
 from stencil._capture import code_names, introspect, platform, scratch
 from stencil._capture.guards import Guards
 from stencil._capture.restoring import PYTHON, Manifest
+from stencil._capture.settings import Assignment
 from stencil._driver import venue
-from stencil._shipping import frozen, mapped, reading, resets, surroundings
+from stencil._shipping import fortran_settings, frozen, mapped, reading, resets, surroundings
 from stencil._shipping.assignments import Assignments, assignments
 from stencil._shipping.cached_inputs import CachedInputs
 from stencil._shipping.driver_code import driver_code
@@ -61,6 +62,8 @@ class Setup(NamedTuple):
     """Of all that it reached at that time."""
     addresses: frozenset[int]
     """The numbers that it left in Python's objects, and that are its own addresses or files."""
+    found: tuple[Assignment, ...]
+    """The Fortran variables as it found them."""
 
 
 class Image(NamedTuple):
@@ -142,12 +145,12 @@ class Shipper:
     def add_setup(self, name: str, function: Callable[[], object]) -> None:
         """Calls `function`, and makes every later snapshot carry it."""
         before = introspect.descriptors()
-        function()
+        found = fortran_settings.call_setup(function)
         opened = introspect.descriptors() - before
         ship = functools.partial(self._ship_array, name, set())
         pickler = _pickle(name, function, Reach(), ship).pickler
         addresses = mapped.addresses(pickler.trace, opened)
-        self.setups.append(Setup(function, pickler.digest(function)[0], addresses))
+        self.setups.append(Setup(function, pickler.digest(function)[0], addresses, found))
 
     def refresh(self, stale: Snapshot) -> Snapshot | None:
         """A current snapshot, if that takes only new values of floats. `stale` is used up."""
@@ -259,7 +262,7 @@ def image_of(
     # A driver may be run again from another folder or machine, so neither the working directory nor
     # the stamps are part of the fingerprint.
     marks = fingerprint(trace, header.out.getvalue())
-    stamps = surroundings.stamps(words, pickler.packages) | frozen_variables
+    stamps = surroundings.stamps(words, pickler.packages) | frozen_variables | sent.stamps
     header.dump(tuple(sorted(stamps.items())))
     _add_facts(pickler, words, setups, sent)
     data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue()
@@ -284,11 +287,14 @@ def _add_facts(
     declared = tuple(pickler.scratch.values()), tuple(sorted(scratch.variables))
     keys = tuple(_key(at, it.function, it.digest, pickler) for at, it in enumerate(setups))
     addresses = frozenset[int]().union(*(setup.addresses for setup in setups))
+    places = {it[:2] for it in (*sent.meant, *sent.spare)}
+    found = tuple(tuple(it for it in setup.found if it[:2] in places) for setup in setups)
     renewed = frozen.to_recompile(sent), resets.of_installed(pickler, sent)
+    setting_up = keys, found, addresses, *renewed
     # Source lines can look like format strings, and must not add to the names that the kernel
     # reaches.
     pickler.reach = Reach()
-    pickler.dump((source, tuple(pickler.modules.values()), *declared, keys, addresses, *renewed))
+    pickler.dump((source, tuple(pickler.modules.values()), *declared, *setting_up))
     scratch.captured.update(pickler.scratch, (name for _, name in declared[1] if name in words))
     pickler.guards.keys(scratch.objects)
     pickler.guards.items(scratch.variables)

@@ -1,0 +1,13 @@
+# Fortran variables that a helper module set stayed behind
+
+Reports: compiled 4.
+
+**How it showed.** After `from options import configure; configure(9.0)`, workers used the default of an f2py module's variable. So they did if a module set it at its top level, or with `setattr` from a table of settings.
+
+**Cause.** Only variables were sent that the running code, or a function of a module that it binds, names.
+
+**Fix.** `_shipping/fortran_settings.py` reads the source of all the user's modules and of a notebook's cells. It sends each further variable that those name, or any if they compute names, from when it differs from what a fresh import and the set-up calls leave. To send all that differs would break a module that raises a public flag as it fills private tables on first use.
+
+**Cost.** A short-lived Python process reads the fresh values, once for each Fortran module that needs it. Hosts are replaced when such a variable first differs. A script that computes names has all the module's variables compared at each launch, and should leave first uses to `job.setup`.
+
+**Test.** `test_a_variable_travels_wherever_it_was_set` in `python/tests/test_f2py.py`.
