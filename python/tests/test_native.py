@@ -103,6 +103,10 @@ int teams(stencil_task *task) {
   for (int i = 0; i < 8; i++) if (omp_in_parallel()) threads = 100;
   #pragma omp parallel for num_threads(4) reduction(+:items)
   for (int i = 0; i < 8; i++) items++;
+  #pragma omp parallel for num_threads(4) schedule(dynamic) reduction(+:items)
+  for (int i = 0; i < threads; i++) items += 1 + omp_get_thread_num();
+  #pragma omp parallel num_threads(4) reduction(+:items)
+  for (int i = omp_get_thread_num(); i < 8; i += omp_get_num_threads()) items++;
   int size = omp_get_max_threads();
   #pragma omp parallel reduction(+:items)
   for (int i = omp_get_thread_num(); i < 8; i += size) items++;
@@ -123,7 +127,7 @@ def test_openmp_has_one_thread_whatever_a_kernel_asks_for(venue, tmp_path):
     library = stencil.build(tmp_path / "teams.c", flags=["-fopenmp"])
     with stencil.Job(**venue) as job:
         job.graph(2)
-        assert float(job.launch(library.teams, reduce="max")) == 216
+        assert float(job.launch(library.teams, reduce="max")) == 226
     with pytest.raises(stencil.JobFailed, match="has only one"), stencil.Job(**venue) as job:
         job.graph(2)
         float(job.launch(library.by_hand, reduce="max"))

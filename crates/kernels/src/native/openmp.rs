@@ -13,28 +13,40 @@ use stencil_model::KernelError;
 const THREAD_SETTERS: [&str; 3] =
     ["omp_set_num_threads", "openblas_set_num_threads", "MKL_Set_Num_Threads"];
 
+/// These end the constructs in which the run-time library itself shares out the work.
+const ENDS: [&str; 4] =
+    ["GOMP_loop_end", "GOMP_loop_end_nowait", "GOMP_sections_end", "GOMP_sections_end_nowait"];
+
 const DIVIDED_BY_HAND: &str = "it asks OpenMP for several threads and divides its work by \
     `omp_get_thread_num`, but a kernel has only one, so some of that work would not be done; ask \
     `omp_get_num_threads` how many there are, or remove `num_threads` and `omp_set_num_threads`";
 
 type Outcome = Result<(), KernelError>;
 type Setter = unsafe extern "C" fn(c_int);
+type End = unsafe extern "C" fn();
 type Region = unsafe extern "C-unwind" fn(*mut c_void);
 type Parallel = unsafe extern "C-unwind" fn(Region, *mut c_void, c_uint, c_uint);
+
+/// The functions of GCC's library that are replaced, and still needed.
+#[derive(Clone, Copy, Default)]
+struct Real {
+    parallel: Option<Parallel>,
+    ends: [Option<End>; 4],
+}
 
 /// What the running task has asked of OpenMP.
 #[derive(Clone, Copy, Default)]
 struct Asked {
     /// For several threads, in the regions that do not say.
     several: bool,
-    /// In the present region, for the number of its thread and for the size of its team.
+    /// In the present region, for its thread's number; and for its team's size or for work.
     number: bool,
     size: bool,
     has_divided_by_hand: bool,
 }
 
 thread_local! {
-    static PARALLEL: Cell<Option<Parallel>> = const { Cell::new(None) };
+    static REAL: Cell<Real> = Cell::default();
     static ASKED: Cell<Asked> = Cell::default();
 }
 
@@ -43,7 +55,7 @@ pub struct Threads {
     setters: Vec<Setter>,
     /// These read and set how many regions, one within another, may have teams.
     levels: Option<(unsafe extern "C" fn() -> c_int, Setter)>,
-    parallel: Option<Parallel>,
+    real: Real,
 }
 
 impl Threads {
@@ -57,7 +69,10 @@ impl Threads {
             setters: THREAD_SETTERS.iter().filter_map(|name| find(library, name)).collect(),
             levels: find(library, "omp_get_max_active_levels")
                 .zip(find(library, "omp_set_max_active_levels")),
-            parallel: find(library, "GOMP_parallel"),
+            real: Real {
+                parallel: find(library, "GOMP_parallel"),
+                ends: ENDS.map(|name| find(library, name)),
+            },
         }
     }
 
@@ -68,10 +83,10 @@ impl Threads {
             self.setters.iter().for_each(|set_threads| set_threads(1));
             self.levels.map(|(get, set)| (get(), set)).inspect(|(_, set)| set(0))
         };
-        PARALLEL.set(self.parallel);
+        REAL.set(self.real);
         ASKED.take();
         let result = action();
-        PARALLEL.set(None);
+        REAL.take();
         if let Some((before, set)) = levels {
             // SAFETY: as above. In the reference run, the thread is the driver's.
             unsafe { set(before) };
@@ -93,7 +108,7 @@ pub fn address_of(name: &str) -> Option<usize> {
         "omp_set_num_threads" => ask as _,
         "omp_set_nested" | "omp_set_max_active_levels" => ignore as _,
         "openblas_set_num_threads" | "MKL_Set_Num_Threads" | "mkl_set_num_threads" => ignore as _,
-        _ => return None,
+        _ => [end::<0>, end::<1>, end::<2>, end::<3>][ENDS.iter().position(|&it| it == name)?] as _,
     };
     Some(function as usize)
 }
@@ -109,7 +124,7 @@ unsafe extern "C-unwind" fn parallel(body: Region, data: *mut c_void, size: c_ui
     note(|asked| (asked.number, asked.size) = (false, false));
     // SAFETY: these are the arguments that the compiler has made for the real function.
     unsafe {
-        match PARALLEL.get() {
+        match REAL.get().parallel {
             Some(real) => real(body, data, 1, flags),
             None => body(data),
         }
@@ -119,6 +134,12 @@ unsafe extern "C-unwind" fn parallel(body: Region, data: *mut c_void, size: c_ui
         asked.has_divided_by_hand |= wants_several && asked.number && !asked.size;
         (asked.number, asked.size) = (outer.number, outer.size);
     });
+}
+
+extern "C" fn end<const AT: usize>() {
+    note(|asked| asked.size = true);
+    // SAFETY: the compiler has asked for this call.
+    REAL.get().ends[AT].inspect(|real| unsafe { real() });
 }
 
 extern "C" fn thread_number() -> c_int {
