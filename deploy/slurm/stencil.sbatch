@@ -249,7 +249,8 @@ elif [[ -e $STENCIL_CLUSTER/disposable ]]; then
 elif is_private "$STENCIL_CLUSTER" && [[ -s $STENCIL_CLUSTER/placement ]]; then
     may_hold_work=1
 elif [[ -n ${STENCIL_RECOVER:-} || -e $STENCIL_CLUSTER ]]; then
-    refuse "$STENCIL_CLUSTER holds no cluster of yours to go on from. Submit from the folder in which that job ran, or start afresh."
+    refuse "$STENCIL_CLUSTER holds no cluster of yours to go on from. Submit from the folder in which that job ran, or start afresh." \
+        "If it is yours, and nobody else has changed it, make it private with chmod 700."
 fi
 trap clean_up EXIT
 trap 'exit 143' TERM
@@ -268,7 +269,7 @@ fi
 # A driver that is killed carries on when it is run again, unless a job of its has ended. It would then begin
 # a new job over the results. STENCIL_RERUN has the leader refuse that, since a job can end at any moment.
 for _ in 1 2 3 4 5; do
-    STENCIL_RERUN=$is_rerun "$@" &
+    STENCIL_RERUN=$is_rerun STENCIL_JOB_FAMILY=$$-$RANDOM:$STENCIL_JOB "$@" &
     driver=$! code=0
     wait $driver || code=$?
     driver='' is_rerun=1

@@ -366,7 +366,7 @@ test_a_folder_that_another_account_planted_is_not_believed() {
     chmod 775 stencil-planted
     STENCIL_RECOVER=planted ON=n1 submit misled 1 run model.py
     expect_code 1
-    grep -q "holds no cluster of yours" "slurm-$id.out"
+    grep -q "holds no cluster of yours.*chmod 700" "slurm-$id.out"
     rm -r stencil-planted
 }
 

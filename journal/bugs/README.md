@@ -14,8 +14,10 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | compiled 5 | [A name for a Fortran module's array arrived as a copy](compiled-5-fortran-array-copied.md) |
 | compiled 8 | [`repeat` accepted a change to an f2py variable](compiled-8-fortran-change-in-repeat.md) |
 | compiled 9 | [OpenMP was not held to one thread](compiled-9-openmp-teams.md) |
+| compiled 15 | [`--debug` was ignored on a running job](compiled-15-debug-ignored.md) |
 | compiled 16 | [The documents made false or stale statements](compiled-16-false-statements.md) |
 | driver 1 | [Forked drivers shared one job, and their answers mixed](driver-1-forked-drivers.md) |
+| subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
 | driver 2, leader 1 | [Input files were read again after they had changed](driver-2-input-files-read-again.md) |
 | driver 3 | [What only a declared model's methods reached was lost at a restart](driver-3-methods-of-a-declared-model.md) |
 | driver 4 | [A resumed job ran the old library](driver-4-resume-runs-the-old-library.md) |
@@ -30,6 +32,10 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 22 | [Some captured objects changed on the way](driver-22-objects-change-on-the-way.md) |
 | driver 21 | [`stencil.build` ran old code from its cache](driver-21-stale-objects.md) |
 | driver 29 | [A library differed from build to build, so its job refused the next driver](driver-29-library-differs-by-build.md) |
+| rest of driver 8 | [An earlier release's export of an unnamed later job went to the first](driver-8-old-unnamed-sweep.md) |
+| driver 10 | [Workers went on reading a file that was replaced](driver-10-replaced-file-not-seen.md) |
+| driver 12 | [A script that exited with an error finished its job, and lost its checkpoint](driver-12-exit-finishes-the-job.md) |
+| driver 25 | [A process pool made the end of a job hang](driver-25-pool-hangs-the-end.md) |
 | driver 34 | [A forked child that used its parent's job hung](driver-34-forked-child-hangs.md) |
 | driver 36 | [Resizing a captured array crashed the driver](driver-36-resized-array.md) |
 | engine 1 | [A fused task showed land through `halo` on a grid with one axis](engine-1-land-across-bands.md) |
@@ -81,6 +87,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | safety 12 | [Three odd values ended in a panic or an abort](safety-12-odd-values.md) |
 | saved 1 | [An output under another path was erased](saved-1-moved-output.md) |
 | saved 2, grids 5 | [Dropping or adding an output gave its record or its sums to another](saved-2-outputs-by-position.md) |
+| rest of saved 2 | [Two outputs of an earlier release's export could still be swapped](saved-2-old-outputs-that-agree.md) |
+| first mean | [The first mean after a resume claimed a longer time than it covered](saved-2-first-mean.md) |
 | saved 3 | [`open_checkpoint` read missing chunks as NaN or zero](saved-3-missing-chunk-read-as-fill.md) |
 | saved 4 | [The newest export could be another run's](saved-4-another-runs-export.md) |
 | saved 5 | [A new job passed for an old one, and kept its records](saved-5-new-job-passes-for-an-old-one.md) |
@@ -99,6 +107,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | saved 23 | [Checkpoints were saved long after a page had gone bad](saved-23-bad-page-unnoticed.md) |
 | saved 24 | [Three nodes on one folder counted as three copies](saved-24-nodes-share-one-folder.md) |
 | saved 25 | [A resume that was refused damaged another job's output first](saved-25-refused-resume-damages-output.md) |
+| rest of saved 25 | [A resume that was refused took the output from the job that still ran](saved-25-refused-resume-evicts-the-writer.md) |
 | saved 26 | [`drain` called a machine safe to remove with one other copy](saved-26-drain-with-one-copy.md) |
 | saved 27 | [A failover deleted a record that a driver was reading](saved-27-failover-deletes-a-record.md) |
 | saved 29 | [A second `flush` showed nothing](saved-29-second-flush.md) |
@@ -143,3 +152,6 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A wait for input files could replace a saved checkpoint with a weaker one](new-unproved-checkpoints-for-input-files.md) |
 | new | [A kernel that used SymPy took minutes to launch](new-walk-through-sympy.md) |
 | new | [A set-up call found the Fortran variables of the launch](new-set-up-call-finds-later-fortran-variables.md) |
+| new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
+| new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |
+| new | [A script that started a manager first ignored `--resume-from`](new-resume-ignored-after-a-manager.md) |

@@ -8,7 +8,7 @@ Reports: none. It is what remained of saved 2 and grids 5.
 
 **Fix.** Each position's staged record is assembled, and compared with the store's files. That usually settles it. It also refuses a store in which another run of that release has changed the record. Otherwise outputs are taken in their order, so an unchanged script always carries on. Just before the export is loaded, the script's own count of records and sum of weights are compared with each position's, and it is refused if they point to another, or if it may have dropped this one.
 
-What remains are swapped outputs that agree in all of this: their last records, if any, are not both staged and on disk, and they have the same counts and weights. An export that holds a part of an iteration gets only the first comparison. The fingerprints of the record would tell more, but they also differ for an unchanged script, so refusing by them would leave no way on.
+What [remained](saved-2-old-outputs-that-agree.md) were swapped outputs that agree in all of this: their last records, if any, are not both staged and on disk, and they have the same counts and weights. An export that holds a part of an iteration gets only the first comparison. The fingerprints of the record would tell more, but they also differ for an unchanged script, so refusing by them would leave no way on.
 
 A store of that release with NaN for a `_FillValue` was also refused, since its array was taken for one that the user had added.
 

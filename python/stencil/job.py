@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
 from stencil._capture import log_records
-from stencil._driver import notebook, unfinished, venue
+from stencil._driver import naming, notebook, unfinished, venue
 from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
@@ -26,7 +26,7 @@ from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, padded, write
-from stencil.output import Options, Output
+from stencil.output import Options, Output, take_inheritance
 from stencil.state import State, resumable_steps
 from stencil.topologies import Edges, Graph, Grid, Subset
 from stencil.values import Bins, Value, Variable, Vector
@@ -84,8 +84,8 @@ class Job(JobCore):
             raise BadInput(
                 "`work_lost_max`, `checkpoint_every` and `driver_grace` cannot be negative"
             )
-        naming = venue.name_job(name)
-        self.name = naming.name
+        named = naming.name_job(name)
+        self.name = named.name
         """What the cluster calls it."""
         self._log_records = log_records.receiver()
         self._cluster = venue.cluster(cluster, reference)
@@ -97,11 +97,12 @@ class Job(JobCore):
         else:
             seconds = checkpoint_every, work_lost_max, driver_grace
             self._native = self._cluster.open(
-                naming, (workers, spares), iterations, seconds, balance, placement
+                named, (workers, spares), iterations, seconds, balance, placement
             )
+            naming.note_opened(named, self._native)
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
         self._outputs, self._grids, self._fields = [], [], {}
-        self._checks = []
+        self._checks, self._heirs = [], []
         self._subsets: dict[frozenset[int], Subset] = {}
         self._axes: dict[tuple[int, ...], Axes] = {}  # Grids of one shape share them.
         self._loop_copies: builtins.list[Any] = []
@@ -309,6 +310,8 @@ class Job(JobCore):
         is_one = isinstance(reduce, str | Bins)
         reductions = (reduce,) if is_one else tuple(reduce or ())
         handles = self._launcher.launch(kernel, arguments, reductions, over)
+        if self._heirs:
+            take_inheritance(self)
         if reduce is None:
             return None
         values = (Value(self._native, handle) for handle in handles)
@@ -400,7 +403,7 @@ class Job(JobCore):
         dtype: DTypeLike | None = None,
         levels: Levels | Mapping[str, Levels] | None = None,
         mean: bool = False,
-        start: float = 0.0,
+        start: float | None = None,
         overwrite: bool = False,
     ) -> Output:
         """Starts a Zarr v3 store for `fields` of one grid, in a folder that every machine sees.
@@ -413,11 +416,14 @@ class Job(JobCore):
             levels: The indices to keep, as a list or a slice, of each field's first axis that is
                 not split. A dict chooses axes by name.
             mean: Whether each record is the mean of the calls of `sample` since the one before.
-            start: The time at which the first mean begins.
+            start: The time at which the first mean begins; by default 0. If a resumed job begins a
+                new store, give the export's time, or else the first lower bound may be NaN.
             overwrite: Whether to replace another job's output. Other files are never replaced.
         """
-        mean_start = float(start) if mean else None
-        options = Options(dims, coords or {}, attrs or {}, dtype, levels, mean_start)
+        mean_start = float(start or 0) if mean else None
+        options = Options(
+            dims, coords or {}, attrs or {}, dtype, levels, mean_start, start is not None
+        )
         output = Output(self, venue.resolve(path), fields, options, overwrite)
         self._outputs.append(output)
         return output
@@ -434,6 +440,7 @@ class Job(JobCore):
         except BaseException as error:
             self._leave(error)
             raise
+        naming.note_finished(self.name)
         self._leave(None)
 
     def _flush_outputs(self) -> None:
@@ -454,6 +461,7 @@ class Job(JobCore):
             raise
         self._is_open = False
         unfinished.discard(self)
+        naming.note_finished(self.name)
         rescue = venue.rescue_command(self._cluster, self.name)
         self._cluster.close_at_exit(self._native, endings, rescue)
         self._log_records.drain()

@@ -9,6 +9,9 @@ cannot see the record, whole or not.
 
 from __future__ import annotations
 
+import math
+import os
+import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
@@ -37,6 +40,7 @@ from stencil.topologies import Gather
 from stencil.values import Value
 
 _PUBLISH_EVERY_S = 0.1
+_BY_ORDER = "the export is from a release that knew outputs by their order"
 
 
 @dataclass(frozen=True)
@@ -50,6 +54,7 @@ class Options:
     levels: Levels | Mapping[str, Levels] | None
     mean_start: float | None
     """When the first mean begins, or None if records are no means."""
+    is_start_given: bool
 
 
 class Output:
@@ -78,7 +83,8 @@ class Output:
         """The store's folder."""
         self._job, self._fields, self._grid = job, fields, fields[0].grid
         self._variables, contents = _describe(fields, options)
-        self._is_mean = options.mean_start is not None
+        self._start, self._is_start_given = options.mean_start, options.is_start_given
+        self._is_mean = self._start is not None
         newcomer = _newcomer(job, overwrite)
         export = newcomer.export
         stages = Stages(export.folder if export else "", self._grid._tiling, self._variables)
@@ -91,23 +97,32 @@ class Output:
             raise
         self._id = self._store.manifest.id
         self._is_resumed = newcomer.has_exported(self._store.manifest)
-        if newcomer.is_repeated:
+        self._is_owner, self._tenure = False, Uncompared(0)
+        self._exported_at = export.iteration if export else 0
+        if self._store.is_inherited and export and not export.is_loaded and _is_repeating(job):
+            # A resume that is refused must leave the store to the job that has it.
+            self._declare_stages()
+            job._heirs.append(self)
+        elif newcomer.is_repeated:
             self._declare_stages()
             # A driver that has changed is refused before it writes.
             job._native.wait()
-            self._store.take_over()
+            self._take_over()
         else:
-            self._store.take_over()
+            self._take_over()
             self._declare_stages()
-        self._tenure = Uncompared(self._store.manifest.tenure)
         self._choose_writers()
         self._written = self._settled = 0
         self._has_sample = self._has_begun = self._has_left_out = False
         self._weights: list[Value | float] | None = None
         """Those of the samples since the last record, while they are known and of use."""
-        if export and self._store.rivals and not export.has_more:
+        self._time_left_out: float | None = None
+        self._is_sample_left_out = False
+        """The last record from before a new store's export, and whether samples have followed."""
+        if export and self._store.rivals:
             self._weights = []
-            job._checks.append((export.iteration, partial(self._check_position, stages)))
+            check = partial(self._check_position, stages, export.has_more)
+            job._checks.append((export.iteration, check))
         # Once more iterations than the first number are committed, the second is safe to publish.
         self._due: deque[tuple[int, int]] = deque()
         self._committed = 0
@@ -126,6 +141,7 @@ class Output:
         sums = map(write, self._sums)
         self._launch(records.sample_output, weight, *sums, *self._fields)
         self._has_sample = True
+        self._is_sample_left_out |= self._is_left_out and self._job._native.is_catching_up()
         if self._weights is not None and self._job._native.is_in_loop():
             self._weights = None
         elif self._weights is not None:
@@ -153,6 +169,12 @@ class Output:
         if self._is_mean and not self._has_sample:
             raise BadInput(f"a record of {self.path} would be the mean of nothing; call sample()")
         self._begin()
+        if self._is_left_out:
+            # To wait for a value would change the job's record.
+            self._time_left_out = math.nan if isinstance(time, Value) else time
+            self._is_sample_left_out = False
+        elif self._is_mean and not self._written:
+            self._start_after_left_out()
         self._has_sample = False
         if self._weights:
             self._weights.clear()
@@ -164,7 +186,7 @@ class Output:
             self._launch(records.send_output, write(self._parts), *self._fields)
         inbox, staged = halo(self._parts), write(self._staged)
         # A script that repeats an export's record must make its launches, even for a new store.
-        self._has_left_out = self._job.iteration < self._store.manifest.first_iteration
+        self._has_left_out = self._is_left_out
         record = records.LEFT_OUT if self._has_left_out else self._written
         self._launch(records.write_output, record, time, inbox, staged, self._tenure)
         self._note_settled()
@@ -174,8 +196,40 @@ class Output:
         """Waits until every record is on disk and can be read."""
         self._settle()
         self._job._native.wait()
-        self._store.publish(self._settled)
+        # A script that repeats its export's record may read what that has flushed.
+        if self._is_owner or self._store.manifest.shown < self._settled:
+            self._take_over()
+            self._store.publish(self._settled)
         self._trouble = None
+
+    @property
+    def _is_left_out(self) -> bool:
+        return self._job.iteration < self._store.manifest.first_iteration
+
+    def _take_over(self) -> None:
+        if not self._is_owner:
+            self._store.take_over()
+            self._is_owner, self._tenure = True, Uncompared(self._store.manifest.tenure)
+
+    def _start_after_left_out(self) -> None:
+        """Finds when the first mean begins, if the script has sampled before its store's export."""
+        before = self._time_left_out
+        if before is not None and self._is_start_given and before < (self._start or 0):
+            return
+        if self._is_sample_left_out:
+            self._start_at(math.nan)
+        elif before is not None:
+            self._start_at(before)
+
+    def _start_at(self, time: float) -> None:
+        if self._store.manifest.start is None and not self._store.manifest.shown:
+            self._store.start_at(time)
+            if math.isnan(time):
+                print(
+                    f"the first mean in {self.path} covers only the time since the export, which "
+                    "is not known, so its lower bound is NaN",
+                    file=sys.stderr,
+                )
 
     def _declare_stages(self) -> None:
         """Their names tie the job's record and its exports to the store."""
@@ -194,7 +248,7 @@ class Output:
             for field in (self._parts, self._staged, *self._sums):
                 job._native.begin_after_export(field.name)
 
-    def _check_position(self, stages: Stages) -> None:
+    def _check_position(self, stages: Stages, has_more: bool) -> None:
         """Refuses to load another output's fields. Call it at the end of the export's record."""
         weights, self._weights = self._weights, None
         record = self._settled if self._settled < self._written else None
@@ -207,14 +261,25 @@ class Output:
                 return True
             return [0.0, *accumulate(map(float, weights))][-1] in stages.weights(position)
 
-        own, used = self._store.manifest, {output._id for output in self._job._outputs}
-        for rival in filter(fits, self._store.rivals):
-            if not fits(own) or not (rival.id in used or stages.have_same_sums(own, rival)):
+        own, used = self._store.manifest, {it._id: it._store for it in self._job._outputs}
+        for rival, may_be_own in self._store.rivals:
+            # The script has not come to the end of a record that holds a part of an iteration.
+            if not (has_more or fits(rival)):
+                continue
+            other = used.get(rival.id)
+            if not has_more and not (fits(own) and (other or stages.have_same_sums(own, rival))):
                 raise BadInput(
-                    "the export is from a release that knew outputs by their order, and "
-                    f"{self.path} could be taken for another; resume with all the exported "
-                    "script's outputs in their order, and export that job before you change them, "
-                    "or name new folders for all of them"
+                    f"{_BY_ORDER}, and {self.path} could be taken for another; resume with all the "
+                    "exported script's outputs in their order, and export that job before you "
+                    "change them, or name new folders for all of them"
+                )
+            its = [it.position.id for it in other.rivals if it.may_be_own] if other else [own.id]
+            is_open = may_be_own and own.id in its and stages.can_be_confused(own, rival)
+            if is_open and os.environ.get("STENCIL_SAME_OUTPUTS") != "1":
+                raise BadInput(
+                    f"{_BY_ORDER}, and nothing tells {self.path} from another. See that the script "
+                    "opens all the exported one's outputs in their order, and then resume with "
+                    "STENCIL_SAME_OUTPUTS=1 in its environment"
                 )
 
     def _choose_writers(self) -> None:
@@ -233,8 +298,12 @@ class Output:
     def _begin(self) -> None:
         """Tells the store, once, that the records from here on are this driver's to launch."""
         if not self._has_begun and not self._job._native.is_next_recorded():
+            self._take_over()
             self._store.begin_at(self._settled)
             self._has_begun = True
+        elif self._job.iteration >= self._exported_at:
+            # The export's record may end between the launches that follow, which need a tenure.
+            self._take_over()
 
     def _settle(self) -> None:
         if self._settled < self._written or self._has_left_out:
@@ -252,8 +321,8 @@ class Output:
         """What a restart point saves of it."""
         return self._written, self._settled
 
-    def _restore(self, saved: Mapping[str, tuple[int, int]]) -> None:
-        """Goes on from a restart point, given the counts of all its outputs by their ids."""
+    def _restore(self, saved: Mapping[str, tuple[int, int]], starts: Sequence[float]) -> None:
+        """Goes on from a restart point, given its outputs' counts by id, and its means' starts."""
         if (counts := self._store.manifest.counts_in(saved)) is not None:
             self._written, self._settled = counts
             self._has_sample = True  # As far as this driver can tell.
@@ -263,7 +332,12 @@ class Output:
                 f"the saved state does not say how many records {self.path} had; call "
                 "job.output where the exported script did, or name a new folder"
             )
-        self._begin()
+        elif (
+            self._is_mean
+            and self._job.iteration
+            and (not self._is_start_given or self._start in starts)
+        ):
+            self._start_at(math.nan)
         self._choose_writers()
 
     def _publish_until_closed(self) -> None:
@@ -278,7 +352,8 @@ class Output:
         committed = self._job.committed
         while self._due and self._due[0][0] < committed:
             self._committed = self._due.popleft()[1]
-        self._store.publish(self._committed)
+        if self._is_owner:
+            self._store.publish(self._committed)
 
     def _finish(self) -> None:
         """Leaves the flushed store as it is to stay, while trouble can still fail the job."""
@@ -290,8 +365,7 @@ class Output:
         return [self._store.draft_end_at(self._written)] if self._may_end() else []
 
     def _may_end(self) -> bool:
-        native = self._job._native
-        if native.is_next_recorded() or native.is_before_restart_point():
+        if _is_repeating(self._job):
             return False
         self._begin()
         return True
@@ -300,8 +374,20 @@ class Output:
         self._closing.set()
         self._publisher.join()
         self._publish_committed()
-        if finished:
+        if finished and self._is_owner:
             self._store.tidy()
+
+
+def take_inheritance(job: JobCore) -> None:
+    """Takes over the exported job's stores, if the driver has got past its export."""
+    if not job._native.is_in_loop() and not _is_repeating(job):
+        while job._heirs:
+            job._heirs.pop()._take_over()
+
+
+def _is_repeating(job: JobCore) -> bool:
+    """Whether the driver only does what an earlier one, or its export's, has done."""
+    return job._native.is_next_recorded() or job._native.is_before_restart_point()
 
 
 def _newcomer(job: JobCore, overwrite: bool) -> Newcomer:
@@ -311,7 +397,7 @@ def _newcomer(job: JobCore, overwrite: bool) -> Newcomer:
     if exported := native.exported():
         author = exported[0]
         name, series = (f"{author[0]:016x}", author[1]) if author else (UNNAMED, 0)
-        export = Export(name, series, *exported[1:])
+        export = Export(name, series, *exported[1:], job.committed <= exported[1])
     others = [output._id for output in job._outputs]
     return Newcomer(
         job._identity,

@@ -247,6 +247,7 @@ class _Codec:
             "files": sorted(files.in_use(self._job._native)),
             "read": files.readers(self._job._native),
             "outputs": {output._id: output._counts for output in self._job._outputs},
+            "starts": [output._start for output in self._job._outputs if output._is_mean],
         }
         data = io.BytesIO()
         try:
@@ -303,7 +304,7 @@ class _Codec:
         if saved.get("read") is not None:
             files.note_reader(native, saved["read"])
         for output in self._job._outputs:
-            output._restore(saved["outputs"])
+            output._restore(saved["outputs"], saved.get("starts", [output._start]))
         return int(saved["step"])
 
 
@@ -369,6 +370,8 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
     first = 0 if saved is None else codec.restore(*saved)
     if count is not None and count < first:
         raise BadInput(f"the loop has {count} steps, but its saved state is from step {first}")
+    for output in job._outputs if saved else ():
+        output._begin()
     if count is not None:
         native.expect(job.iteration + count - first)
     # The reference run is never run again, but it warns of the same mistakes.

@@ -1,6 +1,7 @@
 """A job with several outputs.
 
     output_job.py STEPS OUTPUT... [declared] [rate=R] [level=N] [hold=STEP] [overwrite]
+        [start=TIME] [dtype=TYPE]
 
 An output is `u=PATH` or `v=PATH` for every third step of that field, or `meanN=PATH` for the means
 of `u` over N steps. Each step adds the rate to both fields. At step `hold` the driver creates the
@@ -33,13 +34,16 @@ def main(steps, *words):
             grid.field(name, np.full((3, 2, 2), at), **axes)
             for name, at in (("u", 0.0), ("v", 1e3))
         )
+        if "dtype" in options:
+            grid.field("extra", dtype=options["dtype"])
         shared = {"levels": [int(options.get("level", 0))], "overwrite": "overwrite" in options}
+        start = {"start": float(options["start"])} if options.get("start") else {}
         outputs, means = [], []
         for kind, path in options.items():
             if kind in ("u", "v"):
                 outputs.append((job.output(path, u if kind == "u" else v, **shared), 3))
             elif kind.startswith("mean"):
-                means.append(job.output(path, u, mean=True, **shared))
+                means.append(job.output(path, u, mean=True, **shared, **start))
                 outputs.append((means[-1], int(kind.removeprefix("mean"))))
         for step in job.steps(int(steps), stencil.State() if "declared" in options else None):
             job.launch(add, stencil.write(u), stencil.write(v), float(options.get("rate", 1)))

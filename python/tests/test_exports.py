@@ -382,3 +382,54 @@ def test_the_slurm_script_repeats_an_export_whose_outcome_is_unknown(codes, is_e
 
 def test_the_slurm_script_keeps_the_stores_without_a_leader_although_the_driver_succeeded():
     assert call_in_slurm_trap("export_work", "3", 0).returncode == 1
+
+
+def test_an_earlier_releases_export_of_an_unnamed_job_is_not_given_to_one_of_several(cluster, name):
+    shutil.copytree(HERE / "exports/format-1-sweep", ".", dirs_exist_ok=True)
+    line, sweep = ("run", "model.py", "--name", name, *RESUME), Path("model.py").read_text()
+    out, errors = cluster.run(*line, code=3)
+    assert not out and "--job-number" in errors
+    assert cluster.run(*line, "--job-number", 2)[0] == "5\n500\n"
+    # With no loop to show it beforehand, the second job does.
+    calls = sweep.replace("for rate in (1, 100):", "def member(rate):")
+    Path("model.py").write_text(f"{calls}\nmember(1)\nmember(100)")
+    assert "--job-number 2" in cluster.run(*line, code=3)[1]
+    Path("model.py").write_text(f"{calls}\nmember(100)")
+    assert cluster.run(*line)[0] == "500\n"
+
+
+@pytest.mark.parametrize("first", ["spin-up", None])
+def test_a_later_job_may_ask_for_the_name_that_the_first_was_given(cluster, name, first):
+    Path("model.py").write_text(
+        MODEL.replace("Job()", f"Job({name!r} if rate == 2 else {first!r})")
+    )
+    fail_at(cluster, name, 3, 1000)
+    assert cluster.run("run", "model.py", *RESUME, "--", 5, -1, 1, 2)[0] == "3002\n10\n"
+
+
+@pytest.mark.parametrize("helper", ["Manager()", "Process(target=print).start()"])
+def test_an_export_is_not_ignored_for_a_process_that_opens_no_job(cluster, name, helper):
+    fail_at(cluster, name, 3, 1000)
+    Path("model.py").write_text(f"""
+import multiprocessing
+
+context = multiprocessing.get_context("fork")
+helper = context.{helper}
+member = context.Process(target=exec, args=({MODEL!r}, {{"__name__": "__main__"}}))
+member.start()
+member.join()
+""")
+    line = "run", "model.py", *RESUME, "--", 5, -1, 1
+    if helper == "Manager()":
+        assert cluster.run(*line)[0] == "3002\n"
+    else:
+        assert "never opened the resumed job" in cluster.run(*line, code=3)[1]
+
+
+def test_the_refused_export_of_a_job_that_saved_nothing_names_the_kept_one(cluster, name):
+    fail_at(cluster, name, 3, 1)
+    Path("early.py").write_text("import stencil\nwith stencil.Job():\n    1 / 0")
+    cluster.run("run", "early.py", "--name", name, code=1)
+    assert "stencil retry" in cluster.run("export", name, "exports", code=3)[1]
+    cluster.run("retry", name)
+    assert (stencil.open_checkpoint(export(cluster, name)).u == 3).all()

@@ -575,3 +575,97 @@ raise SystemExit({code})
     shown = steps if code else steps - 21
     check(tmp_path, shown, mean=None)
     assert len(os.listdir(tmp_path / "u/u/c")) == shown // 3
+
+
+MEAN = """
+import os, sys, stencil
+
+def add(u):
+    u += 1
+
+path, state, stop, start = sys.argv[1:]
+with stencil.Job(workers=1) as job:
+    u = job.grid((2,), (2,)).field("u")
+    mean = job.output(path, u, mean=True, **({"start": float(start)} if start else {}))
+    for step in job.steps(10_000 if stop else 16, stencil.State() if state else None):
+        job.wait()
+        if stop and step == int(stop):
+            os._exit(9)
+        job.launch(add, stencil.write(u))
+        mean.sample()
+        if step % 4 == 3:
+            mean.write(step + 101)
+"""
+
+
+@pytest.mark.parametrize(("state", "stop"), [("", 8), ("", 9), ("declared", 9)])
+def test_a_mean_that_begins_at_an_export_claims_no_earlier_time(cluster, tmp_path, state, stop):
+    def run(*words, code=0):
+        cluster.run("run", "model.py", "--name", "begun", *words, cwd=tmp_path, code=code)
+
+    (tmp_path / "model.py").write_text(MEAN)
+    run("--", "first", state, stop, 100, code=9)
+    assert export(cluster, tmp_path / "exports", "begun") == stop
+    cluster.run("cancel", "begun")
+    known = 108 if stop == 8 else np.nan
+    starts = {"": known, "100": known} | ({} if state else {str(100 + stop): 100 + stop})
+    for start_at, first in starts.items():
+        run("--resume-from", "exports", "--", f"from {start_at}", state, "", start_at)
+        output = xarray.open_zarr(tmp_path / f"from {start_at}", chunks=None)
+        np.testing.assert_equal(output.time_bounds.values, [[first, 112], [112, 116]])
+        assert output.u.values[:, 0].tolist() == [(stop + 13) / 2, 14.5]
+
+
+def test_a_mean_that_is_added_at_a_restart_point_begins_where_it_is_told(cluster, tmp_path, steps):
+    for start_at, first in (("", np.nan), ("0", np.nan), ("77", 77)):
+        words = "declared", f"mean1=from {start_at}", f"start={start_at}"
+        finish(drive(cluster, tmp_path, steps, *words, export="late"))
+        bounds = xarray.open_zarr(tmp_path / f"from {start_at}", chunks=None).time_bounds.values
+        np.testing.assert_equal(bounds[:2], [[first, steps - 14], [steps - 14, steps - 13]])
+
+
+@pytest.mark.parametrize("kind", ["declared", "undeclared"])
+def test_a_resume_that_is_refused_leaves_the_output_to_the_exported_job(cluster, tmp_path, kind):
+    live = held(cluster, tmp_path, kind, *OUTPUTS, "dtype=f8", hold=8)
+    at = export(cluster, tmp_path / "export")
+    # The first is refused as it loads the export, and the second for its loop or its record.
+    for steps, *words in ((at + 9, "dtype=f4"), (2,)):
+        driver = drive(cluster, tmp_path, steps, kind, *OUTPUTS, *words, export="export", name="no")
+        driver.communicate(timeout=PATIENCE_S)
+        assert driver.returncode in (2, 3)
+        # It may have failed by itself.
+        start("cancel", "no", "--cluster", cluster.folder).communicate(timeout=PATIENCE_S)
+    shown = len(values(tmp_path / "u"))
+    wait_for(lambda: live.poll() is not None or len(values(tmp_path / "u")) > shown + 1)
+    assert live.poll() is None, live.communicate()
+    kill(live)
+    cluster.run("cancel", "owners")
+
+
+def test_a_driver_that_dies_before_it_takes_its_output_over_can_be_run_again(
+    cluster, tmp_path, steps
+):
+    script = f"""
+import os, sys, stencil
+sys.path.insert(0, {str(HERE)!r})
+from output_job import main
+
+stencil.Output._take_over = lambda output: output._job.wait() or os._exit(9)
+main({steps}, "declared", "u=u")
+"""
+    (tmp_path / "mortal.py").write_text(script)
+    cluster.run("run", "mortal.py", "--resume-from", "late", cwd=tmp_path, code=9)
+    finish(drive(cluster, tmp_path, steps, "declared", "u=u", export="late"))
+    check(tmp_path, steps, v=None, mean=None)
+
+
+def test_outputs_from_before_manifests_that_nothing_tells_apart_are_refused(
+    cluster, tmp_path, monkeypatch
+):
+    without_manifests("levels", tmp_path)
+    line = "run", "model.py", "--resume-from", "exports", "--"
+    assert "STENCIL_SAME_OUTPUTS=1" in cluster.run(*line, "10", cwd=tmp_path, code=2)[1]
+    monkeypatch.setenv("STENCIL_SAME_OUTPUTS", "1")
+    cluster.run(*line, "01", cwd=tmp_path)
+    means = [xarray.open_zarr(tmp_path / it, chunks=None).u.values.flat[0] for it in "01"]
+    assert means == [50.5, 1050.5]

@@ -176,3 +176,51 @@ def test_an_exit_with_an_error_exports_the_work_of_a_temporary_cluster(script, t
 
 def test_an_empty_key_is_refused(cluster):
     assert "--key" in cluster.run("cancel", "sea", "--key=", code=2)[1]
+
+
+@pytest.mark.parametrize("verb", ["run", "submit"])
+def test_the_subprocesses_of_a_named_script_have_a_job_each(script, cluster, tmp_path, verb):
+    driver = script(f"""
+        import subprocess
+
+        os.chdir({str(tmp_path)!r})
+        if sys.argv[1:]:
+            with stencil.Job(workers=1) as job:
+                open(sys.argv[1], "w").close()
+                while not (os.path.exists("1") and os.path.exists("2")):
+                    time.sleep(0.05)
+                print(field(job, float(sys.argv[1])).fetch().mean(), file=open("results", "a"))
+        else:
+            python, run = [sys.executable], [sys.executable, "-m", "stencil", "run"]
+            lines = [*python, "model.py", "1"], [*run, "model.py", "--", "2"]
+            codes = [it.wait() for it in [*map(subprocess.Popen, lines)]]
+            sys.exit(any(codes) or subprocess.call([*python, "model.py", "3"]))
+    """)
+    cluster.run(verb, driver, "--name", f"members-{verb}", *["--wait"][: verb == "submit"])
+    assert sorted((tmp_path / "results").read_text().split()) == ["1.0", "2.0", "3.0"]
+
+
+def test_a_pool_that_outlives_a_job_does_not_hold_up_its_cluster(script):
+    driver = script("""
+        with stencil.Job() as job:
+            total = field(job).fetch().sum()
+            pool = multiprocessing.get_context("fork").Pool(1)
+        print(pool.apply(int, [total]))
+    """)
+    assert run("run", driver, "--machines", 1, "--cores", 1)[0] == "65536\n"
+
+
+def test_a_driver_that_takes_up_a_running_job_can_have_it_debugged(script, cluster, tmp_path):
+    driver = script("""
+        with stencil.Job(workers=1) as job:
+            u = field(job)
+            job.end_iteration()
+            job.wait()
+            if sys.argv[1:]:
+                os._exit(9)
+            job.launch(add, stencil.write(u), float("nan"))
+            float(u.max())
+    """)
+    cluster.run("run", driver, "--name", "watched", "--", "die", code=9)
+    cluster.run("run", driver, "--name", "watched", f"--debug={tmp_path / 'tasks'}", code=1)
+    assert (tmp_path / "tasks/nan-in-u.task").exists()

@@ -69,6 +69,9 @@ pub struct Description {
     /// pool have no order, and are all number zero.
     #[serde(default)]
     pub number_in_script: Option<u32>,
+    /// The name that its script asked for, if any.
+    #[serde(default)]
+    pub name_in_script: Option<String>,
 }
 
 impl Description {
@@ -83,6 +86,14 @@ impl Description {
         let digits = self.job.rsplit_once('-')?.1;
         let number: u32 = digits.parse().ok().filter(|_| !digits.starts_with(['0', '+']))?;
         (u64::from(number) - 1 <= earlier_jobs).then_some(number)
+    }
+
+    /// Whether it is an earlier version's, of a job with a random name. That may have been any of
+    /// the jobs that its script left unnamed.
+    pub fn is_of_any_unnamed_job(&self) -> bool {
+        let is_digit = |it| matches!(it, b'0'..=b'9' | b'a'..=b'f');
+        let is_random = |end: &str| end.len() == 6 && end.bytes().all(is_digit);
+        self.author.is_none() && self.job.rsplit_once('-').is_some_and(|it| is_random(it.1))
     }
 
     /// Whether the job came here by way of `other`, so that this export outranks that one.

@@ -68,17 +68,18 @@ impl Cluster {
 
     fn open(
         &self,
-        name_and_place: (String, Option<u32>, bool),
+        name_and_place: (String, Option<u32>, Option<String>, bool, bool),
         workers_and_spares: (Option<u32>, u32),
         iterations: Option<u64>,
         seconds: [Option<f64>; 3],
         balance: bool,
         placement: &str,
     ) -> PyResult<Job> {
-        let (name, number_in_script, is_named_as_first) = name_and_place;
+        let (name, number, asked, is_first, is_in_loop) = name_and_place;
         let mut spec =
             JobSpec { iterations: iterations.map(Iteration), balance, ..job_spec(&name) };
-        (spec.number_in_script, spec.is_named_as_first) = (number_in_script, is_named_as_first);
+        (spec.number_in_script, spec.name_in_script) = (number, asked);
+        (spec.is_named_as_first, spec.is_opened_in_loop) = (is_first, is_in_loop);
         (spec.workers, spec.spares) = workers_and_spares;
         [spec.checkpoint_every_ms, spec.work_lost_max_ms, spec.driver_grace_ms] =
             seconds.map(|seconds| Some((seconds? * 1e3).round() as u64));

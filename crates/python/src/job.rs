@@ -31,6 +31,7 @@ type Pieces<'py> = Vec<(u32, Bound<'py, PyBytes>)>;
 /// An export's author, iteration, fields and driver's state; whether the job has gone beyond it;
 /// whether it may hold launches of the next iteration; and its folder.
 type Exported<'py> = (Option<[u64; 2]>, u64, Vec<String>, Bound<'py, PyBytes>, bool, bool, String);
+type Place = (String, Option<u32>, Option<String>, bool);
 
 /// How long an exiting process waits to hear that its job has finished. It no longer hears Ctrl-C.
 const FINISH_AT_EXIT_MAX: Duration = Duration::from_secs(60);
@@ -403,6 +404,17 @@ impl Job {
                 || point.is_some_and(|point| point.first_iteration == iteration);
             let folder = origin.folder.clone();
             (description.author, iteration, fields, state, is_passed, has_more, folder)
+        }))
+    }
+
+    /// What that export says of its job: its name, its number and the name that its script asked
+    /// for, and whether it may have been any unnamed one.
+    fn exported_place(&self) -> PyResult<Option<Place>> {
+        let job = &self.driver()?.job;
+        Ok(job.origin().map(|origin| {
+            let it = &origin.contents.description;
+            let asked = it.name_in_script.clone();
+            (it.job.clone(), it.number_in_script, asked, it.is_of_any_unnamed_job())
         }))
     }
 

@@ -35,6 +35,8 @@ class JobCore(Described):
     _fields: dict[str, Any]
     _grids: list[Any]
     _outputs: list[Any]
+    _heirs: list[Any]
+    """The outputs that take their stores over once the job has loaded its export."""
     _checks: list[tuple[int, Callable[[], None]]]
     """Each is called as soon as so many iterations have ended."""
     _tiles = 0

@@ -1,5 +1,6 @@
 """Runs a driver script as `python` would, with short errors and Stencil's exit codes."""
 
+import atexit
 import os
 import runpy
 import signal
@@ -8,8 +9,8 @@ import threading
 import traceback
 
 from stencil._capture.origin import PACKAGE_FOLDER
-from stencil._driver import unfinished
-from stencil.errors import Error
+from stencil._driver import naming, unfinished
+from stencil.errors import Error, Refused
 
 INTERRUPTED = 130
 DEAF_AFTER_S = 1.0
@@ -25,8 +26,15 @@ def main() -> int:
     sys.path.insert(0, os.path.dirname(script))
     if os.environ.get("STENCIL_REFERENCE"):
         exit_if_deaf_to_interrupt()
+    # It must be called after the script's own handlers, which wait for its children.
+    succeeded_in: list[int] = []
+    atexit.register(refuse_unused_export, succeeded_in)
     try:
         run(script)
+        succeeded_in.append(os.getpid())
+    except SystemExit as error:
+        succeeded_in.extend([] if error.code else [os.getpid()])
+        raise
     except KeyboardInterrupt:
         return INTERRUPTED
     except Error as error:
@@ -51,6 +59,18 @@ def run(script: str) -> None:
         unfinished.end_all(error)
         raise
     unfinished.end_all(None)
+
+
+def refuse_unused_export(succeeded_in: list[int]) -> None:
+    if os.getpid() in succeeded_in and naming.is_export_unused():
+        print(
+            "error: the script never opened the resumed job, so any that it ran began from the "
+            "start. Open that job in the script's own process, or in the first that it starts",
+            file=sys.stderr,
+            flush=True,
+        )
+        sys.stdout.flush()
+        os._exit(Refused.exit_code)
 
 
 def exit_if_deaf_to_interrupt() -> None:

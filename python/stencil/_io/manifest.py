@@ -64,6 +64,8 @@ class Manifest:
     """Whether its hidden fields are named as they were before stores had manifests."""
     first_iteration: int = 0
     """What a script writes before this is left out, since the store was begun from an export."""
+    start: str | None = None
+    """When its first mean begins, if that is not where the script says. It may be "nan"."""
 
     @property
     def prefix(self) -> str:
@@ -146,6 +148,14 @@ def layout_digest(arrays: Mapping[str, Any]) -> str:
     return digest({name: [it["shape"][1:], *map(it.get, _LAYOUT)] for name, it in growing.items()})
 
 
+class Rival(NamedTuple):
+    """Another position that a store from before manifests may have had in its script."""
+
+    position: Manifest
+    may_be_own: bool
+    """Whether the store's files leave that open."""
+
+
 class Export(NamedTuple):
     """The export that a job was resumed from."""
 
@@ -159,6 +169,8 @@ class Export(NamedTuple):
     has_more: bool = False
     """Whether it may hold launches from after the end of its iteration."""
     folder: str = ""
+    is_just_loaded: bool = False
+    """Whether the resumed job has committed no iteration of its own."""
 
     @property
     def next_iteration(self) -> int:
@@ -194,7 +206,7 @@ class Newcomer:
 
     def recognise(
         self, found: Manifest, path: Path, has_stage: Callable[[Manifest], bool | None]
-    ) -> tuple[Manifest, list[Manifest]]:
+    ) -> tuple[Manifest, list[Rival]]:
         """`found`, with the number that the export knows it by, if the store itself has none.
 
         Also returns it with each other number that it may have had. `has_stage` says whether the
@@ -216,7 +228,8 @@ class Newcomer:
         ]
         if all(it.id in self.others for it in alike):
             return self._unused(replace(found, has_first_names=False)), []
-        alike = [it for it in alike if has_stage(it) and it.id not in self.others] or alike
+        if any(has_stage(it) and it.id not in self.others for it in alike):
+            alike = [it for it in alike if has_stage(it)]
         free = [it for it in alike if has_stage(it) is not False and it.id not in self.others]
         if not free:
             raise BadInput(
@@ -235,7 +248,8 @@ class Newcomer:
                     "could be any of several; give the folder the name that it had"
                 )
         # A script without declared state repeats its outputs, and is checked as it does.
-        return free[0], [] if export.driver_state else [it for it in alike if it is not free[0]]
+        rivals = (Rival(it, has_stage(it) is not False) for it in alike if it is not free[0])
+        return free[0], [] if export.driver_state else [*rivals]
 
     def has_exported(self, found: Manifest) -> bool:
         """Whether the export was made while its job wrote to this store."""

@@ -56,6 +56,16 @@ class Stages:
             for name in names
         )
 
+    def can_be_confused(self, first: Manifest, second: Manifest) -> bool:
+        """Whether their fields would load in place of each other, and hold other data."""
+        description = json.loads(self._read("stencil.json"))["description"]
+        shapes = {it["name"]: it["shape"] for it in description["fields"]}
+        sums = [f": sum of {it.name}" for it in self._variables]
+        if any(shapes.get(first.prefix + it) != shapes.get(second.prefix + it) for it in sums):
+            return False
+        has_same_record = [*self._chunks(first.id)] == [*self._chunks(second.id)]
+        return not (has_same_record and self.have_same_sums(first, second))
+
     def _shards(
         self, name: str, partitions: Sequence[int], record: int
     ) -> Iterator[tuple[str, bytes]]:

@@ -19,6 +19,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from copy import deepcopy
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
@@ -33,6 +34,7 @@ from stencil._io.manifest import (
     Author,
     Manifest,
     Newcomer,
+    Rival,
     digest,
     layout_digest,
 )
@@ -205,7 +207,7 @@ class Store:
         self._root, self._newcomer, self._contents = Path(path), newcomer, contents
         self._staged = staged
         self._has_stages: dict[int, bool | None] = {}
-        self.rivals: list[Manifest] = []
+        self.rivals: list[Rival] = []
         """What else it may have been, to the job of an export from before manifests."""
         self._renames: list[tuple[Path, Path]] | None = None
         """While this is a list, changes are only drafted, and are noted here."""
@@ -219,6 +221,11 @@ class Store:
     def workspace(self) -> str:
         """Where workers leave their files. Inside an array, where readers do not look."""
         return f"time/{_WORKSPACE}{self.manifest.maker}"
+
+    @property
+    def is_inherited(self) -> bool:
+        """Whether it is the exported job's, which may still be writing to it."""
+        return self._heir is not None
 
     def take_over(self) -> None:
         """Makes the store, or takes it from the driver that had it."""
@@ -264,6 +271,11 @@ class Store:
                 own = manifest.jobs[self._newcomer.job]
                 own.parent, own.parted, own.records = None, None, record
                 self._show(manifest)
+
+    def start_at(self, time: float) -> None:
+        """Has the first mean begin at this time, and not at the script's `start`."""
+        with self._lock, self._explained():
+            self._show(replace(self.manifest, start=repr(time)))
 
     def end_at(self, records: int) -> None:
         """Shows no more than a finished job's `records`. Another job may have gone further."""
@@ -390,10 +402,12 @@ class Store:
             return True
         if newcomer.export and newcomer.has_exported(found):
             self._heir = found.heir_of(newcomer.export)
-            if self._heir is None or newcomer.is_in_own_record:
+            # A driver takes the store over just after it has loaded the export.
+            is_late = newcomer.is_in_own_record and not newcomer.export.is_just_loaded
+            if self._heir is None or is_late:
                 raise BadInput(
                     f"{self._root} is a copy from before this job, or its export's, wrote to it; "
-                    "put back a later one"
+                    "put back a later one, or resume from an earlier export"
                 )
             return True
         if not newcomer.export or newcomer.is_repeated or not newcomer.is_related(found):
@@ -588,6 +602,7 @@ class Store:
         """The chunks of the time axis, by key, with a record's items set."""
         items: dict[str, Any] = {"time": time, "iteration": iteration}
         if (start := self._contents.mean_start) is not None:
+            start = float(self.manifest.start or start)
             items["time_bounds"] = self._item("time", record - 1) if record else start, time
         chunks = {}
         for name, item in items.items():

@@ -23,7 +23,9 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
         submission: None,
         is_rerun: false,
         number_in_script: None,
+        name_in_script: None,
         is_named_as_first: false,
+        is_opened_in_loop: false,
     }
 }
 

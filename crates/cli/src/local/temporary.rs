@@ -1,14 +1,14 @@
 //! A cluster that lasts only as long as the program that asked for it.
 //!
 //! That program can be killed at any moment, so it cannot be the one to clean up. A keeper process
-//! starts the cluster, waits for its standard input to close, and then removes it.
+//! starts the cluster, waits for a signal or for its standard input to close, and then removes it.
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 
-use rustix::process::WaitOptions;
+use rustix::process::{Pid, Signal, WaitOptions, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{Census, Lifetime, up};
@@ -48,7 +48,10 @@ impl TemporaryCluster {
 
 impl Drop for TemporaryCluster {
     fn drop(&mut self) {
-        // `wait` first closes the keeper's standard input, which tells it to end the cluster.
+        // Forked children keep the keeper's input open. Only its parent can ask whether it runs.
+        if matches!(self.keeper.try_wait(), Ok(None)) {
+            let _ = kill_process(Pid::from_child(&self.keeper), Signal::TERM);
+        }
         let killed = self.keeper.wait().is_ok_and(|status| status.code().is_none());
         if killed && self.folder.exists() {
             let _ = Census::take(&self.folder).end();

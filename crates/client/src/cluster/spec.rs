@@ -22,7 +22,9 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         submission: None,
         is_rerun: false,
         number_in_script: None,
+        name_in_script: None,
         is_named_as_first: false,
+        is_opened_in_loop: false,
     }
 }
 

@@ -81,7 +81,7 @@ impl State {
                     Ok(job) => job.check_place_in_script(&spec).map(|()| job.id)?,
                     Err(_) => self.create(Job::new(self.next_job, spec.clone(), cx))?,
                 };
-                self.change_job(id, cx, |job, _| job.open(key, spec));
+                self.change_job(id, cx, |job, cx| job.open(key, spec, cx));
                 return Ok(Some(Answer::Opened(id)));
             }
             Request::Submit { spec, driver, .. } => {
@@ -114,7 +114,7 @@ impl State {
                 if let Some(id) = self.shelved_as(&name) {
                     self.change_shelved(id, |job| outcome = job.want_export(key, folder, when, cx));
                 } else {
-                    let id = self.live_job(&name)?.id;
+                    let id = self.live_job(&name).map_err(|it| self.name_kept_job(&name, it))?.id;
                     self.change_job(id, cx, |job, cx| {
                         outcome = job.want_export(key, folder, when, cx)
                     });

@@ -27,6 +27,18 @@ impl State {
         self.named(name).map(|job| job.id).filter(|&id| self.shelved(id).is_some())
     }
 
+    /// Adds the remedy to the refusal of an export, if an earlier job of that name is kept. It is
+    /// another run, so it must not pass for the one that was asked for.
+    pub(super) fn name_kept_job(&self, name: &str, refusal: Refusal) -> Refusal {
+        if self.shelf.iter().all(|job| job.spec.name != name) {
+            return refusal;
+        }
+        Refusal::Invalid(format!(
+            "the last job called `{name}` has left no checkpoint, but an earlier one that failed \
+             has. To export that, first bring it back with `stencil retry`"
+        ))
+    }
+
     /// Keeps what a retry or an export needs of a job that has just ended. A run that is begun anew
     /// displaces an earlier one of its name only once it has something to show.
     pub(super) fn shelve(&mut self, job: &Job, cx: &Applying) {

@@ -88,6 +88,8 @@ async fn live(
     command.current_dir(home.join("work"));
     command.env("STENCIL_CLUSTER", home.join("cluster")).env("STENCIL_JOB", name);
     command.env("STENCIL_SUBMISSION", format!("{job}@{}", shared.config.machine));
+    // The processes of one run settle among themselves which of them takes the name.
+    command.env("STENCIL_JOB_FAMILY", format!("{}:{name}", killer.id().unwrap_or_default()));
     command.env("STENCIL_CONFIG", "");
     let log = home.join("output.log");
     let tail = output::capture(shared, &mut command, Printer::Driver(job), log)?;

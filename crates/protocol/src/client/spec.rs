@@ -72,8 +72,12 @@ pub struct JobSpec {
     pub is_rerun: bool,
     /// Which of its script's jobs it is, counting from one, if the driver knows that. Zero in a pool.
     pub number_in_script: Option<u32>,
+    /// The name that its script asked for, which the command line may have overruled.
+    pub name_in_script: Option<String>,
     /// Whether it has its name only because it is its script's first job.
     pub is_named_as_first: bool,
+    /// Whether its script opens it in a loop, and so may open more like it.
+    pub is_opened_in_loop: bool,
 }
 
 /// How a job ended.

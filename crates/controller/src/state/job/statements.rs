@@ -6,7 +6,7 @@ use stencil_protocol::node::Driver;
 use stencil_protocol::status::ScriptState;
 
 use crate::state::parts::drivers::Drivers;
-use crate::state::{Applying, Effect, Job};
+use crate::state::{Applying, Effect, Job, Rollback};
 
 impl Job {
     pub fn is_driven_by(&self, key: RetryKey) -> bool {
@@ -85,7 +85,7 @@ impl Job {
         self.drivers.end_script(end);
     }
 
-    pub fn open(&mut self, key: RetryKey, spec: JobSpec) {
+    pub fn open(&mut self, key: RetryKey, spec: JobSpec, cx: &mut Applying) {
         let is_submitted = spec.submission.is_some();
         if self.drivers.key.is_none() {
             // A submitted job first hears from its driver here. What the submitter set stands.
@@ -111,8 +111,17 @@ impl Job {
                 submission: None,
                 is_rerun: false,
                 number_in_script: spec.number_in_script,
+                name_in_script: spec.name_in_script,
                 is_named_as_first: spec.is_named_as_first,
+                is_opened_in_loop: spec.is_opened_in_loop,
             };
+        } else if spec.debug_folder.is_some() && spec.debug_folder != self.spec.debug_folder {
+            self.spec.debug_folder = spec.debug_folder;
+            // Workers learn of the folder only as they join an attempt.
+            if self.is_running() && !self.history.finished {
+                let reason = "its new driver has asked for debugging".into();
+                self.roll_back(Rollback { lost: [].into(), new_workers: Vec::new(), reason }, cx);
+            }
         }
         self.drivers.open(key, self.history.head.statement, is_submitted);
         self.run.set_fetch(None);

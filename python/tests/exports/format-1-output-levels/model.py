@@ -2,6 +2,7 @@ import sys
 import time
 
 import numpy as np
+
 import stencil
 
 
