@@ -13,6 +13,6 @@ A local cluster waits for its hosts to do so.
 
 **Cost.** A write for each task that has left something in a buffer. A host may outlive its job by as long as that takes, up to 10 s.
 
-**What remains.** Buffers that belong to another library, or to a C++ stream, are written only just after the job's end, and not if their worker is killed first.
+**What remains.** Buffers that belong to another library have [a file of their own](engine-3-buffers-of-libraries.md).
 
 **Test.** `python/tests/test_open_files.py`.

@@ -204,6 +204,7 @@ class Launcher:
         if type(kernel) is NativeKernel:
             if kernel.opens_files:
                 files.note_reader(self._job, library=kernel.code)
+                files.note_writer(self._job, kernel.code)
             if self._is_setup(kernel, *key):
                 return self._set_up(kernel, key[2:], params)
         identity = _identity(kernel)
@@ -221,6 +222,8 @@ class Launcher:
                 files.note(self._job, known.snapshot.image.files)
             if (image := known.snapshot.image).reads_files:
                 files.note_reader(self._job, image.files, image.folders)
+            if image.vocabulary:
+                files.note_writer(self._job, image.vocabulary)
         return self._job.launch(launch, params)
 
     @property
@@ -261,6 +264,8 @@ class Launcher:
         kernel._declare(self._job, launch, setups, is_setup=True)
         values = self._job.launch(launch, [*numbers])
         self._setups[kernel.code] = setups
+        if kernel.opens_files:
+            files.note_set_up(self._job, kernel.code, len(setups))
         for earlier in [each for each in self._known if isinstance(each, NativeKernel)]:
             del self._known[earlier]
         return values

@@ -246,6 +246,7 @@ class _Codec:
             "generators": None if generators == self._generators else generators,
             "files": sorted(files.in_use(self._job._native)),
             "read": files.readers(self._job._native),
+            "prepared": files.save_prepared(self._job._native),
             "outputs": {output._id: output._counts for output in self._job._outputs},
             "starts": [output._start for output in self._job._outputs if output._is_mean],
         }
@@ -299,6 +300,7 @@ class _Codec:
         self._job._launcher = self._job._launcher.after_skipping()
         # The driver must wait for kernels that use files where its predecessor did.
         files.forget(native)
+        files.restore_prepared(native, saved.get("prepared", {}))
         if saved.get("files"):
             files.note(native, frozenset(saved["files"]))
         if saved.get("read") is not None:
@@ -366,6 +368,7 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
         for grid in job._grids:
             # This declares a topology on first use, which must not lie in steps that are skipped.
             _ = grid._neighbours
+    files.before_loop(native)
     saved = native.resume_loop(*codec.encode(0))
     first = 0 if saved is None else codec.restore(*saved)
     if count is not None and count < first:

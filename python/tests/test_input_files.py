@@ -1,10 +1,12 @@
 """A script may change its input files after `job.wait()`, whatever is run again later."""
 
+import glob
 import os
 import signal
 import subprocess
 import warnings
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -319,3 +321,195 @@ def test_a_wait_needs_no_checkpoint_once_the_last_reader_is_saved(cluster, tmp_p
         job.launch(Model().step, write(u))
         job.wait()
     assert len(cluster.events(job.name, "checkpoint_saved")) == 1
+
+
+SETS_UP = {
+    "k.c": """
+#include <stdio.h>
+#include <stencil.h>
+static double rate, other;
+static int load(const char *name, double *to) {
+  FILE *file = fopen(name, "r");
+  return !file || fscanf(file, "%lf", to) != 1 || fclose(file);
+}
+void stencil_init(void) { load("other.txt", &other); }
+int setup(stencil_task *task) { return load("rate.txt", &rate) ? 1 : STENCIL_OK; }
+int computed(stencil_task *task) {
+  char name[32];
+  sprintf(name, "table_%ld.txt", (long)task->iteration);
+  return load(name, &rate) ? 1 : STENCIL_OK;
+}
+int step(stencil_task *task) {
+  double now;
+  if (load("rate.txt", &now)) return 1;
+  *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += rate + other + now;
+  return STENCIL_OK;
+}
+""",
+    "k.f90": """
+module constants
+  real(8) :: rate, other
+end module
+integer(c_int) function setup(task) bind(C)
+  use stencil
+  use constants
+  type(stencil_task) :: task
+  open(10, file="rate.txt")
+  read(10, *) rate
+  close(10)
+  open(10, file="other.txt", status="old")
+  read(10, *) other
+  close(10)
+  setup = STENCIL_OK
+end function
+integer(c_int) function step(task) bind(C)
+  use stencil
+  use constants
+  type(stencil_task) :: task
+  real(c_double), pointer :: u(:)
+  real(8) :: now
+  open(10, file="rate.txt", action="read")
+  read(10, *) now
+  close(10)
+  call stencil_write(task, 1, u)
+  u = u + rate + other + now
+  step = STENCIL_OK
+end function
+""",
+}
+
+
+@pytest.mark.parametrize("source", SETS_UP)
+def test_a_set_up_call_that_is_made_again_finds_its_files_as_they_were(
+    own_cluster, tmp_path, monkeypatch, source
+):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / source).write_text(SETS_UP[source])
+    library = stencil.build(source)
+    save_unheard("rate.txt", 1)
+    save_unheard("other.txt", 10)
+    with stencil.Job(cluster=own_cluster.folder, workers=4) as job:
+        u = job.grid((4,), (4,)).field("u")
+        job.launch(library.setup, 0)
+        job.launch(library.step, write(u))
+        job.wait()
+        save_unheard("rate.txt", 1000)
+        os.remove("other.txt")
+        roll_back(own_cluster, job.name)
+        job.launch(library.step, write(u))
+        assert u.fetch().tolist() == [12 + 1011] * 4
+
+
+def test_a_file_of_a_set_up_call_that_was_not_kept_is_named(own_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "k.c").write_text(SETS_UP["k.c"])
+    library = stencil.build("k.c")
+    save_unheard("rate.txt", 0)
+    with stencil.Job(reference=True) as job:
+        u = job.grid((4,), (4,)).field("u")
+        for number in (1, 10):
+            job.wait()
+            save_unheard("table_0.txt", number)
+            job.launch(library.computed, 0)
+            job.launch(library.step, write(u))
+        assert u.fetch().tolist() == [11] * 4
+    with pytest.raises(stencil.Error, match=r"table_0\.txt"), stencil.Job(reference=True) as job:
+        u = job.grid((4,), (4,)).field("u")
+        job.launch(library.computed, 0)
+        job.wait()
+        save_unheard("table_0.txt", 100)
+        job.launch(library.step, write(u))
+    failure = pytest.raises(stencil.JobFailed, match=r"table_0\.txt` has changed")
+    with failure, stencil.Job(cluster=own_cluster.folder, workers=4) as job:
+        u = job.grid((4,), (4,)).field("u")
+        job.launch(library.computed, 0)
+        job.wait()
+        save_unheard("table_0.txt", 1000)
+        roll_back(own_cluster, job.name)
+        job.launch(library.step, write(u))
+
+
+@pytest.mark.parametrize("call", ['system("true")', 'scandir(".", &names, 0, 0)'])
+def test_a_kernel_may_read_through_a_program_or_a_listing(tmp_path, call):
+    (tmp_path / "k.c").write_text(
+        "#include <dirent.h>\n#include <stdlib.h>\n#include <stencil.h>\n"
+        f"int step(stencil_task *task) {{ struct dirent **names; return {call} < 0; }}"
+    )
+    assert stencil.build(tmp_path / "k.c").step.opens_files
+
+
+PREPARED = """
+import os, subprocess, sys
+import numpy as np
+import stencil
+from stencil import state
+
+def force(u):
+    u += np.load("forcing.npy")[0]
+
+state._Pacer.is_due = lambda *_: True
+size = 100_000 if "large" in sys.argv else 1
+np.save("forcing.npy", np.ones(size))
+np.save("next.npy", np.full(size, 100.0))
+with stencil.Job() as job:
+    u = job.grid((4,), (4,)).field("u")
+    for step in job.steps(6, stencil.State()):
+        if step == 1:
+            job.wait()
+            if "unheard" in sys.argv:
+                subprocess.run("sh", input=b"cp next.npy forcing.npy", check=True)
+            else:
+                np.save("forcing.npy", np.full(size, 100.0))
+        if step >= 2:
+            job.launch(force, stencil.write(u))
+        job.wait()
+        if step == 3 and "die" in sys.argv:
+            os._exit(9)
+    print(u.fetch().tolist())
+"""
+
+
+@pytest.mark.parametrize("how", ["heard", "unheard", "large"])
+def test_a_skipped_step_has_changed_a_file_that_no_kernel_had_named(cluster, tmp_path, how):
+    (tmp_path / "model.py").write_text(PREPARED)
+    command = "run", "model.py", "--cluster", cluster.folder, "--name", tmp_path.name, "--", how
+    finish(start(*command, "die", cwd=tmp_path), code=9)
+    if how == "large":
+        assert "forcing.npy" in finish(start(*command, cwd=tmp_path), code=3)[1]
+    else:
+        assert finish(start(*command, cwd=tmp_path))[0] == f"{[400.0] * 4}\n"
+
+
+SAVES_A_TILE = """
+#include <stdio.h>
+#include <stencil.h>
+int save(stencil_task *task) {
+  char name[32];
+  sprintf(name, "tile_%d.txt", (int)task->partition);
+  FILE *file = fopen(name, "w");
+  return !file || fputs("1", file) < 0 || fclose(file) ? 1 : STENCIL_OK;
+}
+"""
+
+
+@pytest.mark.parametrize("ends_iteration", [False, True])
+@pytest.mark.parametrize("how", ["glob", "listdir", "bare name", "c"])
+def test_the_driver_waits_for_files_that_kernels_write(
+    job, tmp_path, monkeypatch, how, ends_iteration
+):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "k.c").write_text(SAVES_A_TILE)
+    u = job.grid((4,), (4,)).field("u")
+    if how == "c":
+        job.launch(stencil.build("k.c").save, u)
+    else:
+        job.launch(lambda task: np.save(f"tile_{task.partition}", 1), stencil.TASK)
+    if ends_iteration:
+        job.end_iteration()
+    found = {
+        "glob": lambda: len(glob.glob("tile_*.npy")),
+        "listdir": lambda: len(os.listdir()) - 1,
+        "bare name": lambda: sum(np.load(f"tile_{tile}.npy") for tile in range(4)),
+        "c": lambda: sum(int(Path(f"tile_{tile}.txt").read_text()) for tile in range(4)),
+    }
+    assert found[how]() == 4

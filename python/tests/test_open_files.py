@@ -1,7 +1,10 @@
 """What kernels write to files that they keep open is not lost."""
 
+import bz2
 import functools
 import gzip
+import lzma
+import shutil
 
 import netCDF4
 import pytest
@@ -81,3 +84,90 @@ def test_files_that_must_be_closed_are_whole_when_the_script_ends(tmp_path, wher
     assert gzip.decompress((tmp_path / "series.gz").read_bytes()).decode().split() == [*"01234"]
     with netCDF4.Dataset(tmp_path / "series.nc") as dataset:
         assert dataset["step"][:].tolist() == [0, 1, 2, 3, 4]
+
+
+IN_CPP = """
+#include <fstream>
+#include <stencil.h>
+extern "C" int in_cpp(stencil_task *task) {
+  static std::ofstream file("cpp.txt", std::ios::app);
+  file << task->iteration << '\\n';
+  return STENCIL_OK;
+}
+"""
+
+
+@pytest.mark.parametrize("kind", ["NETCDF3_CLASSIC", "NETCDF4"])
+def test_buffers_of_libraries_hold_no_finished_task(tmp_path, monkeypatch, kind):
+    """Each file is whole as a killed worker would leave it, so the next one can append to it."""
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "k.cpp").write_text(IN_CPP)
+    library = stencil.build("k.cpp")
+    with netCDF4.Dataset("series.nc", "w", format=kind) as dataset:
+        dataset.createDimension("time")
+        dataset.createVariable("step", "i4", "time")
+    formats = {"series.gz": gzip, "series.bz2": bz2, "series.xz": lzma}
+
+    @functools.cache
+    def files():
+        return netCDF4.Dataset("series.nc", "a"), [it.open(n, "at") for n, it in formats.items()]
+
+    def report(task):
+        files()[0]["step"][task.iteration] = task.iteration
+        for file in files()[1]:
+            print(task.iteration, file=file)
+
+    cluster = Cluster(tmp_path / "cluster", machines=1, cores=1)
+    with cluster, stencil.Job(cluster=cluster.folder) as job:
+        u = job.grid((4,), (1,)).field("u")
+        for _ in job.steps(5):
+            job.launch(report, stencil.TASK)
+            job.launch(library.in_cpp, u)
+            job.launch(lambda u: None, u)
+        job.wait()
+        assert {*(tmp_path / "cpp.txt").read_text().split()} == {*"01234"}
+        with netCDF4.Dataset(shutil.copy("series.nc", "copy.nc")) as dataset:
+            assert dataset["step"][:].tolist() == [0, 1, 2, 3, 4]
+        for name, module in formats.items():
+            left = (tmp_path / name).read_bytes() + module.compress(b"5")
+            assert {*module.decompress(left).decode().split()} == {*"012345"}
+
+
+UPDATES = {
+    "k.f90": """
+integer(c_int) function step(task) bind(C)
+  use stencil
+  type(stencil_task) :: task
+  integer :: last
+  open(10, file="log", position="append")
+  write(10, "(I1)") task%iteration
+  backspace(10)
+  read(10, *) last
+  close(10)
+  step = STENCIL_OK
+end function
+""",
+    "k.c": """
+#include <stdio.h>
+#include <stencil.h>
+int step(stencil_task *task) {
+  FILE *file = fopen("log", "r+");
+  if (!file || fgetc(file) != 'x' || fseek(file, 0, SEEK_END)) return 1;
+  return fprintf(file, "%ld\\n", (long)task->iteration) < 0 || fclose(file) ? 1 : STENCIL_OK;
+}
+""",
+}
+
+
+@pytest.mark.parametrize("source", UPDATES)
+def test_an_audit_does_not_change_a_large_file(tmp_path, monkeypatch, source):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / source).write_text(UPDATES[source])
+    (tmp_path / "log").write_text("x" * (17 << 20) + "\n")
+    library = stencil.build(source)
+    with stencil.Job(reference=True) as job:
+        u = job.grid((4,), (1,)).field("u")
+        for _ in job.steps(5):
+            job.launch(library.step, u)
+    assert (tmp_path / "log").read_text().split()[1:] == [*"01234"]
+    (tmp_path / "log").unlink()

@@ -19,7 +19,7 @@ use stencil_model::{
     CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
 };
 
-pub use native::{Bundle, DriverContext, NativeConfig, SetupCall};
+pub use native::{Bundle, DriverContext, KeptFiles, NativeConfig, SetupCall};
 pub use platform::Platform;
 pub use signature::{Argument, Signature};
 
@@ -89,7 +89,7 @@ impl KernelLoader for Loader {
         Ok(match &spec.source {
             KernelSource::Builtin => self.builtins.load(spec, schema)?,
             KernelSource::Native(hash) => {
-                Arc::new(self.libraries.kernel(spec, *hash, code(hash)?, self.role)?)
+                Arc::new(self.libraries.kernel(spec, *hash, schema, self.role)?)
             }
             KernelSource::Python(hash) => {
                 let hash = (!code(hash)?.is_empty()).then_some(*hash);

@@ -504,6 +504,10 @@ impl Job {
         self.call(client::Job::wait)
     }
 
+    fn wait_for_issued(&self) -> PyResult<()> {
+        self.call(client::Job::wait_for_issued)
+    }
+
     fn note_reader(&self) -> PyResult<()> {
         self.driver()?.job.note_reader();
         Ok(())

@@ -40,6 +40,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(export::choose_export, module)?)?;
     module.add_function(wrap_pyfunction!(export::check_export, module)?)?;
     module.add_function(wrap_pyfunction!(platform::pack_library, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::list_kept_files, module)?)?;
     module.add_function(wrap_pyfunction!(platform::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(platform::sample_maths, module)?)?;
     module.add_function(wrap_pyfunction!(platform::reset_float_modes, module)?)?;

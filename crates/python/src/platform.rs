@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use pyo3::buffer::PyBuffer;
 use pyo3::prelude::*;
-use stencil_kernels::{Bundle, Platform, float_modes};
-use stencil_model::PartitionId;
+use stencil_kernels::{Bundle, KeptFiles, Platform, float_modes};
+use stencil_model::{CodeHash, PartitionId};
 
 use crate::convert::BadInput;
 use crate::memory::bytes_of;
@@ -22,6 +22,17 @@ pub fn pack_library(
     let bundle = Bundle::new(files, compared, compares_machines);
     let bundle = bundle.map_err(|error| BadInput::new_err(error.message))?;
     Ok((bundle.encode(), bundle.reads_environment(), bundle.opens_files()))
+}
+
+/// The piece that lists the files which the first `calls` set-up calls of `library` may have read.
+#[pyfunction]
+pub fn list_kept_files(
+    library: &[u8],
+    calls: usize,
+    files: Vec<(PathBuf, Option<[u8; 32]>)>,
+) -> Vec<u8> {
+    let files = files.into_iter().map(|(path, contents)| (path, contents.map(CodeHash)));
+    KeptFiles::encode(library, calls, files.collect())
 }
 
 /// A hash that can be added to many others in a float.

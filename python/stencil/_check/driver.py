@@ -20,6 +20,7 @@ from stencil._driver import run, venue
 from stencil._driver.core import JobCore
 from stencil._hosting import host
 from stencil._io.tiling import Tiling
+from stencil._shipping import files
 from stencil.fields import TiledField
 from stencil.launches import Kernel, Launcher, name_of
 from stencil.library import NativeKernel
@@ -167,6 +168,7 @@ class SerialLauncher(Launcher):
             kernel = _InDriver(name_of(kernel), b"")
             arguments = tuple(0 if _is_number(each) else each for each in arguments)
         values = super().launch(kernel, arguments, *options)
+        files.forget_writers(self._job)
         self._job.wait()
         return values
 

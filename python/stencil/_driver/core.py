@@ -75,7 +75,7 @@ class JobCore(Described):
         If a kernel that can read files has been launched since the last call, this also waits for
         a checkpoint, so that no rollback has that kernel read them again.
         """
-        self._native.wait()
+        files.wait(self._native)
         files.release(self._native)
 
     def end_iteration(self) -> None:

@@ -1,22 +1,75 @@
 """Sees to the files that kernels leave open, as the end of a plain script would.
 
 A host may be killed at any time, and a task that a checkpoint holds is never run again. So Python's
-own files are flushed after each task. Others, such as compressed ones, are whole only once closed.
+own files are flushed after each task, compressed ones end a stream there, and NetCDF and HDF5 files
+are synced. Any others are whole only once closed.
 """
 
 import atexit
 import builtins
+import bz2
+import fcntl
 import functools
 import gc
+import gzip
 import io
+import lzma
+import os
+import stat
+import struct
+import sys
 import weakref
+import zlib
 from contextlib import suppress
 from typing import Any
 
 from stencil._capture.introspect import CACHED_FUNCTION
 
 _INNER_LAYERS = (io.BufferedWriter, io.BufferedRandom, io.FileIO)
+_COMPRESSED = (gzip.GzipFile, bz2.BZ2File, lzma.LZMAFile)
+_HELD_BYTES_MAX = 16 << 20
 _written: weakref.WeakSet[Any] = weakref.WeakSet()
+_outer_layers: list[weakref.ref[Any]] = []
+"""The objects that have buffers of their own above those files or descriptors, outermost first."""
+_searched: set[tuple[int, int]] = set()
+"""The files, by device and inode, that were open for writing when those were last looked for."""
+
+
+class _Streams:
+    """A compressor that begins a stream only when it has data, and holds it until it is complete.
+
+    All three formats let a file have many streams. So a later process can append to this one's.
+    """
+
+    def __init__(self, file: Any, first: Any) -> None:
+        self._kind = next(kind for kind in _COMPRESSED if isinstance(file, kind))
+        self._compressor, self._held = first, bytearray()
+
+    @property
+    def has_begun(self) -> bool:
+        return self._compressor is not None
+
+    def compress(self, data: Any) -> bytes:
+        if self._compressor is None and self._kind is gzip.GzipFile:
+            self._held += gzip.compress(b"", mtime=0)[:10]
+            self._compressor = zlib.compressobj(wbits=-zlib.MAX_WBITS)
+        elif self._compressor is None:
+            is_bz2 = self._kind is bz2.BZ2File
+            self._compressor = bz2.BZ2Compressor() if is_bz2 else lzma.LZMACompressor()
+        self._held += self._compressor.compress(data)
+        return self._take() if len(self._held) > _HELD_BYTES_MAX else b""
+
+    def flush(self, mode: int = zlib.Z_FINISH) -> bytes:
+        if mode != zlib.Z_FINISH:
+            return b""
+        self.compress(b"")
+        self._held += self._compressor.flush()
+        self._compressor = None
+        return self._take()
+
+    def _take(self) -> bytes:
+        held, self._held = self._held, bytearray()
+        return bytes(held)
 
 
 def watch() -> None:
@@ -31,16 +84,86 @@ def watch() -> None:
 
     # Like the built-in function, this does not become a method in a class.
     builtins.open = io.open = functools.update_wrapper(functools.partial(noting), plain)
+    bz2._builtin_open = io.open  # type: ignore[attr-defined]
 
 
 def flush() -> None:
     """Writes out what tasks have left in the buffers of those files."""
+    has_binary = _written and any(type(it) is not io.TextIOWrapper for it in _written)
+    if has_binary or "netCDF4" in sys.modules or "h5py" in sys.modules:
+        _find_outer_layers()
+        for layer in [it for reference in _outer_layers if (it := reference()) is not None]:
+            _save(layer)
     for file in [*_written] if _written else ():
         try:
             file.flush()
         except ValueError:
             # It has been closed, or detached from its buffer.
             _written.discard(file)
+
+
+def _find_outer_layers() -> None:
+    """Searches the heap, but only after a task that has left another file open for writing."""
+    found = set()
+    for name in os.listdir("/proc/self/fd"):
+        with suppress(OSError):
+            if int(name) > 2 and fcntl.fcntl(int(name), fcntl.F_GETFL) & os.O_ACCMODE:
+                status = os.fstat(int(name))
+                if stat.S_ISREG(status.st_mode) and status.st_nlink:
+                    found.add((status.st_dev, status.st_ino))
+    if not found <= _searched:
+        libraries = ("netCDF4", "Dataset"), ("h5py", "File")
+        datasets = [getattr(sys.modules[it], kind) for it, kind in libraries if it in sys.modules]
+        kinds = (io.TextIOWrapper, *_COMPRESSED, *datasets)
+        layers = [it for it in gc.get_objects() if issubclass(type(it), kinds)]
+        layers = [it for it in layers if isinstance(it, io.IOBase) or _identity(it) in found]
+        layers.sort(key=lambda it: not isinstance(it, io.TextIOWrapper))
+        _outer_layers[:] = map(weakref.ref, layers)
+    _searched.clear()
+    _searched.update(found)
+
+
+def _identity(dataset: Any) -> tuple[int, int] | None:
+    with suppress(Exception):
+        status = os.stat(dataset.filepath() if _is_netcdf(dataset) else dataset.filename)
+        return status.st_dev, status.st_ino
+    return None
+
+
+def _is_netcdf(dataset: Any) -> bool:
+    return hasattr(type(dataset), "isopen")
+
+
+def _save(layer: Any) -> None:
+    if isinstance(layer, io.TextIOWrapper):
+        with suppress(ValueError):
+            if isinstance(layer.buffer, _COMPRESSED) and layer.writable():
+                layer.flush()
+    elif isinstance(layer, _COMPRESSED):
+        if not layer.closed and layer.writable():
+            _end_stream(layer)
+    elif _is_netcdf(layer):
+        if layer.isopen() and layer.parent is None:
+            layer.sync()
+    elif layer:
+        layer.flush()
+
+
+def _end_stream(file: Any) -> None:
+    is_gzip = isinstance(file, gzip.GzipFile)
+    inner, name = (file.fileobj, "compress") if is_gzip else (file._fp, "_compressor")
+    if inner not in _written or inner.closed:
+        return
+    if isinstance(file, lzma.LZMAFile) and not str(inner.name).endswith(".xz"):
+        return
+    if not isinstance(streams := getattr(file, name), _Streams):
+        setattr(file, name, streams := _Streams(file, streams))
+    file.flush()
+    if streams.has_begun and is_gzip:
+        inner.write(streams.flush() + struct.pack("<LL", file.crc, file.size & 0xFFFFFFFF))
+        file.crc = file.size = 0
+    elif streams.has_begun:
+        inner.write(streams.flush())
 
 
 def close() -> None:

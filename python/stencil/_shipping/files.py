@@ -8,29 +8,30 @@ A launch may also run again, until a checkpoint holds it. So before an input fil
 driver waits for one. That adds nothing to the job's record, and need not recur in a rerun.
 """
 
-import itertools
 import os
 import re
 import sys
 import threading
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 from stencil import _native
 from stencil._driver import venue
+from stencil._shipping import file_names
+from stencil._shipping.file_names import Vocabulary
+from stencil._shipping.kept_files import KeptFiles
+from stencil._shipping.prepared_files import PreparedFiles, Saved, Stamp, listed, stamp
+from stencil.errors import Refused
 
 _EVENTS = {"open": 1, "os.remove": 1, "os.truncate": 1, "os.rename": 2}
 """Audit events, and how many of their details are paths."""
 _COMMANDS = {"subprocess.Popen": 1, "os.system": 0}
 """The audit events that start a program, and which of their details is its command."""
-_LISTED_MAX = 1000
-"""How many of a folder's files are compared with the strings in a library."""
+_LISTINGS = {"os.listdir", "os.scandir"}
 _FOLDER_IN_LIBRARY = re.compile(rb"(?<![\w.+/-])[\w.+/-]{2,200}/")
-
-_Stamp = tuple[int, int, int, int]
 
 
 def _here() -> tuple[int, int]:
@@ -41,10 +42,17 @@ def _here() -> tuple[int, int]:
 class _Uses:
     """What one job's launches do with files. Names have no folders, or are only extensions."""
 
-    driver: tuple[int, int] = field(default_factory=_here)
-    """The process and the thread that drive the job."""
+    kept: KeptFiles
+    driver: tuple[int, int] | None = field(default_factory=_here)
+    """The process and the thread that drive the job, while what they open is the script's."""
     running: set[str] = field(default_factory=set)
     """The files that tasks may still be using."""
+    writers: dict[Vocabulary, int] = field(default_factory=dict)
+    """The kernels that may still be writing files, with the iteration of their last launch."""
+    set_up: dict[bytes, tuple[int, str]] = field(default_factory=dict)
+    """The libraries whose set-up may have read files that are not yet kept, with the number of
+    their calls, and the folder of the last."""
+    prepared: PreparedFiles | None = None
     is_unsaved: bool = False
     """Whether a launch that can read files may run again."""
     inputs: set[str] = field(default_factory=set)
@@ -52,7 +60,7 @@ class _Uses:
     """These two name what such launches may have read, whether or not they are saved."""
     folders: set[str] = field(default_factory=lambda: {""})
     """Where those files may be. Most of these strings name no folder."""
-    stamps: dict[str, _Stamp] = field(default_factory=dict)
+    stamps: dict[str, Stamp] = field(default_factory=dict)
     """How the inputs looked when the driver was last free to change them, if it still is."""
     changed: str | None = None
     """An input that the driver has changed since its resumable loop began."""
@@ -69,26 +77,26 @@ class _Uses:
         here = venue.working_directory()
         for folder in filter(os.path.isdir, {os.path.join(here, it) for it in self.folders}):
             for name in self.inputs.union(self._named_by_libraries(folder)) - {"", ".", ".."}:
-                if stamp := _stamp(path := os.path.normpath(os.path.join(folder, name))):
-                    self.stamps[path] = stamp
+                if found := stamp(path := os.path.normpath(os.path.join(folder, name))):
+                    self.stamps[path] = found
 
     def compare(self) -> None:
         """Notes an input that has changed since `watch`."""
-        others = (path for path, stamp in self.stamps.items() if _stamp(path) != stamp)
+        others = (path for path, before in self.stamps.items() if stamp(path) != before)
         self.changed = self.changed or next(others, None)
 
     def _named_by_libraries(self, folder: str) -> list[str]:
-        with suppress(OSError), os.scandir(folder) as entries:
-            listed = itertools.islice(entries, _LISTED_MAX if self.libraries else 0)
-            return [it.name for it in listed if it.is_file() and self.is_input(it.path)]
-        return []
+        paths = listed(folder) if self.libraries else []
+        return [os.path.basename(path) for path in paths if self.is_input(path)]
 
-
-def _stamp(path: str) -> _Stamp | None:
-    with suppress(OSError, ValueError):
-        found = os.stat(path)
-        return found.st_ino, found.st_size, found.st_mtime_ns, found.st_ctime_ns
-    return None
+    @contextmanager
+    def unheard(self) -> Iterator[None]:
+        """Lets Stencil itself use files, which it does at other times in another driver."""
+        driver, self.driver = self.driver, None
+        try:
+            yield
+        finally:
+            self.driver = driver
 
 
 _jobs: dict[_native.Job, _Uses] = {}
@@ -99,6 +107,20 @@ _resumable: set[_native.Job] = set()
 def note(job: _native.Job, names: frozenset[str]) -> None:
     """Notes that a kernel which may open files of these names has been launched."""
     _uses(job).running.update(names)
+
+
+def note_writer(job: _native.Job, known: Vocabulary) -> None:
+    """Notes the launch of a kernel that may write files whose names have these parts."""
+    uses = _uses(job)
+    if uses.prepared and not uses.writers:
+        with uses.unheard():
+            uses.prepared.compare()
+    uses.writers[known] = job.iteration()
+
+
+def note_set_up(job: _native.Job, library: bytes, calls: int) -> None:
+    """Notes that so many set-up calls have been made to a library that can read files."""
+    _uses(job).set_up[library] = calls, venue.working_directory()
 
 
 def note_reader(
@@ -114,18 +136,47 @@ def note_reader(
     if library and library not in uses.libraries:
         uses.libraries.add(library)
         uses.folders.update(map(os.fsdecode, _FOLDER_IN_LIBRARY.findall(library)))
+        if b"stencil_init" in library:
+            note_set_up(job, library, 0)
+    for path in uses.prepared.outdated() if uses.prepared else ():
+        name = os.path.basename(path)
+        is_named = name in uses.inputs or os.fsencode(name) in library
+        if is_named and not job.is_catching_up():
+            raise Refused(
+                f"the script has written the first contents of `{path}` again, and has skipped the "
+                "step that changed them; give each version of that file a name of its own"
+            )
     if uses.stamps:
         # From here on, a change may be the kernel's own, as to its log.
         uses.compare()
         uses.stamps.clear()
 
 
+def wait(job: _native.Job) -> None:
+    """Waits until the workers have done everything so far."""
+    job.wait()
+    if uses := _jobs.get(job):
+        uses.writers.clear()
+        if uses.prepared:
+            with uses.unheard():
+                uses.prepared.watch()
+
+
 def release(job: _native.Job) -> None:
     """Waits until no launch that has been issued can read a file again."""
-    if job in _jobs and _jobs[job].is_unsaved:
-        _jobs[job].is_unsaved = not job.wait_until_saved()
-        if job in _resumable and not _jobs[job].changed:
-            _jobs[job].watch()
+    if not (uses := _jobs.get(job)):
+        return
+    for library in uses.set_up.keys() - uses.writers.keys():
+        with uses.unheard():
+            may_name = partial(file_names.may_name, library)
+            uses.kept.keep(library, *uses.set_up.pop(library), uses.folders, may_name)
+        # The wait below must cover what has just been shipped.
+        job.note_reader()
+        uses.is_unsaved = True
+    if uses.is_unsaved:
+        uses.is_unsaved = not job.wait_until_saved()
+        if job in _resumable and not uses.changed:
+            uses.watch()
 
 
 def in_use(job: _native.Job) -> frozenset[str]:
@@ -145,10 +196,35 @@ def forget(job: _native.Job) -> None:
         _jobs[job].running.clear()
 
 
+def forget_writers(job: _native.Job) -> None:
+    """Notes that the driver is about to run all of the job's tasks itself."""
+    if job in _jobs:
+        _jobs[job].writers.clear()
+
+
 def close(job: _native.Job) -> None:
     """Notes that `job` has ended."""
     _jobs.pop(job, None)
     _resumable.discard(job)
+
+
+def before_loop(job: _native.Job) -> None:
+    """Notes that the script's set-up is over."""
+    with (uses := _uses(job)).unheard():
+        uses.prepared = PreparedFiles(os.getcwd())
+
+
+def save_prepared(job: _native.Job) -> Saved:
+    """What a restart point must hold of the files that the set-up wrote."""
+    with (uses := _uses(job)).unheard():
+        return uses.prepared.save() if uses.prepared else {}
+
+
+def restore_prepared(job: _native.Job, saved: Saved) -> None:
+    """Makes those files what they were at that point."""
+    with (uses := _uses(job)).unheard():
+        if uses.prepared:
+            uses.prepared.restore(saved)
 
 
 def begin_loop(job: _native.Job) -> None:
@@ -158,6 +234,8 @@ def begin_loop(job: _native.Job) -> None:
         uses.changed = None
         if not uses.is_unsaved:
             uses.watch()
+        if uses.prepared and not uses.writers:
+            uses.prepared.watch()
 
 
 def obstacle(job: _native.Job) -> str | None:
@@ -175,7 +253,7 @@ def obstacle(job: _native.Job) -> str | None:
 def _uses(job: _native.Job) -> _Uses:
     if job not in _jobs:
         _listen()
-        _jobs[job] = _Uses()
+        _jobs[job] = _Uses(KeptFiles(job))
     return _jobs[job]
 
 
@@ -196,14 +274,19 @@ def _paths(details: Iterable[Any]) -> list[str]:
 def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
     if not _jobs:
         return
+    replaced: list[str] = []
     if event in _EVENTS:
         opened = _paths(details[: _EVENTS[event]])
         is_read = event == "open" and not details[2] & (os.O_WRONLY | os.O_RDWR)
         changed = [] if is_read else opened
+        is_appended = event == "open" and details[2] & os.O_APPEND
+        replaced = [] if is_appended else changed
     elif event in _COMMANDS:
         command = details[_COMMANDS[event]]
         words = _paths(command if isinstance(command, list | tuple) else [command])
         opened, changed = [], re.findall(r"""[^\s'"<>=;|&]+""", " ".join(words))
+    elif event in _LISTINGS or event == "glob.glob":
+        opened, changed = [], []
     else:
         return
     for job, uses in [*_jobs.items()]:
@@ -211,7 +294,33 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
             continue
         if _names(opened) & uses.running and not job.is_in_loop():
             forget(job)
-            job.wait()
+            wait(job)
+        if uses.writers:
+            patterns = _paths(details[:1]) if event == "glob.glob" else []
+            _wait_for_writers(job, uses, [*opened, *changed, *patterns], event in _LISTINGS)
+        if replaced and uses.prepared:
+            with uses.unheard():
+                for each in filter(file_names.is_scripts_file, replaced):
+                    uses.prepared.before_change(each)
         if path := next(filter(uses.is_input, changed), None):
             uses.changed = uses.changed or path
             release(job)
+
+
+def _wait_for_writers(job: _native.Job, uses: _Uses, paths: list[str], is_listing: bool) -> None:
+    """A driver that skips steps knows nothing of their launches. So only a launch of this
+    iteration makes it end a block."""
+    with uses.unheard():
+        if is_listing:
+            awaited = [*uses.writers] if file_names.is_scripts_listing() else []
+        else:
+            own = [*filter(file_names.is_scripts_file, paths)]
+            awaited = [it for it in uses.writers if any(file_names.may_name(it, p) for p in own)]
+    if not awaited or job.is_in_loop():
+        return
+    iteration = job.iteration()
+    if any(uses.writers[known] == iteration for known in awaited):
+        wait(job)
+    else:
+        job.wait_for_issued()
+        uses.writers = {known: last for known, last in uses.writers.items() if last == iteration}

@@ -27,7 +27,15 @@ from stencil._capture.guards import Guards
 from stencil._capture.restoring import PYTHON, Manifest
 from stencil._capture.settings import Assignment
 from stencil._driver import venue
-from stencil._shipping import fortran_settings, frozen, mapped, reading, resets, surroundings
+from stencil._shipping import (
+    file_names,
+    fortran_settings,
+    frozen,
+    mapped,
+    reading,
+    resets,
+    surroundings,
+)
 from stencil._shipping.assignments import Assignments, assignments
 from stencil._shipping.cached_inputs import CachedInputs
 from stencil._shipping.driver_code import driver_code
@@ -78,6 +86,8 @@ class Image(NamedTuple):
     reads_files: bool
     folders: frozenset[str]
     """Where it may look for them, if it can read them."""
+    vocabulary: frozenset[bytes]
+    """The parts from which it may make the names of files, if it can write any."""
     is_current: Callable[[], bool]
     floats: Floats | None
 
@@ -255,6 +265,8 @@ def image_of(
     may_use_files = pickler.packages - _ARITHMETIC or any(map(_FILE_WORDS.fullmatch, words))
     files = pickler.file_names() if may_use_files else frozenset()
     reads_files = reading.may_read_files(pickler, _ARITHMETIC)
+    strings = pickler.folders() if may_use_files and pickler.codes else frozenset()
+    vocabulary = file_names.vocabulary(strings, words | pickler.numerics)
     uses = platform.Uses(pickler.reach.words | pickler.numerics, pickler.packages, pickler.codes)
     read = surroundings.read(words, pickler.packages, pickler.guards)
     header = Pickler(Reach(), ship, Guards())
@@ -275,8 +287,8 @@ def image_of(
     nonce = os.urandom(16) if reads_files and reading.holds_a_file(pickler) else b""
     whole = pickle.dumps(data, 5) + nonce + resets.of_own(pickler, sent)
     folders = pickler.folders() if reads_files and files else frozenset()
-    image = Image(whole, marks, code, files, reads_files, folders, pickler.guards.hold, floats)
-    return image, pickler
+    about_files = files, reads_files, folders, vocabulary
+    return Image(whole, marks, code, *about_files, pickler.guards.hold, floats), pickler
 
 
 def _add_facts(

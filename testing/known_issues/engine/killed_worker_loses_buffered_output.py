@@ -1,4 +1,4 @@
-"""A kernel keeps a compressed file open, and its worker is killed after a checkpoint."""
+"""A kernel keeps a file open that it has emptied. Its worker is killed after a checkpoint, and the next empties it again."""
 
 import json, os, signal, subprocess, sys, tempfile, time
 from contextlib import contextmanager
@@ -45,7 +45,7 @@ def kill_workers(job):
     while "resumed" not in ask("events", job.name):
         time.sleep(0.1)
 
-series = functools.cache(lambda: gzip.open("series.gz", "at"))
+series = functools.cache(lambda: gzip.open("series.gz", "wt"))
 
 def report(task):
     print(task.iteration, file=series())

@@ -190,6 +190,11 @@ impl Job {
         self.backend()?.wait()
     }
 
+    /// Like [`Job::wait`], but it leaves out the open block, and so cuts none.
+    pub fn wait_for_issued(&mut self) -> Result<()> {
+        self.backend()?.wait()
+    }
+
     /// Call this before each launch that can read files.
     pub fn note_reader(&mut self) {
         self.may_read_files = true;

@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use stencil_forensics::backtrace::KNOWN_CAUSE;
 use stencil_model::{Accumulator, Buffer, KernelError, Task};
 
-use super::Callable;
 use super::instance::{Image, Instance, Voice};
 use super::setup::Progress;
+use super::{Callable, kept, large_files};
 
 /// Unloading does not free what a library has allocated. After this many such leaks, the copy for
 /// audits is reloaded only for a kernel's first two tasks. It still has another history than the
@@ -83,11 +83,13 @@ impl Auditors {
             }
         });
         KNOWN_CAUSE.set(None);
+        let (inputs, is_exact) = (kept::check(), !large_files::has_passed_the_end());
         if symptom.is_some() {
             // It may have stopped while it held a lock.
             (*instance, *progress) = Default::default();
+            inputs?;
         }
-        Ok(symptom)
+        Ok(symptom.filter(|_| is_exact))
     }
 }
 

@@ -69,7 +69,7 @@ impl Bundle {
 
 /// Whether a function of this name may take the path of a file. It errs towards yes.
 pub(super) fn is_about_files(function: &str) -> bool {
-    const PARTS: [&str; 9] = [
+    const PARTS: [&str; 11] = [
         "open",
         "fstream",
         "filebuf",
@@ -79,9 +79,31 @@ pub(super) fn is_about_files(function: &str) -> bool {
         "getcwd",
         "realpath",
         "glob",
+        "scandir",
+        "readlink",
     ];
+    /// These walk through folders, or start programs.
+    const NAMES: [&str; 13] = [
+        "ftw",
+        "nftw",
+        "statx",
+        "fstatat",
+        "wordexp",
+        "system",
+        "fork",
+        "vfork",
+        "posix_spawn",
+        "posix_spawnp",
+        "syscall",
+        "_gfortran_system_sub",
+        "_gfortran_system",
+    ];
+    const FORTRAN: [&str; 3] = ["execute_command_line", "stat_i", "lstat_i"];
+    let is_fortrans = |name: &str| FORTRAN.iter().any(|start| name.starts_with(start));
     PARTS.iter().any(|part| function.contains(part))
         || function.trim_end_matches("64").ends_with("stat")
+        || NAMES.contains(&function.trim_end_matches("64"))
+        || function.strip_prefix("_gfortran_").is_some_and(is_fortrans)
         // Fortran opens the file `fort.N` by itself.
         || function == "_gfortran_st_read"
 }

@@ -23,10 +23,12 @@ use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
 use super::elf::Elf;
 use super::files;
+use super::kept;
 use super::openmp::Threads;
 use super::redirect::{self, OwnVariables};
 use super::statics::{self, Statics};
 use super::stops;
+use super::streams::Streams;
 use crate::Signature;
 use crate::float_modes::StartingModes;
 use crate::platform::Platform;
@@ -197,6 +199,7 @@ pub struct Instance {
     has_streams: bool,
     /// Fortran's `flush`, in its own copy of the run-time library.
     flush_units: Option<unsafe extern "C" fn(*const i32)>,
+    cpp_streams: Option<Streams>,
     process: ProcessState,
     voice: Voice,
 }
@@ -241,7 +244,10 @@ impl Instance {
             segments.extend(elf.writable.iter().map(shifted));
             variables.extend(elf.variables.iter().map(|(name, at)| (name.clone(), shifted(at))));
         }
+        let is_stream = |it: &String| it.contains("fstream") || it.contains("filebuf");
+        let has_cpp_streams = image.imports.iter().any(is_stream);
         let mut instance = Self {
+            cpp_streams: has_cpp_streams.then(|| Streams::new(&library, &variables)).flatten(),
             base: base(0).unwrap_or_default(),
             segments,
             variables,
@@ -263,11 +269,12 @@ impl Instance {
             let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
             // SAFETY: it is the user's code.
             let call = || instance.threads.hold(|| unsafe { stops::catch(|| init()) });
-            let (outcome, _) = instance.process.set_up(environment, call);
+            let (outcome, _) =
+                kept::setting_up(0, false, || instance.process.set_up(environment, call));
             outcome.map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
         }
         instance.flush();
-        files::check()?;
+        instance.check_set_up()?;
         Ok(instance)
     }
 
@@ -347,13 +354,20 @@ impl Instance {
         if result.is_ok() {
             self.flush();
         }
-        files::check().and(result)
+        self.check_set_up().and(result)
+    }
+
+    /// An audit's copy may have read a changed file, since its results show whether that matters.
+    fn check_set_up(&self) -> Result<(), KernelError> {
+        files::check().and(if matches!(self.voice, Voice::Heard) { kept::check() } else { Ok(()) })
     }
 
     /// Writes out what it has buffered for the files that it keeps open. Its process may be killed
     /// at any time, and a task that a checkpoint holds is never run again. Code that has failed may
     /// still hold a file's lock, so this must not follow a failure.
     fn flush(&mut self) {
+        // SAFETY: the instance is loaded, and runs no task.
+        self.cpp_streams.as_ref().inspect(|streams| unsafe { streams.flush() });
         self.has_output |= files::has_opened_output();
         if !self.has_output {
             return;

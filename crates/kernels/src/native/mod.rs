@@ -10,6 +10,8 @@ mod context;
 mod elf;
 mod files;
 mod instance;
+mod kept;
+mod large_files;
 mod last_words;
 mod library;
 mod openmp;
@@ -17,6 +19,7 @@ mod redirect;
 mod setup;
 mod statics;
 mod stops;
+mod streams;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -24,13 +27,14 @@ use std::sync::{Arc, Once};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Task, run_and_flood};
+use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Schema, Task, run_and_flood};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::bundle::Bundle;
 pub use self::context::DriverContext;
 use self::context::Environment;
 use self::instance::{Function, Instance};
+pub use self::kept::KeptFiles;
 use self::library::Library;
 pub use self::setup::SetupCall;
 use self::setup::Setups;
@@ -83,7 +87,7 @@ impl Libraries {
         &self,
         spec: &KernelSpec,
         hash: CodeHash,
-        code: &[u8],
+        schema: &Schema,
         role: Role,
     ) -> Result<NativeKernel, KernelError> {
         let config: NativeConfig =
@@ -92,11 +96,16 @@ impl Libraries {
             (Environment::new(config.context.clone(), role), self.0.lock());
         let library = match loaded.get(&hash) {
             Some(library) => library.clone(),
-            None => Arc::new(Library::load(code, environment, role)?),
+            None => {
+                let code = schema.code.get(&hash).ok_or("its code was not shipped")?;
+                Arc::new(kept::within(schema, hash, || Library::load(code, environment, role))?)
+            }
         };
         loaded.insert(hash, library.clone());
-        let callable = library.find(&spec.name, config, environment)?;
-        Ok(NativeKernel { name: spec.name.clone(), library, callable, role, checked: 0.into() })
+        let callable =
+            kept::within(schema, hash, || library.find(&spec.name, config, environment))?;
+        let name = spec.name.clone();
+        Ok(NativeKernel { name, hash, library, callable, role, checked: 0.into() })
     }
 }
 
@@ -121,6 +130,7 @@ impl Callable {
 
 pub(crate) struct NativeKernel {
     name: String,
+    hash: CodeHash,
     library: Arc<Library>,
     callable: Callable,
     role: Role,
@@ -128,9 +138,13 @@ pub(crate) struct NativeKernel {
 }
 
 impl NativeKernel {
+    fn run_unchecked(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
+        kept::within(task.schema, self.hash, || self.library.run(&self.callable, task))
+    }
+
     fn run_checked(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
         let before: Vec<u64> = task.reads.iter().map(|input| xxh3_64(input)).collect();
-        let outcome = self.library.run(&self.callable, task);
+        let outcome = self.run_unchecked(task);
         let changed = task.reads.iter().zip(before).position(|(input, old)| xxh3_64(input) != old);
         let Some(index) = changed else { return outcome };
         let name = &task.schema.field(task.launch.reads[index]).name;
@@ -156,6 +170,6 @@ impl Kernel for NativeKernel {
             self.checked.fetch_add(1, Relaxed);
             return self.run_checked(task);
         }
-        self.library.run(&self.callable, task)
+        self.run_unchecked(task)
     }
 }

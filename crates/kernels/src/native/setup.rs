@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::{DriverContext, Environment};
 use super::instance::{Function, Instance};
+use super::kept;
 use crate::{Role, Signature};
 
 /// One set-up call, as the driver made it.
@@ -96,8 +97,10 @@ impl Setups {
                 reductions: &mut [],
                 ..*task
             };
-            instance
-                .set_up(call.function, signature, call.environment, &mut task)
+            let number = progress.hashes.len() + 1;
+            let is_superseded = self.calls[number..].iter().any(|it| it.function == call.function);
+            let set_up = || instance.set_up(call.function, signature, call.environment, &mut task);
+            kept::setting_up(number, is_superseded, set_up)
                 .map_err(|why| format!("its set-up call `{name}` failed: {why}"))?;
             progress.hashes.push(hash);
             progress.has_set_variables = statics.has_changed() || instance.has_allocated();

@@ -1,0 +1,68 @@
+"""Decides whether the driver looks at a file whose name a kernel may have put together."""
+
+import os
+import re
+import sys
+from collections.abc import Iterator
+
+from stencil._capture.origin import PACKAGE_FOLDER, is_users_file
+
+Vocabulary = frozenset[bytes] | bytes
+"""The parts of the strings of a Python kernel that can write files, or a library's code."""
+
+_WRITES = re.compile(
+    r"open.*|save.*|to_?(file|netcdf|zarr|csv|json|pickle|parquet|hdf)|dump|(im)?write.*"
+    r"|Dataset|File|memmap|mkdir|makedirs|touch|copyfile|rename"
+)
+_BETWEEN_PARTS = re.compile(r"%[-.\d]*[a-z]|\{[^}]*\}|[\d_/*?-]")
+_LISTING_CODE = re.compile(r"<frozen os>|.*/python3[.\d]+/(os|glob|shutil|pathlib(/\w+)?)\.py")
+_ADDED_EXTENSIONS = (".npy", ".npz")
+_HOOK = (__file__, os.path.join(os.path.dirname(__file__), "files.py"))
+
+
+def _parts(name: str) -> list[bytes]:
+    return [os.fsencode(it) for part in _BETWEEN_PARTS.split(name) if (it := part.rstrip("."))]
+
+
+def vocabulary(strings: frozenset[str], words: set[str]) -> frozenset[bytes]:
+    """That of a Python kernel whose code has these `words`. It is empty if that writes no files."""
+    if not (strings and any(map(_WRITES.fullmatch, words))):
+        return frozenset()
+    names = [it for it in strings if len(it) < 4096 and it.isprintable() and it[-3:] != ".py"]
+    added = _ADDED_EXTENSIONS if words & {"save", "savez", "savez_compressed"} else ()
+    return frozenset(part for name in (*names, *added) for part in _parts(name))
+
+
+def may_name(known: Vocabulary, path: str) -> bool:
+    """Whether the name in `path` is made of numbers and of `known` parts."""
+    name = os.path.basename(path)
+    stem, extension = os.path.splitext(name)
+    forms = [_parts(name)]
+    if isinstance(known, frozenset):
+        forms.append([*_parts(stem), *_parts(extension)])
+    return any(parts and all(part in known for part in parts) for parts in forms)
+
+
+def _callers() -> Iterator[str]:
+    """The files of the code between the audit hook and the script."""
+    frame = sys._getframe().f_back
+    while frame and frame.f_code.co_filename in _HOOK:
+        frame = frame.f_back
+    while frame and not is_users_file(frame.f_code.co_filename):
+        yield frame.f_code.co_filename
+        frame = frame.f_back
+
+
+def is_scripts_listing() -> bool:
+    """Whether the script itself lists a folder. Packages do so on first use, at any step."""
+    return all(map(_LISTING_CODE.fullmatch, _callers()))
+
+
+def is_scripts_file(path: str) -> bool:
+    """Whether it is opened for the script, and not by an import or for Stencil's own purposes."""
+    is_other = path.endswith((".py", ".pyc")) or path.startswith(("/proc/", "/sys/", "/usr/"))
+    if is_other or "-packages/" in path:
+        return False
+    callers = [*_callers()]
+    is_read = os.path.join(PACKAGE_FOLDER, "_io", "input.py") in callers
+    return is_read or not any(it.startswith((PACKAGE_FOLDER, "<frozen import")) for it in callers)
