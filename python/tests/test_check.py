@@ -248,12 +248,16 @@ def test_an_input_file_that_changes_before_the_driver_waits(check, breach):
         with stencil.Job() as job:
             u = field(job)
             for step in job.steps(2):
-                Path("forcing").write_text(str(step))
+                {}
                 job.launch(force, write(u))
                 {}
     """
-    assert "job.wait()" in breach(script.format(""), kernel="force", iteration=0, partition=0)
-    check(script.format("job.wait()"), code=0)
+    unheard = '__import__("subprocess").run("sh", input=b"echo %d > forcing" % step)'
+    early = script.format(unheard, "")
+    assert "job.wait()" in breach(early, kernel="force", iteration=0, partition=0)
+    check(script.format(unheard, "job.wait()"), code=0)
+    # The driver waits by itself before its own write.
+    check(script.format('Path("forcing").write_text(str(step))', ""), code=0)
 
 
 @pytest.mark.parametrize("kernel", ["scale", "stencil.Library('k.so').scale"])
