@@ -461,6 +461,7 @@ class Job(JobCore):
             raise
         self._is_open = False
         unfinished.discard(self)
+        self._launcher.close()
         naming.note_finished(self.name)
         rescue = venue.rescue_command(self._cluster, self.name)
         self._cluster.close_at_exit(self._native, endings, rescue)

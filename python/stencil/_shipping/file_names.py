@@ -17,6 +17,8 @@ _WRITES = re.compile(
 _BETWEEN_PARTS = re.compile(r"%[-.\d]*[a-z]|\{[^}]*\}|[\d_/*?-]")
 _LISTING_CODE = re.compile(r"<frozen os>|.*/python3[.\d]+/(os|glob|shutil|pathlib(/\w+)?)\.py")
 _ADDED_EXTENSIONS = (".npy", ".npz")
+_LETTERS_MIN = 4
+"""Any library has most shorter names somewhere in its code."""
 _HOOK = (__file__, os.path.join(os.path.dirname(__file__), "files.py"))
 
 
@@ -40,6 +42,8 @@ def may_name(known: Vocabulary, path: str) -> bool:
     forms = [_parts(name)]
     if isinstance(known, frozenset):
         forms.append([*_parts(stem), *_parts(extension)])
+    elif len(name) < _LETTERS_MIN:
+        return False
     return any(parts and all(part in known for part in parts) for parts in forms)
 
 

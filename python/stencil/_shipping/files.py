@@ -24,7 +24,7 @@ from stencil._shipping import file_names
 from stencil._shipping.file_names import Vocabulary
 from stencil._shipping.kept_files import KeptFiles
 from stencil._shipping.prepared_files import PreparedFiles, Saved, Stamp, listed, stamp
-from stencil.errors import Refused
+from stencil.errors import BadInput, Refused
 
 _EVENTS = {"open": 1, "os.remove": 1, "os.truncate": 1, "os.rename": 2}
 """Audit events, and how many of their details are paths."""
@@ -319,8 +319,13 @@ def _wait_for_writers(job: _native.Job, uses: _Uses, paths: list[str], is_listin
     if not awaited or job.is_in_loop():
         return
     iteration = job.iteration()
-    if any(uses.writers[known] == iteration for known in awaited):
-        wait(job)
-    else:
-        job.wait_for_issued()
-        uses.writers = {known: last for known, last in uses.writers.items() if last == iteration}
+    try:
+        if any(uses.writers[known] == iteration for known in awaited):
+            wait(job)
+        else:
+            job.wait_for_issued()
+    except BadInput:
+        *_, has_left = job.progress()
+        if not has_left:
+            raise
+    uses.writers = {known: last for known, last in uses.writers.items() if last == iteration}
