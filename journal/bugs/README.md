@@ -25,6 +25,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 4 | [A resumed job ran the old library](driver-4-resume-runs-the-old-library.md) |
 | driver 5 | [A set-up call reset what the kernel had captured](driver-5-set-up-resets-captured-state.md) |
 | driver 6 | [Variables that a script set in an installed package did not travel](driver-6-package-variables-stay-behind.md) |
+| rest of driver 6 | [Some choices in an installed package did not reach the workers](driver-6-choices-and-registries.md) |
 | driver 7 | [A rerun with another forcing file was accepted, and mixed two runs](driver-7-rerun-mixes-two-forcings.md) |
 | driver 8 | [The export of a script's second job went to its first](driver-8-sweep-resumes-wrong-job.md) |
 | driver 9 | [A cache that the driver cleared stayed filled on the workers](driver-9-cleared-cache.md) |

@@ -438,3 +438,73 @@ def test_a_packages_caches_can_be_cleared(lab):
         ocean.forget()
         assert job.launch(lambda u: ocean.read(u), u, reduce="min") == month"""
     lab(script(lines) + more, ocean=CACHES)
+
+
+CHOICES = """
+import constants, functools, threading
+class Planet:
+    def __init__(self, gravity): self.gravity = gravity
+class Schemes:
+    A, B = object(), object()
+class Shift:
+    def __call__(self, t): return t + 1
+class Locked:
+    def __init__(self): self.lock = threading.Lock()
+    def __call__(self, t): return 3 * t
+PLANETS, MOONS = {"earth": Planet(9.0), "mars": Planet(4.0)}, [Planet(1.5), Planet(0.5)]
+body, moon, scheme, rates, star = PLANETS["earth"], MOONS[0], Schemes.A, {"k": 1.0}, Planet(30.0)
+HOOKS, STAGES, _opened = {"own": Locked(), "late": Shift()}, [Locked()], {}
+def register(name, hook): HOOKS[name] = hook
+def add_stage(stage): STAGES.append(stage)
+def scaled(factor): return lambda t: factor * t
+def add_ice(): register("ice", Locked())
+def go_high_order(): constants.use(3)
+def go_implicit(): constants.implicit()
+def prepare(): _opened["a"] = Locked()
+def opened():
+    if "a" not in _opened:
+        _opened["a"] = Locked()
+    return _opened["a"]
+def step(t, usual=star, *, usual_rates=rates):
+    for hook in (*HOOKS.values(), *STAGES, opened()):
+        t = hook(t)
+    t = t * body.gravity + PLANETS["earth"].gravity + 7 * (body is PLANETS["mars"])
+    t = t * moon.gravity + MOONS[0].gravity + (scheme is Schemes.B)
+    t = t * star.gravity + usual.gravity
+    return t * rates["k"] + usual_rates["k"] + constants.order()
+"""
+
+ORDERS = """
+_order, _is_implicit = 1, False
+def use(order):
+    global _order
+    _order = int(order)
+def implicit():
+    global _is_implicit
+    _is_implicit = True
+def order(): return _order + 10 * _is_implicit
+"""
+
+CHOSEN = {
+    "an entry": ["ocean.body = ocean.PLANETS['mars']", "ocean.body.gravity = 5.0"],
+    "an item": ["ocean.moon = ocean.MOONS[1]"],
+    "a class's marker": ["ocean.scheme = ocean.Schemes.B"],
+    "a default": ["ocean.star.gravity = 3.0", "ocean.star = ocean.Planet(2.0)"],
+    "a dictionary": ["ocean.rates['k'] = 2.0", "ocean.rates = {'k': 3.0}"],
+    "computed keys": [f"key = {it}; ocean.HOOKS[key or 0] = ocean.Shift()" for it in ("'b'", 1)],
+    "a removal": ["del ocean.HOOKS['late']"],
+    "a closure": ["ocean.register('late', ocean.scaled(5))"],
+    "private settings": ["ocean.prepare(); ocean.go_high_order()", "ocean.go_implicit()"],
+    "set-up": ["job.setup(ocean.add_ice)"],
+}
+
+
+@pytest.mark.parametrize("kind", CHOSEN)
+def test_a_choice_travels_however_it_is_made(lab, kind):
+    lab(script(CHOSEN[kind]), ocean=CHOICES, constants=ORDERS)
+
+
+@pytest.mark.parametrize("line", ["add_ice()", "add_stage(ocean.Locked())"])
+def test_the_use_of_what_a_package_has_added_and_cannot_travel_is_refused(lab, line):
+    errors = lab(script([f"ocean.{line}"]), code=1, ocean=CHOICES, constants=ORDERS)
+    assert "job.setup" in errors

@@ -3,7 +3,7 @@
 import dis
 import itertools
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from types import CodeType
 from typing import NamedTuple
@@ -15,6 +15,7 @@ _OUTER_LOADS = {"LOAD_DEREF", "LOAD_GLOBAL", "LOAD_NAME"}
 _ATTRIBUTE_LOADS = {"LOAD_ATTR", "LOAD_METHOD"}
 _GLOBAL_READS = {"LOAD_GLOBAL", "LOAD_NAME", "DELETE_GLOBAL"}
 SETTERS = {"setattr", "patch", "__dict__", "vars"}
+_CHANGE_ITEMS = {"append", "insert", "extend", "remove", "pop", "setdefault", "update"}
 _CONSTANTS = {"LOAD_CONST", "LOAD_SMALL_INT"}
 _CALLS = {"PRECALL", "CALL"}
 _WALKED_MAX = 1 << 17
@@ -37,7 +38,8 @@ class Names(NamedTuple):
     """The attributes that it assigns."""
     stores: frozenset[tuple[str, str]]
     """The last two names of each target such as `ocean.eos.table`. For `ocean.hooks["ice"]` the
-    second is `[ice]`, and for a call such as `ocean.stages.append` it is `[]`."""
+    second is `[ice]`, and for a call such as `ocean.stages.append` it is `[]`. Any change to a
+    container's items also gives `[*]`."""
     imports: tuple[tuple[str, int, tuple[str, ...]], ...]
     """Each import statement's module, level and imported names."""
     reads_any_variable: bool
@@ -135,7 +137,7 @@ def names(code: CodeType) -> Names:
         for owner, step in itertools.pairwise(steps)
         if step.opname == "STORE_ATTR" and "LOAD" in owner.opname and "CONST" not in owner.opname
     )
-    stores |= {*_items_stored(steps)}
+    stores |= {*_items_stored(steps), *((it, "[*]") for it in _containers_changed(steps))}
     return Names(tuple(sorted(globals_read | stored)), *sets, stores, tuple(imports), reads_any)
 
 
@@ -146,6 +148,25 @@ def _items_stored(steps: list[dis.Instruction]) -> Iterator[tuple[str, str]]:
                 yield owner.argval, "[]"
             elif (step.opname, after.opname) == ("LOAD_CONST", "STORE_SUBSCR"):
                 yield owner.argval, f"[{step.argval}]"
+
+
+def _containers_changed(steps: list[dis.Instruction]) -> Iterator[str]:
+    for at, step in enumerate(steps):
+        before: Iterable[dis.Instruction] = ()
+        if step.opname in _ATTRIBUTE_LOADS and step.argval in _CHANGE_ITEMS:
+            before = steps[at - 1 : at]
+        elif step.opname in ("STORE_SUBSCR", "DELETE_SUBSCR"):
+            # The container's expression begins where the whole target does, and its key's later.
+            before = (
+                it for it in reversed(steps[max(at - 40, 0) : at]) if _start(it) == _start(step)
+            )
+        for owner in itertools.islice(before, 1):
+            if owner.opname in _ATTRIBUTE_LOADS or owner.opname in _OUTER_LOADS:
+                yield owner.argval
+
+
+def _start(step: dis.Instruction) -> object:
+    return step.positions and (step.positions.lineno, step.positions.col_offset)
 
 
 @lru_cache(maxsize=_WALKED_MAX)

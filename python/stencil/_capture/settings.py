@@ -41,12 +41,33 @@ KNOWN_PACKAGES = {
 """Packages whose settings are in `LIBRARIES`, if they have any that change results."""
 SIMPLE = (type(None), bool, int, float, complex, str, bytes, np.number, np.bool_, np.dtype)
 
-Step = str | tuple[str]
-"""An attribute, or in a tuple the key of a dictionary's entry."""
+Step = str | tuple[str | int]
+"""An attribute, or in a tuple the key of a dictionary's entry or the index of an item."""
+Path = tuple[str, tuple[Step, ...]]
+"""An installed module, and the steps from there."""
 Assignment = tuple[str, tuple[Step, ...], Any]
 """An installed module, a path in it, and the value there."""
 Stamps = tuple[tuple[str, int | bytes], ...]
 """Names of things that a process can load or compile only once, and which version each is."""
+
+
+class Chosen(NamedTuple):
+    """Says of a variable that the driver may have bound it to another object than it had."""
+
+    homes: tuple[Path, ...]
+    """Where else the package keeps that object."""
+
+
+class Added(NamedTuple):
+    """An entry that the driver may have added. A host keeps one of its own of the same class."""
+
+    value: Any
+
+
+class Keys(NamedTuple):
+    """Those of a dictionary, whose entries are sent one by one."""
+
+    keys: tuple[str | int, ...]
 
 
 class Settings(NamedTuple):
@@ -213,3 +234,13 @@ def is_record(value: Any) -> bool:
 def is_preset(value: Any) -> bool:
     """Whether `value` is a record or a marker, which a package may hold under several names."""
     return type(value) is object or is_record(value)
+
+
+def kind_of(value: Any) -> str:
+    """The name of a value's class, and for a list those of its items' classes too."""
+    return " ".join(type(it).__name__ for it in (value, *(value if type(value) is list else ())))
+
+
+def is_standard(module: str) -> bool:
+    """Whether a module belongs to Python's standard library."""
+    return module.partition(".")[0] in sys.stdlib_module_names

@@ -1,6 +1,7 @@
 """Gives a host the settings of each kernel's driver, and undoes what a task does to them."""
 
 import copy
+import functools
 import importlib
 import importlib.machinery
 import importlib.util
@@ -16,7 +17,7 @@ from stencil._capture.guards import Guards, are_equal
 from stencil._capture.introspect import ABSENT, attributes
 from stencil._capture.restoring import Unsent, fill_instance
 from stencil._capture.scratch import EVERY_VARIABLE
-from stencil._capture.settings import LIBRARIES, Assignment, Settings, Stamps, Step, module_of
+from stencil._capture.settings import LIBRARIES, Assignment, Path, Settings, Stamps, Step, module_of
 from stencil._hosting.effects import refuse
 from stencil._hosting.folder import WorkingDirectory
 
@@ -126,20 +127,26 @@ class PackageVariables:
         while self._undo:
             _set(*self._undo.pop())
         self._guards, self._own, self._taken = Guards(), {}, set()
-        for at, (module, (*path, name), value) in enumerate((*kept, *free)):
-            owner: Any = _installed(module, is_needed=at < len(kept))
-            for step in path:
-                owner = _member(owner, step)
-            if isinstance(name, tuple):
+        homes = {it[:2]: it[2].homes for it in free if type(it[2]) is settings.Chosen}
+        given = [it for it in enumerate((*kept, *free)) if type(it[1][2]) is not settings.Chosen]
+        # A choice is looked up in the package as the other assignments leave it.
+        for at, (module, steps, value) in sorted(given, key=lambda it: it[1][:2] in homes):
+            *path, name = steps
+            owner = functools.reduce(_member, path, _installed(module, is_needed=at < len(kept)))
+            if type(value) is settings.Keys:
+                self._keep_only(_member(owner, name), value.keys)
+            elif type(owner) is tuple and isinstance(name, tuple):
+                self._choose(value, None, ((module, steps),))
+            elif isinstance(name, tuple):
                 if type(owner) is dict:
-                    self._assign(owner, name[0], value)
+                    self._assign(owner, name[0], value, homes.get((module, steps)))
                     if at < len(kept):
                         self._guard_entry((module, name[0]), owner, name[0])
             elif fortran.is_fortran(owner):
                 fortran.assign(owner, name, value)
             # A package may make the owner on demand, and not have done so here.
-            elif hasattr(owner, "__dict__"):
-                self._assign(owner, name, value)
+            elif hasattr(owner, "__dict__") and type(owner) is not Unsent:
+                self._assign(owner, name, value, homes.get((module, steps)))
                 if at < len(kept) and type(value) is not Unsent:
                     self._guards.equals((module, name), owner, name)
 
@@ -149,15 +156,37 @@ class PackageVariables:
             module, name = self._guards.take_broken()[0]
             refuse(f"assigned to `{name}` of the package `{module}`", module)
 
-    def _guard_entry(self, subject: object, owner: dict[str, Any], key: str) -> None:
+    def _guard_entry(self, subject: object, owner: dict[Any, Any], key: Any) -> None:
         value = owner[key]
         self._guards.returns(subject, lambda: are_equal(owner.get(key), value), True)
 
-    def _assign(self, owner: Any, name: str, value: Any) -> None:
+    def _keep_only(self, table: Any, keys: tuple[Any, ...]) -> None:
+        if type(table) is dict and tuple(table) != keys:
+            self._fill(table, {key: table[key] for key in keys if key in table})
+
+    def _fill(self, present: Any, value: Any) -> None:
+        self._undo.append((present, "", copy.copy(present)))
+        _set(present, "", value)
+
+    def _choose(self, value: Any, present: Any, homes: tuple[Path, ...]) -> Any:
+        """The package's own object that `value` is a copy of, or else one that is new to it."""
+        for module, path in homes:
+            own = functools.reduce(_member, path, _installed(module, is_needed=False))
+            if type(own) is type(value):
+                if not are_equal(own, value):
+                    self._fill(own, value)
+                return own
+        return present if are_equal(present, value) else copy.copy(value)
+
+    def _assign(self, owner: Any, name: Any, value: Any, homes: tuple[Path, ...] | None) -> None:
         scope = owner if type(owner) is dict else vars(owner)
         present: Any = scope.get(name)
-        if type(value) is Unsent and value.kind == type(present).__name__:
+        if type(value) is Unsent and value.kind == settings.kind_of(present):
             return
+        if type(value) is settings.Added and type(value := value.value) is type(present):
+            return
+        if homes is not None and id(value) not in self._own:
+            self._own[id(value)] = self._choose(value, present, homes)
         is_mutable = type(value) in (dict, list, set) or settings.is_preset(value)
         is_taken = id(value) not in self._own and id(present) in self._taken
         if is_taken and (settings.is_preset(present) or not are_equal(present, value)):
@@ -172,8 +201,7 @@ class PackageVariables:
             self._taken.add(id(present))
             # Other modules may have imported this very object.
             if not are_equal(present, value):
-                self._undo.append((present, "", copy.copy(present)))
-                _set(present, "", value)
+                self._fill(present, value)
         else:
             self._undo.append((owner, name, scope.get(name, ABSENT if scope is owner else None)))
             if not are_equal(present, value) or name not in scope:
@@ -195,15 +223,19 @@ def _installed(name: str, is_needed: bool) -> Any:
 
 def _member(owner: Any, step: Step) -> Any:
     if isinstance(step, tuple):
-        return owner.get(step[0]) if type(owner) is dict else None
-    return getattr(owner, step, None)
+        with suppress(LookupError, TypeError):
+            return owner[step[0]] if type(owner) in (dict, list, tuple) else None
+        return None
+    with suppress(AttributeError, ValueError):
+        return None if type(owner) is Unsent else getattr(owner, step)
+    return None
 
 
-def _set(owner: Any, name: str, value: Any) -> None:
+def _set(owner: Any, name: Any, value: Any) -> None:
     """Sets an attribute of `owner`, or with no name, all its contents."""
-    if not name and settings.is_record(owner):
+    if name == "" and settings.is_record(owner):
         fill_instance(owner, tuple(attributes(value).items()))
-    elif not name:
+    elif name == "":
         contents = value.copy()
         owner.clear()
         (owner.extend if type(owner) is list else owner.update)(contents)

@@ -28,7 +28,7 @@ from stencil._capture.introspect import attributes, class_scope
 from stencil._capture.origin import is_importable, is_users, is_users_class, is_users_file
 from stencil._capture.restoring import ANY_VARIABLE, Unsent
 from stencil._capture.settings import KNOWN_PACKAGES, Assignment, Step
-from stencil._shipping import fortran_settings
+from stencil._shipping import fortran_settings, homes
 from stencil._shipping.calls import Calls
 from stencil._shipping.pickler import Pickler
 
@@ -38,6 +38,8 @@ _NEVER_SET = {"stencil", "builtins", "cloudpickle", "sys", "os", ""}
 _NEAR_CALLS = 4
 """The data that is named within so many calls of the script counts as the kernel's."""
 _ATTRIBUTE_DEPTH = 3
+_OF_THE_PROCESS = {"open", "fileno", "pipe", "socket", "getpid", "get_ident", "id"}
+"""A function that says one of these may keep a number that means nothing in another process."""
 _WRAPPERS = (classmethod, staticmethod)
 _VALUES = (*settings.SIMPLE, enum.Enum, pathlib.PurePath, datetime.date, datetime.timedelta)
 _CONTAINERS = (tuple, list, set, frozenset, dict)
@@ -88,6 +90,7 @@ def assignments(pickler: Pickler, words: set[str], driver: Iterable[CodeType]) -
         for module in _loaded((packages | kernel.packages) - _NEVER_SET):
             chooser.add(module)
         chooser.keep_flags_true()
+        chooser.locate_choices()
     reached = (packages | kernel.packages) - KNOWN_PACKAGES
     stamps = fortran_settings.add(reached, chooser.meant, chooser.spare, pickler.guards)
     chosen = tuple(chooser.meant), tuple(chooser.spare)
@@ -103,6 +106,8 @@ class _Place(NamedTuple):
     """Whether the kernel's calls lead to the module's variable."""
     is_set: bool = False
     """Whether the script itself assigns it."""
+    is_added: bool = False
+    """Whether it is an entry of a dictionary that only the driver fills."""
 
 
 class _Chooser:
@@ -145,6 +150,13 @@ class _Chooser:
         """The variables that are read by a function which the script names, and no task calls."""
         self._counters: set[tuple[str, str]] = set()
         """The variables that tasks may assign."""
+        self._settable: set[tuple[str, str]] = set()
+        """The variables that a preparation sets to a constant, or from its arguments."""
+        self._filled: set[str] = set()
+        """The names of the containers whose items a preparation changes."""
+        of_tasks = (*pickler.codes, *(it.__code__ for it in kernel.functions))
+        self._filled_in_tasks = set().union(*map(_containers_changed, of_tasks))
+        self._choices: dict[settings.Path, Any] = {}
         in_tasks = {it for it in kernel.functions if not it.__name__.endswith("init__")}
         for function in self.driver.functions:
             self._note(function, function in in_tasks)
@@ -168,6 +180,11 @@ class _Chooser:
         targets += [(modules[owner], name) for owner, name in names.stores if owner in modules]
         for target in targets:
             self._rebound[target] = self._rebound.get(target) or function.__name__ in self._said
+        if not settings.is_standard(scope["__name__"]):
+            self._filled |= _containers_changed(function.__code__)
+            is_setter = function.__code__.co_argcount or not names.globals_read
+            if is_setter and not names.words & _OF_THE_PROCESS:
+                self._settable.update(targets)
         if names.words & {"globals", "exec", "modules"}:
             self._open.add(_package(scope["__name__"]))
         if names.words & code_names.SETTERS:
@@ -225,6 +242,21 @@ class _Chooser:
         for chosen in self.meant, self.spare:
             chosen[:] = [it for it in chosen if (it[0], *it[1]) not in flags]
 
+    def locate_choices(self) -> None:
+        """Says where the package keeps each object that the driver may have put in a variable."""
+        modules = {it for it, _ in (*self._kernel.variables, *self._choices) if it in sys.modules}
+        own = {it for it in modules if self._choices and not settings.is_standard(it)}
+        found = homes.find(own, {*map(id, self._choices.values())}, self._choices)
+        for path, value in self._choices.items():
+            self.spare.append((*path, settings.Chosen(tuple(found[id(value)]))))
+        # What such a variable held before may have been changed, and live on as a default.
+        packages = {_package(module) for module, _ in self._choices}
+        for function in self._kernel.functions:
+            if _package(function.__module__ or "") in packages and is_importable(function):
+                for steps, value in homes.defaults(function):
+                    if _can_be_shared(value) and _is_data(value, _ATTRIBUTE_DEPTH):
+                        self.spare.append((function.__module__, steps, value))
+
     def _set_without(self, left: list[tuple[str, str]]) -> set[str]:
         """The variables that the script may raise by calling something that leaves `left` alone."""
         found = set[str]()
@@ -253,6 +285,10 @@ class _Chooser:
             value = vars(module)[name]
             is_measure = isinstance(value, float | np.ndarray) and (home, name) in self._rebound
             is_edited = type(value) is dict and (home, name) in self._edited
+            is_edited |= type(value) in (dict, list) and self._is_filled(value, name)
+            is_address = type(value) is int and value.bit_length() > 32
+            if (home, name) in self._settable and (home, name) in self._rebound and not is_address:
+                is_set |= _is_value(value, _ATTRIBUTE_DEPTH)
             return is_set or is_measure or is_edited or self._rebound.get((home, name), False)
         is_held = id(module) in self._held or id(sys.modules.get(package)) in self._held
         return is_held or package in self._open or package in self._said or name in self._prepared
@@ -261,6 +297,11 @@ class _Chooser:
         """Whether the script has a statement that assigns this attribute of this very object."""
         owners = self._stores.get(name)
         return bool(owners and (known_as in owners or owners & self._held.get(id(holder), set())))
+
+    def _is_filled(self, container: Any, known_as: Step) -> bool:
+        """Whether the driver may change its items, and no task does."""
+        is_filled = known_as in self._filled or self._is_set(container, known_as, "[*]")
+        return is_filled and known_as not in self._filled_in_tasks
 
     def _add_members(self, holder: Any, at: _Place, chosen: set[str], named: set[str]) -> None:
         """Adds the `chosen` members of a module, class or record, and the `named` within those."""
@@ -288,8 +329,16 @@ class _Chooser:
             self._send_or_bar(at, value)
         elif self._is_worth_a_copy(at, value):
             self._send(at, value, False)
-        elif len(at.path) < _ATTRIBUTE_DEPTH:
-            self._add_parts(at, value, named)
+        elif (at.is_added and type(value) is FunctionType) or (
+            at.is_readable and type(value) is list and self._is_filled(value, at.path[-1])
+        ):
+            self._send_or_bar(at, value)
+        else:
+            if at.is_added:
+                sent = settings.Added(value) if self._pickler.can_pickle(value) else None
+                self.spare.append((at.module, at.path, sent or _unsent(at, value)))
+            if len(at.path) < _ATTRIBUTE_DEPTH:
+                self._add_parts(at, value, named)
 
     def _is_meant(self, at: _Place, data: Any) -> bool:
         """Far from the script, only public numbers count. Packages keep times and ids there too."""
@@ -325,9 +374,14 @@ class _Chooser:
             self._entered.add(id(value))
         if owner is dict and at.is_readable and _package(at.module) not in KNOWN_PACKAGES:
             self._guards.items(value)
-            for key in [key for key in value if type(key) is str and key]:
+            keys = tuple(key for key in value if type(key) in (str, int) and key != "")
+            is_filled = self._is_filled(value, at.path[-1]) and not settings.is_standard(at.module)
+            for key in (key for key in keys if is_filled or type(key) is str):
                 is_set = self._is_set(value, at.path[-1], f"[{key}]")
-                self._add(_Place(at.module, (*at.path, (key,)), True, is_set), value[key], named)
+                entry = _Place(at.module, (*at.path, (key,)), True, is_set, is_filled)
+                self._add(entry, value[key], named)
+            if is_filled and len(keys) == len(value):
+                self.spare.append((at.module, at.path, settings.Keys(keys)))
         elif _package(owner.__module__) in KNOWN_PACKAGES - {"types", "argparse"}:
             return
         elif isinstance(value, type):
@@ -338,7 +392,11 @@ class _Chooser:
 
     def _send(self, at: _Place, value: Any, is_meant: bool) -> None:
         chosen, scope = self.meant if is_meant else self.spare, vars(sys.modules[at.module])
-        if settings.is_preset(value) and (at.is_set or (at.module, *at.path) in self._rebound):
+        is_chosen = at.is_set or (at.module, *at.path) in self._rebound
+        is_wanted = at.is_readable and _package(at.module) not in KNOWN_PACKAGES
+        if is_chosen and is_wanted and _can_be_shared(value):
+            self._choices[at.module, at.path] = value
+        if is_chosen and settings.is_preset(value):
             # It may be one of the package's presets, which a host then finds by its own name.
             for name in sorted(name for name, it in scope.items() if it is value):
                 if name not in self._assigned and (at.module, name) not in self._rebound:
@@ -353,8 +411,21 @@ class _Chooser:
         if self._pickler.can_pickle(value):
             self._send(at, value, at.is_set or is_value)
         else:
-            name = ".".join((at.module, *map(str, at.path)))
-            self._send(at, Unsent(name, None if at.is_set else type(value).__name__), False)
+            self._send(at, _unsent(at, value), False)
+
+
+def _can_be_shared(value: Any) -> bool:
+    """Whether it matters which of a package's names hold this very object."""
+    return type(value) in (dict, list, set) or settings.is_preset(value)
+
+
+def _unsent(at: _Place, value: Any) -> Unsent:
+    name = at.module + "".join(f".{it}" if type(it) is str else f"[{it[0]!r}]" for it in at.path)
+    return Unsent(name, None if at.is_set else settings.kind_of(value))
+
+
+def _containers_changed(code: CodeType) -> set[str]:
+    return {owner for owner, name in code_names.names(code).stores if name == "[*]"}
 
 
 def _package(module: str) -> str:

@@ -6,7 +6,6 @@ the image and not of the fingerprint, and which changes at each reset.
 """
 
 import os
-import sys
 import weakref
 from collections import OrderedDict
 from collections.abc import Iterator
@@ -15,6 +14,7 @@ from typing import Any
 from stencil._capture import caches, introspect
 from stencil._capture.guards import Guards
 from stencil._capture.origin import is_importable
+from stencil._capture.settings import is_standard
 from stencil._shipping.assignments import Assignments
 from stencil._shipping.pickler import Pickler
 
@@ -52,7 +52,7 @@ def of_installed(pickler: Pickler, sent: Assignments) -> tuple[tuple[Any, bytes]
     return tuple(
         (function, _token(caches.entries(function)[0], pickler.guards))
         for function in (sent.cached if "cache_clear" in sent.words else ())
-        if is_importable(function) and not _is_standard(function.__module__)
+        if is_importable(function) and not is_standard(function.__module__)
     )
 
 
@@ -63,7 +63,7 @@ def _resettable(pickler: Pickler, sent: Assignments) -> Iterator[Any]:
         yield from (it for it in roots if id(it) in held and type(it) is not tuple)
         yield from (it for it in pickler.trace if id(it) in held and _is_empty(it))
     for module, _, value in (*sent.meant, *sent.spare):
-        if _is_empty(value) and not _is_standard(module):
+        if _is_empty(value) and not is_standard(module):
             yield value
 
 
@@ -79,7 +79,3 @@ def _token(thing: Any, guards: Guards) -> bytes:
 
 def _is_empty(thing: Any) -> bool:
     return issubclass(type(thing), dict | list | set) and not len(thing)
-
-
-def _is_standard(module: str) -> bool:
-    return module.partition(".")[0] in sys.stdlib_module_names
