@@ -527,6 +527,24 @@ def test_each_process_keeps_the_descriptor_that_its_set_up_call_opened(job, tmp_
         os.close(descriptor)
 
 
+def test_nor_is_it_missed_for_having_the_number_of_a_closed_one(job, tmp_path):
+    (path := tmp_path / "table").write_bytes(b"\7")
+
+    class Table:
+        def open(self):
+            if os.getpid() == driver:
+                os.close(last)
+            self.descriptor = os.open(path, os.O_RDONLY)
+
+    table, driver = Table(), os.getpid()
+    job.graph(2)
+    *others, last = (os.open(os.devnull, os.O_RDONLY) for _ in range(64))
+    job.setup(table.open)
+    assert int(job.launch(lambda: os.pread(table.descriptor, 1, 0)[0], reduce="max")) == 7
+    for descriptor in (*others, table.descriptor):
+        os.close(descriptor)
+
+
 def test_a_set_up_function_does_not_undo_what_the_driver_does_after_it(job):
     class Clock:
         def __init__(self):

@@ -153,6 +153,15 @@ def parts(things: Iterable[Any]) -> dict[int, Any]:
     return found
 
 
-def descriptors() -> set[int]:
-    """Those of the files that this process has open."""
-    return {int(it) for it in os.listdir("/proc/self/fd") if os.path.lexists(f"/proc/self/fd/{it}")}
+def descriptors() -> set[tuple[int, int]]:
+    """Those of the files that this process has open, each with its inode."""
+    found = set()
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with suppress(OSError):
+            found.add((descriptor, os.fstat(descriptor).st_ino))
+    return found
+
+
+def opened_since(before: set[tuple[int, int]]) -> set[int]:
+    """The descriptors that are new, also if they have the number of one that was closed."""
+    return {descriptor for descriptor, _ in descriptors() - before}

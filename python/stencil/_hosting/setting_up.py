@@ -121,7 +121,7 @@ class Launched:
             return False
         # Any small number may equal a descriptor by chance.
         return old > _DESCRIPTORS_MAX or (
-            type(new) is int and new in introspect.descriptors() - self._descriptors
+            type(new) is int and new in introspect.opened_since(self._descriptors)
         )
 
     def _can_stand_for(self, old: Any, new: Any) -> bool:

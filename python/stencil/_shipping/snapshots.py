@@ -156,7 +156,7 @@ class Shipper:
         """Calls `function`, and makes every later snapshot carry it."""
         before = introspect.descriptors()
         found = fortran_settings.call_setup(function)
-        opened = introspect.descriptors() - before
+        opened = introspect.opened_since(before)
         ship = functools.partial(self._ship_array, name, set())
         pickler = _pickle(name, function, Reach(), ship).pickler
         addresses = mapped.addresses(pickler.trace, opened)
