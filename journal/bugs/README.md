@@ -27,6 +27,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 6 | [Variables that a script set in an installed package did not travel](driver-6-package-variables-stay-behind.md) |
 | rest of driver 6 | [Some choices in an installed package did not reach the workers](driver-6-choices-and-registries.md) |
 | driver 7 | [A rerun with another forcing file was accepted, and mixed two runs](driver-7-rerun-mixes-two-forcings.md) |
+| rest of driver 7 | [A rerun missed a small change to large forcing, or to one of many cached calls](driver-7-large-and-many-inputs.md) |
 | driver 8 | [The export of a script's second job went to its first](driver-8-sweep-resumes-wrong-job.md) |
 | driver 9 | [A cache that the driver cleared stayed filled on the workers](driver-9-cleared-cache.md) |
 | driver 10 | [Workers went on reading a file that was replaced](driver-10-replaced-file-not-seen.md) |

@@ -303,6 +303,65 @@ def test_a_rerun_is_refused_for_other_forcing_but_not_for_another_folder(
     assert drive(8, "c", 2.0, is_read=has_state and kind != "sampled") == 16
 
 
+@pytest.mark.parametrize("kind", ["large", "huge.nc", "huge.zarr"])
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_a_rerun_is_refused_for_one_other_number_among_many(cluster, tmp_path, monkeypatch, kind):
+    def store(stress):
+        data = xr.Dataset({"tau": ("day", np.where(np.arange(200) == 100, stress, 1.0))})
+        data.to_zarr(path) if kind == "huge.zarr" else data.to_netcdf(path)
+
+    def drive(steps):
+        data = xr.open_dataset(path, engine="zarr" if kind == "huge.zarr" else "netcdf4")
+        tau = data.tau
+        job = stencil.Job(f"one-{kind.replace('.', '-')}", cluster=cluster.folder)
+        try:
+            u = job.grid((4,), (2,)).field("u")
+            for _ in job.steps(steps):
+                job.launch(lambda u: add(u, float(tau[100])), write(u))
+            return u.fetch()[0] if steps == 8 else job.wait()
+        finally:
+            job._launcher.close()
+            abandon(job)
+            data.close()
+
+    monkeypatch.setattr(contents, "_WHOLE_BYTES_MAX", 64)
+    monkeypatch.setattr(contents, "_SAMPLE_BYTES", 8)
+    if kind != "large":
+        monkeypatch.setattr(contents, "_READ_BYTES_MAX", 64)
+    path = tmp_path / kind
+    store(2.0)
+    drive(3)
+    path.rename(tmp_path / "first")
+    store(3.0)
+    with pytest.raises(stencil.Error, match="diverged"):
+        drive(8)
+    path.rename(tmp_path / "second")
+    (tmp_path / "first").rename(path)
+    assert drive(8) == 16
+
+
+def test_a_rerun_is_refused_for_any_of_many_cached_calls(cluster, tmp_path):
+    def drive(steps, stress):
+        np.save(tmp_path / "tau.npy", np.where(np.arange(200) == 100, stress, 1.0))
+        read = functools.cache(lambda day: np.load(tmp_path / "tau.npy")[day])
+        for day in range(200):
+            read(day)
+        job = stencil.Job("many-calls", cluster=cluster.folder)
+        try:
+            u = job.grid((4,), (2,)).field("u")
+            for _ in job.steps(steps):
+                job.launch(lambda u: add(u, read(100)), write(u))
+            return u.fetch()[0] if steps == 8 else job.wait()
+        finally:
+            job._launcher.close()
+            abandon(job)
+
+    drive(3, 2.0)
+    with pytest.raises(stencil.Error, match="diverged"):
+        drive(8, 3.0)
+    assert drive(8, 2.0) == 16
+
+
 def test_a_rerun_is_not_refused_for_what_a_cache_holds_or_has_held(cluster, tmp_path):
     def drive(steps, early):
         @functools.cache

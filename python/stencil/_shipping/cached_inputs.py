@@ -20,7 +20,8 @@ from stencil._capture import caches, code_names, datasets, introspect, scratch
 from stencil._capture.origin import is_users_class, is_users_file
 from stencil._shipping import contents
 
-_CALLS_MAX = 64
+_CALLS_MAX = 100_000
+"""A job keeps its marks, of some 200 bytes for each call, and sends them to each new worker."""
 _DEPTH_MAX = 4
 _ADDRESS_MIN = 1 << 46
 """A whole number this large is taken for a handle of compiled code, or for a time."""

@@ -5,6 +5,8 @@ import sys
 import weakref
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -14,7 +16,9 @@ from stencil._capture import datasets
 from stencil._capture.guards import copy_of
 
 _WHOLE_BYTES_MAX = 256 << 20
-"""No kernel can capture a larger variable once it has been read, so it is only sampled."""
+"""No kernel can capture a larger variable once it has been read, so it is read in blocks."""
+_READ_BYTES_MAX = 4 << 30
+"""A larger one may take hours to read, so it is known by samples, and by its files' times."""
 _SAMPLES = 16
 _SAMPLE_BYTES = 4 << 20
 _of_memory: weakref.WeakKeyDictionary[_native.Memory, bytes] = weakref.WeakKeyDictionary()
@@ -57,20 +61,46 @@ def of_variable(variable: Any) -> bytes:
 
 
 def _read(variable: Any) -> bytes:
-    if variable.nbytes > _WHOLE_BYTES_MAX:
+    if variable.nbytes > _READ_BYTES_MAX:
         samples = (variable[_sample(variable, at)].values for at in range(_SAMPLES))
-        return hashlib.sha256(b"".join((*map(digest, samples), *_selection(variable)))).digest()
+        parts = *map(digest, samples), *_selection(variable), *_file_stamps(variable)
+        return hashlib.sha256(b"".join(parts)).digest()
+    if variable.nbytes > _WHOLE_BYTES_MAX and variable.ndim:
+        return hashlib.sha256(b"".join(map(digest, _blocks(variable)))).digest()
     # Reading a selection leaves the variable itself unread.
     return digest((variable[...] if datasets.is_read_on_demand(variable) else variable).values)
 
 
-def _selection(variable: Any) -> Iterator[bytes]:
-    """Which part of a file's array it stands for. That is lost once it has been read."""
+def _blocks(variable: Any) -> Iterator[Any]:
+    count = _WHOLE_BYTES_MAX * len(variable) // variable.nbytes
+    for start in range(0, len(variable), max(count, 1)):
+        is_small = count or variable.ndim == 1
+        yield from [variable[start:][: count or 1].values] if is_small else _blocks(variable[start])
+
+
+def _sources(variable: Any) -> Iterator[Any]:
+    """The objects through which xarray reads a variable, from the outermost."""
     source = variable._data
     while source is not None and not isinstance(source, np.ndarray):
+        yield source
+        source = getattr(source, "array", None)
+
+
+def _selection(variable: Any) -> Iterator[bytes]:
+    """Which part of a file's array it stands for. That is lost once it has been read."""
+    for source in _sources(variable):
         for index in getattr(getattr(source, "key", None), "tuple", ()):
             yield digest(index) if isinstance(index, np.ndarray) else repr(index).encode()
-        source = getattr(source, "array", None)
+
+
+def _file_stamps(variable: Any) -> list[bytes]:
+    """The size and time of its file, or of each of those of a Zarr array, if it names any."""
+    paths = [Path(str(variable.encoding.get("source")))]
+    for source in _sources(variable):
+        with suppress(AttributeError):
+            paths += (source._array.store.root / source._array.path).rglob("*")
+    found = (it.stat() for it in paths if it.is_file())
+    return sorted(b"%d %d," % (it.st_size, it.st_mtime_ns) for it in found)
 
 
 def _sample(variable: Any, number: int) -> tuple[slice, ...]:

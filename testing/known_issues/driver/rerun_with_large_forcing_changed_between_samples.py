@@ -1,12 +1,14 @@
-"""A rerun is accepted with another forcing file of over 256 MiB, if that agrees where it is sampled."""
+"""A rerun is accepted with other forcing of over 4 GiB that is in no local file, if it agrees where it is sampled."""
 
 import subprocess, sys, tempfile
 from pathlib import Path
 
 import zarr
 
-MODEL = """import os, sys, stencil, xarray as xr
-tau = xr.open_zarr("forcing.zarr", chunks=None, consolidated=False).tau
+MODEL = """import os, sys, stencil, xarray as xr, zarr
+# Like a store on a server, this one names no files.
+store = zarr.storage.WrapperStore(zarr.storage.LocalStore("forcing.zarr", read_only=True))
+tau = xr.open_zarr(store, chunks=None, consolidated=False).tau
 def push(u): u += float(tau[10, 0])
 job = stencil.Job()
 u = job.grid((4,), (2,)).field("u")
@@ -24,7 +26,7 @@ with tempfile.TemporaryDirectory() as folder:
 
     Path(folder, "model.py").write_text(MODEL)
     tau = zarr.open_group(f"{folder}/forcing.zarr").create_array(
-        "tau", shape=(300, 1 << 17), chunks=(1, 1 << 17), dtype="f8", dimension_names=("time", "x")
+        "tau", shape=(5000, 1 << 17), chunks=(1, 1 << 17), dtype="f8", dimension_names=("time", "x")
     )
     command("up", "--machines", "1", "--cores", "1")
     try:
