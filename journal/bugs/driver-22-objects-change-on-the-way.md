@@ -10,4 +10,4 @@ Reports: driver 22.
 
 **Cost.** A change to a float that is compared with `is` takes a new snapshot, where eight bytes used to be replaced. Two numbers or tuples that lie only in containers, with no variable for either, still arrive as two.
 
-**Test.** `test_objects_that_a_kernel_compares_keep_their_identity` and the two that follow it in `python/tests/test_captured_objects.py`.
+**Test.** `test_objects_that_a_kernel_compares_keep_their_identity` and the four that follow it in `python/tests/test_captured_objects.py`.

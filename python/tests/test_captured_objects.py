@@ -1,6 +1,8 @@
 """Objects whose identity, memory or class a plain copy would not keep."""
 
 import collections
+import datetime
+import fractions
 import math
 import sys
 import zlib
@@ -63,6 +65,7 @@ VIEWS = {
     "records": (lambda w: w.view("f8,f8,f8").view(np.recarray), lambda v: v.f1.sum()),
     "subclass": (labelled, lambda v: float(v.sum()) * v.unit),
     "buffer": (lambda w: np.frombuffer(memoryview(w)), np.sum),
+    "ctypes": (lambda w: np.ctypeslib.as_array(np.ctypeslib.as_ctypes(w)), np.sum),
     "memoryview": (memoryview, lambda v: v[1, 1]),
 }
 
@@ -117,6 +120,11 @@ def test_a_changing_number_may_become_numpys_nan(job):
         assert job.launch(lambda: missing in [np.nan], reduce="max") == (missing is np.nan)  # noqa: B023
 
 
+def test_a_nan_of_the_scripts_own_is_found_in_a_list():
+    markers = [missing := float("nan")]
+    assert_like_plain_python(lambda: int(missing in markers))
+
+
 def converting(base):
     class Converts(base):
         def __new__(cls, *given):
@@ -157,6 +165,25 @@ def test_a_subclass_does_not_convert_its_values_again(job):
         assert job.launch(kernel, reduce="max") == kernel()
     tables[0].unit = "km"
     assert job.launch(kernel, reduce="max") == kernel()
+
+
+@pytest.mark.parametrize(
+    "base", [np.float64, datetime.timedelta, fractions.Fraction, frozenset, set]
+)
+def test_nor_does_a_subclass_of_a_rarer_type(base):
+    class Shifted(base):
+        def __new__(cls, first, *rest):
+            return super().__new__(cls, shift(first), *rest)
+
+        def __init__(self, first, *_):
+            if base is set:
+                super().__init__(shift(first))
+
+    def shift(given):
+        return [it + 1 for it in given] if isinstance(given, list) else given + 1
+
+    thing = Shifted([1] if base in (set, frozenset) else 1)
+    assert_like_plain_python(lambda: zlib.crc32(f"{thing} {type(thing).__name__}".encode()))
 
 
 ANNOTATED = """

@@ -1,6 +1,7 @@
 """What Python objects are made of, without calling any code of theirs."""
 
 import copyreg
+import ctypes
 import enum
 import functools
 import gc
@@ -34,13 +35,19 @@ def root(array: np.ndarray[Any, Any]) -> np.ndarray[Any, Any]:
     """The array that `array` is a view of, or else itself."""
     while (base := array.base) is not None:
         if not isinstance(base, np.ndarray):
-            # NumPy's stride tricks put an object of their own in between.
-            name = {"memoryview": "obj", "DummyArray": "base"}.get(type(base).__name__, "")
-            base = getattr(base, name, None)
+            base = _viewed(base)
             if not isinstance(base, np.ndarray) or not _lies_within(array, base):
                 break
         array = base
     return array
+
+
+def _viewed(base: Any) -> Any:
+    """What lies behind an object that buffers, ctypes and stride tricks put in between."""
+    base = base.obj if type(base) is memoryview else base
+    if type(base).__name__ == "DummyArray":
+        return base.base
+    return getattr(base, "__keep", None) if isinstance(base, ctypes.Array) else base
 
 
 def _lies_within(view: np.ndarray[Any, Any], base: np.ndarray[Any, Any]) -> bool:

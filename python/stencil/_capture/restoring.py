@@ -204,6 +204,8 @@ def fill_derived(made: Any, state: tuple[Any, list[Any], _Members]) -> None:
     base, items, members = state
     if base is list:
         list.extend(made, items)
+    elif base is set:
+        set.update(made, *items)
     for key, value in items if issubclass(base, dict) else ():
         base.__setitem__(made, key, value)
     fill_instance(made, members)

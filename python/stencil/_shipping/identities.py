@@ -32,10 +32,11 @@ def compared(codes: Iterable[CodeType], variables: list[tuple[str, Any]]) -> Hom
     """Those among the values of `variables`, and in their modules, that `codes` may give `is`."""
     names = frozenset[str]().union(*map(_operands, codes))
     found: Homes = {}
-    for name, value in variables if names else ():
-        if _can_be_copied(value) and (name in names or _ANY in names):
+    for name, value in variables:
+        is_nan = type(value) is float and math.isnan(value)
+        if is_nan or ((name in names or _ANY in names) and _can_be_copied(value)):
             found.setdefault(id(value), ())
-        elif type(value) is ModuleType and not is_users(value):
+        elif names and type(value) is ModuleType and not is_users(value):
             found |= _constants(value, names)
     return found
 

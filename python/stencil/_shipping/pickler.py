@@ -261,6 +261,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return parts if obj.flags.writeable else (*parts, True, None, None, restoring.protect)
         if kind is functools.partial or kind is restoring.Unsent:
             return obj.__reduce__()
+        if isinstance(obj, np.float64) and is_users_class(kind):
+            return self.guards.reduced(obj, subclasses.by_its_base)
         if isinstance(obj, introspect.IMMUTABLE):
             is_function = isinstance(getattr(obj, "__self__", 0), ModuleType | None)
             return self._by_name(obj) if is_function else NotImplemented

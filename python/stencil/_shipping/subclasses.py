@@ -2,6 +2,9 @@
 
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Collection
+from datetime import date, datetime, timedelta
+from decimal import Decimal
+from fractions import Fraction
 from types import FunctionType
 from typing import Any
 
@@ -11,7 +14,10 @@ from stencil._capture import introspect, restoring
 from stencil._capture.guards import Guards
 from stencil._capture.origin import is_users_class
 
-_BASES = (OrderedDict, defaultdict, dict, list, tuple, int, float, complex, str, bytes)
+_BASES = (
+    *(OrderedDict, defaultdict, dict, list, set, frozenset, tuple, np.float64, int, float, complex),
+    *(str, bytes, datetime, date, timedelta, Decimal, Fraction),
+)
 _CALLED_BY_PICKLE = ("__new__", "__init__", "__setitem__", "items", "__iter__", "append", "extend")
 _OWN_PICKLING = ("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__")
 
@@ -28,19 +34,28 @@ def reducer(kind: type) -> Callable[[Any], Any] | None:
     bodies = (getattr(it, "__func__", it) for it in methods)
     # Python itself writes the methods of a named tuple.
     if any(type(it) is FunctionType and it.__code__.co_filename != "<string>" for it in bodies):
-        return _by_its_base
+        return by_its_base
     return None
 
 
-def _by_its_base(thing: Any) -> Any:
+def by_its_base(thing: Any) -> Any:
+    """Pickles `thing` as a value of its built-in base, and its attributes."""
     base: Any = next(it for it in _BASES if isinstance(thing, it))
-    members, items, value = introspect.attributes(thing), [], ()
+    members = introspect.attributes(thing)
+    items: list[Any] = []
+    value: Any = ()
     if isinstance(thing, defaultdict):
         members["default_factory"] = thing.default_factory
     if isinstance(thing, dict | list):
         items = [*(list.__iter__(thing) if isinstance(thing, list) else base.items(thing))]
-    else:
+    elif isinstance(thing, set | frozenset):
+        # Their order must be the same in every run.
+        value = (frozenset(base.__iter__(thing)),)
+        items = [*value]
+    elif hasattr(base, "__getnewargs__"):
         value = base.__getnewargs__(thing)
+    else:
+        value = base.__reduce__(thing)[1]
     made, state = (type(thing), base, *value), (base, items, tuple(members.items()))
     return restoring.derived, made, state, None, None, restoring.fill_derived
 
