@@ -42,6 +42,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 25 | [A process pool made the end of a job hang](driver-25-pool-hangs-the-end.md) |
 | driver 17 | [The driver read files that its kernels had not yet written](driver-17-files-read-too-early.md) |
 | driver 34 | [A forked child that used its parent's job hung](driver-34-forked-child-hangs.md) |
+| driver 37 | [An interrupted upload was half applied](driver-37-interrupted-upload.md) |
 | driver 36 | [Resizing a captured array crashed the driver](driver-36-resized-array.md) |
 | engine 1 | [A fused task showed land through `halo` on a grid with one axis](engine-1-land-across-bands.md) |
 | engine 2, engine 5 | [A worker with output, or with lists that move, grew to many times its state](engine-2-memory-of-messages.md) |
@@ -50,14 +51,20 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | engine 7 | [A fused task did not find NaN in `padded` margins](engine-7-padded-margins-in-bands.md) |
 | engine 12 | [An audit repeated its writes to a large file](engine-12-audit-writes-to-large-files.md) |
 | grids 1, grids 2 | [Reductions guessed from the shape of their terms where land and shared faces lie](grids-1-terms-guessed-from-shape.md) |
+| rest of grids 2 | [Transposed terms were masked like the cells of a square tile](grids-2-transposed-terms.md) |
 | grids 3, grids 4 | [Labelled arrays were loaded upside down, or half a world out of place](grids-3-flipped-and-shifted-input.md) |
 | grids 6 | [`--check` passed kernels whose minimum came from land](grids-6-check-misses-land.md) |
+| rest of grids 6 | [`--check` missed land in the minimum of a field with halos or faces](grids-6-land-with-halos.md) |
+| grids 7 | [A resume on the same tiles undid an edited mask](grids-7-resume-with-edited-mask.md) |
+| grids 9 | [Data was lost around tiles that were added or removed](grids-9-edited-tiles-lose-data.md) |
 | grids 11 | [`noise` gave a periodic face two values](grids-11-noise-on-periodic-face.md) |
 | grids 12 | [A refused call changed the grid](grids-12-refused-call-changes-grid.md) |
+| grids 14, rest of grids 15 | [A resume ignored the names and directions of axes](grids-14-resume-ignores-axes.md) |
 | grids 15 | [An export swapped the names of a grid's axes](grids-15-export-swaps-names.md) |
 | grids 16 | [`read(at=)` took a level for the record](grids-16-level-for-record.md) |
 | grids 17 | [`read` missed some coordinates](grids-17-read-misses-coordinates.md) |
 | grids 18 | [An added tile stayed land on a grid with ghost cells](grids-18-added-tile-stays-land.md) |
+| grids 19 | [A field that was never written kept the set-up's values on a resume](grids-19-set-up-outlives-zeros.md) |
 | grids 20 | [An empty last axis panicked on a fold](grids-20-empty-axis-on-fold.md) |
 | hangs 1, hangs 4, grids 13, driver 24 | [A closed Python host was started again without end](hangs-1-closed-host-starts-again.md) |
 | hangs 5 | [Three kills from outside failed a Python job](hangs-5-three-kills-fail-a-job.md) |

@@ -6,7 +6,7 @@ Reports: grids 1, grids 2.
 
 **Cause.** `Coast` took the first meaning that fitted a shape, and took every other shape for a subtotal.
 
-**Fix.** Terms can say what they are, in Python, C and Fortran. Without a label they keep the meaning that they had, and no new layout is guessed. But `Terms` now lists the other meanings that fit, and refuses the terms unless all give the same total, or their zeros are exactly the land. A trial on an automatic tile whose parts are ambiguous cuts the tile in other ways. An array with exactly the shape of the cells or of a field is still taken for that, as the guide says, so one whose axes were swapped on a square tile needs its label.
+**Fix.** Terms can say what they are, in Python, C and Fortran. Without a label they keep the meaning that they had, and no new layout is guessed. But `Terms` now lists the other meanings that fit, and refuses the terms unless all give the same total, or their zeros are exactly the land. A trial on an automatic tile whose parts are ambiguous cuts the tile in other ways. An array with exactly the shape of the cells or of a field is still taken for that, as the guide says, unless [its axes are seen to have moved](grids-2-transposed-terms.md).
 
 **Cost.** Some scripts that were right by luck now need a label: `area[..., None] * dz` on a tile with as many rows and columns as levels has the shape of `dz[:, None, None] * area`. Ambiguous terms are added once for each meaning. The C and Fortran interface has version 4, and older libraries still load. The listings of the wire and log formats have changed, though nothing that is stored has.
 

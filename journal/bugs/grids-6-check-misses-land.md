@@ -6,6 +6,6 @@ Reports: grids 6.
 
 **Cause.** The trial with other land guessed each argument's grid axes from its shape, and gave up in silence if it could not. Native kernels had no such trial.
 
-**Fix.** The worker tells the host which axes of each argument are the grid's, and other arrays are left as they are. In the isolated run, a native task with a minimum or a maximum is also run with each land cell holding a sea cell's values, and is a breach if it loses an extreme. That trial leaves alone fields on faces, and those that are given with margins.
+**Fix.** The worker tells the host which axes of each argument are the grid's, and other arrays are left as they are. In the isolated run, a native task with a minimum or a maximum is also run with each land cell holding a sea cell's values, and is a breach if it loses an extreme. Fields on faces or with margins [came later](grids-6-land-with-halos.md).
 
 **Test.** `test_land_in_a_minimum_beside_an_array_or_on_a_cubic_tile` and `test_land_in_a_native_minimum_that_is_given_cell_by_cell` in `python/tests/test_check.py`.

@@ -75,6 +75,9 @@ class Field(Described):
         self._handle = handle
         self._job._fields.setdefault(self.name, self)
 
+    def _label(self) -> None:
+        """Tells exports what is known of its axes."""
+
     def _facts(self) -> dict[str, object]:
         return {"name": self.name, "dtype": self.dtype.name, "shape": getattr(self, "shape", None)}
 
@@ -127,6 +130,11 @@ class TiledField(Field):
         self._register(handle)
         self._sources: dict[tuple[str, str, bool], input.Source] = {}
 
+    def _label(self) -> None:
+        if (axes := self.grid._axes).dims:
+            labels = [(dim, axes.order_along(dim)) for dim in self._dims_among(axes.dims)]
+            self._job._native.label(self._handle, labels)
+
     def _facts(self) -> dict[str, object]:
         dims, size = self._dims or self.grid._axes.dims, prod(self.shape) * self.dtype.itemsize
         return super()._facts() | {"dims": dims, "tiles": self.grid.tiles, "bytes": size}
@@ -157,6 +165,8 @@ class TiledField(Field):
             pieces = [(each, array[self.index(each)].tobytes()) for each in grid.partitions]
             self._job._native.upload(self._handle, pieces)
         self._dims = dims
+        if labels:
+            self._job._label_fields()
 
     def fetch(self, land: float | None = None) -> Array:
         """Waits for it, and returns the global array.
@@ -266,6 +276,8 @@ class TiledField(Field):
             source = input.Source(*where[:2], target, axes if align else None)
         with axes.undone_on_error():
             self._dims = source.check_here(at) or self._dims
+        if where not in self._sources:
+            job._label_fields()
         self._sources[where] = source
         record = -1 if at is None else at
         files.note_reader(job._native, {os.path.basename(where[0])}, {os.path.dirname(where[0])})

@@ -214,6 +214,7 @@ class Job(JobCore):
         elif grid._land is not None and is_first:
             # Most kernels skip land, but it still costs memory, halos and some of their time.
             grid._hint_costs(np.where(grid._land, np.float32(0.25), np.float32(1)))
+        self._label_fields()
         return grid
 
     def graph(

@@ -19,6 +19,7 @@ from dataclasses import dataclass
 from datetime import date
 from functools import cache, partial
 from itertools import accumulate
+from math import prod
 from pathlib import Path
 from typing import Any
 
@@ -97,6 +98,7 @@ class Output:
             raise
         self._id = self._store.manifest.id
         self._is_resumed = newcomer.has_exported(self._store.manifest)
+        self._is_loading = self._is_resumed and export is not None and not export.is_loaded
         self._is_owner, self._tenure = False, Uncompared(0)
         self._exported_at = export.iteration if export else 0
         if self._store.is_inherited and export and not export.is_loaded and _is_repeating(job):
@@ -298,12 +300,29 @@ class Output:
     def _begin(self) -> None:
         """Tells the store, once, that the records from here on are this driver's to launch."""
         if not self._has_begun and not self._job._native.is_next_recorded():
+            if self._is_loading and self._settled < self._written:
+                self._check_writers()
             self._take_over()
             self._store.begin_at(self._settled)
             self._has_begun = True
         elif self._job.iteration >= self._exported_at:
             # The export's record may end between the launches that follow, which need a tenure.
             self._take_over()
+
+    def _check_writers(self) -> None:
+        """An export's staged record can be written only by the tiles that it was sent to."""
+        tiling, tiles = self._grid._tiling, self._grid.partitions
+        exported = [it for it in self._job._native.exported_partitions() if it < prod(tiling.tiles)]
+        ours, theirs = (
+            [it[:1], *records.choose_writers(tiling, it, self._variables)[0]]
+            for it in (tiles, exported)
+        )
+        if any(np.any(mine != other) for mine, other in zip(ours, theirs, strict=True)):
+            raise BadInput(
+                f"the export holds a record of {self.path} that needs the exported job's tiles, "
+                f"and only one of the two has tile {min({*tiles} ^ {*exported})}; name a new "
+                "folder, or let the mask leave out the same whole tiles"
+            )
 
     def _settle(self) -> None:
         if self._settled < self._written or self._has_left_out:

@@ -258,6 +258,7 @@ class Grid(Topology, GridCore):
             self._axes.add_dims(own_dims)
         if initial is not None:
             field.upload(initial)
+        self._job._label_fields() if labels or coords else field._label()
         return field
 
     def _positions(self, name: str, dims: tuple[str, ...]) -> list[int]:

@@ -362,6 +362,54 @@ def test_land_in_a_native_minimum_that_is_given_cell_by_cell(check, skips_land):
     assert skips_land or "gives to the min includes land" in verdict["message"]
 
 
+@pytest.mark.parametrize(
+    ("given", "term", "counts"),
+    [
+        ("halo(u)", "AT(j, i)", "1"),
+        (
+            "u.grid.field('v', 5.0 * faces, staggered=1)",
+            "AT(j, i)",
+            "1",
+        ),
+        # These read land from the sea, which they know by its values or by its place.
+        ("halo(u)", "AT(j, i + 1)", "AT(j, i)"),
+        ("halo(u)", "AT(j, i + 1)", "j < 2 || j > 6 || i < 2 || i > 6"),
+    ],
+)
+def test_land_in_a_native_minimum_of_a_field_with_halos_or_faces(check, given, term, counts):
+    script = f"""
+        body = (
+            "stencil_array u = stencil_write(task, 0, STENCIL_F64, 2);"
+            "for (int j = 0; j < u.shape[0]; j++) for (int i = 0; i < u.shape[1]; i++)"
+            "  if ({counts}) stencil_contribute(task, 0, {term});"
+        ).replace("AT(", "STENCIL_AT2(double, u, ")
+        library = stencil.build(c_source("", coldest=body))
+        sea = np.ones((9, 9), bool)
+        sea[2:7, 2:7] = False
+        faces = np.c_[sea, sea[:, :1]] | np.c_[sea[:, :1], sea]
+        ghosts = {"staggered" in given}
+        with stencil.Job() as job:
+            grid = job.grid(sea.shape, (1, 1), mask=sea, periodic=True, ghosts=ghosts)
+            u = grid.field("u", 5.0 * sea)
+            job.launch(library.coldest, write({given}), u.grid.field("sea", sea), reduce="min")
+    """
+    verdict = check(script, code=int(counts == "1"))[-1]
+    assert counts != "1" or "gives to the min includes land" in verdict["message"]
+
+
+@pytest.mark.parametrize("cells", ["...", "sea[task.index]"])
+def test_land_in_a_python_minimum_of_a_field_with_halos(check, cells):
+    script = f"""
+        sea = np.ones((9, 9), bool)
+        sea[2:7, 2:7] = False
+        with stencil.Job() as job:
+            u = job.grid(sea.shape, (1, 1), mask=sea, periodic=True).field("u", 5.0 * sea)
+            job.launch(lambda u, task: u[1:-1, 2:][{cells}].min(), halo(u), TASK, reduce="min")
+    """
+    verdict = check(script, code=int(cells == "..."))[-1]
+    assert cells != "..." or "gives to the min includes land" in verdict["message"]
+
+
 def test_subtotals_that_leave_land_out_may_round_differently_on_other_tiles(check):
     script = """
         def totals(u, sea, task):

@@ -4,6 +4,7 @@ The fields have as many levels as some of these tiles have rows, columns or cell
 """
 
 import re
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -289,3 +290,63 @@ def test_labels_and_refusals_reach_the_workers(cluster):
         ).fetch()
         float(job.launch(lambda u: u[0], u, reduce="sum"))
     np.testing.assert_array_equal(by_level, DATA["u"].sum(axis=(1, 2)))
+
+
+@pytest.mark.parametrize(
+    ("kernel", "names", "wanted"),
+    [
+        (lambda h: (2 * h).T, "h", 2 * DATA["h"][SEA].sum()),
+        (lambda h, task: (h * task.sea).T, "h TASK", DATA["h"][SEA].sum()),
+        (lambda t: np.moveaxis(t, 0, -1), "t", DATA["t"][:, SEA].sum()),
+        (lambda t: t.T * DZ, "t", (DATA["t"][:, SEA].T * DZ).sum()),
+        (lambda u, v: u.swapaxes(1, 2), "u v", at_sea(DATA["u"], (1, 2), SEA).sum()),
+        # These are only laid out in another order.
+        (lambda h: np.asfortranarray(h), "h", DATA["h"][SEA].sum()),
+        (lambda h: h[:, np.arange(h.shape[1])], "h", DATA["h"][SEA].sum()),
+        (lambda last: last[..., np.arange(LEVELS)], "last", DATA["last"][SEA].sum()),
+    ],
+)
+def test_axes_that_were_moved_on_a_square_tile_are_followed(kernel, names, wanted):
+    assert reduced(kernel, names, (2, 2), SEA) == wanted
+
+
+def test_moved_axes_that_cannot_be_followed_are_refused_if_they_matter():
+    weights = np.ones((8, 8))
+    with pytest.raises(stencil.JobFailed, match=REMEDY):
+        reduced(lambda h: (h * weights).T, "h", (2, 2), SEA)
+    sea = np.tile(SEA[:8, :8] | SEA[:8, :8].T, (2, 2))
+    assert reduced(lambda h: (h * weights).T, "h", (2, 2), sea) == DATA["h"][sea].sum()
+
+
+def test_the_trial_of_moved_axes_leaves_no_trace(job, tmp_path):
+    log = tmp_path / "log"
+
+    def logs(h):
+        h += 1
+        with suppress(OSError), open(log, "a") as file:
+            file.write(".")
+        return np.asfortranarray(h)
+
+    def counts(h):
+        h += 1
+        return h.T, (h.T, np.zeros(h.T.shape, int))
+
+    h = job.grid(SEA.shape, (2, 2), mask=SEA).field("h", DATA["h"])
+    assert float(job.launch(logs, stencil.write(h), reduce="sum")) == (DATA["h"] + 1)[SEA].sum()
+    total, binned = job.launch(counts, stencil.write(h), reduce=("sum", Bins(1)))
+    assert float(total) == binned.fetch()[0] == float(h.sum()) == (DATA["h"] + 2)[SEA].sum()
+    assert log.read_text() == "...."
+
+
+@pytest.mark.parametrize("periodic", [False, True])
+def test_a_face_beside_a_removed_tile_counts_once(job, periodic):
+    grid = job.grid((6, 7), (3, 3), periodic=periodic)
+    fields = [grid.field(str(it), 1.0, staggered=it, extra=(2,)) for it in (0, 1, (0, 1))]
+    for tile in (4, 8, 3, 2, 7, 0):
+        job.edit(remove=[tile])
+        for field in fields:
+            held = field.fetch(land=0)
+            for axis in np.flatnonzero(np.array(field.shape[:2]) > grid.shape) if periodic else ():
+                held = np.moveaxis(held, axis, 0)
+                held = np.moveaxis(np.r_[[np.maximum(held[0], held[-1])], held[1:-1]], 0, axis)
+            assert float(field.sum()) == held.sum(), (tile, field.name)

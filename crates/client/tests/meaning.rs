@@ -1,6 +1,8 @@
 //! What a driver's calls mean, worked out by hand and run on the reference.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use stencil_client::model::{Arithmetic::*, *};
 use stencil_client::{Error, FieldRef, Job, Launch, Misuse, TopologyRef, Value};
@@ -220,4 +222,23 @@ fn a_rejected_call_says_how_to_fix_it_and_changes_nothing() {
     job.finish().unwrap();
     assert_eq!(read(&mut job, total), 2.0, "values outlive the job");
     assert!(matches!(job.end_iteration(), Err(Error::Misuse(Misuse::Closed))));
+}
+
+#[test]
+fn an_interrupted_upload_is_made_whole_or_not_at_all() {
+    for (interrupts, wanted) in [(0..1, Some(0)), (1..2, Some(7)), (1..3, None)] {
+        let mut job = job();
+        job.grid(Grid::new(&[3])).unwrap();
+        let field = job.array("bytes", Dtype::U8, &[1 << 20]).unwrap();
+        let calls = AtomicU32::new(0);
+        job.set_interrupt(Arc::new(move || {
+            // The hook is called at most twenty times a second, and so now before each part.
+            std::thread::sleep(Duration::from_millis(60));
+            interrupts.contains(&calls.fetch_add(1, Relaxed))
+        }));
+        let outcome = job.upload(field, (0..3).map(|id| (PartitionId(id), vec![7; 1 << 20])));
+        assert!(matches!(outcome, Err(Error::Interrupted)));
+        let items = job.fetch(field).ok().map(|all| Vec::from_iter(all.iter().map(|it| it.1[0])));
+        assert_eq!(items, wanted.map(|item| vec![item; 3]));
+    }
 }

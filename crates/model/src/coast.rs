@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::land::{Runs, all_zero, intersection};
-use crate::{Axis, Grid, KernelError, Task, Tile, Tiled};
+use crate::{Axis, Grid, KernelError, Link, Task, Tile, Tiled};
 
 /// What a task's reductions must leave out, so that they do not depend on the tiling: land, and the
 /// faces that its tile shares with later ones. [`Terms`](crate::Terms) are matched to it.
@@ -29,6 +29,8 @@ struct Points {
     land: Runs,
     /// How many of the first points on each axis no later tile counts.
     own: Vec<usize>,
+    /// The other points at sea that it counts, since an edit has removed the later tiles there.
+    orphans: Runs,
 }
 
 /// One way to take an array for the terms of a tile.
@@ -61,7 +63,12 @@ impl Coast {
         let extent = first.cells().extent;
         let shape = extent[..first.axes].to_vec();
         let mut coast = Self {
-            points: vec![Points { extent: shape.clone(), land: land.clone(), own: shape.clone() }],
+            points: vec![Points {
+                extent: shape.clone(),
+                land: land.clone(),
+                own: shape.clone(),
+                orphans: Runs::new(),
+            }],
             layouts: vec![Reading { shape, split: (0..first.axes).collect() }],
             is_visible: land.is_empty(),
             is_tried_in_parts: grid.auto && task.part.is_none(),
@@ -75,8 +82,9 @@ impl Coast {
             for axis in (0..tile.axes).filter(|&axis| tile.is_staggered[axis]) {
                 (corners.is_staggered[axis], corners.extent[axis]) = (true, tile.extent[axis]);
             }
-            coast.add_points(tiled, grid, &tile);
-            coast.add_points(tiled, grid, &corners);
+            let links = task.links.get(tiled.grid.index()).filter(|_| !grid.auto);
+            coast.add_points(tiled, grid, &tile, links);
+            coast.add_points(tiled, grid, &corners, links);
             let shape = tiled.spans(&tile).map(|span| span.len()).collect();
             let layout = Reading { shape, split: tiled.split().collect() };
             if !coast.layouts.contains(&layout) {
@@ -88,7 +96,7 @@ impl Coast {
         Some(coast)
     }
 
-    fn add_points(&mut self, tiled: &Tiled, grid: &Grid, tile: &Tile) {
+    fn add_points(&mut self, tiled: &Tiled, grid: &Grid, tile: &Tile, links: Option<&Vec<Link>>) {
         let extent = tile.extent[..tile.axes].to_vec();
         if self.points.iter().any(|points| points.extent == extent) {
             return;
@@ -99,11 +107,10 @@ impl Coast {
             let is_at_wall = (tile.origin[axis] + cells) as u64 == total && !grid.periodic[axis];
             if is_at_wall { extent[axis] } else { cells }
         });
-        self.points.push(Points {
-            own: own.collect(),
-            land: tile.land(grid, &grid.land, 0),
-            extent,
-        });
+        let (own, land) = (own.collect(), tile.land(grid, &grid.land, 0));
+        let mut points = Points { extent, land, own, orphans: Runs::new() };
+        points.orphans = links.map_or(Runs::new(), |links| points.orphans_among(links, grid, tile));
+        self.points.push(points);
     }
 
     /// The number of cells on each axis of the tile.
@@ -129,7 +136,11 @@ impl Coast {
     pub(crate) fn counted(&self, reading: &Reading, keeps_shared_faces: bool) -> Runs {
         let points = self.points_of(reading).expect("a reading is made only if it fits");
         let own = if keeps_shared_faces { &points.extent } else { &points.own };
-        let counted = sea(&points.land, points.extent.iter().copied().zip(own.iter().copied()));
+        let mut counted = sea(&points.land, points.extent.iter().copied().zip(own.iter().copied()));
+        if !(keeps_shared_faces || points.orphans.is_empty()) {
+            counted.extend(points.orphans.iter().cloned());
+            counted.sort_by_key(|run| run.start);
+        }
         let Reading { shape, split } = reading;
         if !split.is_sorted() {
             return reading.transposed_items(&counted);
@@ -262,6 +273,17 @@ impl Coast {
         found
     }
 
+    /// Every way in which the grid's axes, in any order, could be among those of `shape`.
+    pub(crate) fn placements(&self, shape: &[usize]) -> Vec<Reading> {
+        let splits = self.extent().iter().fold(vec![Vec::new()], |splits, &cells| {
+            let places = || (0..shape.len()).filter(|&at| shape[at].wrapping_sub(cells) <= 1);
+            let longer =
+                |split: &Vec<usize>| Vec::from_iter(places().map(|at| [split, &[at][..]].concat()));
+            splits.iter().flat_map(longer).collect()
+        });
+        splits.iter().filter_map(|split| self.labelled(shape, split).ok()).collect()
+    }
+
     fn sea_count(&self) -> usize {
         count(self.extent()) - self.points[0].land.iter().map(Range::len).sum::<usize>()
     }
@@ -301,6 +323,44 @@ impl Coast {
                 shape.iter().all(|len| rest.any(|(_, other)| other == len))
             })
         })
+    }
+}
+
+impl Points {
+    /// Of the tiles that have a point, the last that is in the job counts it. A diagonal one that
+    /// cannot be among the `links` is taken to be in the job.
+    fn orphans_among(&self, links: &[Link], grid: &Grid, tile: &Tile) -> Runs {
+        let axes = 0..tile.axes;
+        let is_shared = |axis: usize| self.own[axis] < self.extent[axis];
+        let is_linked = |side| links.iter().any(|link| link.side == side);
+        let is_beside = |offsets: &[i8]| offsets.iter().filter(|&&it| it != 0).count() == 1;
+        let reaches = |offsets: &[i8], axis: usize| match offsets[axis] {
+            0 => true,
+            1 => is_shared(axis),
+            _ => tile.is_staggered[axis] && (tile.origin[axis] > 0 || grid.periodic[axis]),
+        };
+        let later = grid.margins().map(|side| (side, grid.offsets(side)));
+        let later =
+            later.filter(|(_, it)| *it > [0; _] && axes.clone().all(|axis| reaches(it, axis)));
+        let (present, gone): (Vec<_>, Vec<_>) =
+            later.partition(|(side, it)| is_linked(*side) || !(grid.corners || is_beside(it)));
+        if gone.is_empty() {
+            return Runs::new();
+        }
+        let is_orphan = |&point: &usize| {
+            let index = |axis: usize| point / count(&self.extent[axis + 1..]) % self.extent[axis];
+            let has_it = |offsets: &[i8]| {
+                axes.clone().all(|axis| match offsets[axis] {
+                    0 => true,
+                    1 => index(axis) == self.own[axis],
+                    _ => index(axis) == 0,
+                })
+            };
+            axes.clone().any(|axis| index(axis) == self.own[axis])
+                && !present.iter().any(|(_, offsets)| has_it(offsets))
+        };
+        let at_sea = sea(&self.land, self.extent.iter().map(|&len| (len, len)));
+        at_sea.into_iter().flatten().filter(is_orphan).map(|point| point..point + 1).collect()
     }
 }
 

@@ -59,6 +59,16 @@ impl Field {
     }
 }
 
+/// What a driver knows about an axis of a field. Only exports use it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AxisLabel {
+    /// What it is called.
+    pub name: String,
+    /// The order of its coordinates, as far as that is known, in words such as "ascending". Two
+    /// orders agree if one begins with the other.
+    pub order: String,
+}
+
 /// Who reads from whom.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Topology {
@@ -151,6 +161,9 @@ pub enum Declaration {
     Code(Bytes),
     /// Drops pieces of code that no later launch needs. None may be a kernel's own source.
     Discard(Vec<CodeHash>),
+    /// Labels each axis of the field with this name. A driver may learn them long after it has
+    /// declared the field, and they outrank its [`dims`](Field::dims).
+    Labels(String, Vec<AxisLabel>),
 }
 
 /// Everything declared so far. Looking up an id that was never declared panics.
@@ -164,6 +177,8 @@ pub struct Schema {
     pub kernels: Vec<KernelSpec>,
     /// Shipped code.
     pub code: BTreeMap<CodeHash, Bytes>,
+    /// The latest [labels](Declaration::Labels) of fields, by name.
+    pub labels: BTreeMap<String, Vec<AxisLabel>>,
 }
 
 impl Schema {
@@ -175,6 +190,7 @@ impl Schema {
             Declaration::Kernel(kernel) => self.kernels.push(kernel),
             Declaration::Code(code) => drop(self.code.insert(CodeHash::of(&code), code)),
             Declaration::Discard(hashes) => hashes.iter().for_each(|h| drop(self.code.remove(h))),
+            Declaration::Labels(field, labels) => drop(self.labels.insert(field, labels)),
         }
     }
 

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Arithmetic, Change, Channel, FieldId, Iteration, KernelId, Reduce, Register, Scalar, Selection,
-    SetId, Slice, ValueId,
+    Arithmetic, Change, Channel, FieldId, Iteration, KernelId, PartitionId, Reduce, Register,
+    Scalar, Selection, SetId, Slice, ValueId,
 };
 
 /// One entry in a job's stream.
@@ -59,6 +59,8 @@ pub struct RestartPoint {
     pub args: Vec<Arg>,
     /// For each of `args`, the value that the driver knows it as, or `None` for a literal.
     pub handles: Vec<Option<ValueId>>,
+    /// The partitions that the resumable loop has added or removed, in ascending order.
+    pub edited: Vec<PartitionId>,
 }
 
 impl Statement {

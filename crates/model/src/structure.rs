@@ -41,11 +41,11 @@ impl CostHint {
 }
 
 impl Change {
-    /// Whether it declares a kernel or a subset, or adds or drops shipped code. Those touch no field,
-    /// and drivers make them when they come to need them.
+    /// Whether it declares a kernel, a subset or labels, or adds or drops shipped code. Those touch no
+    /// data, and drivers make them when they come to need them.
     pub fn is_on_demand(&self) -> bool {
-        use Declaration::{Code, Discard, Kernel};
-        matches!(self, Self::Declare(Code(_) | Kernel(_) | Discard(_)) | Self::Set(_))
+        use Declaration::{Code, Discard, Kernel, Labels};
+        matches!(self, Self::Declare(Code(_) | Kernel(_) | Discard(_) | Labels(..)) | Self::Set(_))
     }
 }
 
@@ -170,6 +170,7 @@ impl Structure {
     pub fn adopt_on_demand(&mut self, other: &Self) {
         self.schema.code.clone_from(&other.schema.code);
         self.schema.kernels.clone_from(&other.schema.kernels);
+        self.schema.labels.clone_from(&other.schema.labels);
         self.sets.clone_from(&other.sets);
     }
 
@@ -179,8 +180,10 @@ impl Structure {
         let is_gone = |hash: &_| !ours.code.contains_key(hash);
         let gone: Vec<_> = theirs.code.keys().copied().filter(is_gone).collect();
         let code = ours.code.iter().filter(|(hash, _)| !theirs.code.contains_key(hash));
+        let labels = ours.labels.iter().filter(|&(field, it)| theirs.labels.get(field) != Some(it));
         let declarations = ((!gone.is_empty()).then_some(Declaration::Discard(gone)).into_iter())
             .chain(code.map(|(_, code)| Declaration::Code(code.clone())))
+            .chain(labels.map(|(field, it)| Declaration::Labels(field.clone(), it.clone())))
             .chain(ours.kernels[theirs.kernels.len()..].iter().cloned().map(Declaration::Kernel));
         let sets = self.sets[earlier.sets.len()..].iter().cloned().map(Change::Set);
         declarations.map(Change::Declare).chain(sets).collect()

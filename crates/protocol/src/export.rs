@@ -193,6 +193,9 @@ pub struct FieldDescription {
     pub shape: Vec<u64>,
     /// The names of those axes, or none if the job did not name them.
     pub dims: Vec<String>,
+    /// The [order](stencil_model::AxisLabel::order) of the coordinates along each, if the job said.
+    #[serde(default)]
+    pub orders: Vec<String>,
     /// If it is tiled, the number of tiles along each axis of its grid.
     pub tiles: Vec<u32>,
     /// If it is tiled, the depth of its halos.
@@ -205,6 +208,10 @@ pub struct FieldDescription {
     /// Whether it is scratch, and so has data only inside an iteration.
     #[serde(default)]
     pub is_scratch: bool,
+    /// Whether it has the faces that a tile shares with a later one which is not in the job.
+    /// Earlier versions left those out.
+    #[serde(default)]
+    pub has_all_faces: bool,
 }
 
 /// How one axis of an exported field was split.
@@ -270,6 +277,10 @@ pub struct PointDescription {
     pub handles: Vec<Option<u64>>,
     /// The partitions and edges there. `None` if the export was cut there.
     pub graph: Option<GraphDescription>,
+    /// The partitions that the resumable loop had added or removed by then. Any other is as the
+    /// script set it up. Earlier versions did not say.
+    #[serde(default)]
+    pub edited: Option<Vec<u32>>,
 }
 
 /// An exported [record](crate::record).
@@ -347,17 +358,23 @@ impl FieldDescription {
             _ => Default::default(),
         };
         shape.iter_mut().zip(&axes).for_each(|(len, axis)| *len += 2 * u64::from(axis.ghosts));
+        let (dims, orders) = match schema.labels.get(&field.name) {
+            Some(labels) => labels.iter().map(|it| (it.name.clone(), it.order.clone())).unzip(),
+            None => (field.dims.clone(), Vec::new()),
+        };
         Self {
             name: field.name.clone(),
             layout,
             dtype: dtype.name().into(),
             shape,
-            dims: field.dims.clone(),
+            dims,
+            orders,
             tiles,
             halo,
             axes,
             is_stored,
             is_scratch: field.is_scratch,
+            has_all_faces: true,
         }
     }
 

@@ -118,21 +118,24 @@ impl Host {
         (hash, place, arguments, &self.bins, sized).into_bound_py_any(py)
     }
 
-    /// Replies with the results and the outputs. `has_used_sea` is `None` if the kernel has no task.
+    /// Replies with the results and the outputs. The `hints` say whether the kernel has used its
+    /// task's sea, if it has a task, and which results may have had their axes moved.
     fn done(
         &mut self,
         results: Vec<Returned<'_>>,
-        has_used_sea: Option<bool>,
+        hints: (Option<bool>, Vec<usize>),
         outputs: Vec<(usize, usize, Bound<'_, PyBytes>)>,
     ) -> PyResult<()> {
+        let (has_used_sea, doubted) = hints;
         let mut reductions: Vec<_> =
             self.reductions.iter().copied().map(Accumulator::new).collect();
         let mut unused = &mut reductions[..];
-        let contributor = Contributor::Python {
-            has_task: has_used_sea.is_some(),
-            has_used_sea: has_used_sea == Some(true),
-        };
-        for (result, count) in results.iter().zip(&self.bins) {
+        for (at, (result, count)) in results.iter().zip(&self.bins).enumerate() {
+            let contributor = Contributor::Python {
+                has_task: has_used_sea.is_some(),
+                has_used_sea: has_used_sea == Some(true),
+                may_be_moved: doubted.contains(&at),
+            };
             let totals = unused.split_off_mut(..count.unwrap_or(1)).expect("each bin has a total");
             match result.add_to(totals, (self.coast.as_ref(), self.cells.as_ref()), contributor)? {
                 Ok(()) => {}

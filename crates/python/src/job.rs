@@ -288,6 +288,11 @@ impl Job {
         self.field(named, Layout::Tiled(tiled))
     }
 
+    fn label(&self, field: Field, labels: Vec<(String, String)>) -> PyResult<()> {
+        let label = |(name, order)| stencil_model::AxisLabel { name, order };
+        self.call(|job| job.label(field.0, labels.into_iter().map(label).collect()))
+    }
+
     fn local(&self, named: Named, items: &str, shape: Option<Vec<u64>>) -> PyResult<Field> {
         let dtype = dtype(items)?;
         self.field(named, shape.map_or(Layout::List(dtype), |shape| Layout::Array { dtype, shape }))
@@ -389,6 +394,12 @@ impl Job {
     fn restart_point(&self, data: &[u8], scalars: Vec<Object<'_>>) -> PyResult<()> {
         let state = driver_state(data, &scalars)?;
         self.call(|job| job.restart_point(state))
+    }
+
+    /// The partitions of the export that the job was resumed from.
+    fn exported_partitions(&self) -> PyResult<Vec<u32>> {
+        let job = &self.driver()?.job;
+        Ok(job.origin().map_or(Vec::new(), |it| it.contents.description.graph.partitions.clone()))
     }
 
     /// What outputs must know of the export that the job was resumed from.

@@ -10,6 +10,7 @@ from functools import partial
 from typing import Any
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from stencil import _native
 from stencil._hosting.host import unlabelled
@@ -69,10 +70,11 @@ def check_subtotals(
             ]
         return [None] * len(reductions)
 
-    def disturb(whole: Array, tile: Array) -> None:
+    def disturb(whole: Array, tile: Array, change: Callable[..., Array] = np.add) -> None:
         # Sea cells may read land through a halo.
-        if whole.size == tile.size and tile.dtype.kind != "b":
-            tile[~sea] += 1
+        cells = _inland(sea, (len(whole) - len(tile)) // 2)
+        if tile.dtype.kind != "b" and (change is np.add or whole.size > tile.size):
+            tile[cells] = change(tile[cells], 1)
 
     def flood(_: Array, tile: Array) -> None:
         tile[~sea] = tile[a_sea_cell].copy()
@@ -80,10 +82,13 @@ def check_subtotals(
     def drain(whole: Array, tile: Array) -> None:
         whole[...] = tile[a_land_cell].copy()
 
-    trials = [(sea, lambda *_: None), (sea, disturb), (sea & False, drain), (sea | True, flood)]
+    trials = [(sea, lambda *_: None), (sea & False, drain), (sea | True, flood), (sea, disturb)]
+    # The land that is left alone may hide a rise of the rest.
+    trials.append((sea, partial(disturb, change=np.subtract)))
     outcomes = (trial(*each) for each in trials)
-    for how, given, disturbed, all_land, no_land in zip(reductions, *outcomes, strict=True):
-        if None in (given, disturbed, all_land) or disturbed == given or not np.isfinite(all_land):
+    for how, given, all_land, no_land, *disturbed in zip(reductions, *outcomes, strict=True):
+        does_land_matter = any(each is not None and each != given for each in disturbed)
+        if None in (given, all_land) or not does_land_matter or not np.isfinite(all_land):
             continue
         is_decisive = no_land is None or _REDUCE[how]([given, no_land]) != no_land
         if all_land != 0 if how == "sum" else all_land == given and is_decisive:
@@ -98,6 +103,12 @@ def _can_vary(sea: Array, argument: Any, split: int) -> bool:
     margins = {length - cells for length, cells in zip(lengths, sea.shape, strict=False)}
     is_even = len(margins) == 1 and min(margins) >= 0 and min(margins) % 2 == 0
     return is_even and split.bit_count() == sea.ndim
+
+
+def _inland(sea: Array, reach: int) -> Array:
+    """The land that is more than `reach` cells from a tile's sea."""
+    windows = sliding_window_view(np.pad(sea, reach), (2 * reach + 1,) * sea.ndim)
+    return ~np.asarray(windows.any(axis=tuple(range(sea.ndim, 2 * sea.ndim))))
 
 
 def _interior(whole: Array, sea: Array) -> Array:

@@ -86,6 +86,11 @@ class JobCore(Described):
         if self._follower:
             self._follower.on_iteration()
 
+    def _label_fields(self) -> None:
+        """Tells exports of the axes of all fields. Call it when a grid may have learnt of some."""
+        for field in self._fields.values():
+            field._label()
+
     def _edit(self, gone: Any, remove: Any, add: Any, new: Any) -> None:
         if min((*remove, *add, *(min(edge[1:]) for edge in gone + new)), default=0) < 0:
             raise BadInput("the ids of partitions start at 0")

@@ -19,7 +19,7 @@ from stencil import _native
 from stencil._capture.log_records import Sender
 from stencil._capture.origin import PACKAGE_FOLDER
 from stencil._capture.platform import UnlikeMachine
-from stencil._hosting import debugger, open_files
+from stencil._hosting import debugger, moved_axes, open_files
 from stencil._hosting.loading import Kernels, Loaded
 from stencil._hosting.process import Outdated
 from stencil.errors import BadInput
@@ -63,7 +63,8 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
     key, printer.place, arguments, bins, sized = task
     try:
         try:
-            result = kernels.run(*kernels.load(key, arguments))
+            loaded, own = kernels.load(key, arguments)
+            result = kernels.run(loaded, own)
         finally:
             _native.reset_float_modes()
             if printer.unfinished:
@@ -73,7 +74,15 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
         uses_of_sea = (
             [each._has_shown_sea for each in arguments if type(each) is Task] if bins else []
         )
-        host.done(terms(result, bins), any(uses_of_sea) if uses_of_sea else None, outputs)
+        returned = terms(result, bins)
+        doubted = []
+        if bins and (orders := moved_axes.disorder(result)):
+            kernel: Any = loaded.function if isinstance(loaded, Loaded) else loaded
+            kind = key, printer.place[0], getattr(kernel, "__code__", None)
+            doubted = moved_axes.label(
+                returned, orders, lambda *given: terms(kernel(*given), bins), own, host, kind
+            )
+        host.done(returned, (any(uses_of_sea) if uses_of_sea else None, doubted), outputs)
     except UnlikeMachine as unlike:
         host.unlike(unlike.difference, unlike.variables)
     except Outdated:

@@ -104,7 +104,7 @@ class Axes:
         before = {name: copy(value) for name, value in vars(self).items()}
         try:
             yield
-        except BaseException:
+        except Exception:
             vars(self).update(before)
             raise
 
@@ -206,6 +206,19 @@ class Axes:
         """The usual names for the axes, unless one of them means another axis here."""
         usual = tuple("uvwzyx"[-self.count :])
         return self.dims if _are_transposed(self.dims, usual) else usual
+
+    def order_along(self, dim: str) -> str:
+        """How the coordinates along an axis run, in words. Mending their values keeps that."""
+        known = [it for it in self._known(dim) if it.size > 1 and it.dtype.kind in "iuf"]
+        if not known or np.array_equal(known[0], np.arange(known[0].size)):
+            return ""
+        # Depth may be counted in either direction.
+        values = known[0] if self._split(dim) else abs(known[0])
+        order = "ascending" if _ascends(values) else "descending"
+        if dim.lower().startswith("lon") and 270 <= np.ptp(values) <= 360:
+            start = 180 * np.round(values.min() / 180) + 0.0
+            return f"{order} with its seam near {start:.0f} degrees"
+        return order
 
     def conflict(self, other: Axes) -> str | None:
         """What the labels show if one index means different places on the two grids."""

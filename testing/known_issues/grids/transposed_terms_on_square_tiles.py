@@ -1,4 +1,4 @@
-"""Unlabelled terms with the shape of the cells, but with their axes swapped, are masked wrongly."""
+"""Unlabelled terms with the shape of the cells, copied with their axes swapped, are masked wrongly."""
 
 import sys
 
@@ -12,7 +12,7 @@ wanted = 2 * values[sea].sum()
 try:
     with stencil.Job(reference=True) as job:
         h = job.grid(sea.shape, (2, 2), mask=sea).field("h", values)
-        got = float(job.launch(lambda h: (2 * h).T, h, reduce="sum"))
+        got = float(job.launch(lambda h: (2 * h).T.copy(), h, reduce="sum"))
 except stencil.JobFailed as refusal:
     assert "stencil.terms" in str(refusal), refusal
     got = wanted

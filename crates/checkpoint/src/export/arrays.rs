@@ -113,7 +113,7 @@ impl<'a> Array<'a> {
         let (mut pieces, shape, mut chunk_shape): (Vec<Vec<u64>>, _, Vec<u64>) = match layout {
             LayoutDescription::Tiled => {
                 let axes = || self.field.split_axes().into_iter().zip(shape);
-                // A shared face goes with the later tile, and ghost cells with the first and last.
+                // Ghost cells go with the first and last tiles.
                 let bounds = |(axis, &len): (AxisDescription, &u64)| {
                     let inner = (1..axis.tiles).map(|nth| axis.interior(len, nth).start);
                     [0].into_iter().chain(inner).chain([len]).collect()
@@ -142,7 +142,10 @@ impl<'a> Array<'a> {
         let (dtype, fills_with_zero) = (self.field.dtype.clone(), !self.field.is_stored);
         let described = zarr::Description { shape, chunk_shape, dtype, fills_with_zero, ..flat() };
         let zarr = zarr::Array::new(described).map_err(|why| damaged(&self.folder, why))?;
-        Ok(Geometry { pieces: Blocks(pieces), zarr })
+        // Both tiles have a face that they share, since either may be missing. The later one's stands.
+        let shared = self.axes().map(|(axis, _)| axis.is_staggered && self.field.has_all_faces);
+        let shared = shared.map(u64::from).chain(std::iter::repeat(0));
+        Ok(Geometry { pieces: Blocks::new(pieces.into_iter().zip(shared)), zarr })
     }
 
     /// Writes a partition's piece, which comes with its margins.

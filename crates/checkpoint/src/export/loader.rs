@@ -13,7 +13,8 @@ use super::files::DESCRIPTION;
 use super::folders::{read_description, read_from};
 use super::{Result, damaged};
 
-/// Fills each field that it writes from the array of the same name in an export.
+/// Fills each field that it writes from the array of the same name in an export. One that the
+/// exported job never wrote is cleared.
 ///
 /// It opens the export only when a task runs. Workers load every kernel again after each rollback,
 /// and by then the user may have removed the export.
@@ -54,6 +55,10 @@ impl Loader {
             let index = description.fields.iter().position(|field| field.name == *name);
             let index = index.ok_or_else(|| damaged(folder, format!("it lacks `{name}`")))?;
             let array = Array::new(folder, description, index);
+            if !array.field.is_stored {
+                *buffer = task.schema.initial(field, task.partition);
+                continue;
+            }
             let geometry = match geometries[index].get() {
                 Some(geometry) => geometry,
                 None => array.geometry().map(|found| geometries[index].get_or_init(|| found))?,

@@ -34,6 +34,8 @@ fn contents(world: &World, name: &str) -> Contents {
         halo: 0,
         is_stored: true,
         is_scratch: false,
+        orders: Vec::new(),
+        has_all_faces: true,
     };
     let description = Description {
         job: name.into(),

@@ -37,6 +37,7 @@ impl Job {
         let params = launch.params.iter().map(|&param| self.arg(param));
         let params = params.collect::<Result<Vec<_>, _>>()?;
         self.before_op()?;
+        self.import.iter_mut().for_each(|import| import.on_written(&checked.writes));
         for &field in &checked.outputs {
             self.scratch.on_overwritten(self.structure.schema(), field, checked.over, owner.scope);
         }

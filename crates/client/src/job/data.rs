@@ -15,6 +15,9 @@ impl Job {
     ///
     /// Uploads go through the controllers' log, so that a rollback can repeat them. State of many
     /// gigabytes is better made or loaded by a kernel.
+    ///
+    /// An interrupted upload is made whole or not at all. Once it has begun, the interruption is put
+    /// off until its end, and a second one fails the job.
     pub fn upload<B: Into<Bytes>>(
         &mut self,
         field: FieldRef,
@@ -33,6 +36,8 @@ impl Job {
             self.scratch.check_read(self.structure.schema(), field, None)?;
         }
         self.cut("upload")?;
+        self.import.iter_mut().for_each(|import| import.on_written(&[field]));
+        let (mut has_begun, mut outcome) = (false, Ok(()));
         let mut slices = pieces.into_iter().flat_map(Slice::split).peekable();
         while let Some(first) = slices.next() {
             let mut bytes = first.bytes.len();
@@ -41,13 +46,22 @@ impl Job {
                 bytes += next.bytes.len();
                 chunk.push(next);
             }
-            self.make_room()?;
+            while let Err(error) = self.make_room() {
+                if !(has_begun && matches!(error, Error::Interrupted)) {
+                    return Err(error);
+                } else if outcome.is_err() {
+                    self.fail("it was interrupted twice in the middle of an upload");
+                    return outcome;
+                }
+                outcome = Err(error);
+            }
             self.backend()?.issue(Statement::Upload(field, chunk))?;
+            has_begun = true;
         }
         if is_everywhere {
             self.scratch.on_overwritten(self.structure.schema(), field, None, None);
         }
-        Ok(())
+        outcome
     }
 
     /// Waits for `field` in every partition, in ascending order. Tiles come without their margins.

@@ -90,6 +90,17 @@ impl Job {
         Ok(FieldRef(self.owner, id))
     }
 
+    /// Labels the axes of `field` for exports, unless it has these labels. An export is not loaded
+    /// into a field whose labels contradict its own.
+    pub fn label(&mut self, field: FieldRef, labels: Vec<AxisLabel>) -> Result<()> {
+        let schema = self.structure.schema();
+        let name = schema.field(field.id_in(self.owner)?).name.clone();
+        if schema.labels.get(&name) == Some(&labels) {
+            return Ok(());
+        }
+        self.declare(Declaration::Labels(name, labels))
+    }
+
     /// Declares one global array of `shape`, whose leading axes `grid` splits. It starts as zeros.
     /// For other axes, halos or ghost cells, give [`Job::field`] a [`Tiled`].
     pub fn tiled(

@@ -13,7 +13,9 @@ use std::sync::Arc;
 
 use stencil_model::*;
 use stencil_protocol::client::Origin;
-use stencil_protocol::export::{AxisDescription, FieldDescription, LOAD_KERNEL, code_hash};
+use stencil_protocol::export::{
+    AxisDescription, FieldDescription, GraphDescription, LOAD_KERNEL, code_hash,
+};
 use stencil_protocol::record::decode_scalars;
 
 use crate::{DriverState, Job, Misuse, Param, Result};
@@ -28,11 +30,21 @@ pub(super) struct Import {
     reported: BTreeSet<String>,
     /// The names of fields that the export may lack, since their earlier contents do not matter.
     fresh: BTreeSet<String>,
+    /// The fields that the script has written before the export is loaded.
+    written: BTreeSet<FieldId>,
 }
 
 impl Import {
     pub fn new(origin: Arc<Origin>) -> Self {
-        Self { origin, is_loaded: false, reported: BTreeSet::new(), fresh: BTreeSet::new() }
+        let (reported, fresh, written) = Default::default();
+        Self { origin, is_loaded: false, reported, fresh, written }
+    }
+
+    /// Notes that the script writes these fields. While it repeats a record, that has no effect.
+    pub fn on_written(&mut self, fields: &[FieldId]) {
+        if !self.is_loaded && self.origin.contents.description.record.is_none() {
+            self.written.extend(fields);
+        }
     }
 
     /// Notes that the job has all that the export holds.
@@ -121,8 +133,13 @@ impl Import {
                     .push(format!("it has {:?} tiles, and had {:?}", ours.tiles, theirs.tiles));
             }
             if theirs.is_stored {
-                found.stored.push(id);
+                check_labels(&ours, theirs).map_err(|why| self.refusal(why))?;
+                found.loaded.push(id);
                 local = local.or(theirs.tiles.is_empty().then_some(name));
+            } else if self.written.contains(&id)
+                && !(field.is_scratch || description.left_out.contains(name))
+            {
+                found.loaded.push(id);
             }
         }
         let is_declared = |name: &str| schema.fields.iter().any(|field| field.name == name);
@@ -132,13 +149,96 @@ impl Import {
             .extend(dropped.map(|it| format!("the exported field `{}` is not used", it.name)));
         let bound = local.map(|name| format!("`{name}` has a piece for each tile"));
         let has_edges = !description.graph.edges.is_empty();
-        match bound.or(has_edges.then(|| "a graph joins the tiles".into())) {
+        let bound = bound.or(has_edges.then(|| "a graph joins the tiles".into()));
+        let edited = self.edited().and_then(<[_]>::first);
+        match bound.or(edited.map(|tile| format!("its loop has added or removed tile {tile}"))) {
             Some(why) if found.is_retiled => {
                 Err(self.refusal(format!("{why}; keep the exported tiling")))
             }
             _ => Ok(found),
         }
     }
+
+    /// The partitions that the exported job's loop had added or removed, if the export says.
+    fn edited(&self) -> Option<&[u32]> {
+        self.origin.contents.description.restart_point.as_ref()?.edited.as_deref()
+    }
+
+    /// The edit that takes the script's set-up to the export's restart point, which had this graph.
+    /// The script's mask decides which tiles are in the job, but for those that the loop has edited.
+    fn edit_to(&self, graph: &GraphDescription, structure: &Structure) -> Result<Edit, Misuse> {
+        let (mut edit, schema) = (graph.edit_from(structure), structure.schema());
+        let follows_mask = |id: &mut PartitionId| {
+            let has_it = |it: &Topology| matches!(it, Topology::Grid(grid) if grid.contains(*id));
+            self.edited().is_some() && !self.has_edited(id) && schema.topologies.iter().any(has_it)
+        };
+        let opened = edit.remove.extract_if(.., follows_mask).last();
+        let closed = edit.add.extract_if(.., |id| follows_mask(id) && !is_land(schema, *id)).last();
+        if let Some(tile) = opened.or(closed).filter(|_| !graph.edges.is_empty()) {
+            return Err(self.refusal(format!(
+                "a graph joins the tiles, and only one of the scripts sets up tile {tile}; keep the \
+                 exported tiles"
+            )));
+        }
+        let checked = structure.check_change(&Change::Edit(edit.clone()));
+        checked.map(|()| edit).map_err(|why| self.refusal(why.to_string()))
+    }
+
+    fn has_edited(&self, partition: &PartitionId) -> bool {
+        self.edited().is_some_and(|edited| edited.binary_search(&partition.0).is_ok())
+    }
+
+    /// The notice of the partitions that the job has, and the export lacks.
+    fn new_partitions(&self, structure: &Structure) -> Option<String> {
+        let description = &self.origin.contents.description;
+        let new = description.graph.edit_from(structure).remove;
+        let fate = if description.record.is_some() { "begin as zeros" } else { "stay as set up" };
+        let (first, count) = (new.first()?, new.len());
+        Some(format!("the export lacks {count} of its partitions, from {first} on, which {fate}"))
+    }
+}
+
+/// Whether `tile` would be all land if it were in the job, as one that a grid with ghost cells has
+/// left out would.
+pub(super) fn is_land(schema: &Schema, tile: PartitionId) -> bool {
+    let mut fields = (0..schema.fields.len() as u32).map(FieldId);
+    let first = fields.find_map(|it| schema.tiled(it).zip(schema.tile(it, tile)));
+    first.is_some_and(|((_, grid), tile)| {
+        let land = tile.land_bytes(grid).into_iter().map(|run| run.len()).sum::<usize>();
+        land > 0 && land == tile.interior_bytes()
+    })
+}
+
+/// Fields are loaded by position, so no label may show that an index now means another place.
+fn check_labels(ours: &FieldDescription, theirs: &FieldDescription) -> Result<(), String> {
+    let field = &ours.name;
+    for (axis, (name, exported)) in ours.dims.iter().zip(&theirs.dims).enumerate() {
+        let orders = ours.orders.get(axis).zip(theirs.orders.get(axis));
+        let differ = |&(a, b): &(&String, &String)| !(a.starts_with(b) || b.starts_with(a));
+        let why = match (are_alike(name, exported), orders.filter(differ)) {
+            (false, _) if theirs.dims.iter().any(|other| are_alike(name, other)) => {
+                let [ours, theirs] = [ours, theirs].map(|it| it.dims.join(", "));
+                format!("`{field}` now has the axes ({ours}), and was exported with ({theirs})")
+            }
+            (true, Some((order, exported))) => {
+                format!("`{name}` of `{field}` is now {order}, and was exported as {exported}")
+            }
+            _ => continue,
+        };
+        return Err(format!(
+            "{why}; keep the exported order. If the data is in that order and only its labels were \
+             wrong, give those axes new names"
+        ));
+    }
+    Ok(())
+}
+
+/// Whether two names of axes are like `lat` and `Latitude`, or `x` and `x_face`.
+fn are_alike(first: &str, second: &str) -> bool {
+    let mut names = [first, second].map(str::to_lowercase);
+    names.sort();
+    let rest = names[1].strip_prefix(&names[0]);
+    rest.is_some_and(|rest| names[0].len() > 1 || rest.len() < 2 || rest.starts_with('_'))
 }
 
 /// All that must be the same in a field and in the exported one that it is loaded from.
@@ -157,7 +257,7 @@ fn kind_of(field: &FieldDescription) -> String {
 
 #[derive(Default)]
 struct Comparison {
-    stored: Vec<FieldId>,
+    loaded: Vec<FieldId>,
     is_retiled: bool,
     changes: Vec<String>,
 }
@@ -213,16 +313,18 @@ impl Job {
         let mut compared = import.compare(self.structure.schema())?;
         let scalars = decode_scalars(&contents.driver_scalars).map(Param::Literal).collect();
         let state = DriverState { data: contents.driver_state.clone(), scalars };
-        let edit = contents.description.graph.edit_from(&self.structure);
         let mut statements = Vec::new();
-        if edit != Edit::default() && !compared.is_retiled {
+        let graph = Some(&contents.description.graph).filter(|_| !compared.is_retiled);
+        let edit = graph.map(|graph| import.edit_to(graph, &self.structure)).transpose()?;
+        if let Some(edit) = edit.filter(|edit| *edit != Edit::default()) {
+            let has_edges = !(edit.add_edges.is_empty() && edit.remove_edges.is_empty());
+            if has_edges || !edit.add.iter().chain(&edit.remove).all(|it| import.has_edited(it)) {
+                let change = "it sets up other partitions or edges; the exported ones stand";
+                compared.changes.push(change.into());
+            }
             let edit = Change::Edit(edit);
-            self.structure.check_change(&edit).map_err(|why| import.refusal(why.to_string()))?;
             self.structure.apply(&edit);
             statements.push(Statement::Change(edit));
-            compared
-                .changes
-                .push("it sets up other partitions or edges; the exported ones stand".into());
         }
         self.load(statements, compared, Some(self.statement_for(&state)?))?;
         Ok(Some(state))
@@ -235,9 +337,8 @@ impl Job {
         if let Some(graph) = point.and_then(|point| point.graph.as_ref())
             && !import.compare(self.structure.schema()).is_ok_and(|it| it.is_retiled)
         {
-            let edit = Change::Edit(graph.edit_from(&self.structure));
-            self.structure.check_change(&edit).map_err(|why| import.refusal(why.to_string()))?;
-            self.structure.apply(&edit);
+            let edit = import.edit_to(graph, &self.structure)?;
+            self.structure.apply(&Change::Edit(edit));
         }
         Ok(())
     }
@@ -295,6 +396,7 @@ impl Job {
     ) -> Result<()> {
         let Some(import) = &mut self.import else { return Ok(()) };
         let origin = import.origin.clone();
+        let new = import.new_partitions(&self.structure).filter(|_| !compared.is_retiled);
         import.set_loaded();
         let (name, config) = (LOAD_KERNEL.into(), origin.folder.clone().into());
         let spec = KernelSpec { name, source: KernelSource::Builtin, config };
@@ -307,13 +409,13 @@ impl Job {
                 ..Launch::default()
             })
         };
-        let body = Body { ops: compared.stored.into_iter().map(launch).collect(), registers: 0 };
+        let body = Body { ops: compared.loaded.into_iter().map(launch).collect(), registers: 0 };
         statements.push(Statement::Block(Block { body, ..Block::default() }));
         statements.extend(last);
         self.iteration = self.iteration.max(Iteration(origin.contents.description.iteration));
         let (iteration, count) = (self.iteration, statements.len() as u64);
         let start = Statement::Import { iteration, statements: count };
-        compared.changes.into_iter().for_each(|change| self.report_change(change));
+        compared.changes.into_iter().chain(new).for_each(|change| self.report_change(change));
         let backend = self.backend()?;
         let issue = |statement| backend.make_room().and_then(|()| backend.issue(statement));
         // A job that has only some of these statements is unusable, so an interruption detaches the

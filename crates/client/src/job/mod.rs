@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stencil_model::{CodeHash, Iteration, KernelLoader, Statement, Structure};
+use stencil_model::{CodeHash, Iteration, KernelLoader, PartitionId, Statement, Structure};
 use stencil_protocol::client::{Claim, DriverNumber, InputFiles, Refusal};
 use stencil_protocol::status::Traffic;
 use stencil_protocol::{Incarnation, JobId};
@@ -64,6 +64,8 @@ pub struct Job {
     /// Whether `Finish` is issued, after which the driver can only wait.
     finishing: bool,
     has_resumable_loop: bool,
+    /// The partitions that the script had set up when it began that loop.
+    set_up: BTreeSet<PartitionId>,
     /// Shipped data to discard once the open block has been issued.
     discarding: BTreeSet<CodeHash>,
     /// Whether the last block that was issued ended an iteration.
@@ -98,6 +100,7 @@ impl Job {
             iteration: Iteration(0),
             monitor: backend.monitor(),
             has_resumable_loop: false,
+            set_up: BTreeSet::new(),
             discarding: BTreeSet::new(),
             is_between_iterations: false,
             may_read_files: false,

@@ -5,6 +5,7 @@ use stencil_protocol::client::{LoggedPoint, Refusal};
 use stencil_protocol::record::DIVERGED;
 
 use super::check_size;
+use super::import::{Import, is_land};
 use crate::{DriverState, Job, Misuse, Param, Result, Value};
 
 impl Job {
@@ -35,6 +36,7 @@ impl Job {
         if self.has_resumable_loop {
             return Err(Misuse::SecondResumableLoop.into());
         }
+        self.set_up.clone_from(self.structure.partitions());
         let initial = self.statement_for(&initial)?;
         self.cut("begin a resumable loop")?;
         self.backend()?.make_room()?;
@@ -75,7 +77,12 @@ impl Job {
             state.scalars.iter().map(|&it| self.arg(it)).collect::<Result<_, _>>()?;
         let handle = |arg: &Arg| if let Arg::Value(id) = *arg { Some(id) } else { None };
         let handles = args.iter().map(handle).collect();
-        Ok(Statement::RestartPoint(RestartPoint { data: state.data.clone(), args, handles }))
+        let edited = self.set_up.symmetric_difference(self.structure.partitions());
+        // A resume may have kept a tile that the script's mask has since turned into land.
+        let schema = self.structure.schema();
+        let edited = edited.filter(|&&id| self.set_up.contains(&id) || !is_land(schema, id));
+        let (data, edited) = (state.data.clone(), edited.copied().collect());
+        Ok(Statement::RestartPoint(RestartPoint { data, args, handles, edited }))
     }
 
     fn skip_to(
@@ -95,7 +102,7 @@ impl Job {
             Some(later) => {
                 let earlier = std::mem::replace(&mut self.structure, (**later).clone());
                 self.structure.adopt_on_demand(&earlier);
-                self.import.iter_mut().for_each(super::import::Import::set_loaded);
+                self.import.iter_mut().for_each(Import::set_loaded);
             }
             None => self.take_exported_graph()?,
         }

@@ -12,7 +12,12 @@ use crate::state::{JobOp, Op};
 
 fn restart_point() -> Statement {
     let (args, handles) = Default::default();
-    Statement::RestartPoint(RestartPoint { data: "state".into(), args, handles })
+    Statement::RestartPoint(RestartPoint {
+        data: "state".into(),
+        args,
+        handles,
+        edited: Vec::new(),
+    })
 }
 
 fn apply(world: &mut World, op: Op) {

@@ -67,6 +67,7 @@ pub fn with_restart_points(calls: Vec<Call>, period: usize) -> Vec<Call> {
                 data: (result.len() + 1).to_string().into(),
                 args: held().map(Arg::Value).collect(),
                 handles: held().map(Some).collect(),
+                edited: Vec::new(),
             })));
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use stencil_model::{Arg, FieldId, Iteration, RestartPoint, ValueId};
+use stencil_model::{Arg, FieldId, Iteration, PartitionId, RestartPoint, ValueId};
 use stencil_protocol::JobId;
 use stencil_protocol::client::{
     Bookmark, Exporting, JobSpec, LoggedPoint, Origin, Receipt, Refusal, RetryKey,
@@ -42,6 +42,7 @@ fn history_from(contents: &Contents, page_bytes: u32) -> Result<History, &'stati
             data: contents.driver_state.clone(),
             args: decode_scalars(&contents.driver_scalars).map(Arg::Literal).collect(),
             handles: point.handles.iter().map(|handle| handle.map(ValueId)).collect(),
+            edited: point.edited.iter().flatten().copied().map(PartitionId).collect(),
         };
         history.inherit_points(first, LoggedPoint { at, point, structure: None });
     }
@@ -238,11 +239,14 @@ impl Job {
         let Some((first, saved)) = points.filter(|_| !self.is_export_unresumable()) else {
             return Ok(Contents { description, ..Contents::default() });
         };
-        let inherited = || {
-            let origin = self.exports.origin.as_ref()?;
-            origin.contents.description.restart_point.as_ref()?.graph.clone()
+        let origin = self.exports.origin.as_ref().filter(|_| saved.structure.is_none());
+        let inherited = origin.and_then(|it| it.contents.description.restart_point.as_ref());
+        let inherited = inherited.filter(|point| point.graph.is_some());
+        let graph = || {
+            let own = saved.structure.as_deref().map(GraphDescription::of);
+            own.or_else(|| inherited?.graph.clone())
         };
-        let graph = || saved.structure.as_deref().map(GraphDescription::of).or_else(inherited);
+        let edited = Some(saved.point.edited.iter().map(|partition| partition.0).collect());
         description.restart_point = Some(PointDescription {
             first_iteration: first.iteration.0,
             first_record_bytes: first.record,
@@ -251,6 +255,7 @@ impl Job {
             record_bytes: saved.at.record,
             handles: saved.point.handles.iter().map(|handle| handle.map(|id| id.0)).collect(),
             graph: description.record.as_ref().and_then(|_| graph()),
+            edited: inherited.map_or(edited, |point| point.edited.clone()),
         });
         let literal = |arg: &Arg| if let Arg::Literal(scalar) = *arg { Some(scalar) } else { None };
         let driver_scalars = encode_scalars(saved.point.args.iter().filter_map(literal));

@@ -148,7 +148,7 @@ fn only_whole_pages_between_the_first_restart_point_and_the_saved_one_are_skippe
     let mut history = History::starting_at(Default::default(), Record::new(7, 0, &[]));
     let mut ends = Vec::new();
     for _ in 0..9 {
-        let point = RestartPoint { data: "state".into(), args: Vec::new(), handles: Vec::new() };
+        let point = RestartPoint { data: "state".into(), ..RestartPoint::default() };
         history.append(Statement::RestartPoint(point)).unwrap();
         ends.push(history.head);
     }

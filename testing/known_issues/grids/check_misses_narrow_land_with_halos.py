@@ -1,4 +1,4 @@
-"""`--check` passes a native minimum that comes from land, if the field is given with its halos."""
+"""`--check` passes a minimum that comes from land, if all land is within a halo's reach of the sea."""
 
 import subprocess, sys, tempfile
 from pathlib import Path
@@ -13,7 +13,7 @@ int coldest(stencil_task *task) {
 """
 MODEL = """import numpy as np, stencil
 sea = np.ones((16, 16), bool)
-sea[3:6, 2:13] = False
+sea[3:5, 2:13] = False
 with stencil.Job() as job:
     t = job.grid(sea.shape, (2, 2), mask=sea).field("t", 5.0 * sea)
     print("minimum", float(job.launch(stencil.build("coldest.c").coldest, stencil.halo(t), reduce="min")))

@@ -1,0 +1,13 @@
+# A resume ignored the names and directions of axes
+
+Reports: grids 14, rest of grids 15.
+
+**How it showed.** A field that was exported as `(lat, lon)` was loaded by position into one declared as `(lon, lat)`, or into one whose latitudes ran the other way. A field that was declared before its grid had names was exported as `(y, x)`.
+
+**Cause.** The import compared no labels, and the cluster knew only the names that a field had when it was declared.
+
+**Fix.** A driver declares each field's labels whenever its grid learns some. That is done on demand, so reruns do not compare it. A label has the axis's name, its direction, and for longitudes their seam. A resume that contradicts one is refused, and other changes of coordinates are allowed, since a script may mend them.
+
+**Cost.** The log and wire formats change, and a field's description gains `orders`. Earlier exports have only names to compare. A script that mends swapped or reversed labels must rename those axes.
+
+**Test.** `test_axes_are_exported_with_their_names_and_cannot_change_places`, `test_coordinates_may_be_mended_but_not_reversed_or_rolled` and `test_levels_and_tracers_cannot_change_places` in `python/tests/test_edited_resumes.py`.
