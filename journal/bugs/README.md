@@ -136,6 +136,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | scale 4 | [With many workers on a machine, a long save never succeeded](scale-4-queued-writers-gave-up.md) |
 | scale 5 | [After a change of clock, a resume took the older export](scale-5-older-export-after-clock-change.md) |
 | scale 6 | [Periodic exports stopped under a leader whose clock was behind](scale-6-periodic-exports-stop.md) |
+| scale 7 | [Exports and resumes took several times a partition in memory](scale-7-memory-of-exports.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
 | new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
 | new | [Hosts got the driver's descriptor for a file that a set-up call opened](new-descriptor-of-a-set-up-call.md) |

@@ -57,6 +57,10 @@ def state(pid):
     return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
 
 
+def memory_mib(pid, kind="VmRSS"):
+    return int(Path(f"/proc/{pid}/status").read_text().split(f"{kind}:")[1].split()[0]) / 1024
+
+
 def is_running(pid):
     try:
         return state(pid) != "Z"

@@ -1,10 +1,8 @@
 """A worker stays within the memory that the documents tell its operator to allow."""
 
-from pathlib import Path
-
 import numpy as np
 import pytest
-from support import Cluster
+from support import Cluster, memory_mib
 
 import stencil
 from stencil import TASK, halo, write
@@ -19,8 +17,7 @@ def one_worker(tmp_path):
 
 
 def resident_mib(cluster):
-    (pid,) = cluster.pids("worker")
-    return int(Path(f"/proc/{pid}/status").read_text().split("VmRSS:")[1].split()[0]) / 1024
+    return memory_mib(*cluster.pids("worker"))
 
 
 def allowed_mib(state, record=0):
@@ -54,3 +51,43 @@ def test_a_list_that_passes_from_partition_to_partition_leaves_no_memory_behind(
             job.launch(take_in, write(cloud), halo(post))
         assert float(job.launch(lambda cloud: cloud, cloud, reduce="sum")) == MIB
         assert resident_mib(one_worker) < allowed_mib(8 * MIB)
+
+
+# With two tiles it exports its job, and with one it is resumed from that. It prints a worker's peak.
+EXPORTED = """
+import subprocess, sys
+import numpy as np
+import stencil
+
+columns, tiles, worker = map(int, sys.argv[1:])
+start = np.arange(4096.0 * columns).reshape(4096, columns)
+with stencil.Job() as job:
+    u = job.grid(start.shape, (1, tiles)).field("u", start if tiles == 2 else None)
+    for step in job.steps(2, stencil.State()):
+        if step == 1 and tiles == 2:
+            job.wait()
+            export = [sys.executable, "-m", "stencil", "export", job.name, "export"]
+            subprocess.run(export, check=True)
+        job.launch(lambda: None)
+    job.wait()
+    print(open(f"/proc/{worker}/status").read().split("VmHWM:")[1].split()[0])
+    assert np.array_equal(u[::61], start[::61])
+"""
+
+
+@pytest.mark.parametrize("columns", [4096, 4099], ids=["even tiles", "uneven tiles"])
+def test_large_partitions_are_exported_and_resumed_a_little_at_a_time(
+    tmp_path, monkeypatch, columns
+):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "model.py").write_text(EXPORTED)
+    with Cluster(tmp_path / "first", machines=3, cores=1) as cluster:
+        before = {pid: memory_mib(pid, "VmHWM") for pid in cluster.pids("node")}
+        cluster.run("run", "model.py", "--", columns, 2, cluster.pids("worker")[0])
+        assert max(memory_mib(pid, "VmHWM") - mib for pid, mib in before.items()) < 64
+    with Cluster(tmp_path / "second", machines=1, cores=1) as cluster:
+        words = "--resume-from", "export", "--", columns, 1, *cluster.pids("worker")
+        peak_kib = int(cluster.run("run", "model.py", *words)[0])
+        assert peak_kib / 1024 < 128 + 100
+        # A fetch has followed.
+        assert memory_mib(*cluster.pids("worker"), "VmHWM") < allowed_mib(128 * MIB)

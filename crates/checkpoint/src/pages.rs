@@ -157,12 +157,9 @@ pub(crate) fn put<D: Disk>(store: &Store<D>, pack: PackId, page: &[u8]) -> Resul
     store.put(pack, &pack::encode(pack, vec![(PartitionId(0), Arc::new(Buffer::from(page)))]))
 }
 
-/// Reads one partition of a pack. That of a page is number 0.
-pub(crate) fn get<D: Disk>(
-    store: &Store<D>,
-    pack: PackId,
-    partition: PartitionId,
-) -> Result<Buffer, StoreError> {
+/// Reads a page.
+pub(crate) fn get<D: Disk>(store: &Store<D>, pack: PackId) -> Result<Buffer, StoreError> {
+    let partition = PartitionId(0);
     let pieces = pack::decode(pack, &store.get(pack, Some(&[partition]))?)?;
     pieces.into_iter().next().map(|(_, data)| data).ok_or(StoreError::NoPartition(partition))
 }

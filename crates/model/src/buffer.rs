@@ -172,6 +172,12 @@ impl std::ops::DerefMut for Buffer {
     }
 }
 
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
 impl From<&[u8]> for Buffer {
     fn from(bytes: &[u8]) -> Self {
         let mut buffer = Self::zeroed(bytes.len());

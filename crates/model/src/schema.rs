@@ -276,7 +276,7 @@ impl Schema {
     /// A stored field as the driver fetches it: without margins, and with zeros for land.
     pub fn piece(&self, field: FieldId, partition: PartitionId, stored: &[u8]) -> Bytes {
         let Some(tile) = self.tile(field, partition) else { return Bytes::copy_from_slice(stored) };
-        Bytes::copy_from_slice(&self.interior(field, &tile, stored))
+        Bytes::from_owner(self.interior(field, &tile, stored))
     }
 
     /// The interior of a `tile` of `field`, with zeros for land.

@@ -7,7 +7,7 @@
 //! A tiled field keeps its global shape. An array gains a leading axis of partitions. The lists of
 //! all partitions are joined end to end, and a second array has their lengths.
 
-use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -16,10 +16,9 @@ use stencil_protocol::export::{AxisDescription, Description, FieldDescription, L
 use stencil_zarr::{self as zarr, Region};
 
 use super::blocks::Blocks;
-use super::files::{
-    check_length, data_length, read, read_checked, sync_folder, write_checked, write_whole,
-};
+use super::files::{check_length, data_length, mismatch, read, sync_folder, write_checked_with};
 use super::names::{array_name, counts_name};
+use super::stream::{Stream, slabs};
 use super::{Result, damaged, unusable};
 
 /// How many items of joined lists make a chunk.
@@ -153,28 +152,36 @@ impl<'a> Array<'a> {
         &self,
         geometry: &Geometry,
         partition: PartitionId,
-        stored: &[u8],
+        mut stored: Stream,
     ) -> Result<()> {
         let Some(piece) = self.piece_of(geometry, partition) else { return Ok(()) };
-        let mut items = Cow::Borrowed(stored);
-        if self.field.layout == LayoutDescription::Tiled {
-            let (region, axes) = (geometry.pieces.region(&piece), self.axes());
+        let (region, item_bytes) = (geometry.pieces.region(&piece), self.field.item_bytes());
+        let (wanted, whole) = if self.field.layout == LayoutDescription::Tiled {
             let interiors =
-                axes.zip(&piece).map(|((axis, len), &nth)| axis.interior(len, nth as u32));
+                self.axes().zip(&piece).map(|((axis, len), &nth)| axis.interior(len, nth as u32));
             let margins = self.margins(self.field.halo);
             let padded = Padded::new(interiors, &margins);
-            if stored.len() != self.bytes_in(&padded.covered) {
-                return Err(unusable(&self.folder, "the checkpoint has a tile of another size"));
+            (padded.shifted(&region), padded.covered)
+        } else if Self::is_list(self.field) {
+            let all = Region::new_with_shape(vec![stored.len / item_bytes as u64]);
+            (all.clone(), all)
+        } else {
+            (region.clone(), region)
+        };
+        if stored.len != self.bytes_in(&whole) as u64 {
+            return Err(unusable(&self.folder, "the checkpoint has a piece of another size"));
+        }
+        let path = match Self::needs_assembly(self.field) {
+            true => self.piece_path(&piece),
+            false if wanted.is_empty() => return Ok(()),
+            false => self.chunk_path(geometry, &piece),
+        };
+        write_checked_with(&path, |write| {
+            for slab in slabs(&wanted, item_bytes) {
+                write(&stored.read(&slab, &whole, item_bytes)?)?;
             }
-            let (mut interior, region) = (vec![0; self.bytes_in(&region)], padded.shifted(&region));
-            geometry.zarr.copy(&region, (stored, &padded.covered), (&mut interior, &region));
-            items = interior.into();
-        }
-        match Self::needs_assembly(self.field) {
-            true => write_checked(&self.piece_path(&piece), &items),
-            false if items.is_empty() => Ok(()),
-            false => self.write_chunk(geometry, &piece, &items),
-        }
+            stored.finish()
+        })
     }
 
     /// Makes the names of the pieces that were written durable.
@@ -187,29 +194,48 @@ impl<'a> Array<'a> {
     pub fn assemble(&self, share: usize, shares: usize) -> Result<()> {
         let geometry = self.geometry_with(&self.staged_counts()?)?;
         for (chunk, region) in self.stored_chunks(&geometry).skip(share).step_by(shares.max(1)) {
-            let mut items = geometry.zarr.fill_item().repeat(region.num_elements_usize());
-            for piece in self.pieces_in(&geometry, &region) {
-                let (path, covered) = (self.piece_path(&piece), geometry.pieces.region(&piece));
-                check_length(&path, self.bytes_in(&covered) as u64)?;
-                geometry.zarr.copy(
-                    &region,
-                    (&read_checked(&path)?, &covered),
-                    (&mut items, &region),
-                );
-            }
-            self.write_chunk(&geometry, &chunk, &items)?;
+            let mut begun = BTreeMap::new();
+            write_checked_with(&self.chunk_path(&geometry, &chunk), |write| {
+                slabs(&region, self.field.item_bytes()).try_for_each(|slab| {
+                    write(&self.gather(&geometry, &slab, &region, &mut begun)?)
+                })
+            })?;
         }
         sync_folder(&self.folder)
+    }
+
+    /// The items of the next slab of `chunk`. `begun` has the staged pieces that later ones need too.
+    fn gather(
+        &self,
+        geometry: &Geometry,
+        slab: &Region,
+        chunk: &Region,
+        begun: &mut BTreeMap<Vec<u64>, Stream<'static>>,
+    ) -> Result<Vec<u8>> {
+        let mut items = geometry.zarr.fill_item().repeat(slab.num_elements_usize());
+        for piece in self.pieces_in(geometry, slab) {
+            let whole = geometry.pieces.region(&piece);
+            let part = zarr::overlap(slab, &whole);
+            if part.is_empty() {
+                continue;
+            }
+            let open = || Stream::of_file(&self.piece_path(&piece), self.bytes_in(&whole) as u64);
+            let mut staged = begun.remove(&piece).map_or_else(open, Ok)?;
+            let found = staged.read(&part, &whole, self.field.item_bytes())?;
+            geometry.zarr.copy(&part, (&found, &part), (&mut items, slab));
+            match part.end_exc() == zarr::overlap(chunk, &whole).end_exc() {
+                true => staged.finish()?,
+                false => drop(begun.insert(piece, staged)),
+            }
+        }
+        Ok(items)
     }
 
     /// Checks that every chunk with data is there, at its full length.
     pub fn check(&self) -> Result<()> {
         let geometry = self.geometry()?;
         self.stored_chunks(&geometry).try_for_each(|(chunk, region)| {
-            check_length(
-                &self.folder.join(geometry.zarr.key(&chunk)),
-                self.bytes_in(&region) as u64,
-            )
+            check_length(&self.chunk_path(&geometry, &chunk), self.bytes_in(&region) as u64)
         })
     }
 
@@ -224,20 +250,24 @@ impl<'a> Array<'a> {
     ) -> Result<()> {
         for (chunk, covered) in geometry.zarr.chunks_in(wanted) {
             let overlap = zarr::overlap(wanted, &covered);
-            let mut pieces = self.pieces_in(geometry, &overlap).peekable();
-            if pieces.peek().is_none() {
+            if self.pieces_in(geometry, &overlap).next().is_none() {
                 continue;
             }
-            let items = read_chunk(&geometry.zarr, &self.folder.join(geometry.zarr.key(&chunk)))?;
-            for piece in pieces {
-                let part =
-                    padded.shifted(&zarr::overlap(&overlap, &geometry.pieces.region(&piece)));
-                geometry.zarr.copy(
-                    &part,
-                    (&items, &padded.shifted(&covered)),
-                    (out, &padded.covered),
-                );
+            let (path, item_bytes) = (self.chunk_path(geometry, &chunk), self.field.item_bytes());
+            let mut file = Stream::of_file(&path, self.bytes_in(&covered) as u64)?;
+            for slab in slabs(&overlap, item_bytes) {
+                let items = file.read(&slab, &covered, item_bytes)?;
+                for piece in self.pieces_in(geometry, &slab) {
+                    let part =
+                        padded.shifted(&zarr::overlap(&slab, &geometry.pieces.region(&piece)));
+                    geometry.zarr.copy(
+                        &part,
+                        (&items, &padded.shifted(&slab)),
+                        (out, &padded.covered),
+                    );
+                }
             }
+            file.finish()?;
         }
         Ok(())
     }
@@ -294,9 +324,8 @@ impl<'a> Array<'a> {
         self.staging_folder().join(Vec::from_iter(piece.iter().map(u64::to_string)).join("."))
     }
 
-    fn write_chunk(&self, geometry: &Geometry, chunk: &[u64], items: &[u8]) -> Result<()> {
-        let path = self.folder.join(geometry.zarr.key(chunk));
-        write_whole(&path, &[&geometry.zarr.encode(items).map_err(|why| unusable(&path, why))?])
+    fn chunk_path(&self, geometry: &Geometry, chunk: &[u64]) -> PathBuf {
+        self.folder.join(geometry.zarr.key(chunk))
     }
 }
 
@@ -332,5 +361,5 @@ pub(super) fn by_partition(folder: &Path, count: usize) -> (zarr::Array, PathBuf
 }
 
 fn read_chunk(zarr: &zarr::Array, path: &Path) -> Result<Vec<u8>> {
-    zarr.decode(read(path)?).map_err(|_| damaged(path, "it does not match its checksum"))
+    zarr.decode(read(path)?).map_err(|_| mismatch(path))
 }

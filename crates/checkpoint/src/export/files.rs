@@ -22,6 +22,9 @@ pub(super) const DRIVER_STATE: &str = "stencil/driver-state";
 pub(super) const DRIVER_SCALARS: &str = "stencil/driver-scalars";
 pub(super) const CHECKSUM_BYTES: u64 = 4;
 
+/// Takes the next bytes of a file.
+type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
+
 pub(super) fn page_path(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("stencil/record-{number}"))
 }
@@ -34,8 +37,12 @@ pub(super) fn read_checked(path: &Path) -> Result<Vec<u8>> {
             bytes.truncate(data.len());
             Ok(bytes)
         }
-        _ => Err(damaged(path, "it does not match its checksum")),
+        _ => Err(mismatch(path)),
     }
+}
+
+pub(super) fn mismatch(path: &Path) -> ExportError {
+    damaged(path, "it does not match its checksum")
 }
 
 /// How many bytes of data a file has before its checksum.
@@ -56,7 +63,7 @@ pub(super) fn read(path: &Path) -> Result<Vec<u8>> {
 }
 
 /// A missing file is damage, unless its whole folder is out of this machine's reach.
-fn blame(path: &Path, why: io::Error) -> ExportError {
+pub(super) fn blame(path: &Path, why: io::Error) -> ExportError {
     let is_reachable = path.ancestors().skip(1).take(2).any(|up| up.join(DESCRIPTION).exists());
     match why.kind() {
         io::ErrorKind::NotFound if is_reachable => damaged(path, "it is missing"),
@@ -66,21 +73,37 @@ fn blame(path: &Path, why: io::Error) -> ExportError {
 
 /// Writes data and its checksum. [`sync_folder`] makes the file's name durable.
 pub(super) fn write_checked(path: &Path, data: &[u8]) -> Result<()> {
-    write_whole(path, &[data, &crc32c::crc32c(data).to_le_bytes()])
+    write_checked_with(path, |write| write(data))
+}
+
+/// The same for data that `produce` passes, bit by bit, to the function that it is given.
+pub(super) fn write_checked_with(
+    path: &Path,
+    produce: impl FnOnce(Sink) -> Result<()>,
+) -> Result<()> {
+    write_whole_with(path, |write| {
+        let mut sum = 0;
+        produce(&mut |data| {
+            sum = crc32c::crc32c_append(sum, data);
+            write(data)
+        })?;
+        write(&sum.to_le_bytes())
+    })
 }
 
 /// Writes a file that appears whole or not at all, even if another machine writes it too.
 pub(super) fn write_whole(path: &Path, parts: &[&[u8]]) -> Result<()> {
+    write_whole_with(path, |write| parts.iter().try_for_each(|part| write(part)))
+}
+
+fn write_whole_with(path: &Path, produce: impl FnOnce(Sink) -> Result<()>) -> Result<()> {
     let temp = path.with_added_extension(format!("{:016x}.tmp", RandomState::new().hash_one(path)));
-    let written = fs::File::create(&temp).and_then(|mut file| {
-        parts.iter().try_for_each(|part| file.write_all(part))?;
-        file.sync_all()?;
-        fs::rename(&temp, path)
+    let failed = |why| unusable(path, why);
+    let written = fs::File::create(&temp).map_err(failed).and_then(|mut file| {
+        produce(&mut |data| file.write_all(data).map_err(failed))?;
+        file.sync_all().and_then(|()| fs::rename(&temp, path)).map_err(failed)
     });
-    written.map_err(|why| {
-        let _ = fs::remove_file(&temp);
-        unusable(path, why)
-    })
+    written.inspect_err(|_| drop(fs::remove_file(&temp)))
 }
 
 pub(super) fn sync_folder(path: &Path) -> Result<()> {

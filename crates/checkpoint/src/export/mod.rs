@@ -17,6 +17,7 @@ mod metadata;
 mod names;
 mod plans;
 mod store_requests;
+mod stream;
 mod writing;
 
 use std::path::{Path, PathBuf};

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
-use stencil_model::{FieldId, PartitionId};
+use stencil_model::FieldId;
 use stencil_protocol::PackId;
 use stencil_protocol::export::{Contents, Description};
 use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
@@ -12,6 +12,7 @@ use stencil_protocol::node::{FromNode, StoreRequest, StoreRequestId};
 use super::arrays::Array;
 use super::files::{self, DESCRIPTION, DRAFT, page_path, sync_folder, write_checked, write_whole};
 use super::folders::{self, is_sealed};
+use super::stream::Stream;
 use super::{Result, metadata, unusable};
 use crate::disk::sync_parents;
 use crate::{Disk, Store, pages};
@@ -26,7 +27,7 @@ impl<D: Disk> Store<D> {
 
 fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequest) -> Result<()> {
     let folder = Path::new(&id.folder);
-    let read_page = |pack| pages::get(store, pack, PartitionId(0));
+    let read_page = |pack| pages::get(store, pack);
     let path_of = |folder: &Path, pack: &PackId| page_path(folder, pack.field.0.into());
     match store_request {
         StoreRequest::StorePage(pack, page) => Ok(pages::put(store, *pack, page)?),
@@ -49,7 +50,11 @@ fn run<D: Disk>(store: &Store<D>, id: &StoreRequestId, store_request: &StoreRequ
         StoreRequest::ExportPieces(pack, partitions) => with_array(folder, pack.field, |array| {
             let geometry = array.geometry_with(&vec![0; array.partitions.len()])?;
             for &partition in partitions {
-                array.write_piece(&geometry, partition, &pages::get(store, *pack, partition)?)?;
+                array.write_piece(
+                    &geometry,
+                    partition,
+                    Stream::of_pack(store, *pack, partition)?,
+                )?;
             }
             array.sync_pieces()
         }),

@@ -8,7 +8,7 @@ use stencil_protocol::PackId;
 
 use super::{Listing, Store, StoreError};
 use crate::Disk;
-use crate::pack::{CHUNK_BYTES, Damage, Decoder, Header, file_name};
+use crate::pack::{CHECKSUM_BYTES, CHUNK_BYTES, Damage, Decoder, Header, file_name};
 
 /// A pack on its way out of a [`Store`]. A corrupt copy never comes out whole: it is removed and
 /// reported `Lost` instead.
@@ -69,6 +69,18 @@ impl<D: Disk> Store<D> {
         }
         let (header, decoder) = (Some(header.encode()), Decoder::new(pack));
         Ok(PackReader { store: self, pack, listing, file, header, extents, chunk: vec![], decoder })
+    }
+
+    /// Starts to read a pack of one partition. Also returns where that one's bytes are in it.
+    pub(crate) fn read_one(
+        &self,
+        pack: PackId,
+        partition: PartitionId,
+    ) -> Result<(PackReader<'_, D>, Range<u64>), StoreError> {
+        let reader = self.read(pack, Some(&[partition]))?;
+        let start = reader.header.as_ref().map_or(0, Vec::len) as u64;
+        let rest: u64 = reader.extents.iter().map(|extent| extent.end - extent.start).sum();
+        Ok((reader, start..start + rest - CHECKSUM_BYTES as u64))
     }
 }
 
