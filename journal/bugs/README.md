@@ -50,6 +50,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | rest of engine 3 | [A killed worker lost what libraries had buffered](engine-3-buffers-of-libraries.md) |
 | engine 7 | [A fused task did not find NaN in `padded` margins](engine-7-padded-margins-in-bands.md) |
 | engine 12 | [An audit repeated its writes to a large file](engine-12-audit-writes-to-large-files.md) |
+| engine 4 | [Audits leaked a library's allocations twice for each kernel](engine-4-audits-leak-tables.md) |
+| engine 7 | [A fused task did not find NaN in `padded` margins](engine-7-padded-margins-in-bands.md) |
+| engine 10 | [A set-up call that set only thread-local variables was repeated](engine-10-set-up-with-thread-locals.md) |
 | grids 1, grids 2 | [Reductions guessed from the shape of their terms where land and shared faces lie](grids-1-terms-guessed-from-shape.md) |
 | rest of grids 2 | [Transposed terms were masked like the cells of a square tile](grids-2-transposed-terms.md) |
 | grids 3, grids 4 | [Labelled arrays were loaded upside down, or half a world out of place](grids-3-flipped-and-shifted-input.md) |

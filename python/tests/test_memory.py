@@ -53,7 +53,7 @@ def test_a_list_that_passes_from_partition_to_partition_leaves_no_memory_behind(
         assert resident_mib(one_worker) < allowed_mib(8 * MIB)
 
 
-# With two tiles it exports its job, and with one it is resumed from that. It prints a worker's peak.
+# With two tiles it exports its job, and with one it is resumed. It prints a worker's peak.
 EXPORTED = """
 import subprocess, sys
 import numpy as np

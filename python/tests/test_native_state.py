@@ -7,7 +7,7 @@ import subprocess
 
 import numpy as np
 import pytest
-from support import wait_for
+from support import Cluster, memory_mib, wait_for
 
 import stencil
 from stencil import write
@@ -234,6 +234,36 @@ def test_a_set_up_call_may_come_before_an_automatic_grid_or_after(job, tmp_path)
     job.launch(kernels.set, 3)
     job.launch(kernels.scale, write(u))
     assert set(u.fetch()) == {5}
+
+
+def test_a_set_up_call_that_sets_only_thread_local_variables_is_made_once(job, tmp_path):
+    setter = "int set(stencil_task *task) { gain += stencil_real(task, 0); return STENCIL_OK; }"
+    kernels = in_c(tmp_path, f"static __thread double gain; {setter}", scale="*x *= gain")
+    u = line(job, 64)
+    job.launch(kernels.set, 2.0)
+    job.launch(kernels.scale, write(u))
+    assert set(u.fetch()) == {2}
+
+
+@pytest.mark.parametrize("more", ["", "void *reads = getline;"], ids=["freed", "counted"])
+def test_audits_do_not_leak_a_table_for_each_kernel(tmp_path, more):
+    init = "void stencil_init(void) { table = memset(malloc(24 << 20), 1, 24 << 20); }"
+    stages = {f"stage{number}": f"*x += table[{number}]" for number in range(20)}
+    top = f"static char *table; static double kept; {init} {more}"
+    kernels = in_c(tmp_path, top, set="kept = 9.81", use="*x *= kept", **stages)
+    with Cluster(tmp_path / "c", machines=1, cores=1) as cluster:
+        job = stencil.Job(cluster=cluster.folder)
+        u = line(job)
+        for name in stages:
+            job.launch(getattr(kernels, name), write(u))
+        assert set(u.fetch()) == {21}
+        assert memory_mib(*cluster.pids("worker")) < 400
+        if not more:
+            with pytest.raises(stencil.JobFailed, match="earlier tasks"), job:
+                job.launch(kernels.set, write(u))
+                job.launch(kernels.use, write(u))
+        else:
+            job.finish()
 
 
 def test_set_up_calls_are_repeated_after_a_rollback_beyond_them(own_cluster, configurable):

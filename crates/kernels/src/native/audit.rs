@@ -15,10 +15,12 @@ use super::instance::{Image, Instance, Voice};
 use super::setup::Progress;
 use super::{Callable, kept, large_files};
 
-/// Unloading does not free what a library has allocated. After this many such leaks, the copy for
+/// Unloading may not free all that a library has allocated. After this many such leaks, the copy for
 /// audits is reloaded only for a kernel's first two tasks. It still has another history than the
 /// instance that it is compared with, since it runs only the audited tasks.
 const LEAKS_MAX: u32 = 8;
+/// Once this much is known to have leaked, it is not reloaded for those either.
+const LEAKED_BYTES_MAX: usize = 64 << 20;
 /// A refusal names at most this many variables.
 const NAMES_MAX: usize = 12;
 
@@ -60,11 +62,13 @@ impl Auditors {
         let thread = image.has_thread_locals().then(|| std::thread::current().id());
         let mut auditors = self.0.lock();
         let Auditor { instance, progress, leaks } = auditors.entry(thread).or_default();
-        let is_optional = nth > 2 && kernel.setups.missed_by(progress).is_some();
+        let can_go_on = kernel.setups.missed_by(progress).is_some();
+        let is_optional = nth > 2 && can_go_on;
         let may_skip_reload = is_optional && instance.as_ref().is_some_and(Instance::may_leak);
         let fresh = match instance.take() {
             None => Instance::load(image, kernel.environment, Voice::Muted)?,
             Some(used) if may_skip_reload && *leaks >= LEAKS_MAX => used,
+            Some(used) if can_go_on && used.leaked_bytes() > LEAKED_BYTES_MAX => used,
             Some(used) => {
                 *leaks += u32::from(may_skip_reload);
                 *progress = Progress::default();

@@ -17,7 +17,10 @@ pub struct Elf {
     pub needed: Vec<String>,
     /// The names of the symbols that it takes from other libraries.
     pub imports: Vec<String>,
-    pub has_thread_locals: bool,
+    /// Whether it has an `operator new` of its own.
+    pub defines_new: bool,
+    /// The size of the variables that each thread has to itself.
+    pub thread_local_bytes: usize,
     /// Where its static variables are, counted from the address at which it is loaded.
     pub writable: Vec<Range<usize>>,
     /// The symbols that lie within `writable`. A stripped file has only those that it exports.
@@ -35,6 +38,8 @@ impl Elf {
         let needed = needed.collect::<Option<_>>()?;
         let imports = file.dynamic_symbols().filter(|symbol| symbol.is_undefined());
         let imports = imports.filter_map(|symbol| Some(symbol.name().ok()?.into())).collect();
+        let mut defined = file.dynamic_symbols().filter(|symbol| !symbol.is_undefined());
+        let defines_new = defined.any(|symbol| matches!(symbol.name(), Ok("_Znwm" | "_Znam")));
 
         let of_kind = |kind| segments.iter().filter(move |segment| segment.p_type(LE) == kind);
         of_kind(elf::PT_DYNAMIC).next().filter(|_| !links.is_empty())?;
@@ -55,9 +60,9 @@ impl Elf {
             let is_writable = writable.iter().any(|it| it.start <= at.start && at.end <= it.end);
             is_writable.then_some((symbol.name().ok()?.to_owned(), at))
         });
-        let (variables, has_thread_locals) =
-            (variables.collect(), of_kind(elf::PT_TLS).count() > 0);
-        Some(Self { bytes, needed, imports, has_thread_locals, writable, variables })
+        let variables = variables.collect();
+        let thread_local_bytes = of_kind(elf::PT_TLS).next().map_or(0, |it| addresses(it).len());
+        Some(Self { bytes, needed, imports, defines_new, thread_local_bytes, writable, variables })
     }
 
     /// A copy of the file that calls itself `own_path`, links to the paths that `path_of` gives for

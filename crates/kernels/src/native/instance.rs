@@ -18,6 +18,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use stencil_forensics::backtrace;
 use stencil_model::{KernelError, Task};
 
+use super::allocations::{self, Allocations};
 use super::bundle::{self, Bundle};
 use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
@@ -85,7 +86,7 @@ impl Image {
 
     /// Whether an instance has variables for each thread, and so must stay on the one that set it up.
     pub fn has_thread_locals(&self) -> bool {
-        self.user_files().any(|(_, elf)| elf.has_thread_locals)
+        self.user_files().any(|(_, elf)| elf.thread_local_bytes > 0)
     }
 
     /// This machine's side of the comparison with the driver's. An instance must be loaded.
@@ -106,6 +107,13 @@ impl Image {
         self.imports.iter().any(starts)
     }
 
+    /// Whether what an instance allocates can be known only to its own files, and so goes with them.
+    fn keeps_its_blocks(&self) -> bool {
+        self.compared.is_empty()
+            && !self.uses_loaded_files
+            && !self.imports.iter().any(|name| allocations::may_take_blocks(name))
+    }
+
     fn write_files(&self, voice: Voice) -> Result<Vec<File>, Box<dyn Error>> {
         let create = |_| memfd_create("stencil-kernels", MemfdFlags::CLOEXEC).map(File::from);
         let mut files: Vec<File> = self.files.iter().map(create).collect::<Result<_, _>>()?;
@@ -115,6 +123,7 @@ impl Image {
                 (files[index], is_copied[index]) = (original, false);
             }
         }
+        let defines_new = self.files.iter().any(|(_, elf)| elf.defines_new);
         let names = self.files.iter().map(|(name, _)| &**name);
         let paths: BTreeMap<&str, String> = names.zip(files.iter().map(path)).collect();
         for (((_, elf), mut file), _) in
@@ -122,9 +131,10 @@ impl Image {
         {
             let own_path = path(file);
             let path_of = |name: &str| paths.get(name).map(String::as_str);
-            let of_voice = match voice {
-                Voice::Heard => files::address_of::<false>,
-                Voice::Muted => files::address_of::<true>,
+            let of_voice = |name: &str| match voice {
+                Voice::Heard => files::address_of::<false>(name),
+                Voice::Muted => files::address_of::<true>(name)
+                    .or_else(|| allocations::address_of(name, defines_new)),
             };
             let address_of = |name: &str| redirect::address_of(name).or_else(|| of_voice(name));
             let relinked = elf.relinked(&own_path, path_of, address_of);
@@ -158,11 +168,13 @@ pub enum Voice {
 struct ProcessState {
     modes: StartingModes,
     variables: OwnVariables,
+    allocations: Allocations,
 }
 
 impl ProcessState {
     /// Also returns whether `action` drew from a generator that it had not seeded.
     fn run<T>(&mut self, environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
+        let action = || self.allocations.during(action);
         self.modes.isolated(|| redirect::with(environment, &mut self.variables, action))
     }
 
@@ -194,6 +206,11 @@ pub struct Instance {
     /// copy.
     leaks_unseen: bool,
     threads: Threads,
+    keeps_its_blocks: bool,
+    /// What the copies that it has replaced could not give back, if they were for audits.
+    leaked_bytes: usize,
+    /// The dynamic linker's number for each file with thread-local variables, and their size.
+    thread_locals: Vec<(usize, usize)>,
     /// Whether it has ever opened a file for writing, and whether it can do so as a stream of C.
     has_output: bool,
     has_streams: bool,
@@ -217,11 +234,14 @@ impl Instance {
 
     /// Unloads it and loads it again, which resets all of its variables.
     pub fn reload(mut self, image: &Image, environment: Environment) -> Result<Self, KernelError> {
-        if let Some(files) = self.unload() {
-            return Self::open(image, files, environment, self.voice);
-        }
-        let mut another = Self::load(image, environment, self.voice)?;
-        another.leaks_unseen = true;
+        let files = self.unload();
+        let is_still_loaded = files.is_none();
+        let mut another = match files {
+            Some(files) => Self::open(image, files, environment, self.voice)?,
+            None => Self::load(image, environment, self.voice)?,
+        };
+        another.leaks_unseen |= is_still_loaded;
+        another.leaked_bytes = self.leaked_bytes;
         Ok(another)
     }
 
@@ -246,6 +266,9 @@ impl Instance {
         }
         let is_stream = |it: &String| it.contains("fstream") || it.contains("filebuf");
         let has_cpp_streams = image.imports.iter().any(is_stream);
+        let with_locals = image.user_files().filter(|(_, elf)| elf.thread_local_bytes > 0);
+        let thread_locals = with_locals
+            .filter_map(|(index, elf)| Some((module_id(&files[index])?, elf.thread_local_bytes)));
         let mut instance = Self {
             cpp_streams: has_cpp_streams.then(|| Streams::new(&library, &variables)).flatten(),
             base: base(0).unwrap_or_default(),
@@ -254,6 +277,9 @@ impl Instance {
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
             threads: Threads::of(&library),
+            keeps_its_blocks: image.keeps_its_blocks(),
+            leaked_bytes: 0,
+            thread_locals: thread_locals.collect(),
             has_output: false,
             has_streams: image.imports.iter().any(|it| it.starts_with("fopen") || it == "fdopen"),
             // SAFETY: it takes the address of a unit's number.
@@ -392,10 +418,33 @@ impl Instance {
         unsafe { Statics::new(&self.segments, &self.variables) }
     }
 
-    /// Whether a static variable seems to point to something that it has allocated.
+    /// The same, with this thread's own variables too. The watch must not outlive the thread either.
+    pub fn watch_with_thread_locals(&self) -> Statics {
+        // SAFETY: they are mapped for as long as the instance is loaded and the thread lives.
+        unsafe { Statics::new(&self.segments_with_thread_locals(), &[]) }
+    }
+
+    fn segments_with_thread_locals(&self) -> Vec<Range<usize>> {
+        unsafe extern "C" {
+            fn __tls_get_addr(module_and_offset: &[usize; 2]) -> usize;
+        }
+        let own = self.thread_locals.iter().map(|&(module, bytes)| {
+            // SAFETY: the module is loaded. This is how its own code finds these variables.
+            let start = unsafe { __tls_get_addr(&[module, 0]) };
+            start..start + bytes
+        });
+        self.segments.iter().cloned().chain(own).collect()
+    }
+
+    /// Whether a variable seems to point to something that it has allocated.
     pub fn has_allocated(&self) -> bool {
         // SAFETY: the variables are mapped for as long as the instance is loaded.
-        unsafe { statics::any_word(&self.segments, is_on_heap) }
+        unsafe { statics::any_word(&self.segments_with_thread_locals(), is_on_heap) }
+    }
+
+    /// What earlier reloads are known to have leaked.
+    pub fn leaked_bytes(&self) -> usize {
+        self.leaked_bytes
     }
 
     /// Whether reloading it may leak memory.
@@ -411,7 +460,11 @@ impl Instance {
             true => std::mem::forget(library),
             false => self.process.modes.isolated(|| drop(library)),
         }
-        if files.iter().any(|file| locate(&path(file), libc::RTLD_NOLOAD).is_some()) {
+        let is_loaded = files.iter().any(|file| locate(&path(file), libc::RTLD_NOLOAD).is_some());
+        // SAFETY: only the files that are gone knew of its blocks.
+        self.leaked_bytes +=
+            unsafe { self.process.allocations.close(self.keeps_its_blocks && !is_loaded) };
+        if is_loaded {
             std::mem::forget(files);
             return None;
         }
@@ -463,6 +516,19 @@ fn locate(name: &str, flags: c_int) -> Option<(usize, PathBuf)> {
         let LinkMap { base, path } = *map.as_ref()?;
         Some((base, CStr::from_ptr(path).to_str().ok()?.into()))
     }
+}
+
+/// The number by which the dynamic linker knows the thread-local variables of a loaded file.
+fn module_id(file: &File) -> Option<usize> {
+    let mut id = 0_usize;
+    // SAFETY: this loads nothing, and the answer to that request is a `size_t`.
+    unsafe {
+        let handle =
+            Library::open(Some(path(file)), RTLD_LAZY | libc::RTLD_NOLOAD).ok()?.into_raw();
+        let _closes = Library::from_raw(handle);
+        libc::dlinfo(handle, libc::RTLD_DI_TLS_MODID, (&raw mut id).cast());
+    }
+    (id > 0).then_some(id)
 }
 
 /// Whether `word` is an aligned address in memory that is mapped and belongs to no library.

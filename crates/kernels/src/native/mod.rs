@@ -3,6 +3,7 @@
 //! Each running task has an [instance](instance) of the library to itself, so static variables can
 //! be used as scratch space. [Audits](audit) find kernels that use them for anything more.
 
+mod allocations;
 mod audit;
 mod bundle;
 mod calls;

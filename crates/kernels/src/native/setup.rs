@@ -87,7 +87,7 @@ impl Setups {
     ) -> Result<(), KernelError> {
         for (call, &hash) in self.calls.iter().zip(&self.hashes).skip(progress.hashes.len()) {
             let (SetupCall { name, signature, params, iteration, .. }, statics) =
-                (&call.made, instance.watch());
+                (&call.made, instance.watch_with_thread_locals());
             let mut task = Task {
                 iteration: *iteration,
                 params,
