@@ -13,6 +13,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import xarray
 from restartable_job import in_numpy
 from support import HERE, run, wait_for
 from test_reruns import crc32c
@@ -433,3 +434,49 @@ def test_the_refused_export_of_a_job_that_saved_nothing_names_the_kept_one(clust
     assert "stencil retry" in cluster.run("export", name, "exports", code=3)[1]
     cluster.run("retry", name)
     assert (stencil.open_checkpoint(export(cluster, name)).u == 3).all()
+
+
+EPILOGUE = """
+import os, sys, stencil
+
+def add(u):
+    u += 1
+
+folder, kills, *declared = sys.argv[1:]
+with stencil.Job(workers=1) as job:
+    u = job.grid((512, 1024), "auto").field("u")
+    output, state = job.output("out", u), stencil.State(total=0.0)
+    for step in job.steps(6 if int(kills) else 10_000, state if declared else None):
+        job.launch(add, stencil.write(u))
+        state.total += u[0, 0]
+        output.write()
+        job.wait()
+        if step == 2 and not int(kills):
+            os._exit(9)
+    last = u.fetch()
+print(state.total, last.mean(), file=open(f"{folder}/runs", "a"), flush=True)
+if len(open(f"{folder}/runs").readlines()) <= int(kills):
+    os.kill(os.getpid(), 9)
+"""
+
+
+@pytest.mark.parametrize("declared", [[], ["declared"]], ids=["undeclared", "declared"])
+@pytest.mark.parametrize("resume", [(), RESUME], ids=["new", "resumed"])
+def test_a_submitted_script_that_is_killed_after_its_job_is_run_again(
+    cluster, name, tmp_path, declared, resume
+):
+    Path("model.py").write_text(EPILOGUE)
+    if resume:
+        cluster.run("run", "model.py", "--name", name, "--", tmp_path, 0, *declared, code=9)
+        export(cluster, name)
+        cluster.run("cancel", name)
+    line = "submit", "model.py", "--name", name, *resume, "--wait"
+    cluster.run(*line, "--", tmp_path, 1, *declared)
+    assert Path("runs").read_text() == "21.0 6.0\n" * 2
+    assert xarray.open_zarr("out", chunks=None).u.values[:, 0, 0].tolist() == [*range(1, 7)]
+
+
+def test_a_submitted_script_that_keeps_being_killed_after_its_job_fails(cluster, name, tmp_path):
+    Path("model.py").write_text(EPILOGUE)
+    line = "submit", "model.py", "--name", name, "--wait", "--", tmp_path, 99
+    assert "keeps being killed" in cluster.run(*line, code=1)[1]

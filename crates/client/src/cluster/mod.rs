@@ -102,11 +102,13 @@ impl Cluster {
     /// Becomes the driver of a new job, or takes over the live one of that name. See [`job_spec`].
     pub fn open(&self, spec: JobSpec) -> Result<Job> {
         let (expected, driver, name) = (spec.iterations, Key::Fresh.resolve(), spec.name.clone());
-        let (reply, connection) =
-            self.ask_first(Request::Open(driver, spec::with_environment(spec)))?;
+        let spec = spec::with_environment(spec);
+        let keeps_last_fetch = spec.has_epilogue && spec.submission.is_some();
+        let (reply, connection) = self.ask_first(Request::Open(driver, spec))?;
         let Reply::Opened(opened) = reply else { return Err(unexpected(&reply)) };
         let claim = Claim { job: opened.job, driver, name };
-        let job = Job::over(Box::new(Remote::start(self, claim, opened, connection)));
+        let remote = Remote::start(self, claim, opened, connection, keeps_last_fetch);
+        let job = Job::over(Box::new(remote));
         job.monitor().expect(expected);
         Ok(job)
     }

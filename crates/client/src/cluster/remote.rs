@@ -1,7 +1,7 @@
 //! A cluster as a job's backend: the driver's thread's side of a [`Link`].
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
@@ -22,6 +22,8 @@ const BATCH: u64 = 64;
 const REFILL: u64 = 16 * BATCH;
 /// How long a driver that fails its job waits to hear that the job has ended.
 const FAREWELL: Duration = Duration::from_secs(5);
+/// A job finishes without its last answers in the record if the stores take nothing for this long.
+const STORING_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 pub(super) struct Remote {
     claim: Claim,
@@ -30,6 +32,7 @@ pub(super) struct Remote {
     link: Arc<Link>,
     builtins: Option<Vec<String>>,
     auto_tiles: Option<Vec<u32>>,
+    keeps_last_fetch: bool,
     is_finishing: bool,
     interrupter: Interrupter,
     _link_task: Running,
@@ -37,7 +40,13 @@ pub(super) struct Remote {
 
 impl Remote {
     /// Drives the job that has been `opened` over `connection`.
-    pub fn start(cluster: &Cluster, claim: Claim, opened: Opened, connection: Connection) -> Self {
+    pub fn start(
+        cluster: &Cluster,
+        claim: Claim,
+        opened: Opened,
+        connection: Connection,
+        keeps_last_fetch: bool,
+    ) -> Self {
         let link = Arc::new(Link::default());
         link.session.lock().set_memory_limit(stencil_forensics::cgroup::memory_limit());
         link.session.lock().on_opened(opened.past);
@@ -54,6 +63,7 @@ impl Remote {
             link,
             builtins: opened.builtins,
             auto_tiles: opened.auto_tiles,
+            keeps_last_fetch,
             is_finishing: false,
             interrupter: cluster.interrupter.clone(),
             _link_task: cluster.background.spawn(run),
@@ -80,6 +90,19 @@ impl Remote {
         }
     }
 
+    /// Leaves in the record all that another driver would need once the workers have gone.
+    fn store_answers(&mut self) -> Result<()> {
+        self.link.session.lock().record_fetch();
+        let (mut left, mut since) = (0, Instant::now());
+        self.wait_for(|session| {
+            if std::mem::replace(&mut left, session.unstored_answers()) != left {
+                since = Instant::now();
+            }
+            (left == 0 || session.is_finished() || since.elapsed() > STORING_PAUSE_MAX)
+                .then_some(())
+        })
+    }
+
     fn error(&self, end: &End) -> Error {
         match end.clone() {
             End::Job(Outcome::Finished) => Refusal::Ended(self.claim.name.clone()).into(),
@@ -102,6 +125,9 @@ impl Backend for Remote {
     }
 
     fn issue(&mut self, statement: Statement) -> Result<()> {
+        if self.keeps_last_fetch && statement == Statement::Finish {
+            self.store_answers()?;
+        }
         self.is_finishing = statement == Statement::Finish;
         let mut session = self.link.session.lock();
         if session.end().is_none() {

@@ -57,7 +57,7 @@ pub struct Session {
     fetcher: Option<Fetcher>,
     /// The answer to the driver's last fetch, until the driver takes it.
     answer: Option<Pieces>,
-    /// The same, until another statement follows. So a job's final results never enter the record.
+    /// The same, until another statement follows. So a job's final results need not enter the record.
     unrecorded: Option<(Selection, Pieces)>,
     withheld: WithheldPages,
     memory_limit: Option<u64>,
@@ -350,6 +350,11 @@ impl Session {
         self.replay.is_some()
     }
 
+    /// A count of the pages and answers that only this driver has.
+    pub fn unstored_answers(&self) -> usize {
+        self.withheld.count()
+    }
+
     /// How many statements wait to be sent.
     pub fn unsent(&self) -> u64 {
         self.stream.unsent()
@@ -408,7 +413,7 @@ impl Session {
 
     /// Issues the statement that records the last fetch. All before it are committed, since the leader
     /// completes no fetch sooner.
-    fn record_fetch(&mut self) {
+    pub fn record_fetch(&mut self) {
         assert!(self.fetcher.is_none(), "a driver must wait for room before it goes on");
         let Some((selection, pieces)) = self.unrecorded.take() else { return };
         let parts = answer_parts(&selection, &pieces);

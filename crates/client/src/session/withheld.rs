@@ -37,6 +37,11 @@ impl WithheldPages {
         self.pages.len() as u64 * self.page_bytes
     }
 
+    /// How many pages it holds, and answers that are not divided into those yet.
+    pub fn count(&self) -> usize {
+        self.pages.len() + self.unplaced.len()
+    }
+
     /// Keeps the entries of the answer that the driver is about to withhold, and returns their digest.
     pub fn push(&mut self, parts: Vec<Bytes>) -> u64 {
         digest_of(self.unplaced.push_back_mut(parts))

@@ -153,7 +153,11 @@ impl Leader {
             self.reconcile_stores(state);
             self.jobs.forget_ended(state);
             for job in state.ended.iter().filter(|job| job.drivers.is_held) {
-                self.jobs.touch(job.id).driver.review_hold(job, &self.registry, now, &mut self.out);
+                let (led, out) = (self.jobs.touch(job.id), &mut self.out);
+                led.driver.review_hold(job, &self.registry, now, out);
+                if led.hosting.has_lost_script(job, &self.registry, now) {
+                    led.hosting.review(state, job, &led.driver, &mut self.registry, now, out);
+                }
             }
         }
         if now.ms >= self.next_review_ms {

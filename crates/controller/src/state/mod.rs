@@ -97,6 +97,11 @@ impl State {
             Op::Job(id, JobOp::Exported(exported)) if self.shelved(id).is_some() => {
                 self.change_shelved(id, |job| job.end_export(exported, cx));
             }
+            Op::Job(id, JobOp::HostDriver(machine)) if !self.live.contains_key(&id) => {
+                self.held_for_script(id)
+                    .into_iter()
+                    .for_each(|job| job.move_script(machine.clone()));
+            }
             Op::Job(id, mut op) => {
                 match &mut op {
                     JobOp::Start { workers, .. } if !self.are_free(id, workers) => return applying,
@@ -205,6 +210,12 @@ impl State {
             self.ended.push_back(Arc::new(job.retire(cx)));
             self.forget_ended();
         }
+    }
+
+    /// The finished job with this id, if its script can be run again.
+    fn held_for_script(&mut self, id: JobId) -> Option<&mut Job> {
+        let job = self.ended.iter_mut().find(|job| job.id == id && job.can_repeat_script())?;
+        Some(Arc::make_mut(job))
     }
 
     /// Forgets the jobs that ended long ago, unless they are still needed.

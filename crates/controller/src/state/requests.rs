@@ -77,6 +77,12 @@ impl State {
             Request::Open(_, spec) => {
                 check_spec(&spec)?;
                 self.check_submission(&spec)?;
+                if let Some(job) =
+                    spec.submission.as_ref().and_then(|it| self.held_for_script(it.0))
+                {
+                    job.open(key, spec, cx);
+                    return Ok(Some(Answer::Opened(job.id)));
+                }
                 let id = match self.live_job(&spec.name) {
                     Ok(job) => job.check_place_in_script(&spec).map(|()| job.id)?,
                     Err(_) => self.create(Job::new(self.next_job, spec.clone(), cx))?,
@@ -171,7 +177,10 @@ impl State {
     /// begin its job anew, or take it from its successor.
     fn check_submission(&self, spec: &JobSpec) -> Result<(), Refusal> {
         let Some((id, machine)) = &spec.submission else { return Ok(()) };
-        let job = self.live.get(id).ok_or_else(|| Refusal::Ended(spec.name.clone()))?;
+        let is_open = |job: &&Job| {
+            job.outcome().is_none() || (job.can_repeat_script() && job.spec.name == spec.name)
+        };
+        let job = self.job(*id).filter(is_open).ok_or_else(|| Refusal::Ended(spec.name.clone()))?;
         let is_host = job.drivers.host.as_ref() == Some(machine);
         if is_host { Ok(()) } else { Err(Refusal::Replaced(spec.name.clone())) }
     }

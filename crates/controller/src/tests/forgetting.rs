@@ -50,6 +50,54 @@ fn the_script_of_a_finished_job_is_left_to_write_its_results() {
 }
 
 #[test]
+fn a_script_whose_machine_is_lost_after_its_job_is_run_again_from_the_record() {
+    let mut world = World::new(4);
+    let spec = JobSpec {
+        record_page_bytes: 256,
+        has_epilogue: true,
+        driver_grace_ms: None,
+        ..spec("job")
+    };
+    let on = |index| JobSpec {
+        submission: Some((JobId(0), fixtures::machine_name(index))),
+        ..spec.clone()
+    };
+    let driver = Default::default();
+    world.order(|key| Request::Submit { key, spec: spec.clone(), driver }).unwrap();
+    world.run(1000);
+    let mut first = Driver::open(&mut world, on(0), 6);
+    for _ in 0..10 {
+        first.run(&mut world, 200);
+        world.run_store_requests();
+    }
+    first.finish(&mut world);
+    let pages = |world: &World| world.machines[1..].iter().map(|it| it.packs.len()).sum::<usize>();
+    end_many_others(&mut world);
+    world.fail_over();
+    world.run(100_000);
+    let hosts = |world: &World| {
+        (1..4).filter(|&it| !world.machines[it].drivers.is_empty()).collect::<Vec<_>>()
+    };
+    assert!(hosts(&world).is_empty());
+
+    world.machines[0].is_up = false;
+    world.run(100_000);
+    let [host] = hosts(&world)[..] else { panic!("the script is to run on one machine") };
+    assert!(pages(&world) > 0);
+    assert_eq!(world.job("job").script, Some(ScriptState::Running));
+    let refused = |world: &mut World, index| world.order(|key| Request::Open(key, on(index))).err();
+    assert_eq!(refused(&mut world, 0), Some(Refusal::Replaced("job".into()).to_string()));
+
+    world.machines[host].drivers.clear();
+    world.node_says(host, FromNode::DriverEnded(JobId(0), DriverEnd::Exited(0, String::new())));
+    world.run(5000);
+    assert_eq!(world.job("job").script, Some(ScriptState::Succeeded));
+    assert_eq!(refused(&mut world, host as u32), Some(Refusal::Ended("job".into()).to_string()));
+    world.run(100_000);
+    assert_eq!((hosts(&world), pages(&world), remembered(&mut world)), (vec![], 0, 128));
+}
+
+#[test]
 fn the_record_of_a_finished_job_is_kept_until_its_reader_has_been_gone_for_its_grace() {
     let spec = JobSpec { record_page_bytes: 256, driver_grace_ms: None, ..spec("job") };
     let mut world = World::new(3);

@@ -78,6 +78,9 @@ pub struct JobSpec {
     pub is_named_as_first: bool,
     /// Whether its script opens it in a loop, and so may open more like it.
     pub is_opened_in_loop: bool,
+    /// Whether its driver may have work left when the job has finished. A submitted one then records
+    /// even its last fetch, and is run again from the record if it is killed before it exits.
+    pub has_epilogue: bool,
 }
 
 /// How a job ended.

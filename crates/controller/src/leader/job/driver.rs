@@ -291,7 +291,8 @@ impl Driver {
         };
         let has_script = job.drivers.script == Some(ScriptState::Running)
             && job.drivers.host.as_ref().is_some_and(may_run_on);
-        self.absence.review_hold(job, has_script || self.session.is_some(), now, out);
+        let is_needed = has_script || job.can_repeat_script() || self.session.is_some();
+        self.absence.review_hold(job, is_needed, now, out);
     }
 
     /// Tells the driver what is new: notices, values, progress and the job's end.

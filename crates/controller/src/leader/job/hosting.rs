@@ -19,6 +19,8 @@ const FUTILE_RUNS_MAX: u32 = 10;
 /// A driver that has moved to an unlike machine computes other bits, or ships other code, and so
 /// diverges from its record. It is tried on this many machines before the script is blamed.
 const DIVERGENT_HOSTS_MAX: usize = 16;
+/// A finished job cannot be cancelled, so a script that is killed after it is not run again for ever.
+const EPILOGUE_KILLS_MAX: u32 = 3;
 const RESTART_MS: u64 = 100;
 
 #[derive(Default)]
@@ -35,6 +37,9 @@ pub struct Hosting {
     /// The machines on which it has diverged from its record since it last got further.
     divergent: BTreeSet<MachineName>,
     must_move: bool,
+    /// Since when the script of a finished job has been missing, and how often it was killed.
+    missing_since_ms: Option<u64>,
+    epilogue_kills: u32,
 }
 
 /// The verdict on a driver that ended after its job's last statement. A kill from outside is none.
@@ -63,7 +68,8 @@ impl Hosting {
     ) {
         let submitted = job.drivers.submitted.as_ref().filter(|_| !job.exports.is_importing);
         let (Some(submitted), now_ms) = (submitted, now.ms) else { return };
-        if job.history.finished || now_ms < self.not_before_ms || !out.is_applied(self.proposal) {
+        let is_finishing = job.history.finished && !job.can_repeat_script();
+        if is_finishing || now_ms < self.not_before_ms || !out.is_applied(self.proposal) {
             return;
         }
         let stays = |host: &&MachineName| !self.must_move && !registry.is_silent(host, now_ms);
@@ -101,6 +107,19 @@ impl Hosting {
         }
     }
 
+    /// Whether the script of a finished job is to be run again. Its node may first report its exit.
+    pub fn has_lost_script(&mut self, job: &Job, registry: &Registry, now: Clock) -> bool {
+        let is_missing = |host: &MachineName| match registry.node(host) {
+            Some(node) if node.conn.is_some() => !node.drivers.contains(&job.id),
+            _ => registry.is_silent(host, now.ms),
+        };
+        if !job.can_repeat_script() || !job.drivers.host.as_ref().is_some_and(is_missing) {
+            self.missing_since_ms = None;
+            return false;
+        }
+        now.ms >= *self.missing_since_ms.get_or_insert(now.ms) + now.timeouts.suspicion_ms()
+    }
+
     /// The driver has ended on the job's host.
     pub fn on_ended(
         &mut self,
@@ -113,8 +132,13 @@ impl Hosting {
     ) {
         let Some(machine) = job.drivers.host.as_ref() else { return };
         if job.history.finished || job.outcome().is_some() {
-            if let Some(end) = script_end(end) {
-                out.propose(Op::ScriptEnded { job: job.id, end });
+            self.epilogue_kills += u32::from(job.can_repeat_script());
+            let too_often = (self.epilogue_kills > EPILOGUE_KILLS_MAX).then(|| {
+                let reason = "it keeps being killed after finishing the job".into();
+                ScriptState::Failed { reason }
+            });
+            if let Some(end) = script_end(end).or(too_often) {
+                self.proposal = out.propose(Op::ScriptEnded { job: job.id, end });
             }
             return;
         }

@@ -120,6 +120,7 @@ impl Leader {
 
     fn complete(&self, state: &State, status: &mut JobStatus) {
         if status.script == Some(ScriptState::Running)
+            && !state.job(status.id).is_some_and(|job| job.can_repeat_script())
             && !self.registry.connected_nodes().any(|(_, node)| node.drivers.contains(&status.id))
         {
             status.script = Some(ScriptState::Missing);

@@ -350,17 +350,30 @@ impl Job {
         let has_finished = self.outcome() == Some(&Outcome::Finished);
         let keeps_record = has_finished && self.is_driver_catching_up();
         let has_script = has_finished && self.drivers.script == Some(ScriptState::Running);
+        let is_record_whole =
+            self.history.record.withheld().is_empty() && self.checkpoints.lost_pages.is_none();
+        let (drivers, history, exports) =
+            if has_finished && self.has_epilogue_ahead() && is_record_whole {
+                (
+                    self.drivers.held(),
+                    self.history.retire_for_replay(),
+                    self.exports.retired_for_replay(),
+                )
+            } else {
+                let drivers = self.drivers.retire(keeps_record || has_script);
+                (drivers, self.history.retire(keeps_record), self.exports.retired())
+            };
         Self {
             incarnation: self.incarnation,
             started_ms: self.started_ms,
             phase: self.phase,
-            drivers: self.drivers.retire(keeps_record || has_script),
-            history: self.history.retire(keeps_record),
+            drivers,
+            history,
             committed: self.committed,
             events: self.events,
             allocation,
             checkpoints: self.checkpoints.retire(),
-            exports: self.exports.retired(),
+            exports,
             traffic: self.traffic,
             last_status,
             ..Self::new(self.id, self.spec, cx)
@@ -371,5 +384,6 @@ impl Job {
     pub(super) fn release_driver(&mut self) {
         self.drivers = std::mem::take(&mut self.drivers).retire(false);
         self.history = std::mem::take(&mut self.history).retire(false);
+        self.exports = self.exports.retired();
     }
 }

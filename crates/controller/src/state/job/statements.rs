@@ -1,6 +1,7 @@
 //! Takes a driver's statements, and tells one that is run again what came before it.
 
 use stencil_model::{Failure, ModelError, Statement, StatementId, Structure};
+use stencil_protocol::MachineName;
 use stencil_protocol::client::{Fetch, InputFiles, JobSpec, Past, Refusal, RetryKey};
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::ScriptState;
@@ -20,7 +21,16 @@ impl Job {
 
     /// Whether it has ended, and keeps its record for a driver that is still reading that.
     pub fn keeps_record(&self) -> bool {
-        self.drivers.is_held && self.is_driver_catching_up()
+        (self.drivers.is_held && self.is_driver_catching_up()) || self.can_repeat_script()
+    }
+
+    /// Whether it has finished, and keeps all that it takes to run its script again.
+    pub fn can_repeat_script(&self) -> bool {
+        self.drivers.is_held && self.history.finished && self.has_epilogue_ahead()
+    }
+
+    pub(super) fn has_epilogue_ahead(&self) -> bool {
+        self.spec.has_epilogue && self.drivers.script == Some(ScriptState::Running)
     }
 
     /// The first fetch whose withheld answer went with an earlier driver. The job must be rolled back
@@ -81,6 +91,10 @@ impl Job {
         (self.spec, self.drivers) = (spec, Drivers::submitting(driver));
     }
 
+    pub fn move_script(&mut self, machine: MachineName) {
+        self.drivers.move_to(machine);
+    }
+
     pub fn end_script(&mut self, end: ScriptState) {
         self.drivers.end_script(end);
     }
@@ -114,6 +128,7 @@ impl Job {
                 name_in_script: spec.name_in_script,
                 is_named_as_first: spec.is_named_as_first,
                 is_opened_in_loop: spec.is_opened_in_loop,
+                has_epilogue: spec.has_epilogue,
             };
         } else if spec.debug_folder.is_some() && spec.debug_folder != self.spec.debug_folder {
             self.spec.debug_folder = spec.debug_folder;

@@ -54,7 +54,7 @@ impl Drivers {
     }
 
     pub fn end_script(&mut self, end: ScriptState) {
-        if let Some(script) = &mut self.script {
+        if let Some(script @ ScriptState::Running) = &mut self.script {
             *script = end;
         }
     }
@@ -62,6 +62,11 @@ impl Drivers {
     /// For a job that is retried, which waits for a new run of its driver.
     pub fn closed(&self) -> Self {
         Self { key: None, inherited: None, ..self.clone() }
+    }
+
+    /// Keeps the submitted files, since the script may have to be run again.
+    pub fn held(self) -> Self {
+        Self { is_held: true, ..self }
     }
 
     /// Drops the submitted files.

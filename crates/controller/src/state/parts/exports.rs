@@ -137,6 +137,11 @@ impl Exports {
         Self { receipts: settled.cloned().collect(), ..Self::default() }
     }
 
+    /// The same, with the export that a new driver of the job would repeat.
+    pub fn retired_for_replay(&self) -> Self {
+        Self { origin: self.origin.clone(), ..self.retired() }
+    }
+
     /// Whether this long has passed since the last export. If that seems to lie in the future, the
     /// clocks cannot tell, and one export too many costs less than one too few.
     pub fn is_last_older_than(&self, age_ms: u64, wall_ms: u64) -> bool {

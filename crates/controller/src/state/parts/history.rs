@@ -351,6 +351,13 @@ impl History {
         Self { head: self.head, base: self.head, values, record, ..Self::default() }
     }
 
+    /// Like [`Self::retire`], but keeps all that a new driver needs to repeat a finished job.
+    pub fn retire_for_replay(self) -> Self {
+        let saved_point = self.newest_point().map(|point| (Arc::new(point), None));
+        let (first_point, head_structure) = (self.first_point, self.head_structure.clone());
+        Self { finished: true, first_point, saved_point, head_structure, ..self.retire(true) }
+    }
+
     /// Moves an answer into the record, since no rollback needs it. Returns its length there.
     fn record_answer(&mut self, answer: &mut Answer) -> Result<u64, ModelError> {
         if self.record.len() != self.head.record {
