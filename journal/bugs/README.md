@@ -43,6 +43,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 17 | [The driver read files that its kernels had not yet written](driver-17-files-read-too-early.md) |
 | driver 34 | [A forked child that used its parent's job hung](driver-34-forked-child-hangs.md) |
 | driver 37 | [An interrupted upload was half applied](driver-37-interrupted-upload.md) |
+| driver 35 | [Two open jobs of one script waited for each other](driver-35-two-open-jobs.md) |
 | driver 36 | [Resizing a captured array crashed the driver](driver-36-resized-array.md) |
 | engine 1 | [A fused task showed land through `halo` on a grid with one axis](engine-1-land-across-bands.md) |
 | engine 2, engine 5 | [A worker with output, or with lists that move, grew to many times its state](engine-2-memory-of-messages.md) |
@@ -170,6 +171,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A kernel was refused for a package's constant that cannot be pickled](new-unpicklable-constant-of-a-package.md) |
 | new | [A wait for input files could replace a saved checkpoint with a weaker one](new-unproved-checkpoints-for-input-files.md) |
 | new | [A kernel that used SymPy took minutes to launch](new-walk-through-sympy.md) |
+| new | [A script's own list was taken for a package's of the same name](new-own-list-taken-for-a-packages.md) |
 | new | [A set-up call found the Fortran variables of the launch](new-set-up-call-finds-later-fortran-variables.md) |
 | new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
 | new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |

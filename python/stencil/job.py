@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import _native
 from stencil._capture import log_records
-from stencil._driver import naming, notebook, unfinished, venue
+from stencil._driver import naming, notebook, queueing, unfinished, venue
 from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
@@ -100,6 +100,9 @@ class Job(JobCore):
                 named, (workers, spares), iterations, seconds, balance, placement
             )
             naming.note_opened(named, self._native)
+            if unfinished.names() and (folder := cluster or os.environ.get("STENCIL_CLUSTER")):
+                check = queueing.deadlock_check(folder, self.name, (workers or 1) + spares)
+                self._native.check_while_waiting(check)
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
         self._outputs, self._grids, self._fields = [], [], {}
         self._checks, self._heirs = [], []

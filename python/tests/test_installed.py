@@ -209,6 +209,14 @@ def test_the_use_of_an_added_item_that_cannot_travel_is_refused(lab, line):
     assert "job.setup" in lab(script([f"ocean.{line}"]), code=1, ocean=PRESETS)
 
 
+@pytest.mark.parametrize(
+    "own",
+    ["STAGES = []; STAGES.append(1)", "self = lambda: 0; self.STAGES = []; self.STAGES.append(1)"],
+)
+def test_a_scripts_own_list_is_not_taken_for_a_packages_of_the_same_name(lab, own):
+    lab(script([f"{own}; ocean.body = ocean.mars"]), ocean=f"{PRESETS}STAGES.append(Locked())")
+
+
 TOOLS = """
 import ctypes, time
 ready, library, elapsed, STARTED, _scale, _options = False, None, 0.0, time.time(), 1.0, {"add": 0}

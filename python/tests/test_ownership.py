@@ -224,3 +224,16 @@ def test_a_driver_that_takes_up_a_running_job_can_have_it_debugged(script, clust
     cluster.run("run", driver, "--name", "watched", "--", "die", code=9)
     cluster.run("run", driver, "--name", "watched", f"--debug={tmp_path / 'tasks'}", code=1)
     assert (tmp_path / "tasks/nan-in-u.task").exists()
+
+
+def test_a_job_that_would_wait_for_ever_for_the_scripts_other_job_is_refused(script, own_cluster):
+    driver = script("""
+        first = stencil.Job()
+        field(first).fetch()
+        second = stencil.Job()
+        if sys.argv[1:]:
+            first.finish()
+        print(field(second).fetch().mean())
+    """)
+    assert "workers=" in own_cluster.run("run", driver, code=3)[1]
+    assert own_cluster.run("run", driver, "--", "in turn")[0] == "1.0\n"

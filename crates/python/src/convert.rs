@@ -101,8 +101,14 @@ thread_local! {
 
 /// Ends a wait if a signal handler raises, as the one for Ctrl-C does.
 pub fn on_signal() -> Interrupt {
-    Arc::new(|| {
-        let raised = Python::attach(|py| py.check_signals()).err();
+    on_signal_or(None)
+}
+
+/// The same, and also if a call of `check` raises.
+pub fn on_signal_or(check: Option<Py<PyAny>>) -> Interrupt {
+    Arc::new(move || {
+        let call = |py: Python<'_>| check.iter().try_for_each(|it| it.call0(py).map(drop));
+        let raised = Python::attach(|py| py.check_signals().and_then(|()| call(py))).err();
         raised.map(|error| RAISED.set(Some(error))).is_some()
     })
 }

@@ -149,6 +149,12 @@ impl Job {
         Ok(Self::new(name, crate::check::job(run, recorder, saved)?))
     }
 
+    /// Has `check` called again and again while this driver waits. What it raises ends the wait.
+    fn check_while_waiting(&self, check: Py<PyAny>) -> PyResult<()> {
+        self.driver()?.job.set_interrupt(on_signal_or(Some(check)));
+        Ok(())
+    }
+
     fn id(&self) -> PyResult<Option<u64>> {
         Ok(self.driver()?.job.id().map(|id| id.0))
     }

@@ -44,6 +44,8 @@ class Names(NamedTuple):
     """Each import statement's module, level and imported names."""
     reads_any_variable: bool
     """Whether it uses the environment other than by looking up a literal name."""
+    borrowed: frozenset[str]
+    """The names that it imports, or reads as attributes of anything but `self`."""
 
 
 @lru_cache(maxsize=8192)
@@ -138,7 +140,13 @@ def names(code: CodeType) -> Names:
         if step.opname == "STORE_ATTR" and "LOAD" in owner.opname and "CONST" not in owner.opname
     )
     stores |= {*_items_stored(steps), *((it, "[*]") for it in _containers_changed(steps))}
-    return Names(tuple(sorted(globals_read | stored)), *sets, stores, tuple(imports), reads_any)
+    borrowed = named_by("IMPORT_FROM") | {
+        step.argval
+        for owner, step in itertools.pairwise(steps)
+        if step.opname in _ATTRIBUTE_LOADS and not owner.argrepr.endswith("self")
+    }
+    used = tuple(sorted(globals_read | stored))
+    return Names(used, *sets, stores, tuple(imports), reads_any, borrowed)
 
 
 def _items_stored(steps: list[dis.Instruction]) -> Iterator[tuple[str, str]]:

@@ -37,6 +37,12 @@ def add(job: Job) -> None:
         sys.exit = _noted_exit
 
 
+def names() -> set[str]:
+    """Those of the jobs that this process has open."""
+    own: list[Any] = [job for job, pid in [*_opened_by.items()] if pid == os.getpid()]
+    return {job.name for job in own if job._is_open}
+
+
 def restore_exit() -> None:
     """Stops noting the codes that `sys.exit` is given, which a `with` block sees for itself."""
     global _last_exit

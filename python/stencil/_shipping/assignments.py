@@ -128,6 +128,7 @@ class _Chooser:
         self._entered: set[int] = set()
         self._assigned = set().union(*(names.assigned for names in script))
         self._said = self._assigned.union(*(names.words for names in script))
+        self._borrowed = set().union(*(names.borrowed for names in script))
         self._stores: dict[str, set[str]] = collections.defaultdict(set)
         for owner, name in set().union(*(names.stores for names in script)):
             self._stores[name].add(owner)
@@ -296,6 +297,9 @@ class _Chooser:
     def _is_set(self, holder: Any, known_as: Step, name: str) -> bool:
         """Whether the script has a statement that assigns this attribute of this very object."""
         owners = self._stores.get(name)
+        if name.startswith("[") and known_as not in self._borrowed:
+            # The container that the script knows by this name may be one of its own.
+            known_as = ""
         return bool(owners and (known_as in owners or owners & self._held.get(id(holder), set())))
 
     def _is_filled(self, container: Any, known_as: Step) -> bool:
