@@ -4,8 +4,10 @@ import collections
 import functools
 
 import pytest
+from test_restart import abandon
 
 import stencil
+from stencil.state import _Pacer
 
 
 def assert_resets(job, kernels, reset):
@@ -55,3 +57,27 @@ def test_a_cache_that_is_left_alone_lasts():
         for _ in range(40):
             count = job.launch(lambda: calls.setdefault(len(calls), len(calls)), reduce="max")
         assert count > 0
+
+
+@pytest.mark.filterwarnings("ignore:the loop changes")
+def test_an_unchanged_kernel_with_a_cache_is_not_said_to_differ(cluster, capfd, monkeypatch):
+    def drive(steps):
+        def solve(u, k):
+            u += known.setdefault(0, k[0])
+
+        known = stencil.scratch({})
+        job = stencil.Job("cleared", cluster=cluster.folder)
+        grid = job.grid((2,), (1,))
+        u, k = grid.field("u"), grid.field("k")
+        for step in job.steps(steps, stencil.State()):
+            k.upload(float(step))
+            known.clear()
+            job.launch(solve, stencil.write(u), k)
+        total = u.fetch()[0] if steps == 9 else job.wait()
+        job._launcher.close()
+        abandon(job)
+        return total
+
+    monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
+    assert (drive(4), drive(9)) == (None, 36)
+    assert "other code" not in capfd.readouterr().err

@@ -35,6 +35,8 @@ class Loaded:
 
     watch: Watch
     """Guards those objects, from when they have been set up."""
+    tokens: list[int]
+    """For each of `package_caches`, a number that changes when the driver clears it."""
 
     def __init__(self, folder: str, settings: Settings, unpickler: Unpickler) -> None:
         self.folder, self.settings = folder, settings
@@ -137,7 +139,7 @@ class Kernels:
         self._loaded: OrderedDict[tuple[Any, ...], Loaded] = OrderedDict()
         self._settings = functools.lru_cache(_SNAPSHOTS_KEPT)(self._load_settings)
         self._setups_done: list[Any] = []
-        self._cache_tokens: dict[Any, bytes] = {}
+        self._cache_tokens: dict[Any, int] = {}
 
     def load(self, key: bytes, given: tuple[Any, ...]) -> tuple[Loaded, Sequence[Any]]:
         """Activates the snapshot that a task needs. Returns it, and the kernel's own arguments.
@@ -198,6 +200,7 @@ class Kernels:
         self._process.folder.enter(folder)
         self._process.adopt(settings := self._settings(header))
         loaded = Loaded(folder, settings, Unpickler(body, self._fetch, declared.arrays))
+        loaded.tokens = image[len(image) - len(loaded.package_caches) :].tolist()
         # Loading imports packages, which may change settings and draw random numbers.
         self._process.restore()
         self._activate(loaded, is_new=True)
@@ -222,7 +225,7 @@ class Kernels:
         self._process.folder.enter(loaded.folder)
         self._process.adopt(loaded.settings)
         self._packages.assign(loaded.kept_variables, loaded.free_variables)
-        for function, token in loaded.package_caches:
+        for function, token in zip(loaded.package_caches, loaded.tokens, strict=True):
             if self._cache_tokens.get(function) != token:
                 function.cache_clear()
                 self._cache_tokens[function] = token

@@ -1,10 +1,11 @@
 """Notices that the driver has emptied or replaced a cache which only its kernels fill.
 
 The driver's copy is empty before and after, so the kernel pickles as it did, and hosts would go on
-with the snapshot that their tasks have filled. So each cache has a random token, which is part of
-the image and not of the fingerprint, and which changes at each reset.
+with the snapshot that their tasks have filled. So each cache has a random token, which travels
+with each launch but is in no fingerprint, and which changes at each reset.
 """
 
+import hashlib
 import os
 import weakref
 from collections import OrderedDict
@@ -42,18 +43,18 @@ class _Generation:
 _generations: weakref.WeakValueDictionary[int, _Generation] = weakref.WeakValueDictionary()
 
 
-def of_own(pickler: Pickler, sent: Assignments) -> bytes:
-    """The tokens of the caches and scratch that travel with a kernel."""
-    return b"".join(_token(it, pickler.guards) for it in _resettable(pickler, sent))
+def tokens(pickler: Pickler, sent: Assignments) -> bytes:
+    """A word for all that travels with a kernel, if any can be reset, and one for each of
+    `installed_caches`."""
+    own = b"".join(_token(it, pickler.guards) for it in _resettable(pickler, sent))
+    installed = (_token(caches.entries(it)[0], pickler.guards) for it in installed_caches(sent))
+    return b"".join((own and hashlib.blake2b(own, digest_size=8).digest(), *installed))
 
 
-def of_installed(pickler: Pickler, sent: Assignments) -> tuple[tuple[Any, bytes], ...]:
-    """The cached functions of packages that the driver may clear, each with its token."""
-    return tuple(
-        (function, _token(caches.entries(function)[0], pickler.guards))
-        for function in (sent.cached if "cache_clear" in sent.words else ())
-        if is_importable(function) and not is_standard(function.__module__)
-    )
+def installed_caches(sent: Assignments) -> tuple[Any, ...]:
+    """The cached functions of packages that the driver may clear."""
+    cached = sent.cached if "cache_clear" in sent.words else ()
+    return tuple(it for it in cached if is_importable(it) and not is_standard(it.__module__))
 
 
 def _resettable(pickler: Pickler, sent: Assignments) -> Iterator[Any]:

@@ -15,7 +15,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from types import CodeType
 from typing import Any, NamedTuple
 
@@ -90,6 +90,9 @@ class Image(NamedTuple):
     """The parts from which it may make the names of files, if it can write any."""
     is_current: Callable[[], bool]
     floats: Floats | None
+    tokens: bytes
+    """Words that follow `data`, and tell when caches were reset. They are always parameters, so
+    that the job declares the same kernel in every run."""
 
 
 class Snapshot(NamedTuple):
@@ -113,7 +116,7 @@ class _Family:
 
     base: Any
     pieces: list[bytes]
-    offsets: Any = field(default_factory=lambda: np.zeros(0, np.intp))
+    offsets: Any
 
 
 class Shipper:
@@ -171,8 +174,8 @@ class Shipper:
         return self._send(stale.name, image, stale.arrays)
 
     def _send(self, name: str, image: Image, arrays: frozenset[bytes]) -> Snapshot:
-        words = np.frombuffer(image.data + bytes(-len(image.data) % 8), np.int64)
-        family = self._family(name, image.code, words)
+        words = np.frombuffer(image.data + bytes(-len(image.data) % 8) + image.tokens, np.int64)
+        family = self._family(name, image.code, words, len(image.tokens) // 8)
         offsets, pieces = tuple(family.offsets.tolist()), [*family.pieces]
         manifest = Manifest(PYTHON, image.code, b"".join(pieces), offsets)
         parameters, declared = words[family.offsets].tolist(), self._manifests[image.code]
@@ -187,14 +190,16 @@ class Shipper:
         code = pickle.dumps(tuple(manifest), 5)
         return Snapshot(name, image, arrays, arrays.union(pieces), code, parameters)
 
-    def _family(self, name: str, code: int, words: Any) -> _Family:
+    def _family(self, name: str, code: int, words: Any, tokens: int) -> _Family:
         if family := self._families.get((code, len(words))):
             differs = family.base != words
             differs[family.offsets] = True
             if len(offsets := np.flatnonzero(differs)) <= _WORDS_MAX:
                 family.offsets = offsets
                 return family
-        self._families[code, len(words)] = _Family(words, self._ship(name, words.tobytes()))
+        base, offsets = words.copy(), np.arange(len(words) - tokens, len(words))
+        base[offsets] = 0
+        self._families[code, len(words)] = _Family(base, self._ship(name, base.tobytes()), offsets)
         return self._families[code, len(words)]
 
     def _ship_array(self, name: str, used: set[bytes], memory: _native.Memory) -> bytes:
@@ -285,10 +290,11 @@ def image_of(
     floats = None if pickler.compiled or setups or has_frozen_objects else pickler.floats
     # Hosts must not take an earlier image's view of a file for this one's, however alike they are.
     nonce = os.urandom(16) if reads_files and reading.holds_a_file(pickler) else b""
-    whole = pickle.dumps(data, 5) + nonce + resets.of_own(pickler, sent)
+    whole = pickle.dumps(data, 5) + nonce
     folders = pickler.folders() if reads_files and files else frozenset()
     about_files = files, reads_files, folders, vocabulary
-    return Image(whole, marks, code, *about_files, pickler.guards.hold, floats), pickler
+    tokens = resets.tokens(pickler, sent)
+    return Image(whole, marks, code, *about_files, pickler.guards.hold, floats, tokens), pickler
 
 
 def _add_facts(
@@ -301,7 +307,7 @@ def _add_facts(
     addresses = frozenset[int]().union(*(setup.addresses for setup in setups))
     places = {it[:2] for it in (*sent.meant, *sent.spare)}
     found = tuple(tuple(it for it in setup.found if it[:2] in places) for setup in setups)
-    renewed = frozen.to_recompile(sent), resets.of_installed(pickler, sent)
+    renewed = frozen.to_recompile(sent), resets.installed_caches(sent)
     setting_up = keys, found, addresses, *renewed
     # Source lines can look like format strings, and must not add to the names that the kernel
     # reaches.
