@@ -43,6 +43,18 @@ impl MemberId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GroupId(pub u64);
 
+impl GroupId {
+    /// For a cluster that is recovered from a log of this one. Its upper half names this one.
+    pub(crate) fn successor(self) -> Self {
+        Self(self.0 << 32 | u64::from(rand::random::<u32>()))
+    }
+
+    /// Whether this cluster was recovered from a log of `other`, whose other logs were so given up.
+    pub(crate) fn succeeds(self, other: Self) -> bool {
+        self != other && self.0 >> 32 == other.0 & u64::from(u32::MAX)
+    }
+}
+
 /// Drawn each time that a member starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunId(pub u64);

@@ -69,7 +69,8 @@ async fn rewrite(
 ) -> Result<(), Fault> {
     let (mut store, id) = (member.store.clone(), member.id());
     // The new group id shuts out the old cluster's disks, and voids what the witnesses have recorded.
-    store.update_identity(|_| Identity { id, group_id: Some(GroupId(rand::random())) });
+    let group_id = member.group_id().unwrap_or(GroupId(rand::random())).successor();
+    store.update_identity(|_| Identity { id, group_id: Some(group_id) });
     let raft_term = store.raft_term() + 1;
     store.save_vote(&Vote::new(raft_term, id)).await?;
     let payloads = [

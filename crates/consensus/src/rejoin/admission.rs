@@ -150,13 +150,13 @@ impl PeerReports {
         leaders.max_by_key(|(_, report)| report.raft_term).map(|(address, _)| address)
     }
 
-    /// Whether most of the listed controllers share a history that is not ours.
+    /// Whether most of the listed controllers share a history that is not ours, nor given up for it.
     pub fn outnumbered(&self) -> bool {
         let group_ids = || self.others.values().filter_map(|report| report.group_id);
         let Some(ours) = self.own.group_id else { return false };
         group_ids().any(|theirs| {
             let count = group_ids().filter(|group_id| *group_id == theirs).count();
-            theirs != ours && 2 * count > self.own.listed.len()
+            theirs != ours && !ours.succeeds(theirs) && 2 * count > self.own.listed.len()
         })
     }
 

@@ -170,6 +170,47 @@ async fn a_witness_that_comes_late_stops_old_logs_until_they_are_recovered_from(
     tokio::join!(case(1), case(3));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_logs_that_a_recovery_gave_up_do_not_lead_again() {
+    let mut cluster = witnessed(3, 3).await;
+    cluster.stop_all().await;
+    let given_up: Vec<_> = (0..3).map(|i| cluster.copy_folder_of(i)).collect();
+    let recover_from = async |cluster: &mut Cluster, survivor: usize| {
+        let config = &cluster.slots[survivor].config;
+        let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
+        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        for i in cluster.others(survivor) {
+            cluster.wipe(i).await;
+        }
+        *cluster.history.lock() = Default::default();
+        cluster.start_all().await;
+        cluster.add_witnesses(1).await;
+        cluster.converge().await;
+    };
+    recover_from(&mut cluster, 0).await;
+    let x = cluster.commit(1, 0).await;
+    cluster.stop_all().await;
+    let recovered: Vec<_> = (0..3).map(|i| cluster.copy_folder_of(i)).collect();
+
+    restore(&mut cluster, &[1, 2], &given_up).await;
+    (1..3).for_each(|i| cluster.slots[i].config.timing.failure = Duration::from_secs(60));
+    cluster.start_all().await;
+    let objects = |it: &_| matches!(it, Waiting::Contradicted(_) | Waiting::ForLostEntries(_));
+    wait_for_reason(&cluster, &[1, 2], objects).await;
+    cluster.assert_no_leader_among(&[1, 2]).await;
+    assert_eq!(cluster.slots[0].owner.lock().failure, None);
+
+    restore(&mut cluster, &[1, 2], &recovered).await;
+    (1..3).for_each(|i| cluster.slots[i].config.timing = cluster.slots[0].config.timing);
+    cluster.start_all().await;
+    cluster.converge().await;
+    assert!(cluster.has(1, x));
+
+    // The operator may still prefer the logs that were given up.
+    restore(&mut cluster, &[1], &given_up).await;
+    recover_from(&mut cluster, 1).await;
+}
+
 /// Old logs go on with this many `others` for witnesses, and then the witness that knows better returns.
 /// Also returns copies of the intact folders.
 async fn go_on_with_other_witnesses(size: usize, others: usize) -> (Cluster, Vec<PathBuf>) {

@@ -173,10 +173,11 @@ impl WitnessPool {
         state.silent_since.get(&id).or(never_seen).is_none_or(|at| at.elapsed() < self.patience)
     }
 
-    /// The committed entry of this group that each machine has last named.
+    /// The committed entry that each machine has last named, of this group or of one recovered from it.
     pub fn committed(&self, group_id: Option<GroupId>) -> Vec<(String, Position)> {
         let state = self.state.borrow();
-        let ours = state.committed.iter().filter(|((of, _), _)| Some(*of) == group_id);
+        let is_ours = |of: GroupId| group_id.is_some_and(|ours| of == ours || of.succeeds(ours));
+        let ours = state.committed.iter().filter(|((of, _), _)| is_ours(*of));
         ours.map(|((_, machine), it)| (machine.clone(), *it)).collect()
     }
 

@@ -159,10 +159,12 @@ impl Records {
         record: WitnessRecord,
         history: &History,
     ) -> io::Result<WitnessRecord> {
-        let known = self.stored.marks.iter().find(|(of, _)| *of == group_id);
+        // Logs that a recovery has given up lack what has been committed since, like any old copies.
+        let successor = self.stored.marks.iter().rfind(|(of, _)| of.succeeds(group_id));
+        let known = successor.or_else(|| self.stored.marks.iter().find(|(of, _)| *of == group_id));
         let known = known.map_or_else(WitnessRecord::default, |(_, record)| *record);
         // Even its mark would do harm: the right log would seem old when it is put back.
-        if known.committed.is_some_and(|it| history.lacks(it)) {
+        if successor.is_some() || known.committed.is_some_and(|it| history.lacks(it)) {
             return Ok(known);
         }
         let raised = known.merge(record);
