@@ -148,6 +148,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A submitted driver ran in the folder of an earlier job with the same id](new-driver-folder-of-another-job.md) |
 | new | [An export with no declared state could not be resumed once its output was lost](new-export-needs-its-output.md) |
 | new | [A resumed script that failed by `raise SystemExit(1)` dropped the earlier run's later records](new-failing-exit-drops-records.md) |
+| new | [A failed job's fallback did not outrank its earlier exports](new-fallback-export-had-no-descent.md) |
 | new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |
 | new | [A package's flag reached hosts without what it stands for](new-first-use-flag-of-a-package.md) |
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |

@@ -136,3 +136,26 @@ fn exports_go_on_after_a_leader_whose_clock_was_ahead() {
     let state = world.controller.snapshot();
     assert!(!state.named("job").unwrap().exports.may_wait(world.now_ms + 60_000));
 }
+
+#[test]
+fn a_failed_jobs_fallback_outranks_the_exports_before_it_and_no_later_one() {
+    let (mut world, mut driver) = running(3, |_| ());
+    let (earlier, _) = next_export(&world);
+    driver.run(&mut world, 3000);
+    world.machines[2].is_up = false;
+    driver.iterate(&mut world, 1);
+    driver.say(&mut world, FromDriver::AwaitSave(driver.next()));
+    world.run(30_000);
+    let (provisional, _) = next_export(&world);
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+
+    world.machines.iter_mut().for_each(|machine| machine.is_up = !machine.is_up);
+    world.fail_over();
+    world.run(10_000);
+    world.ask(export(9001, "/x", Exporting::Once));
+    world.run(1000);
+    let description = world.machines[2].draft.take().unwrap();
+    assert!((earlier.iteration + 1..provisional.iteration).contains(&description.iteration));
+    assert!(description.descends_from(&earlier) && !description.descends_from(&provisional));
+    assert!(!earlier.precedes(&description.id.unwrap()));
+}

@@ -4,8 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use stencil_model::Place;
+use stencil_protocol::export::Description;
 use stencil_protocol::node::{
-    FolderMarks, FromNode, StoreOrder, StoreRequestId, StoreRequestTarget, ToNode, WorkerEnd,
+    FolderMarks, FromNode, StoreOrder, StoreRequest, StoreRequestId, StoreRequestTarget, ToNode,
+    WorkerEnd,
 };
 use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{CheckpointId, ConfirmationId, JobId, PackId};
@@ -41,6 +43,8 @@ pub struct Machine {
     pub drivers: BTreeSet<JobId>,
     /// They wait here until a test has them done.
     pub store_requests: Vec<StoreRequestId>,
+    /// What the last export that it was to begin says of itself.
+    pub draft: Option<Description>,
     /// The replica confirmation that waits in its connection.
     pub confirmation: Option<(ConnId, ConfirmationId)>,
 }
@@ -83,6 +87,7 @@ impl Machine {
             is_slow_to_read: false,
             drivers,
             store_requests,
+            draft: None,
             confirmation,
         }
     }
@@ -94,7 +99,12 @@ impl Machine {
             }
             ToNode::StartDriver { job, .. } => _ = self.drivers.insert(job),
             ToNode::StopDriver(job) => _ = self.drivers.remove(&job),
-            ToNode::Store(StoreOrder::Request(id, _)) => self.store_requests.push(id),
+            ToNode::Store(StoreOrder::Request(id, request)) => {
+                if let StoreRequest::Draft(contents) = request {
+                    self.draft = Some(contents.description.clone());
+                }
+                self.store_requests.push(id);
+            }
             _ => {}
         }
     }

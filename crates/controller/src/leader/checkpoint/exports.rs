@@ -183,13 +183,15 @@ fn export_of(
     job: &Job,
     manifest: &Manifest,
     (checkpoint, iteration, inside_iteration): (CheckpointId, Iteration, bool),
-    contents: Contents,
+    mut contents: Contents,
     folder: &str,
     request: Option<u64>,
 ) -> Work {
     let record = &job.history.record;
     let page = |number| record.read(number * record.page_bytes());
     let id = job.exports.next_id(checkpoint, iteration);
+    // A fallback was described before the runs that have begun since.
+    contents.description.ancestors = job.exports.ancestors(id);
     let export = Box::new(Export::new(folder, id, manifest, contents, page));
     let written =
         WrittenExport { checkpoint, iteration, inside_iteration, folder: export.folder().into() };

@@ -224,7 +224,7 @@ impl Job {
                 values: mark.value.0,
                 skipped_pages: history.skipped_pages(),
             }),
-            ancestors: self.exports.ancestors(),
+            ancestors: self.exports.ancestors(self.next_export_id()),
             number_in_script: self.spec.number_in_script,
             name_in_script: self.spec.name_in_script.clone(),
             ..Description::default()

@@ -79,12 +79,15 @@ impl Exports {
         ExportId { iteration, run, checkpoint: checkpoint.0, serial: self.ended }
     }
 
-    /// The last state of each run that led to the present one.
-    pub fn ancestors(&self) -> Vec<ExportId> {
+    /// The last state of each earlier run that led to this export. A run may have gone on beyond it.
+    pub fn ancestors(&self, export: ExportId) -> Vec<ExportId> {
         let origin = self.origin.iter().map(|origin| &origin.contents.description);
         let inherited = origin.flat_map(|it| it.ancestors.iter().chain(&it.id));
-        let mut all: Vec<_> =
-            inherited.chain(&self.earlier_runs).map(|id| id.as_ancestor()).collect();
+        let own = self.earlier_runs.iter().map(|&last| match last.checkpoint > export.checkpoint {
+            true => ExportId { run: last.run, ..export },
+            false => last,
+        });
+        let mut all: Vec<_> = inherited.copied().chain(own).map(ExportId::as_ancestor).collect();
         all.split_off(all.len().saturating_sub(ANCESTORS_MAX))
     }
 
