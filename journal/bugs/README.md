@@ -114,6 +114,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | saved 6 | [The Slurm script ran a finished job again, and erased its output](saved-6-slurm-runs-a-finished-job-again.md) |
 | saved 7 | [`export` called a damaged export whole](saved-7-damaged-export-called-whole.md) |
 | saved 8 | [A checkpoint was saved while its record had one copy](saved-8-record-with-one-copy.md) |
+| saved 9 | [A full store stopped the controllers on its disk](saved-9-full-store-stops-controllers.md) |
 | saved 10, driver 26 | [After `stencil retry`, `--resume-from` waited for ever](saved-10-resume-hangs-after-retry.md) |
 | saved 11 | [A replaced driver took the output from its successor](saved-11-replaced-driver-takes-the-output.md) |
 | saved 12 | [One hung disk stopped all checkpoints, and exports](saved-12-hung-disk.md) |
@@ -121,6 +122,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | saved 15 | [A paused worker spoiled a retried job's output](saved-15-paused-writer.md) |
 | saved 16 | [Runs that descend from one job mixed their records](saved-16-runs-share-an-output.md) |
 | saved 17 | [One failed read erased a resumed job's output](saved-17-failed-read-erases-output.md) |
+| saved 18 | [A short read error stranded a whole checkpoint](saved-18-read-error-strands-copies.md) |
 | saved 19 | [One failed export could make all later ones fail](saved-19-failed-exports-fill-disk.md) |
 | saved 21 | [A read-only disk failed a submitted job](saved-21-read-only-disk.md) |
 | saved 23 | [Checkpoints were saved long after a page had gone bad](saved-23-bad-page-unnoticed.md) |

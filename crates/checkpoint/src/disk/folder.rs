@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl, statvfs};
 
 use super::Disk;
 
@@ -132,6 +132,12 @@ impl Disk for Folder {
             entries => entries?,
         };
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn space(&self) -> Option<(u64, u64)> {
+        let stats = statvfs(&self.path).ok().filter(|stats| stats.f_blocks > 0)?;
+        let bytes = |blocks: u64| blocks.saturating_mul(stats.f_frsize);
+        Some((bytes(stats.f_bavail), bytes(stats.f_blocks)))
     }
 
     fn create(&self, name: &str) -> io::Result<OpenFile> {

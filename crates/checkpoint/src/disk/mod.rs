@@ -15,6 +15,8 @@ pub trait Disk {
 
     /// The names of all files.
     fn list(&self) -> io::Result<Vec<String>>;
+    /// How many bytes are free, and how many the disk has in all, if it says.
+    fn space(&self) -> Option<(u64, u64)>;
     /// Makes an empty file to append to, in place of any of that name.
     fn create(&self, name: &str) -> io::Result<Self::File>;
     /// Adds bytes at the end of a file that was created and not yet synced.

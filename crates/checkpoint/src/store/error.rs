@@ -20,7 +20,10 @@ pub enum StoreError {
     #[error("cannot keep checkpoints in {}: {}", .0.display(), .1)]
     Folder(std::path::PathBuf, Box<StoreError>),
     /// The disk has no room.
-    #[error("the disk is full; it needs room for two checkpoints of three machines' state")]
+    #[error(
+        "the disk is full; it needs room for two checkpoints of three machines' state, and up to \
+         256 MiB to spare"
+    )]
     Full,
     /// The disk failed in some other way.
     #[error("{0}; check the disk, and the folder's permissions")]

@@ -172,7 +172,7 @@ impl<D: Disk> Store<D> {
 }
 
 /// Removes a copy that is certainly corrupt. One that merely failed to read stays on disk unlisted:
-/// it may be the last, and may read again after a restart.
+/// it may be the last, and [`Store::find_unlisted`] tries it again.
 fn set_aside(disk: &impl Disk, pack: PackId, why: &StoreError) {
     tracing::error!(pack = file_name(pack), %why, "lost a copy of a pack");
     if matches!(why, StoreError::Corrupt(_))

@@ -3,9 +3,9 @@
 use stencil_protocol::node::FromNode;
 use stencil_protocol::{CheckpointId, ConfirmationId, PackId};
 
-use super::{PackReader, Store, StoreError};
+use super::{Listing, PackReader, Store, StoreError, read_header, set_aside};
 use crate::Disk;
-use crate::pack::{Damage, file_name};
+use crate::pack::{CHUNK_BYTES, Damage, Decoder, file_name, parse_file_name};
 
 /// One pass over a store's packs, in steps that the caller paces. Those of each job are read the
 /// oldest first, since they have had the longest to rot.
@@ -39,6 +39,43 @@ impl<D: Disk> Store<D> {
     pub fn confirm(&self, id: ConfirmationId) {
         self.check_presence();
         self.report(FromNode::Present(id));
+    }
+
+    /// Reads the copies that are on the disk but not listed, as after a passing error, and reports
+    /// those that are sound as `Stored`.
+    pub fn find_unlisted(&self) {
+        let names = self.disk.list().unwrap_or_default();
+        let packs = names.iter().filter_map(|name| parse_file_name(name));
+        for pack in packs.filter(|&pack| self.listing(pack).is_none()) {
+            let checked = self.check_file(pack);
+            let _naming = self.naming.lock();
+            // It may have been stored again meanwhile, or deleted.
+            if self.listing(pack).is_some() || self.disk.open(&file_name(pack)).is_err() {
+                continue;
+            }
+            match checked {
+                Ok(bytes) if self.disk.sync_folder().is_ok() => {
+                    let mut state = self.state.lock();
+                    state.packs.insert(pack, Listing { bytes, serial: self.next_serial() });
+                    state.report(FromNode::Stored(pack, bytes));
+                }
+                Err(why @ StoreError::Corrupt(_)) => set_aside(&self.disk, pack, &why),
+                _ => {}
+            }
+        }
+    }
+
+    /// The size of a pack's file, if all of it is sound.
+    fn check_file(&self, pack: PackId) -> Result<u64, StoreError> {
+        let (mut file, header) = read_header(&self.disk, pack)?;
+        self.disk.evict(&file);
+        let (len, mut decoder, mut chunk) = (header.pack_len(), Decoder::new(pack), Vec::new());
+        for offset in (0..len).step_by(CHUNK_BYTES) {
+            chunk.resize((len - offset).min(CHUNK_BYTES as u64) as usize, 0);
+            self.disk.read_at(&mut file, offset, &mut chunk)?;
+            decoder.feed(&chunk)?;
+        }
+        Ok(len)
     }
 
     /// Reports packs whose files are gone or have changed length as `Lost`. It reads no data.

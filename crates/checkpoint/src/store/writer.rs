@@ -7,6 +7,11 @@ use super::{Listing, Store, StoreError, TEMP_SUFFIX};
 use crate::Disk;
 use crate::pack::{Damage, Decoder, file_name};
 
+/// A store leaves this fraction of its disk free, up to so many bytes. A controller may share the disk,
+/// and stops if that is full. Only a leader could then have packs deleted.
+const RESERVE_DIVISOR: u64 = 8;
+const RESERVE_BYTES_MAX: u64 = 256 << 20;
+
 /// A pack on its way into a [`Store`]. Dropping it before it is committed removes it.
 pub struct PackWriter<'a, D: Disk> {
     store: &'a Store<D>,
@@ -87,6 +92,11 @@ impl<D: Disk> PackWriter<'_, D> {
 
     fn try_append(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
         self.decoder.feed(bytes)?;
+        if let Some((free, total)) = self.store.disk.space()
+            && free < bytes.len() as u64 + RESERVE_BYTES_MAX.min(total / RESERVE_DIVISOR)
+        {
+            return Err(StoreError::Full);
+        }
         self.store.disk.append(&mut self.file, bytes)?;
         self.listing.bytes += bytes.len() as u64;
         if self.decoder.is_whole() {

@@ -30,6 +30,12 @@ struct State {
     changes_left: Option<u64>,
 }
 
+impl State {
+    fn used(&self) -> usize {
+        self.names.values().map(|file| file.0.lock().bytes.len()).sum()
+    }
+}
+
 impl MemoryDisk {
     /// Cuts the power, and restores it. For each name and each file's tail that is not synced,
     /// `survives` says whether it reached the medium anyway. A [`Self::fail_after`] ends.
@@ -98,6 +104,11 @@ impl Disk for MemoryDisk {
         Ok(self.0.lock().names.keys().cloned().collect())
     }
 
+    fn space(&self) -> Option<(u64, u64)> {
+        let state = self.0.lock();
+        state.capacity.map(|all| (all.saturating_sub(state.used()) as u64, all as u64))
+    }
+
     fn create(&self, name: &str) -> io::Result<MemoryFile> {
         let file = MemoryFile::default();
         self.change(|state| Ok(state.names.insert(name.to_owned(), file.clone())))?;
@@ -106,8 +117,7 @@ impl Disk for MemoryDisk {
 
     fn append(&self, file: &mut MemoryFile, bytes: &[u8]) -> io::Result<()> {
         self.change(|state| {
-            let used = || state.names.values().map(|file| file.0.lock().bytes.len()).sum::<usize>();
-            if state.capacity.is_some_and(|capacity| used() + bytes.len() > capacity) {
+            if state.capacity.is_some_and(|capacity| state.used() + bytes.len() > capacity) {
                 return Err(io::ErrorKind::StorageFull.into());
             }
             file.0.lock().bytes.extend_from_slice(bytes);

@@ -26,6 +26,8 @@ const SCRUB_CHUNKS: usize = 8;
 /// The least time from the start of one pass to the start of the next.
 const SCRUB_PERIOD: Duration = Duration::from_secs(5);
 const CONFIRMATION_PERIOD: Duration = Duration::from_secs(2);
+/// The longest rest between two searches for unlisted copies.
+const SEARCH_REST_MAX: Duration = Duration::from_secs(30);
 
 /// How many writes a store takes at once.
 pub const WRITES_MAX: usize = if cfg!(test) { 4 } else { 256 };
@@ -152,7 +154,7 @@ pub async fn copy(store: &Store<Folder>, access: &Access, pack: PackId, sources:
 
 /// Looks for lost copies, slowly and for ever.
 pub async fn scrub(store: &Store<Folder>) {
-    let mut asked_to_confirm = Instant::now();
+    let (mut asked_to_confirm, mut search_due) = (Instant::now(), Instant::now());
     loop {
         let (began, mut scrubber) = (Instant::now(), store.scrub());
         while (0..SCRUB_CHUNKS).all(|_| scrubber.step()) || began.elapsed() < SCRUB_PERIOD {
@@ -160,6 +162,12 @@ pub async fn scrub(store: &Store<Folder>) {
             if asked_to_confirm.elapsed() >= CONFIRMATION_PERIOD {
                 store.check_presence();
                 asked_to_confirm = Instant::now();
+            }
+            if let Some(began) = Some(Instant::now()).filter(|now| *now >= search_due) {
+                store.find_unlisted();
+                // A large copy with a bad sector must not keep the disk busy.
+                let rest = (10 * began.elapsed()).clamp(CONFIRMATION_PERIOD, SEARCH_REST_MAX);
+                search_due = Instant::now() + rest;
             }
         }
     }

@@ -175,3 +175,30 @@ fn a_real_folder_gives_back_any_part_and_fixes_itself() {
     std::fs::write(path.join(file_name(pack_id(0))), &whole[..3 << 20]).unwrap();
     assert_eq!(open(&disk).0.packs(), []);
 }
+
+#[test]
+fn a_store_leaves_room_for_a_controller_on_its_disk() {
+    let disk = MemoryDisk::default();
+    let (store, _events) = open(&disk);
+    disk.set_capacity(Some(32 * bytes(0).len()));
+    let failure = (0..).find_map(|field| store.put(pack_id(field), &bytes(field)).err());
+    assert!(matches!(failure, Some(StoreError::Full)) && store.packs().len() >= 27);
+    disk.append(&mut disk.create("log").unwrap(), &bytes(0).repeat(3)).unwrap();
+}
+
+#[test]
+fn a_copy_that_could_not_be_read_for_a_while_is_found_again_if_it_is_sound() {
+    let disk = MemoryDisk::default();
+    let (store, events) = filled(&disk);
+    let names = [0, 1].map(|field| file_name(pack_id(field)));
+    names.iter().for_each(|name| disk.rename(name, &format!("{name}.away")).unwrap());
+    store.check_presence();
+    store.find_unlisted();
+    assert!(events.try_iter().eq([0, 1].map(|field| FromNode::Lost(pack_id(field)))));
+    names.iter().for_each(|name| disk.rename(&format!("{name}.away"), name).unwrap());
+    disk.corrupt(&names[1], 500);
+    (0..2).for_each(|_| store.find_unlisted());
+    assert!(events.try_iter().eq([FromNode::Stored(pack_id(0), bytes(0).len() as u64)]));
+    assert_eq!(store.get(pack_id(0), None).unwrap(), bytes(0));
+    assert_eq!(files(&disk.durable_copy()), names[..1]);
+}
