@@ -49,5 +49,5 @@ all of these. Times are from just before the signal to the event in the log.
 
 - Strikes against machines are the leader's own, so a failover forgives them.
 - A job that cannot checkpoint keeps 512 MiB of statements, and then takes a [provisional checkpoint](suspicion.md).
-  One that has a checkpoint but cannot save another is held back at 1 GiB.
+  One that has a checkpoint but cannot save another [does so at 1 GiB](bugs/saved-28-uploads-with-two-machines.md).
 - A hash of each statement and every value are kept from the job's start: 8 bytes each, for good.

@@ -124,6 +124,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | saved 17 | [One failed read erased a resumed job's output](saved-17-failed-read-erases-output.md) |
 | saved 18 | [A short read error stranded a whole checkpoint](saved-18-read-error-strands-copies.md) |
 | saved 19 | [One failed export could make all later ones fail](saved-19-failed-exports-fill-disk.md) |
+| saved 20 | [One full or hung disk of three stopped a job that two machines would finish](saved-20-third-disk-holds-a-job.md) |
 | saved 21 | [A read-only disk failed a submitted job](saved-21-read-only-disk.md) |
 | saved 23 | [Checkpoints were saved long after a page had gone bad](saved-23-bad-page-unnoticed.md) |
 | saved 24 | [Three nodes on one folder counted as three copies](saved-24-nodes-share-one-folder.md) |
@@ -131,6 +132,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | rest of saved 25 | [A resume that was refused took the output from the job that still ran](saved-25-refused-resume-evicts-the-writer.md) |
 | saved 26 | [`drain` called a machine safe to remove with one other copy](saved-26-drain-with-one-copy.md) |
 | saved 27 | [A failover deleted a record that a driver was reading](saved-27-failover-deletes-a-record.md) |
+| saved 28 | [With two machines left, a job that uploads stopped](saved-28-uploads-with-two-machines.md) |
 | saved 29 | [A second `flush` showed nothing](saved-29-second-flush.md) |
 | saved 30 | [`export` reported another request's success](saved-30-anothers-success.md) |
 | saved 32, safety 4 | [`overwrite=True` deleted exports and the user's folders](saved-32-overwrite-deletes-users-folders.md) |

@@ -36,7 +36,7 @@ pub struct PageWriter {
 pub struct Storing {
     /// How many of the leading pages are on three machines.
     pub safe: u64,
-    /// How many are on three machines, or on every one if fewer are connected.
+    /// How many are on three machines, or else on all but one whose disk fails. Repairs add the rest.
     pub placed: u64,
     /// What to tell nodes.
     pub orders: Vec<(MachineName, ToNode)>,
@@ -50,7 +50,9 @@ impl PageWriter {
         inventory: &Inventory,
         now_ms: u64,
     ) -> Storing {
-        let wanted = inventory.connected().take(COPIES).count().max(1);
+        // One disk that fails is no worse than its machine's absence. More may only be slow together.
+        let machines = inventory.connected().take(COPIES).count();
+        let wanted = inventory.sound_disks(now_ms).max(machines.saturating_sub(1)).max(1);
         let (mut storing, mut in_flight) = (Storing::default(), BTreeMap::new());
         for (pack, bytes) in pages {
             let copies = inventory.holders(pack).count();

@@ -229,14 +229,14 @@ impl Import {
         self.store_requests.on_done(name, id, outcome);
     }
 
-    /// Moves it on. It is done when each page has all its copies, or has one in a cluster that is
-    /// too small for more.
+    /// Moves it on. It is done when each page has all its copies, or has one in a cluster that has
+    /// too few sound disks for more.
     pub fn poll(&mut self, inventory: &mut Inventory, now_ms: u64) -> Step {
         self.store_requests.review(inventory, now_ms);
         if let Some(failure) = &self.store_requests.failure {
             return Step::Done(Err(failure.clone()));
         }
-        let wanted = if inventory.connected().count() >= COPIES { COPIES } else { 1 };
+        let wanted = if inventory.sound_disks(now_ms) == COPIES { COPIES } else { 1 };
         let (mut orders, mut is_done) = (Vec::new(), true);
         for &pack in &self.pages {
             let copies = inventory.holders(pack).count();

@@ -69,6 +69,8 @@ struct Machine {
     /// For the packs that it has been asked to read again in this session.
     verifications: BTreeMap<PackId, Verification>,
     backlog: Backlog,
+    /// When it was first late with a new pack, unless its store has answered since.
+    silent_since_ms: Option<u64>,
 }
 
 /// The evidence that a checkpoint may be acknowledged, if a [`ReplicaConfirmation`] bears it out.
@@ -98,8 +100,9 @@ impl Inventory {
         let packs = hello.packs.iter().map(|&(pack, _)| pack).collect();
         self.sessions += 1;
         let (session, store, answered) = (self.sessions, hello.store, ConfirmationId(0));
-        let (verifications, backlog) = Default::default();
-        let machine = Machine { session, store, packs, answered, verifications, backlog };
+        let (verifications, backlog, silent_since_ms) = Default::default();
+        let machine =
+            Machine { session, store, packs, answered, verifications, backlog, silent_since_ms };
         self.machines.insert(name.clone(), machine);
     }
 
@@ -115,6 +118,9 @@ impl Inventory {
     pub fn on_message(&mut self, name: &MachineName, message: &FromNode, now_ms: u64) {
         self.now_ms = now_ms;
         let Some(machine) = self.machines.get_mut(name) else { return };
+        if matches!(message, FromNode::Stored(..) | FromNode::NotStored(..)) {
+            machine.silent_since_ms = None;
+        }
         match *message {
             FromNode::Stored(pack, bytes) => {
                 machine.packs.insert(pack);
@@ -274,9 +280,18 @@ impl Inventory {
     /// `None` for a machine that should get copies. Of the others, the least is the best.
     /// A drained machine is the worst, since it may be removed at any moment.
     pub(crate) fn reluctance(&self, name: &MachineName, now_ms: u64) -> Option<u64> {
+        self.drained.contains(name).then_some(u64::MAX).or(self.last_failure(name, now_ms))
+    }
+
+    /// How many connected machines have a disk that has not lately failed. It counts up to three.
+    pub fn sound_disks(&self, now_ms: u64) -> usize {
+        let sound = self.connected().filter(|name| self.last_failure(name, now_ms).is_none());
+        sound.take(COPIES).count()
+    }
+
+    /// When this machine's disk last failed or was late, if that was lately.
+    fn last_failure(&self, name: &MachineName, now_ms: u64) -> Option<u64> {
         let late = self.machines.get(name).and_then(|machine| machine.backlog.late_at_ms);
-        let failed = self.failed_at_ms.get(name).copied().max(late);
-        let failed = failed.filter(|at_ms| now_ms < at_ms + SHUN_MS);
-        self.drained.contains(name).then_some(u64::MAX).or(failed)
+        self.failed_at_ms.get(name).copied().max(late).filter(|at_ms| now_ms < at_ms + SHUN_MS)
     }
 }

@@ -189,7 +189,9 @@ impl Inventory {
         if manifest.pending() == Some(pack.checkpoint) {
             // A holder that is here, but late with a new pack, may be cut off from its writer.
             let late = planned.iter().filter(|name| !entry.holders.contains(name));
-            for name in late.filter(|name| self.machines.contains_key(name)) {
+            for name in late {
+                let Some(machine) = self.machines.get_mut(name) else { continue };
+                machine.silent_since_ms.get_or_insert(self.now_ms);
                 self.failed_at_ms.insert(name.clone(), self.now_ms);
             }
         }

@@ -14,6 +14,8 @@ use crate::COPIES;
 const EXTRA_MS_MAX: u64 = 60_000;
 /// A store that is this late has hung, and has not merely paused.
 const HUNG_MS: u64 = SHUN_MS / 2;
+/// No job is held back for a store that is this late. It leaves time to commit within a minute.
+const AWAITED_MS_MAX: u64 = 30_000;
 
 /// What a store has been asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +93,16 @@ impl Inventory {
     fn is_hung(&self, name: &MachineName) -> bool {
         let before_ms = self.now_ms.saturating_sub(HUNG_MS);
         self.machines.get(name).is_some_and(|machine| machine.backlog.is_late(before_ms))
+    }
+
+    /// Whether enough machines are connected for a checkpoint, but too few have a disk that answers.
+    pub fn lacks_answering_disks(&self, now_ms: u64) -> bool {
+        let answering = self.machines.iter().filter(|(name, machine)| {
+            let mut late = machine.silent_since_ms.into_iter().chain(machine.backlog.late_at_ms);
+            self.last_failure(name, now_ms).is_none()
+                || late.all(|since_ms| now_ms < since_ms + AWAITED_MS_MAX)
+        });
+        self.machines.len() >= COPIES && answering.take(COPIES).count() < COPIES
     }
 
     /// Whether a pack has too few copies in stores that are not stalled.

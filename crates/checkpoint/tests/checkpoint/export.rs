@@ -202,6 +202,18 @@ fn an_import_reads_each_whole_page_once_and_ends_with_three_copies_of_it() {
 }
 
 #[test]
+fn an_import_does_not_wait_for_a_full_disk_that_nothing_can_replace() {
+    let mut world = World::new(3);
+    let record = contents(&saved_world(), "job").description.record;
+    let mut import = Import::new(&world.manifest, "/x", record.as_ref());
+    let pages = [0, 1, 2, 3].map(|number| world.manifest.page(number));
+    (0..2).for_each(|holder| pages.iter().for_each(|&page| world.store(holder, page)));
+    assert_eq!(import.poll(&mut world.inventory, 0), Step::Continue(Vec::new()));
+    world.tell(2, &FromNode::NotStored(pages[0], "full".into()));
+    assert_eq!(import.poll(&mut world.inventory, 0), Step::Done(Ok(())));
+}
+
+#[test]
 fn a_newer_format_is_told_from_damage() {
     let (world, shared) = (saved_world(), TempDir::new().unwrap());
     drive(&world, &mut start(&world, &shared, 5, "job"), 99);

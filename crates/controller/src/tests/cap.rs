@@ -75,6 +75,35 @@ fn a_job_goes_on_once_checkpoints_keep_failing() {
 }
 
 #[test]
+fn a_hung_disk_that_nothing_can_replace_holds_the_job_for_less_than_a_minute() {
+    for hangs_on_reading in [false, true] {
+        let (mut world, mut driver) = stalled(None);
+        if hangs_on_reading {
+            world.machines[1].is_slow_to_read = true;
+            sync(&mut world);
+            while world.machines[1].verifications.is_empty() {
+                world.run(TICK_MS);
+            }
+            world.machines[1].unsynced = Some(Vec::new());
+        }
+        world.machines[1].is_hung = true;
+        assert!(most_unsaved(&mut world, 30_000) <= CAP_ITERATIONS);
+        assert!(most_unsaved(&mut world, 20_000) > CAP_ITERATIONS, "{hangs_on_reading}");
+        driver.listen(&mut world);
+        assert!(driver.has_heard("has stopped answering"));
+
+        // The cap returns with the disk.
+        (world.machines[1].is_hung, world.machines[1].is_slow_to_read) = (false, false);
+        sync(&mut world);
+        driver.iterate(&mut world, 10 * CAP_ITERATIONS);
+        world.run(3 * CAP_MS);
+        world.machines[1].unsynced = Some(Vec::new());
+        assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS, "{hangs_on_reading}");
+        assert!(is_held(&mut world));
+    }
+}
+
+#[test]
 fn asking_for_a_longer_interval_gives_up_the_cap() {
     let (mut world, _driver) = stalled(Some(CAP_MS));
     assert!(most_unsaved(&mut world, 3 * CAP_MS) > CAP_ITERATIONS);

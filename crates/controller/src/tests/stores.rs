@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use stencil_model::{Answer, FieldId, PartitionId, Slice, Statement};
 use stencil_protocol::client::{Exporting, Request, RetryKey};
 use stencil_protocol::status::EventKind;
 
@@ -214,4 +215,52 @@ fn a_machine_that_was_drained_and_removed_does_not_count_against_a_quarantine() 
     driver.run(&mut world, 10_000);
     world.machines[3].is_walled_off = true;
     assert!(saves_within(&mut world, &mut driver, 60));
+}
+
+/// A lasting fault of the third machine.
+const THIRD_DISK_FAULTS: [fn(&mut World); 3] = [
+    |world| world.machines[2].is_up = false,
+    |world| world.machines[2].is_full = true,
+    |world| world.machines[2].is_hung = true,
+];
+
+#[test]
+fn a_driver_that_fetches_much_goes_on_without_a_third_disk() {
+    for (index, fault) in THIRD_DISK_FAULTS.into_iter().enumerate() {
+        let (mut world, mut driver) = running(3, |_| ());
+        fault(&mut world);
+        let answer = Answer::Included(vec![0; 1 << 20].into());
+        driver.issue(&mut world, vec![Statement::Fetched(answer); 20]);
+        for _ in 0..30 {
+            world.run(1000);
+            world.run_store_requests();
+        }
+        let state = world.controller.snapshot();
+        assert!(state.named("job").unwrap().history.record.stored_pages() > 0, "{index}");
+    }
+}
+
+#[test]
+fn a_driver_that_uploads_much_goes_on_without_a_third_disk_and_keeps_its_saved_checkpoint() {
+    for (index, fault) in THIRD_DISK_FAULTS.into_iter().enumerate() {
+        let (mut world, mut driver) = running(3, |_| ());
+        world.run(3000);
+        let (saved, packs) = (world.job("job").checkpoint, world.machines[0].packs.clone());
+        fault(&mut world);
+        let slice = Slice { partition: PartitionId(0), offset: 0, bytes: vec![0; 1 << 19].into() };
+        for _ in 0..2 {
+            driver.issue(&mut world, vec![Statement::Upload(FieldId(0), vec![slice.clone()]); 40]);
+            driver.iterate(&mut world, 1);
+            assert!(driver.progress.is_full);
+            world.run(55_000);
+            driver.listen(&mut world);
+            assert!(!driver.progress.is_full, "{index}");
+        }
+        assert_eq!(world.job("job").checkpoint, saved);
+        assert!(world.machines[0].packs.is_superset(&packs));
+
+        world.add_machine();
+        assert!(saves_within(&mut world, &mut driver, 60), "{index}");
+        driver.finish(&mut world);
+    }
 }

@@ -28,7 +28,7 @@ use crate::state::{Acknowledgement, Advance, AttemptOp, Job, JobOp};
 /// A history this large is worth even a provisional checkpoint, if there are too few machines.
 const HISTORY_BYTES_PROVISIONAL: u64 = 512 << 20;
 /// The driver is held back while this much of its history awaits a checkpoint.
-const HISTORY_BYTES_MAX: u64 = 1 << 30;
+const HISTORY_BYTES_MAX: u64 = if cfg!(test) { 16 << 20 } else { 1 << 30 };
 const OBSERVE_EVERY_MS: u64 = 100;
 
 /// The leader's side of one job's checkpoints.
@@ -42,9 +42,10 @@ pub(super) struct Checkpointer {
     proposal: Proposal,
     proof: Proof,
     has_too_few_machines: bool,
+    has_too_few_disks: bool,
     /// Whether the latest checkpoint began because input files may change.
     is_for_files: bool,
-    /// Since when the pending checkpoint has lacked only third copies, while input files wait for it.
+    /// Since when the pending checkpoint has lacked only third copies, while the driver waits for it.
     short_since: Option<(CheckpointId, u64)>,
     /// The machines that have each kept a checkpoint from being saved, since one last was.
     cut_off: BTreeSet<MachineName>,
@@ -62,6 +63,8 @@ pub(super) struct FailedWrite {
 
 const TOO_FEW_MACHINES: &str = "no checkpoint can be saved, since fewer than three machines are up; \
     a failure would undo all work since the last one, or since the start";
+const TOO_FEW_DISKS: &str = "no checkpoint can be saved, since a disk has stopped answering and no \
+    other can take its place; a failure would undo all work since the last one, or since the start";
 
 impl Checkpointer {
     /// `is_inherited` says that the attempt began under another leader. All its time is then taken
@@ -121,7 +124,7 @@ impl Checkpointer {
 
     /// Whether a checkpoint can be expected, even if nothing more is committed.
     pub fn can_save(&self, state: &State, job: &Job) -> bool {
-        !self.has_too_few_machines && !self.is_failing() && !self.is_leaving_cut_off(state, job)
+        !self.lacks_stores() && !self.is_leaving_cut_off(state, job)
     }
 
     /// Whether the driver must wait for a checkpoint to shorten the history. A job that has never
@@ -130,6 +133,11 @@ impl Checkpointer {
         let is_hopeless = self.has_too_few_machines && self.is_failing();
         job.history.bytes() > HISTORY_BYTES_MAX
             && (job.checkpoints.replicated().is_some() || !is_hopeless)
+    }
+
+    /// Whether the driver waits for that, and only a provisional checkpoint can be expected.
+    pub fn is_stuck_on_history(&self, job: &Job) -> bool {
+        job.history.bytes() > HISTORY_BYTES_MAX && self.lacks_stores()
     }
 
     /// Says why the job's work is not being saved, or is held back.
@@ -188,6 +196,14 @@ impl Checkpointer {
         let are_few = machines < COPIES && now.has_heard_all();
         if !std::mem::replace(&mut self.has_too_few_machines, are_few) && are_few {
             out.propose_for_job(job, JobOp::NotSaved(None, TOO_FEW_MACHINES.into()));
+        }
+    }
+
+    /// The same for too few disks that answer.
+    pub fn check_disks(&mut self, job: &Job, inventory: &Inventory, now: Clock, out: &mut Output) {
+        let are_few = inventory.lacks_answering_disks(now.ms);
+        if !std::mem::replace(&mut self.has_too_few_disks, are_few) && are_few {
+            out.propose_for_job(job, JobOp::NotSaved(None, TOO_FEW_DISKS.into()));
         }
     }
 
@@ -258,8 +274,8 @@ impl Checkpointer {
         Ok(safety)
     }
 
-    /// The evidence on which the pending checkpoint becomes a provisional one, for a job whose input
-    /// files wait for it. That is once its third copies are late, and no other machine will take them.
+    /// The evidence on which the pending checkpoint becomes a provisional one, for a job whose driver
+    /// waits for it. That is once its third copies are late, and no other machine will take them.
     pub fn settle_for_fewer(
         &mut self,
         job: &Job,
@@ -358,6 +374,10 @@ impl Checkpointer {
         job.allocation.has_ranks_on(machine) && !self.cut_off.insert(machine.clone())
     }
 
+    fn lacks_stores(&self) -> bool {
+        self.has_too_few_machines || self.has_too_few_disks || self.is_failing()
+    }
+
     fn is_failing(&self) -> bool {
         self.schedule.as_ref().is_some_and(Schedule::is_failing)
     }
@@ -384,17 +404,18 @@ impl Checkpointer {
         let has_news = job.run.sequenced != job.history.base
             || demand.is_saved_lost
             || job.checkpoints.is_provisional();
+        let is_stuck = self.is_stuck_on_history(job);
         let Some(schedule) = &mut self.schedule else { return };
         if !(job.run.placed && has_news && schedule.should_begin(now.ms, demand)) {
             return;
         }
-        let wants_provisional = (demand.is_for_files && now.has_heard_all())
+        let wants_provisional = ((demand.is_for_files || is_stuck) && now.has_heard_all())
             || (job.checkpoints.replicated().is_none()
                 && (demand.history_bytes > HISTORY_BYTES_PROVISIONAL || demand.is_saved_lost));
         inventory.forgive(schedule.misses(), now.ms);
         let provisional = || inventory.ring().filter(|_| wants_provisional);
-        // Input files do not wait for room on a third disk.
-        let is_short_of_room = demand.is_for_files && schedule.is_failing();
+        // A driver does not wait for room on a third disk.
+        let is_short_of_room = (demand.is_for_files && schedule.is_failing()) || is_stuck;
         let with_room = is_short_of_room.then(|| inventory.willing_ring(now.ms)).flatten();
         let copysets = with_room.or_else(|| inventory.copysets(now.ms)).or_else(provisional);
         if let Some(mut copysets) = copysets {

@@ -12,7 +12,7 @@ use crate::ConnId;
 use crate::leader::{Clock, Output, Proposal, Registry};
 use crate::state::{Job, JobOp};
 
-/// While fewer than three machines are up, the controllers keep this much of the record themselves.
+/// While fewer than three machines take pages, the controllers keep this much of the record themselves.
 /// Beyond that, they trust the machines that there are.
 const UNDER_REPLICATED_BYTES: u64 = 16 << 20;
 
@@ -108,7 +108,7 @@ impl RecordKeeper {
             registry.tell_nodes(out, storing.orders);
             first + if is_crowded { storing.placed } else { storing.safe }
         };
-        let has_too_few = registry.node_conns().len() < COPIES;
+        let has_too_few = inventory.sound_disks(now_ms) < COPIES;
         let op = match self.completed.get(&withheld) {
             _ if !out.is_applied(self.stored) => return,
             _ if end > first => JobOp::PagesStored(end),

@@ -141,6 +141,7 @@ impl Leader {
         let (inventory, registry, ranks) = (&mut self.inventory, &self.registry, &mut led.ranks);
         let (checkpoints, block_us) = (&mut led.checkpoints, led.committer.block_us());
         checkpoints.observe_load(job, ranks, block_us, registry, &mut led.notices, now.ms);
+        checkpoints.check_disks(job, inventory, now, out);
         if checkpoints.is_proposing(out) {
             return;
         }
@@ -171,7 +172,9 @@ impl Leader {
         let may_save = checkpoints.is_reached(job, ranks, expects_answers, now.ms)
             && !led.record.is_in_doubt(job, out);
         let mut evidence = checkpoints.poll(job, may_save, inventory, registry, now, out);
-        if may_save && evidence == Ok(None) && led.driver.wants_checkpoint_for_files(job, now) {
+        let is_awaited =
+            led.driver.wants_checkpoint_for_files(job, now) || checkpoints.is_stuck_on_history(job);
+        if may_save && evidence == Ok(None) && is_awaited {
             evidence = Ok(checkpoints.settle_for_fewer(job, inventory, now));
         }
         match evidence {

@@ -19,13 +19,13 @@ pub(crate) struct CheckpointPosition {
     /// When it was ordered, by the wall clock.
     pub began_ms: u64,
     /// Whether it was written to fewer than three machines. A job takes such a one when its input
-    /// files may change, or when it has saved none and its history grows too large to keep. It is
-    /// never reported as saved, and one that was is then kept as the [`Fallback`].
+    /// files may change, or when its history grows too large to keep. It is never
+    /// reported as saved, and one that was is then kept as the [`Fallback`].
     pub is_provisional: bool,
 }
 
 /// The last checkpoint on three machines, while the job rolls back to a provisional one. The work
-/// after it cannot be repeated, since input files may have changed, but it can be exported.
+/// after it cannot be repeated, since its statements are gone, but it can be exported.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Fallback {
     pub position: CheckpointPosition,

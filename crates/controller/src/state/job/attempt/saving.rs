@@ -1,7 +1,6 @@
 //! Orders checkpoints, and takes their acknowledgements.
 
 use stencil_checkpoint::{COPIES, Copysets};
-use stencil_protocol::client::InputFiles;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::Order;
 
@@ -9,7 +8,7 @@ use crate::state::parts::checkpoints::CheckpointPosition;
 use crate::state::{Acknowledgement, Applying, Job};
 
 const NO_THIRD_COPY: &str = "no checkpoint can be saved, since no third machine has stored the last; \
-    the job goes on with provisional ones, so that its input files can change";
+    the job goes on with provisional ones, so that its driver need not wait";
 
 impl Job {
     pub fn checkpoint(
@@ -20,10 +19,7 @@ impl Job {
         cx: &Applying,
     ) {
         let is_provisional = !copysets.are_full();
-        let would_weaken = is_provisional
-            && self.checkpoints.replicated().is_some()
-            && self.input_files == InputFiles::Unchanged;
-        if !self.run.placed || self.checkpoints.pending.is_some() || would_weaken {
+        if !self.run.placed || self.checkpoints.pending.is_some() {
             return;
         }
         if is_whole {
