@@ -1,8 +1,10 @@
 //! Raft's state machine. The state itself is the owner's; this turns entries into its updates.
 
 use std::io;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
@@ -23,6 +25,8 @@ use crate::{LogId, Membership, SnapshotReply, Term, Update};
 /// Nodes are slow to follow a term below one that they have seen, and a recovered log may not know
 /// the last.
 const RECOVERY_TERM_JUMP: Term = 1_000_000;
+/// How long no snapshot is tried, after one did not fit.
+const FULL_DISK_REST: Duration = Duration::from_secs(5);
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
 
@@ -150,7 +154,7 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
         let snapshot = Snapshot { meta: meta.clone(), snapshot: image };
-        self.snapshots.save(snapshot.clone()).await?;
+        self.snapshots.save(snapshot.clone(), false).await?;
         self.restore(snapshot).await;
         Ok(())
     }
@@ -174,7 +178,15 @@ impl RaftSnapshotBuilder<Types> for PendingSnapshot {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let mut snapshot = self.draft.clone();
         snapshot.snapshot.state = (&mut self.state).await.map_err(io::Error::other)?;
-        self.snapshots.save(snapshot.clone()).await?;
-        Ok(snapshot)
+        match self.snapshots.save(snapshot.clone(), true).await {
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                tracing::warn!("the disk has no room for a snapshot, so the log stays as it is");
+                drop(snapshot);
+                tokio::time::sleep(FULL_DISK_REST).await;
+                // Raft ignores a snapshot that covers nothing.
+                Ok(Snapshot { meta: SnapshotMeta::default(), ..self.draft.clone() })
+            }
+            outcome => outcome.map(|()| snapshot),
+        }
     }
 }

@@ -170,3 +170,22 @@ async fn a_cluster_whose_logs_are_all_damaged_does_not_start_afresh() {
     super::disks::wait_until_waiting(&cluster, 0, Waiting::ForRecovery).await;
     cluster.assert_no_leader_among(&[0, 1, 2]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_snapshot_that_does_not_fit_is_put_off() {
+    let mut cluster = Cluster::plan(1, Compaction { entries: 40, bytes: 1 << 20 }).await;
+    cluster.start_all().await;
+    let (dir, full) = (cluster.slots[0].config.dir.clone(), Path::new("/dev/full"));
+    assert!(full.exists());
+    std::os::unix::fs::symlink(full, dir.join("snapshot.new")).unwrap();
+    cluster.converge().await;
+    (0..50).for_each(|_| _ = cluster.propose(0, 0));
+    let failure = || cluster.slots[0].owner.lock().failure.clone();
+    cluster.until("a snapshot", || failure().is_some() || dir.join("snapshot").exists()).await;
+    assert_eq!(failure(), None);
+    let x = cluster.commit(50, 0).await;
+    cluster.stop(0).await;
+    cluster.start(0).await;
+    cluster.converge().await;
+    assert!(cluster.has(0, x));
+}

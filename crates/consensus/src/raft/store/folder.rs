@@ -93,19 +93,45 @@ fn check(dir: &Path, text: &str, cluster: &str, address: &str) -> Result<(), Ope
 
 /// Replaces a file durably and atomically.
 pub(crate) fn replace_file(dir: &Path, name: &str, parts: &[&[u8]]) -> io::Result<()> {
+    replace_file_sparing(dir, name, parts, false)
+}
+
+/// The same. If it `spares_log`, it calls the disk full before a large file takes the last of it.
+pub(super) fn replace_file_sparing(
+    dir: &Path,
+    name: &str,
+    parts: &[&[u8]],
+    spares_log: bool,
+) -> io::Result<()> {
     // The log's syncs queue behind ours, so never leave much for one sync to do.
     const SYNC_BYTES: usize = 4 << 20;
     let draft = dir.join(format!("{name}.new"));
-    let mut file = File::create(&draft)?;
-    for chunk in parts.iter().flat_map(|part| part.chunks(SYNC_BYTES)) {
-        file.write_all(chunk)?;
-        if chunk.len() == SYNC_BYTES {
-            file.sync_data()?;
+    let write = || {
+        let mut file = File::create(&draft)?;
+        let mut left: usize = parts.iter().map(|part| part.len()).sum();
+        for chunk in parts.iter().flat_map(|part| part.chunks(SYNC_BYTES)) {
+            if spares_log && left > SYNC_BYTES && !has_room(dir, left as u64) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            file.write_all(chunk)?;
+            left -= chunk.len();
+            if chunk.len() == SYNC_BYTES {
+                file.sync_data()?;
+            }
         }
-    }
-    file.sync_all()?;
+        file.sync_all()
+    };
+    write().inspect_err(|_| drop(fs::remove_file(&draft)))?;
     fs::rename(draft, dir.join(name))?;
     File::open(dir)?.sync_all()
+}
+
+/// Whether so many bytes would leave 64 MiB free, or a sixteenth of a small disk.
+fn has_room(dir: &Path, bytes: u64) -> bool {
+    rustix::fs::statvfs(dir).ok().filter(|disk| disk.f_blocks > 0).is_none_or(|disk| {
+        let size = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        size(disk.f_bavail) >= bytes + (size(disk.f_blocks) / 16).min(64 << 20)
+    })
 }
 
 pub(super) fn damaged(dir: &Path, reason: impl ToString) -> OpenError {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::folder::{damaged, io_error, replace_file};
+use super::folder::{damaged, io_error, replace_file_sparing};
 use crate::raft::types::{Image, Snapshot, SnapshotMeta};
 use crate::rejoin::{History, WitnessLists};
 use crate::{LogId, OpenError, Term};
@@ -52,10 +52,10 @@ impl Snapshots {
         self.newest.lock().as_ref().map(of).unwrap_or_default()
     }
 
-    /// Stores `snapshot`, unless a newer one got there first.
-    pub async fn save(self: &Arc<Self>, snapshot: Snapshot) -> io::Result<()> {
+    /// Stores `snapshot`, unless a newer one got there first. One that `can_wait` leaves room for the log.
+    pub async fn save(self: &Arc<Self>, snapshot: Snapshot, can_wait: bool) -> io::Result<()> {
         let this = self.clone();
-        tokio::task::spawn_blocking(move || this.write(snapshot)).await?
+        tokio::task::spawn_blocking(move || this.write(snapshot, can_wait)).await?
     }
 
     /// Waits for a write in progress, and forbids more.
@@ -64,7 +64,7 @@ impl Snapshots {
         let _ = tokio::task::spawn_blocking(move || this.dir.lock().take()).await;
     }
 
-    fn write(&self, snapshot: Snapshot) -> io::Result<()> {
+    fn write(&self, snapshot: Snapshot, can_wait: bool) -> io::Result<()> {
         let dir = self.dir.lock();
         let dir = dir.as_ref().ok_or_else(|| io::Error::other("the log is closed"))?;
         if snapshot.meta.last_log_id < self.meta().last_log_id {
@@ -73,7 +73,7 @@ impl Snapshots {
         let Image { term, witnesses, history, state } = &snapshot.snapshot;
         let header = postcard::to_stdvec(&(&snapshot.meta, term, witnesses, history))
             .map_err(io::Error::other)?;
-        replace_file(dir, FILE, &[&header, state, &checksum(&[&header, state])])?;
+        replace_file_sparing(dir, FILE, &[&header, state, &checksum(&[&header, state])], can_wait)?;
         let _freed_outside_the_lock = self.newest.lock().replace(snapshot);
         Ok(())
     }
