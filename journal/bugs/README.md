@@ -95,6 +95,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 19, saved 31 | [A failed job was forgotten although its checkpoint was kept, and a replaced driver could take its job back](log-19-needed-jobs-and-keys-are-forgotten.md) |
 | log 20 | [A majority of old disks lost the commits of the last 400 ms](log-20-last-commits-lost.md) |
 | log 21 (its keys), safety 11 | [A second request under a used key was reported as accepted, and never applied](log-21-one-key-for-two-requests.md) |
+| log 21 (its replacements) | [A replacement that was never made was reported as accepted](log-21-replacement-not-made.md) |
 | safety 1 | [Another account could plant a node's folder](safety-1-planted-data-folder.md) |
 | safety 2 | [A requeued Slurm job deleted the keys to its own kept checkpoints](safety-2-requeue-deletes-kept-work.md) |
 | safety 3 | [A recovery that looked in the wrong scratch folder deleted the keys to kept checkpoints](safety-3-wrong-recovery-deletes-kept-work.md) |

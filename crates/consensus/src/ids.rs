@@ -64,11 +64,25 @@ pub struct RunId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WitnessId(pub u64);
 
+/// What the log says of one member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// Where it listens.
+    pub addr: Address,
+    /// The address whose voting slot it was given, if it is no founder.
+    pub replaced: Option<Address>,
+}
+
+impl Seat {
+    /// That of a founder.
+    pub fn new(addr: impl ToString) -> Self {
+        Self { addr: addr.to_string(), replaced: None }
+    }
+}
+
 /// A position in the log.
 pub type LogId = openraft::LogId<CommittedLeaderId<u64>>;
 
 /// The voters and learners, and the entry that named them.
-pub type Membership = openraft::StoredMembership<
-    CommittedLeaderId<u64>,
-    openraft::Membership<MemberId, openraft::BasicNode>,
->;
+pub type Membership =
+    openraft::StoredMembership<CommittedLeaderId<u64>, openraft::Membership<MemberId, Seat>>;

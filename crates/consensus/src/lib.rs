@@ -28,7 +28,7 @@ mod witness;
 
 pub use config::{Compaction, Config, Timing};
 pub use error::{OpenError, ProposeError, ReplaceError};
-pub use ids::{Address, GroupId, LogId, MemberId, Membership, RunId, Term, WitnessId};
+pub use ids::{Address, GroupId, LogId, MemberId, Membership, RunId, Seat, Term, WitnessId};
 pub use log::Log;
 pub use member::recover::recover;
 pub use raft::leadership::COMMAND_BYTES_MAX;

@@ -4,12 +4,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use openraft::{BasicNode, ChangeMembers, LogIdOptionExt};
+use openraft::{ChangeMembers, LogIdOptionExt};
 
 use crate::member::Member;
 use crate::raft::machine::{Raft, metrics};
 use crate::raft::types::Metrics;
-use crate::{MemberId, ReplaceError};
+use crate::{MemberId, ReplaceError, Seat};
 
 /// Makes `id` at `address` a learner, waits up to `timeout` for it to catch up, and then gives
 /// it the slot of the voter at `slot`.
@@ -32,20 +32,23 @@ pub(crate) async fn replace_voter(
     };
     // Only `id` lives at this address now, so other learners there are its dead predecessors.
     let mut stale = &members_at(address) - &voters;
-    let is_learner = stale.remove(&id);
+    stale.remove(&id);
     if !stale.is_empty() {
         change(raft, ChangeMembers::RemoveNodes(stale)).await?;
     }
-    if voters.contains(&id) {
-        return Ok(());
-    }
+    let seat = Seat { addr: address.into(), replaced: Some(slot.into()) };
+    let is_seated = membership.get_node(&id) == Some(&seat);
     let leaving = (&members_at(slot) & &voters).pop_first();
+    if voters.contains(&id) {
+        let is_repeat = slot == address || (is_seated && leaving.is_none());
+        return is_repeat.then_some(()).ok_or_else(|| ReplaceError::AlreadyMember(address.into()));
+    }
     let leaving = leaving.ok_or_else(|| ReplaceError::UnknownMember(slot.into()))?;
     if slot != address && !members_at(address).is_disjoint(&voters) {
         return Err(ReplaceError::AlreadyMember(address.into()));
     }
-    if !is_learner {
-        change(raft, ChangeMembers::AddNodes([(id, BasicNode::new(address))].into())).await?;
+    if !is_seated {
+        change(raft, ChangeMembers::SetNodes([(id, seat)].into())).await?;
     }
     if !catches_up(raft, id, timeout).await {
         return Err(ReplaceError::CatchingUp(address.into()));
@@ -57,7 +60,7 @@ pub(crate) async fn replace_voter(
     Ok(())
 }
 
-async fn change(raft: &Raft, edit: ChangeMembers<MemberId, BasicNode>) -> Result<(), ReplaceError> {
+async fn change(raft: &Raft, edit: ChangeMembers<MemberId, Seat>) -> Result<(), ReplaceError> {
     const LIMIT: Duration = Duration::from_secs(10);
     let outcome = tokio::time::timeout(LIMIT, raft.change_membership(edit, false)).await;
     let Ok(Ok(changed)) = outcome else {

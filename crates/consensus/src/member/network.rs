@@ -10,7 +10,7 @@ use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable}
 use openraft::network::RPCOption;
 use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult};
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
-use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
@@ -21,7 +21,7 @@ use crate::raft::link::Link;
 use crate::raft::messages::{Answer, Message, Request};
 use crate::raft::types::{Image, Snapshot, Types, Vote, entry_weight};
 use crate::rejoin::Promise;
-use crate::{MemberId, RunId};
+use crate::{MemberId, RunId, Seat};
 
 /// Replication to one member runs at most this many messages ahead of their certification.
 const UNCERTIFIED_MAX: usize = 256;
@@ -34,7 +34,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Peer;
 
     /// Heartbeats, entries and snapshots each get a connection, so none waits behind another.
-    async fn new_client(&mut self, id: MemberId, node: &BasicNode) -> Peer {
+    async fn new_client(&mut self, id: MemberId, node: &Seat) -> Peer {
         let Self(member, certifier) = self;
         let channel = || Channel {
             id,

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::{BasicNode, EntryPayload, LogIdOptionExt};
+use openraft::{EntryPayload, LogIdOptionExt};
 
 use crate::error::Fault;
 use crate::member::Member;
@@ -19,7 +19,7 @@ use crate::member::admit::{back_off, gather_reports};
 use crate::raft::store;
 use crate::raft::store::Identity;
 use crate::raft::types::{Entry, Record, Vote};
-use crate::{Address, GroupId, LogId, MemberId, OpenError, Waiting};
+use crate::{Address, GroupId, LogId, MemberId, OpenError, Seat, Waiting};
 
 /// The note's file, which holds the owner's command.
 const NOTE: &str = "recover";
@@ -64,7 +64,7 @@ pub(crate) async fn carry_out(member: &Member) -> Result<bool, Fault> {
 
 async fn rewrite(
     member: &Member,
-    founders: BTreeMap<MemberId, BasicNode>,
+    founders: BTreeMap<MemberId, Seat>,
     command: Bytes,
 ) -> Result<(), Fault> {
     let (mut store, id) = (member.store.clone(), member.id());

@@ -6,7 +6,7 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
 use crate::rejoin::{History, WitnessLists};
-use crate::{MemberId, RunId, Term};
+use crate::{MemberId, RunId, Seat, Term};
 
 /// What we put in the log.
 #[derive(Clone, Debug, Display, Serialize, Deserialize)]
@@ -57,6 +57,7 @@ openraft::declare_raft_types!(
         D = Record,
         R = (),
         NodeId = MemberId,
+        Node = Seat,
         LeaderId = openraft::impls::leader_id_std::LeaderId<u64, MemberId>,
 );
 

@@ -7,11 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use openraft::BasicNode;
 use serde::{Deserialize, Serialize};
 
 use crate::rejoin::{CatchUpPoint, History, Position, WitnessLists, WitnessReplies};
-use crate::{Address, GroupId, LogId, MemberId, Membership, Waiting};
+use crate::{Address, GroupId, LogId, MemberId, Membership, Seat, Waiting};
 
 /// A member's account of itself. All of it was durable when sent.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -172,14 +171,14 @@ impl PeerReports {
 
     /// The first voters, if this member should found the cluster now. Only the lowest address
     /// ever does, and only when all are blank: a mere majority might have been wiped.
-    pub fn founders(&self) -> Option<BTreeMap<MemberId, BasicNode>> {
+    pub fn founders(&self) -> Option<BTreeMap<MemberId, Seat>> {
         let founder = self.own.listed.first() == Some(&self.address);
         (founder && self.missing_to_form()?.is_empty()).then(|| self.listed_members())
     }
 
     /// The voters of a cluster founded anew from this member's log, or else the listed controllers
     /// that are not yet present and blank.
-    pub fn recovering(&self) -> Result<BTreeMap<MemberId, BasicNode>, Vec<Address>> {
+    pub fn recovering(&self) -> Result<BTreeMap<MemberId, Seat>, Vec<Address>> {
         let is_ready =
             |report: &Report| report.group_id.is_none() && report.listed == self.own.listed;
         let others = self.own.listed.iter().filter(|address| **address != self.address);
@@ -190,9 +189,9 @@ impl PeerReports {
         if missing.is_empty() { Ok(self.listed_members()) } else { Err(missing) }
     }
 
-    fn listed_members(&self) -> BTreeMap<MemberId, BasicNode> {
+    fn listed_members(&self) -> BTreeMap<MemberId, Seat> {
         let id_at = |address| self.others.get(address).unwrap_or(&self.own).id;
-        self.own.listed.iter().map(|address| (id_at(address), BasicNode::new(address))).collect()
+        self.own.listed.iter().map(|address| (id_at(address), Seat::new(address))).collect()
     }
 
     /// Whether so many controllers have lost their logs that no quorum can ever form.

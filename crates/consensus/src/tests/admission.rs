@@ -2,13 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use openraft::BasicNode;
-
 use crate::rejoin::{CatchUpPoint, PeerReports, Report};
-use crate::{GroupId, LogId, MemberId, Membership};
+use crate::{GroupId, LogId, MemberId, Membership, Seat};
 
 fn report(raft_term: u64, last: (u64, u64), voters: &[&str]) -> Report {
-    let nodes = voters.iter().zip(0..).map(|(at, id)| (MemberId::from(id), BasicNode::new(at)));
+    let nodes = voters.iter().zip(0..).map(|(at, id)| (MemberId::from(id), Seat::new(at)));
     Report {
         group_id: Some(GroupId(1)),
         raft_term,

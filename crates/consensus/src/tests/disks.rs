@@ -200,6 +200,33 @@ async fn a_dead_member_is_replaced_at_a_new_address() {
     cluster.converge().await;
 }
 
+/// The leader's answer, once that is certain.
+async fn replace(cluster: &Cluster, from: &str, to: &str) -> Result<(), ReplaceError> {
+    loop {
+        match cluster.log(cluster.leader().await).replace(from, to).await {
+            Err(ReplaceError::NotLeading | ReplaceError::Unreachable(_)) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_the_replacement_that_was_made_can_be_repeated() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.stop(0).await;
+    let new = cluster.add_slot().await;
+    cluster.slots[new].config.controllers = [1, 2, new].map(|i| cluster.address(i)).into();
+    cluster.start(new).await;
+    let [dead, member, to] = [0, 1, new].map(|i| cluster.address(i));
+    let refusal = |at: &String| Err(ReplaceError::AlreadyMember(at.clone()));
+    assert_eq!(replace(&cluster, &dead, &member).await, refusal(&member));
+    for _ in 0..2 {
+        assert_eq!(replace(&cluster, &dead, &to).await, Ok(()));
+    }
+    assert_eq!(replace(&cluster, &dead, &member).await, refusal(&member));
+    assert_eq!(replace(&cluster, "stranger:1", &to).await, refusal(&to));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_disk_from_an_earlier_cluster_at_the_same_addresses_is_turned_away() {
     let mut cluster = Cluster::running(3).await;

@@ -7,14 +7,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use openraft::BasicNode;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use stencil_consensus::rejoin::{
     CatchUpPoint, Certificate, PeerReports, Promise, Report, Tally, VoterSet, WitnessList,
     WitnessLists, WitnessReplies,
 };
-use stencil_consensus::{GroupId, LogId, MemberId, Membership, RunId, WitnessId};
+use stencil_consensus::{GroupId, LogId, MemberId, Membership, RunId, Seat, WitnessId};
 
 const WITNESSES: usize = 9;
 const STEPS: usize = 4000;
@@ -156,7 +155,7 @@ impl Model {
             2 if seed >= ANY_OLD_SEEDS => 1,
             _ => 3,
         };
-        let nodes = (0..size).map(|i| (MemberId::from(i as u64), BasicNode::new(format!("c{i}"))));
+        let nodes = (0..size).map(|i| (MemberId::from(i as u64), Seat::new(format!("c{i}"))));
         let mut model = Self {
             random: StdRng::seed_from_u64(seed),
             flaw,
