@@ -91,6 +91,7 @@ pub fn control(
             access: access.clone(),
             timeouts: Default::default(),
             trust_disk: false,
+            only_joins: false,
         };
         start.send(config).ok();
     }

@@ -20,6 +20,8 @@ pub struct Config {
     /// All 1, 3 or 5 controllers, this one included. Once a cluster has formed, its log says who
     /// the members are, and this list only helps to find them.
     pub controllers: Vec<Address>,
+    /// Whether it is to replace a member, and so must not found a cluster if it finds none.
+    pub only_joins: bool,
     /// The cluster's credentials.
     pub access: Access,
     /// How quickly a silent leader is replaced.
@@ -31,8 +33,17 @@ pub struct Config {
 impl Config {
     /// Settings with the default timing and compaction.
     pub fn new(dir: PathBuf, address: Address, controllers: Vec<Address>, access: Access) -> Self {
-        let (timing, compaction) = Default::default();
-        Self { dir, machine: address.clone(), address, controllers, access, timing, compaction }
+        let (only_joins, timing, compaction) = Default::default();
+        Self {
+            dir,
+            machine: address.clone(),
+            address,
+            controllers,
+            only_joins,
+            access,
+            timing,
+            compaction,
+        }
     }
 
     pub(crate) fn check(&self) -> Result<(), OpenError> {

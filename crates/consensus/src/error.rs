@@ -61,6 +61,11 @@ pub enum ReplaceError {
     AlreadyMember(Address),
     #[error("no controller answers at {0}; start it there first, with an empty folder")]
     Unreachable(Address),
+    #[error(
+        "the controller at {0} has a cluster of its own; stop it, and start it with --join on an \
+         empty folder"
+    )]
+    OtherCluster(Address),
     #[error("the controller at {0} is still copying the log; try again")]
     CatchingUp(Address),
 }

@@ -147,6 +147,9 @@ impl Log {
         const TIMEOUT: Duration = Duration::from_secs(60);
         let report = self.member.dialer.link(new).call::<Report>(&Request::Report).await;
         let report = report.map_err(|_| ReplaceError::Unreachable(new.into()))?;
+        if report.group_id.is_some_and(|theirs| Some(theirs) != self.member.group_id()) {
+            return Err(ReplaceError::OtherCluster(new.into()));
+        }
         replace_voter(&self.member, (report.id, new), old, TIMEOUT).await
     }
 

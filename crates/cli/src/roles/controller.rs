@@ -24,6 +24,9 @@ pub(crate) struct Args {
     /// copy, that can lose accepted work
     #[arg(long)]
     trust_disk: bool,
+    /// Never found a cluster, but wait for `stencil replace-controller`
+    #[arg(long)]
+    join: bool,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
@@ -42,6 +45,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         access: cluster.access,
         timeouts: cluster.timeouts,
         trust_disk: args.trust_disk,
+        only_joins: args.join,
     };
     host::runtime()?.block_on(stencil_controller::serve(config)).map_err(|error| match error {
         ServeError::Listen(_, error) => Error::bad_input(error),

@@ -134,6 +134,8 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
         let mut waiting = peer_reports.missing_to_form().map(Waiting::ToForm);
         if peer_reports.has_diverged() {
             waiting = Some(Waiting::Diverged);
+        } else if member.config.only_joins && waiting.is_some() {
+            waiting = Some(Waiting::ToBeAdded);
         } else if let Some(founders) = peer_reports.founders() {
             tracing::info!(?founders, "founding the cluster");
             if member.adopt(GroupId(rand::random())) {

@@ -208,7 +208,10 @@ impl Certifier {
             // Only the leader's own syncs can change the outcome, so a follower's do not wake it.
             let is_current = tally.borrow().raft_term() == self.member.store.raft_term();
             // A lone voter receives no promises, so only its own entries show its term.
-            let is_lone = self.member.membership().voter_ids().eq([self.member.id()]);
+            let membership = self.member.membership();
+            let is_lone = membership.voter_ids().eq([self.member.id()]);
+            // The successor of a lone voter becomes one itself.
+            let may_be_lone = membership.voter_ids().count() < 3;
             if let Some(own) = durable.borrow_and_update().filter(|_| is_lone) {
                 self.tally.send_if_modified(|tally| {
                     tally.enter(own.leader_id.term);
@@ -220,7 +223,7 @@ impl Certifier {
             }
             tokio::select! {
                 _ = tally.changed() => {}
-                Ok(()) = durable.changed(), if is_current || is_lone => {}
+                Ok(()) = durable.changed(), if is_current || may_be_lone => {}
             }
         }
     }

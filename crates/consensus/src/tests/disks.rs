@@ -228,6 +228,34 @@ async fn only_the_replacement_that_was_made_can_be_repeated() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lone_member_is_replaced_by_one_that_joins_and_not_by_another_cluster() {
+    let mut cluster = Cluster::running(1).await;
+    cluster.add_witnesses(3).await;
+    let (x, new) = (cluster.commit(5, 0).await, cluster.add_slot().await);
+    let (from, to) = (cluster.address(0), cluster.address(new));
+    cluster.slots[new].config.controllers = vec![to.clone()];
+
+    let ours = std::mem::take(&mut cluster.history);
+    cluster.start(new).await;
+    cluster.history = ours;
+    cluster.until("another cluster", || cluster.term_led_by(new).is_some()).await;
+    assert_eq!(
+        cluster.log(0).replace(&from, &to).await,
+        Err(ReplaceError::OtherCluster(to.clone()))
+    );
+    cluster.wipe(new).await;
+
+    cluster.slots[new].config.only_joins = true;
+    cluster.start(new).await;
+    wait_until_waiting(&cluster, new, Waiting::ToBeAdded).await;
+    assert_eq!(replace(&cluster, &from, &to).await, Ok(()));
+    cluster.until("it to lead", || cluster.term_led_by(new).is_some()).await;
+    cluster.stop(0).await;
+    cluster.converge().await;
+    assert!(cluster.has(new, x));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_disk_from_an_earlier_cluster_at_the_same_addresses_is_turned_away() {
     let mut cluster = Cluster::running(3).await;
     cluster.commit(10, 0).await;

@@ -49,6 +49,8 @@ pub struct Config {
     pub timeouts: Timeouts,
     /// The operator's word that this disk was never restored from an old copy.
     pub trust_disk: bool,
+    /// Whether it is to replace a controller, and so must not found a cluster.
+    pub only_joins: bool,
 }
 
 /// Why a controller stopped.
@@ -89,7 +91,17 @@ pub async fn recover(dir: &Path, access: &Access) -> Result<String, ServeError> 
 
 /// The same as [`serve`], on a listener that is bound already.
 pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), ServeError> {
-    let Config { dir, machine, advertise, controllers, access, timeouts, trust_disk, .. } = config;
+    let Config {
+        dir,
+        machine,
+        advertise,
+        controllers,
+        access,
+        timeouts,
+        trust_disk,
+        only_joins,
+        ..
+    } = config;
     let process = Process {
         machine: machine.clone(),
         pid: std::process::id(),
@@ -100,6 +112,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
     let threads = LogThreads::start()?;
     let mut config =
         stencil_consensus::Config::new(dir.join(LOG_FOLDER), advertise, controllers, access);
+    config.only_joins = only_joins;
     config.timing.lease = Duration::from_millis(timeouts.leader_lease_ms());
     config.timing.failure = Duration::from_millis(timeouts.failure_ms());
     config.machine = machine.0;
