@@ -12,9 +12,14 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | compiled 13 | [A `NewType` or a `type` alias in an annotation failed the job](compiled-13-own-types.md) |
 | compiled 4 | [Fortran variables that a helper module set stayed behind](compiled-4-fortran-settings-stay-behind.md) |
 | compiled 5 | [A name for a Fortran module's array arrived as a copy](compiled-5-fortran-array-copied.md) |
+| compiled 6 | [Most changes to what Numba or JAX had frozen were not refused](compiled-6-frozen-values-change.md) |
+| compiled 7 | [Numba's object mode read the host's globals](compiled-7-object-mode-globals.md) |
 | compiled 8 | [`repeat` accepted a change to an f2py variable](compiled-8-fortran-change-in-repeat.md) |
 | compiled 9 | [OpenMP was not held to one thread](compiled-9-openmp-teams.md) |
 | compiled 15 | [`--debug` was ignored on a running job](compiled-15-debug-ignored.md) |
+| compiled 10 | [An unchanged Numba script was refused when it was run again](compiled-10-numba-rerun-refused.md) |
+| compiled 12 | [A jitclass failed the job](compiled-12-jitclass-fails.md) |
+| compiled 14 | [Ordinary `@vectorize` functions were refused for false reasons](compiled-14-vectorize-refused.md) |
 | compiled 16 | [The documents made false or stale statements](compiled-16-false-statements.md) |
 | driver 1 | [Forked drivers shared one job, and their answers mixed](driver-1-forked-drivers.md) |
 | subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |

@@ -13,6 +13,8 @@ A script opens a `Job`, declares fields, and launches kernels in an ordinary loo
 
 import importlib
 
+from stencil._driver import compilers as _compilers
+
 # The names in `__init__.pyi` are imported on first use, because every process of a cluster starts
 # through this package, and must not pay for NumPy.
 with open(f"{__file__}i") as _stub:
@@ -31,3 +33,6 @@ def __getattr__(name):
 
 def __dir__():
     return sorted(_HOMES)
+
+
+_compilers.watch()

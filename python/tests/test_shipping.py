@@ -74,11 +74,7 @@ def test_a_package_that_pip_has_put_in_any_folder_is_not_the_users(tmp_path, mon
     assert origin.is_users_file(str(tmp_path / "mine.py"))
 
 
-@pytest.mark.xfail(
-    sys.version_info >= (3, 13), reason="compiled 12", raises=stencil.JobFailed, strict=True
-)
 def test_a_kernel_may_use_a_jitclass():
-    """Under Python 3.13 this is a known issue."""
     import numba
     from numba.experimental import jitclass
 

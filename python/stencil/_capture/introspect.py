@@ -63,7 +63,7 @@ def is_flat(array: np.ndarray[Any, Any]) -> bool:
 
 def is_compiled(obj: object) -> bool:
     """Whether `obj` is a function that Numba or JAX compiles."""
-    return is_numba(obj) or type(obj).__name__ == "PjitFunction"
+    return is_numba(obj) or type(obj).__name__ in ("PjitFunction", "DUFunc", "GUFunc")
 
 
 def is_numba(obj: object) -> bool:

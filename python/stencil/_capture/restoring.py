@@ -279,11 +279,26 @@ def numba_jit(body: Any, options: _Members, types: _Members, signatures: tuple[A
     import numba
 
     chosen: dict[str, Any] = dict(options) | {"nogil": True}
-    return numba.jit(list(signatures) or None, locals=dict(types), **chosen)(body)
+    fixed = [result(*arguments) for result, *arguments in signatures]
+    return numba.jit(fixed or None, locals=dict(types), **chosen)(with_own_globals(body))
+
+
+def with_own_globals(body: Any) -> Any:
+    """Numba's object mode reads those of the module that has the name of the function's, if any."""
+    if SHIPPED in getattr(body, "__globals__", ()):
+        body.__module__ = None
+    return body
 
 
 def numba_class(kind: type, spec: _Members) -> Any:
-    return importlib.import_module("numba.experimental").jitclass(kind, list(spec))
+    if sys.version_info >= (3, 13) and "__firstlineno__" not in vars(kind):
+        # These are not sent, and Numba expects them.
+        kind.__firstlineno__, kind.__static_attributes__ = 1, ()
+    made = importlib.import_module("numba.experimental").jitclass(kind, list(spec))
+    scope = getattr(vars(kind).get("__init__"), "__globals__", {})
+    if SHIPPED in scope and kind.__qualname__ == kind.__name__:
+        scope.setdefault(kind.__name__, made)
+    return made
 
 
 def jax_jit(kind: Any, state: Any) -> Any:

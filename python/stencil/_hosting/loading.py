@@ -17,6 +17,7 @@ from stencil import _native
 from stencil._capture import fortran
 from stencil._capture.restoring import PYTHON, Manifest, Unpickler, installed
 from stencil._capture.settings import Settings
+from stencil._driver import compilers
 from stencil._hosting.effects import GlobalGenerators, Watch
 from stencil._hosting.process import PackageVariables, Process, is_scratch
 from stencil._hosting.setting_up import Launched
@@ -128,6 +129,7 @@ class Kernels:
     """The kernels that this process has loaded."""
 
     def __init__(self, host: _native.Host) -> None:
+        compilers.is_watching = False
         self._host = host
         self._process, self._packages = Process(), PackageVariables()
         self._generators = GlobalGenerators()

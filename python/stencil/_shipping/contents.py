@@ -34,7 +34,11 @@ def digest(array: Any) -> bytes:
     if not (array.flags.c_contiguous and array.nbytes):
         return hashlib.sha256(array.tobytes()).digest()
     # The kernel's guards hold this copy, so an array that has not changed is not read again.
-    memory = copy_of(array)
+    return of_memory(copy_of(array))
+
+
+def of_memory(memory: _native.Memory) -> bytes:
+    """A digest of the bytes that it has copied."""
     if memory not in _of_memory:
         _of_memory[memory] = hashlib.sha256(memory.copy).digest()
     return _of_memory[memory]

@@ -36,7 +36,16 @@ import cloudpickle
 import numpy as np
 
 from stencil import _native
-from stencil._capture import caches, code_names, datasets, fortran, introspect, restoring, scratch
+from stencil._capture import (
+    caches,
+    code_names,
+    datasets,
+    fortran,
+    introspect,
+    restoring,
+    scratch,
+    ufuncs,
+)
 from stencil._capture.fortran import is_fortran
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import is_importable, is_users, is_users_class
@@ -62,6 +71,8 @@ _OF_THE_DRIVER = {f"stencil.{name}" for name in ("job", "topologies", "fields", 
 """The modules of objects that stand for parts of a job."""
 _RANDOM_ID = re.compile("[0-9a-f]{32}")
 _CLASS_CACHES = ("__slotnames__", "__static_attributes__", "__firstlineno__")
+_NAME_ALL = ("__init__", "__post_init__", "__repr__", "__str__", "__eq__", "__hash__")
+"""Methods that name attributes which a compiled function need not read."""
 _PATHS_MAX = 1000
 _ATOMS = {type(None), bool, int, float, complex}
 _VIEWS = {types.MappingProxyType, memoryview, weakref.WeakSet} | {
@@ -87,6 +98,8 @@ class Reach:
     """The numbers and tuples that keep their identity."""
     sends_caches: bool = True
     """Whether what caches hold is included."""
+    is_for_frozen: bool = False
+    """Whether only the values count that a compiled function may read."""
 
 
 @dataclass(eq=False)
@@ -177,16 +190,21 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         paths += (each for each in self._strings if type(each) is str)
         return frozenset(paths[:_PATHS_MAX]).union(map(os.path.dirname, paths[:_PATHS_MAX]))
 
-    def digest(self, obj: Any) -> tuple[bytes, bool]:
-        """A digest of all that `obj` reaches, and whether any class of the user's is among that."""
-        reach = Reach()
+    def digest(self, obj: Any, reach: Reach | None = None) -> tuple[bytes, bool]:
+        """A digest of all that `obj` reaches, and whether an equal copy would not do as well.
+
+        That is so if it reaches a class of the user's, or scratch from Numba's object mode.
+        """
+        reach = reach or Reach()
         while True:
             alone = Pickler(reach, self._ship, Guards())
             alone._is_for_digest = True
             alone.dump(obj)
             if alone.is_final():
                 digest = hashlib.blake2b(alone.out.getvalue(), digest_size=16).digest()
-                return digest, alone.has_classes
+                has_scratch = alone.scratch or any(it in reach.words for _, it in scratch.variables)
+                is_live = has_scratch and {"objmode", "forceobj"} & (reach.words | alone.numerics)
+                return digest, alone.has_classes or bool(is_live)
 
     def unpicklable_variable(self) -> str | None:
         """After a failure, the name of the innermost variable whose value cannot be pickled."""
@@ -239,6 +257,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.numerics.add(obj.__name__)
             home = pickle.whichmodule(obj, obj.__name__)  # type: ignore[attr-defined]
             self.packages.add(home.partition(".")[0])
+            if is_users(sys.modules.get(home)):
+                return ufuncs.by_name, (home, obj.__name__)
         if kind is _Call:
             return obj.parts
         if kind is FunctionType:
@@ -296,16 +316,12 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return parts
         if kind is functools.cached_property:
             return restoring.cached_property, (obj.func, obj.attrname)
-        if introspect.is_numba(obj):
-            self.numerics.add("numba")
-            if obj.targetoptions.get("fastmath"):
-                self.numerics.add("fastmath")
-            fixed = () if obj._can_compile else tuple(obj.nopython_signatures)
-            options = (tuple(obj.targetoptions.items()), tuple(obj.locals.items()))
-            return self._compiled(obj, (restoring.numba_jit, (obj.py_func, *options, fixed)))
         if introspect.is_compiled(obj):
-            self.numerics.add("jax")
-            return self._compiled(obj, (restoring.jax_jit, (kind, obj.__getstate__())))
+            return self._compiled(obj)
+        if isinstance(obj, getattr(sys.modules.get("numba.core.types"), "Type", ())):
+            # This number depends on what else the process has compiled.
+            make, (*made, state) = typing.cast(Any, obj.__reduce__())
+            return make, (*made, {name: state[name] for name in state if name != "_code"})
         if kind is memoryview and isinstance(obj.obj, np.ndarray):
             return memoryview, (np.asarray(obj),)
         if issubclass(kind, np.ndarray) and obj.nbytes and not obj.dtype.hasobject:
@@ -346,14 +362,31 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         made = (function.__wrapped__, *function.cache_parameters().values())
         return caches.restore, made, state, None, None, caches.fill
 
-    def _compiled(self, obj: Any, parts: tuple[Any, ...]) -> Any:
+    def _compiled(self, obj: Any) -> Any:
         """A kernel's process keeps compiled functions by digest, so it compiles each only once."""
+        if self.reach.is_for_frozen:
+            return restoring.itself, (introspect.body_of_compiled(obj),)
+        parts = self._parts_of_compiled(obj)
         if self._is_nested:
             return parts
         digest, has_classes = self.digest(obj)
         self.compiled.append((obj, digest))
         # One that reaches a class is not kept, since it would hold an older copy of that class.
         return restoring.once, (None if has_classes else _no_data(digest), _Call(parts))
+
+    def _parts_of_compiled(self, obj: Any) -> tuple[Any, ...]:
+        if type(obj).__name__ == "PjitFunction":
+            self.numerics.add("jax")
+            return restoring.jax_jit, (type(obj), obj.__getstate__())
+        chosen = getattr(obj, "gufunc_builder", obj).targetoptions
+        self.numerics.update(("numba", *filter(chosen.get, ("fastmath", "forceobj"))))
+        if not introspect.is_numba(obj):
+            self.has_caches = True
+            self.guards.keys(obj._dispatcher.overloads)
+            return ufuncs.parts(obj, self.reach.sends_caches)
+        fixed = () if obj._can_compile else ufuncs.bare(obj.nopython_signatures)
+        options = (tuple(chosen.items()), tuple(obj.locals.items()))
+        return restoring.numba_jit, (obj.py_func, *options, fixed)
 
     def _array(self, array: Any) -> Any:
         self.guards.layout(array)
@@ -387,7 +420,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.guards.returns(array, array.tobytes, copy.tobytes())
         data: Any = memory if array.nbytes > INLINE_BYTES_MAX else memory.copy
         # What scratch happens to hold, such as the leavings of `np.empty`, may differ in a rerun.
-        data = _no_data(data) if scratch.is_declared(array) else data
+        data = (
+            _no_data(data) if scratch.is_declared(array) and not self.reach.is_for_frozen else data
+        )
         return restoring.array, (data, array.dtype, array.shape, strides)
 
     def _tie(self, block: Any, name: str, whole: Any) -> _Call:
@@ -413,7 +448,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if home is None or vars(home) is not scope or is_users(home):
             for name in names.globals:
                 self.guards.entry(scope, name)
-            variables = tuple((n, scope[n]) for n in names.globals if n in scope)
+            named = ((n, scope[n]) for n in names.globals if n in scope)
+            variables = tuple(it for it in named if not _is_jitclass_of(function, *it))
             self.floats.add(scope, variables)
             self.variables += variables
             if names.words & _ANY_GLOBAL:
@@ -469,7 +505,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         name, scope = module.__name__, vars(module)
         if name in sys.modules and not is_users(module):
             self.packages.add(name.partition(".")[0])
-            return restoring.installed_module, (name, *self._submodules(module))
+            submodules = () if self.reach.is_for_frozen else self._submodules(module)
+            return restoring.installed_module, (name, *submodules)
         self.modules[name] = module
         state = self._attributes(scope)
         return restoring.itself, (self._scope(scope),), state, None, None, restoring.fill_module
@@ -488,7 +525,16 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _class(self, kind: type) -> Any:
         if type(kind).__name__ == "JitClassType" and not is_importable(kind):
             self.has_classes = True
-            spec = tuple(vars(kind)["class_type"].struct.items())
+            spec = tuple((made := vars(kind)["class_type"]).struct.items())
+            methods = [*made.jit_methods.items(), *made.jit_static_methods.items()]
+            methods += [
+                (name, it) for name in made.jit_props for it in made.jit_props[name].values()
+            ]
+            for name, method in () if self._is_nested else methods:
+                if name in self.reach.words or _is_special(name):
+                    self.compiled.append((method, self.digest(method)[0]))
+                else:
+                    self._left_out.add(name)
             return restoring.numba_class, (kind.__bases__[0], spec)
         if not is_users_class(kind):
             self.packages.add(kind.__module__.partition(".")[0])
@@ -502,6 +548,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         scope = introspect.class_scope(kind)
         self.guards.keys(scope)
         members = {name: members[name] for name in members if name not in _CLASS_CACHES}
+        if self.reach.is_for_frozen and kind.__name__ not in self.reach.words:
+            self._left_out.add(kind.__name__)
+            members = {name: members[name] for name in members if name not in _NAME_ALL}
         if not members.get("__annotations__"):
             members.pop("__annotations__", None)
         if isinstance(kind, enum.EnumType):
@@ -525,9 +574,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _instance(self, thing: Any) -> Any:
         kind = type(thing)
-        state = self._select(
-            introspect.attributes(thing), is_whole=not _is_all_users(kind), of_instance=True
-        )
+        is_sliced = self.reach.is_for_frozen and kind.__name__ in ("SimpleNamespace", "Namespace")
+        is_whole = not (is_sliced or _is_all_users(kind))
+        state = self._select(introspect.attributes(thing), is_whole, of_instance=True)
         self.guards.instance(thing, [name for name, value in state if type(value) is not _Call])
         if kind.__dictoffset__:
             self.floats.add(vars(thing), (each for each in state if each[0] in vars(thing)))
@@ -567,7 +616,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 if not is_reflected and name not in words:
                     self._left_out.add(name)
                     self._is_sliced = True
-                chosen.append((name, _Call((restoring.Withheld, (name,)))))
+                if not self.reach.is_for_frozen:
+                    chosen.append((name, _Call((restoring.Withheld, (name,)))))
         return tuple(chosen)
 
     def can_pickle(self, value: Any) -> bool:
@@ -660,6 +710,12 @@ def _fortran_home(wrapped: Any) -> tuple[str, str] | None:
             if member is wrapped:
                 return module, path
     return None
+
+
+def _is_jitclass_of(method: FunctionType, name: str, value: Any) -> bool:
+    """Numba makes a class from its finished methods, so those are given its name afterwards."""
+    is_jitclass = type(value).__name__ == "JitClassType"
+    return is_jitclass and method.__qualname__.startswith(f"{name}.")
 
 
 def _is_special(name: object) -> bool:

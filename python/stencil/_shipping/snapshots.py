@@ -266,7 +266,7 @@ def image_of(
     if pickler.has_caches:
         # What a cache holds depends on the steps that the driver has skipped.
         trace = _pickle_for_libraries(name, roots, Reach(sends_caches=False), ship)[0].trace
-    frozen_variables = frozen.check(pickler.compiled, sent, driver)
+    frozen_variables = frozen.check(pickler, sent, driver)
     may_use_files = pickler.packages - _ARITHMETIC or any(map(_FILE_WORDS.fullmatch, words))
     files = pickler.file_names() if may_use_files else frozenset()
     reads_files = reading.may_read_files(pickler, _ARITHMETIC)

@@ -1,0 +1,13 @@
+# Ordinary `@vectorize` functions were refused for false reasons
+
+Reports: compiled 14.
+
+**How it showed.** With no signature the job failed with "it changed `doubled`". With `target="parallel"` it asked for a module `__mp_main__`.
+
+**Cause.** Compiling a loop counted as a change. A parallel one is a bare ufunc, with no Python function, and was sent by name.
+
+**Fix.** `_capture/ufuncs.py` takes them apart as other compiled functions are. NumPy converts an array to the type of a loop that an earlier call has made, so a host that meets two such types refuses, and asks for signatures. A bare ufunc that a host cannot import is refused with the true reason.
+
+**Cost.** A call of one with no signature checks its arguments' types.
+
+**Test.** `test_vectorize_needs_no_signature` and the two that follow it in `python/tests/test_jit.py`.

@@ -1,0 +1,94 @@
+"""Tells `_shipping.frozen` when Numba or JAX compiles a function in the driver.
+
+Every process imports this, so it imports neither of them, nor NumPy. If a release lacks what is
+wrapped here, functions count as compiled only from their first launch.
+"""
+
+import functools
+import importlib.util
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+is_watching = True
+"""A kernel's process turns this off."""
+watches_recompile = False
+
+
+@functools.cache
+def watch() -> None:
+    """Watches each of them from when it is imported."""
+    sys.meta_path.insert(0, _Finder())
+    for name in _WATCHERS.keys() & sys.modules.keys():
+        with suppress(AttributeError, ImportError):
+            _WATCHERS[name]()
+    if _WATCHERS.keys() & sys.modules.keys():
+        _tell("note_those_compiled")
+
+
+class _Finder:
+    """Leaves the finding to the others, which may do the same."""
+
+    _is_finding = False
+
+    def find_spec(self, name: str, path: Any = None, target: Any = None) -> Any:
+        if name not in _WATCHERS or name in sys.modules or self._is_finding:
+            return None
+        self._is_finding = True
+        try:
+            spec = importlib.util.find_spec(name)
+        finally:
+            self._is_finding = False
+        if spec and getattr(spec.loader, "name", None) == name:
+            _follow(spec.loader, "exec_module", lambda _: _WATCHERS[name]())
+        return spec
+
+
+def _follow(owner: Any, method: str, then: Callable[[Any], object]) -> None:
+    """Makes `then` follow each call of a method, and take its first argument."""
+    original = getattr(owner, method)
+
+    @functools.wraps(original)
+    def followed(first: Any, *arguments: Any, **options: Any) -> Any:
+        result = original(first, *arguments, **options)
+        with suppress(AttributeError, ImportError):
+            then(first)
+        return result
+
+    setattr(owner, method, followed)
+
+
+def _tell(what: str, *arguments: Any) -> None:
+    # What cannot be digested cannot be launched either, and the launch will say why.
+    with suppress(Exception):
+        if is_watching:
+            getattr(importlib.import_module("stencil._shipping.frozen"), what)(*arguments)
+
+
+def _watch_numba() -> None:
+    global watches_recompile
+    plain = importlib.import_module("numba.core.dispatcher").Dispatcher
+    _follow(plain, "recompile", functools.partial(_tell, "note_recompiled"))
+    watches_recompile = True
+    if not is_watching:
+        # A kernel may compile functions as it runs.
+        restoring = importlib.import_module("stencil._capture.restoring")
+        _follow(plain, "__init__", lambda it: restoring.with_own_globals(it.py_func))
+    for kind in plain, importlib.import_module("numba.np.ufunc.ufuncbuilder").UFuncDispatcher:
+        _follow(kind, "compile", lambda it: _tell("note_compiled", it, it.py_func))
+
+
+def _watch_jax() -> None:
+    def hear(event: str, *_: Any, **__: Any) -> None:
+        # The event gives only the function's name.
+        frame: Any = sys._getframe() if event.endswith("/jaxpr_trace_duration") else None
+        while frame and frame.f_globals.get("__name__") != "jax._src.pjit":
+            frame = frame.f_back
+        if frame and "fun" in frame.f_locals:
+            _tell("note_traced", frame.f_locals["fun"], frame.f_locals.get("args", ()))
+
+    importlib.import_module("jax.monitoring").register_event_duration_secs_listener(hear)
+
+
+_WATCHERS = {"numba": _watch_numba, "jax": _watch_jax}

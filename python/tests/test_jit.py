@@ -1,0 +1,283 @@
+"""Functions that Numba or JAX compiles give plain Python's answer, or are refused."""
+
+import functools
+import os
+import subprocess
+import sys
+import types
+
+import jax
+import numba
+import numpy as np
+import pytest
+from numba.experimental import jitclass
+from support import run
+
+import stencil
+
+
+@pytest.fixture
+def launch():
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        yield lambda kernel: float(job.launch(kernel, reduce="max"))
+
+
+COMPILERS = {
+    "njit": numba.njit,
+    "signature": numba.njit("f8(f8)"),
+    "vectorize": numba.vectorize(["f8(f8)"]),
+    "lazy vectorize": numba.vectorize,
+    "jax": jax.jit,
+}
+
+
+@pytest.mark.parametrize("first", ["call", "launch"])
+@pytest.mark.parametrize("kind", COMPILERS)
+def test_a_change_to_what_is_frozen_is_refused(launch, kind, first):
+    table = np.ones(3)
+
+    def shift(x):
+        return x + table[1]
+
+    compiled = COMPILERS[kind](shift)
+    kernel = lambda: float(compiled(1.0))  # noqa: E731
+    assert (kernel() if first == "call" else launch(kernel)) == 2
+    table[1] = 5
+    with pytest.raises(stencil.BadInput, match=r"`shift`.*pass it as an argument"):
+        launch(kernel)
+    table[1] = 1
+    assert launch(kernel) == 2
+
+
+def test_so_is_one_for_a_method_that_is_used(launch):
+    rate = later = 2.0
+
+    @jitclass([("a", numba.f8)])
+    class Scaler:
+        def __init__(self):
+            self.a = 1
+
+        def apply(self):
+            return self.a * rate
+
+        def unused(self):
+            return later
+
+    kernel = lambda: Scaler().apply()  # noqa: E731
+    assert launch(kernel) == 2
+    later = 3.0
+    assert launch(kernel) == 2
+    rate = 5.0
+    with pytest.raises(stencil.BadInput, match="`apply`"):
+        launch(kernel)
+
+
+@pytest.mark.parametrize("order", ["h", "w", "wh", "hw", "whw"])
+def test_each_function_must_be_compiled_again_after_its_callees(launch, order):
+    rate = 2.0
+    helper = numba.njit(lambda: rate)
+    whole = numba.njit(lambda: helper())
+    assert launch(whole) == 2
+    rate = 5.0
+    for it in order:
+        {"h": helper, "w": whole}[it].recompile()
+    if order.endswith("hw"):
+        assert launch(whole) == 5
+    else:
+        with pytest.raises(stencil.BadInput, match="has changed since it was compiled"):
+            launch(whole)
+
+
+def test_what_is_not_frozen_may_change_after_a_call(launch):
+    model, work = types.SimpleNamespace(rate=2.0, step=0), np.ones(1)
+    table = functools.cache(lambda n: float(n))
+    traced = jax.jit(lambda: model.rate * table(3))
+
+    @numba.njit("f8(i8)")
+    def product(n):
+        return work[0] if n < 2 else n * product(n - 1)
+
+    assert (traced(), product(3)) == (6, 6)
+    model.step, model.history = 1, [table(4)]
+    stencil.scratch(work)
+    assert launch(lambda: float(traced()) + product(3)) == 12
+
+
+@pytest.mark.parametrize("first", ["call", "launch"])
+def test_jax_freezes_what_a_method_reads_of_a_static_object(launch, first):
+    class Model:
+        def __init__(self):
+            self.rate, self.log = 2.0, []
+            self.log.append(0)
+
+        @functools.partial(jax.jit, static_argnums=0)
+        def force(self):
+            return self.rate
+
+    model = Model()
+    kernel = lambda: float(model.force()) + len(model.log)  # noqa: E731
+    assert (kernel() if first == "call" else launch(kernel)) == 3
+    model.log.append(1)
+    assert first == "call" or launch(kernel) == 4
+    model.rate = 5.0
+    with pytest.raises(stencil.BadInput, match="`force`"):
+        launch(kernel)
+
+
+def test_and_what_a_function_reads_of_a_static_argument(launch):
+    class Options:
+        pass
+
+    options, other = Options(), Options()
+    options.rate, other.step = 2.0, 0
+    scaled = jax.jit(lambda x, options: x * options.rate, static_argnames="options")
+    kernel = lambda: float(scaled(1, options)) + other.step  # noqa: E731
+    for other.step in 0, 1:
+        assert launch(kernel) == 2 + other.step
+    options.rate = 5.0
+    with pytest.raises(stencil.BadInput, match="has changed since it was compiled"):
+        launch(kernel)
+
+
+CLEARS = """import jax, stencil
+rate = 2.0
+first, second = jax.jit(lambda: rate), jax.jit(lambda: -rate)
+with stencil.Job() as job:
+    job.graph(1)
+    for rate in 2.0, 5.0:
+        first.clear_cache()
+        assert job.launch(lambda: float(first()), reduce="max") == rate
+        print(rate)
+        job.launch(lambda: float(first() + second()), reduce="max")
+"""
+
+
+def test_clearing_one_cache_excuses_no_other_function(tmp_path):
+    (tmp_path / "model.py").write_text(CLEARS)
+    output, errors = run("run", tmp_path / "model.py", "--reference", code=2)
+    assert "5.0" in output and "has changed since it was compiled" in errors
+
+
+SCRIPT = """{}
+import params
+@numba.njit("f8()")
+def kernel(): return params.rate
+{}
+params.rate = 5.0
+with stencil.Job() as job:
+    job.graph(1)
+    job.launch(kernel, reduce="max")
+"""
+
+
+@pytest.mark.parametrize(
+    "imports", [("import stencil, numba", ""), ("import numba", "import stencil")]
+)
+def test_the_order_of_imports_does_not_matter(tmp_path, imports):
+    (tmp_path / "params.py").write_text("rate = 2.0")
+    (tmp_path / "model.py").write_text(SCRIPT.format(*imports))
+    line = [sys.executable, tmp_path / "model.py"]
+    done = subprocess.run(line, env=os.environ | {"STENCIL_REFERENCE": "1"}, capture_output=True)
+    assert b"has changed since it was compiled" in done.stderr
+
+
+OBJECT_MODE = """import numba, numpy as np, stencil
+missing, work = -999.0, stencil.scratch(np.zeros(1))
+def lookup(): return work[0]
+@numba.jit(forceobj=True)
+def forced(): return missing
+@numba.njit
+def mixed():
+    with numba.objmode(found="f8"):
+        found = lookup()
+    return found
+@numba.vectorize(["f8(f8)"], forceobj=True)
+def each(x): return x + missing
+def late(): return missing
+with stencil.Job() as job:
+    job.graph(2)
+    assert job.launch(lambda: numba.jit(forceobj=True)(late)() + each(1.0), reduce="max") == -1997
+    assert job.launch(forced, reduce="max") == -999
+    for step in 1.0, 2.0:
+        assert job.launch(lambda: work.fill(step) or mixed(), reduce="max") == step
+"""
+
+
+def test_object_mode_sees_the_variables_of_the_script(tmp_path):
+    (tmp_path / "model.py").write_text(OBJECT_MODE)
+    run("run", tmp_path / "model.py", "--reference")
+
+
+def test_vectorize_needs_no_signature(launch):
+    third = numba.vectorize(lambda x: x / np.float32(3))
+
+    @numba.guvectorize("(n)->(n)")
+    def copy(x, out):
+        out[:] = x
+
+    narrow, wide = np.ones(1, np.float32), np.ones(1)
+    assert launch(lambda: copy(third(narrow), np.empty_like(narrow))[0]) == np.float32(1 / 3)
+    refusal = pytest.raises(stencil.JobFailed, match="its signatures, the narrowest first")
+    with refusal, stencil.Job(reference=True) as job:
+        job.graph(1)
+        job.launch(lambda: third(narrow)[0] + third(wide)[0], reduce="max")
+
+
+def test_it_keeps_the_loops_that_the_driver_has_made(launch):
+    third = numba.vectorize(lambda x: x / np.float32(3))
+    narrow, wide = np.ones(1, np.float32), np.ones(1)
+    third(wide)
+    assert launch(lambda: third(narrow)[0] + third(wide)[0]) == 2 / 3
+
+
+def test_a_parallel_ufunc_is_refused_with_the_true_reason():
+    doubled = numba.vectorize(["f8(f8)"], target="parallel")(lambda x: 2 * x)
+    refusal = pytest.raises(stencil.JobFailed, match='without target="parallel"')
+    with refusal, stencil.Job(reference=True) as job:
+        job.graph(1)
+        job.launch(lambda: doubled(1.0), reduce="max")
+
+
+RERUN = """import os, sys, numba, numpy as np, stencil
+@numba.njit("f8(f8)", cache=True)
+def one(x): return x + 1
+@numba.vectorize(["f8(f8)"], cache=True)
+def each(x): return one(x)
+@numba.guvectorize(["f8[:], f8[:]"], "(n)->(n)", cache=True)
+def row(x, out): out[:] = x + 1
+@numba.njit("void(f8[::1])", cache=True)
+def step(u): u += one(0)
+with stencil.Job() as job:
+    u = job.grid((4,), (2,)).field("u")
+    for _ in job.steps(2):
+        job.launch(lambda u: step(u) or np.copyto(u, row(each(u))), stencil.write(u))
+        float(u.sum())
+        if sys.argv[1] == "dies":
+            os._exit(0)
+    assert u.sum() == 24
+"""
+
+
+def test_a_rerun_is_accepted_whatever_numba_has_cached(cluster, tmp_path):
+    (tmp_path / "model.py").write_text(RERUN)
+    for fate in "dies", "ends":
+        cluster.run("run", tmp_path / "model.py", "--name", "cached-numba", "--", fate)
+
+
+POINT = """import numba, stencil
+from numba.experimental import jitclass
+@jitclass
+class Point:
+    x: float
+    def __init__(self, x): self.x = x
+    def doubled(self): return Point(2 * self.x)
+with stencil.Job() as job:
+    job.graph(1)
+    assert job.launch(lambda: Point(1.0).doubled().x, reduce="max") == 2
+"""
+
+
+def test_a_jitclass_may_name_itself(tmp_path):
+    (tmp_path / "model.py").write_text(POINT)
+    run("run", tmp_path / "model.py", "--reference")
