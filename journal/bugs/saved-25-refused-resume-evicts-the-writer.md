@@ -8,5 +8,6 @@ Reports: rest of saved 25.
 
 **Fix.** The exported job's store is only read until the export is loaded and the state restored. A driver that dies between the two steps may be run again.
 It is taken sooner only where it must be written: for a `flush` of records that are not shown yet, and for a record in an iteration of which the export holds a part.
+That last case is still a known issue. The export's record may end within the very launch that names the tenure, and a tenure that was only foreseen could be another driver's, whose records it would replace.
 
 **Test.** `test_a_resume_that_is_refused_leaves_the_output_to_the_exported_job` and `test_a_driver_that_dies_before_it_takes_its_output_over_can_be_run_again`.
