@@ -8,6 +8,6 @@ Reports: driver 18.
 
 **Fix.** `introspect.root` goes through NumPy's stride tricks and through `memoryview`. An array of a subclass whose items or mask lie in scratch travels as a view of a plain one (`_shipping/subclasses.py`).
 
-**Cost.** A snapshot with such a subclass takes one more pass. Fingerprints of kernels that capture such views have changed, so an earlier export of one, with no declared state, is said to differ.
+**Cost.** A snapshot with such a subclass takes one more pass. Fingerprints of kernels that capture such views have changed, so an earlier export of one, with no declared state, is said to differ. Two arrays that were each made over a buffer which is no array still arrive as two; that is a known issue.
 
 **Test.** `test_a_view_of_scratch_stays_a_view` and the one that follows it in `python/tests/test_captured_objects.py`.
