@@ -21,6 +21,6 @@ earlier steps read the newest file. The answer was wrong, and the exit code was 
 `stencil run --name` first asks for the cluster's status, which takes 2 s if a controller is silent. The log, the driver's protocol and a job's status have new fields.
 
 **What remains.** A driver that is run again can still harm its job by writing other contents to an input. It may do so before it opens the job, if it is not run by `stencil run --name`, or its predecessor still lives, or the job was retried.
-Two more cases have files of their own: [set-up calls](driver-2-set-up-reads-a-changed-file.md), and [skipped steps](driver-2-skipped-step-changed-a-file.md).
+[Some tasks notice that](driver-2-rerun-resets-an-input.md). Two more cases have files of their own: [set-up calls](driver-2-set-up-reads-a-changed-file.md), and [skipped steps](driver-2-skipped-step-changed-a-file.md).
 
 **Test.** `python/tests/test_input_files.py`, and `crates/controller/src/tests/input_files.rs`.

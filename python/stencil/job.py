@@ -22,6 +22,7 @@ from stencil._io.axes import Axes
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
 from stencil._io.variables import Levels
 from stencil._lints import stalls
+from stencil._shipping import files
 from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
@@ -115,6 +116,8 @@ class Job(JobCore):
         stalls.begin_job()
         try:
             self._native.secure_earlier_work()
+            if self._cluster is not None:
+                files.begin_job(self._native)
         except BaseException as error:
             self._leave(error)
             raise

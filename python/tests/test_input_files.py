@@ -513,3 +513,32 @@ def test_the_driver_waits_for_files_that_kernels_write(
         "c": lambda: sum(int(Path(f"tile_{tile}.txt").read_text()) for tile in range(4)),
     }
     assert found[how]() == 4
+
+
+def test_a_task_that_finds_an_input_reset_by_a_rerun_fails_and_names_it(cluster, tmp_path):
+    (tmp_path / "model.py").write_text(OUTLIVED)
+    command = "run", "model.py", "--cluster", cluster.folder, "--name", tmp_path.name
+    first = start(*command, cwd=tmp_path)
+    wait_for((tmp_path / "late").exists)
+    first.kill()
+    first.communicate()
+    # This is how a rerun under plain `python` begins.
+    np.save(tmp_path / "forcing.npy", 1.0)
+    (tmp_path / "go").touch()
+    assert "forcing.npy` has its first" in cluster.run("wait", tmp_path.name, code=1)[1]
+    cluster.run("retry", tmp_path.name)
+    assert finish(start(*command, cwd=tmp_path))[0] == f"{[101.0] * 4}\n"
+
+
+def test_a_kernel_may_give_a_file_its_first_contents(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("log.txt").write_text("done")
+
+    def report():
+        with open("log.txt", "w") as log:
+            log.write("done")
+
+    with stencil.Job(cluster=cluster.folder) as job:
+        job.graph(1)
+        Path("log.txt").write_text("begun")
+        job.launch(report)

@@ -18,6 +18,7 @@ from stencil._capture import fortran
 from stencil._capture.restoring import PYTHON, Manifest, Unpickler, installed
 from stencil._capture.settings import Settings
 from stencil._driver import compilers
+from stencil._hosting import reset_inputs
 from stencil._hosting.effects import GlobalGenerators, Watch
 from stencil._hosting.process import PackageVariables, Process, is_scratch
 from stencil._hosting.setting_up import Launched
@@ -38,6 +39,7 @@ class Loaded:
     """Guards those objects, from when they have been set up."""
     tokens: list[int]
     """For each of `package_caches`, a number that changes when the driver clears it."""
+    replaced_inputs: reset_inputs.Replaced = ()
 
     def __init__(self, folder: str, settings: Settings, unpickler: Unpickler) -> None:
         self.folder, self.settings = folder, settings
@@ -161,6 +163,7 @@ class Kernels:
         """Calls the active kernel, once, and holds it to the contract."""
         # An import may have changed them.
         _native.reset_float_modes()
+        reset_inputs.watch(loaded.replaced_inputs)
         try:
             result = loaded.function(*arguments)
         except Exception as error:
@@ -169,6 +172,7 @@ class Kernels:
         finally:
             self.restored = self._process.restore()
         self._process.folder.check(None)
+        reset_inputs.check(loaded.replaced_inputs)
         loaded.watch.check()
         self._generators.check(loaded.scratch_names)
         self._packages.check()
@@ -197,12 +201,13 @@ class Kernels:
             manifest, words = Manifest(*pickle.loads(self._fetch(words[:4].tobytes()))), words[4:]
         image = np.frombuffer(self._fetch(manifest.pieces), np.int64).copy()
         image[list(manifest.offsets)] = words
-        folder, header, body = pickle.loads(image.tobytes())
+        folder, header, body, *replaced = pickle.loads(image.tobytes())
         self._deactivate()
         self._process.folder.enter(folder)
         self._process.adopt(settings := self._settings(header))
         loaded = Loaded(folder, settings, Unpickler(body, self._fetch, declared.arrays))
         loaded.tokens = image[len(image) - len(loaded.package_caches) :].tolist()
+        loaded.replaced_inputs = replaced
         # Loading imports packages, which may change settings and draw random numbers.
         self._process.restore()
         self._activate(loaded, is_new=True)

@@ -19,11 +19,12 @@ from functools import cache, partial
 from typing import Any
 
 from stencil import _native
+from stencil._capture.file_marks import Stamp, stamp
 from stencil._driver import venue
 from stencil._shipping import file_names
 from stencil._shipping.file_names import Vocabulary
 from stencil._shipping.kept_files import KeptFiles
-from stencil._shipping.prepared_files import PreparedFiles, Saved, Stamp, listed, stamp
+from stencil._shipping.prepared_files import PreparedFiles, Saved, listed
 from stencil.errors import BadInput, Refused
 
 _EVENTS = {"open": 1, "os.remove": 1, "os.truncate": 1, "os.rename": 2}
@@ -52,7 +53,9 @@ class _Uses:
     set_up: dict[bytes, tuple[int, str]] = field(default_factory=dict)
     """The libraries whose set-up may have read files that are not yet kept, with the number of
     their calls, and the folder of the last."""
-    prepared: PreparedFiles | None = None
+    before_job: PreparedFiles | None = None
+    before_loop: PreparedFiles | None = None
+    """The files that the script wrote before it opened the job, and before its resumable loop."""
     is_unsaved: bool = False
     """Whether a launch that can read files may run again."""
     inputs: set[str] = field(default_factory=set)
@@ -64,6 +67,10 @@ class _Uses:
     """How the inputs looked when the driver was last free to change them, if it still is."""
     changed: str | None = None
     """An input that the driver has changed since its resumable loop began."""
+
+    @property
+    def all_prepared(self) -> list[PreparedFiles]:
+        return [it for it in (self.before_job, self.before_loop) if it]
 
     def is_input(self, path: str) -> bool:
         name = os.path.basename(path)
@@ -112,9 +119,10 @@ def note(job: _native.Job, names: frozenset[str]) -> None:
 def note_writer(job: _native.Job, known: Vocabulary) -> None:
     """Notes the launch of a kernel that may write files whose names have these parts."""
     uses = _uses(job)
-    if uses.prepared and not uses.writers:
+    if not uses.writers:
         with uses.unheard():
-            uses.prepared.compare()
+            for prepared in uses.all_prepared:
+                prepared.compare()
     uses.writers[known] = job.iteration()
 
 
@@ -138,7 +146,7 @@ def note_reader(
         uses.folders.update(map(os.fsdecode, _FOLDER_IN_LIBRARY.findall(library)))
         if b"stencil_init" in library:
             note_set_up(job, library, 0)
-    for path in uses.prepared.outdated() if uses.prepared else ():
+    for path in uses.before_loop.outdated() if uses.before_loop else ():
         name = os.path.basename(path)
         is_named = name in uses.inputs or os.fsencode(name) in library
         if is_named and not job.is_catching_up():
@@ -157,9 +165,9 @@ def wait(job: _native.Job) -> None:
     job.wait()
     if uses := _jobs.get(job):
         uses.writers.clear()
-        if uses.prepared:
-            with uses.unheard():
-                uses.prepared.watch()
+        with uses.unheard():
+            for prepared in uses.all_prepared:
+                prepared.watch()
 
 
 def release(job: _native.Job) -> None:
@@ -208,23 +216,40 @@ def close(job: _native.Job) -> None:
     _resumable.discard(job)
 
 
+def begin_job(job: _native.Job) -> None:
+    """Notes that the script has opened a job for which it may be run again."""
+    with (uses := _uses(job)).unheard():
+        uses.before_job = PreparedFiles(venue.working_directory())
+        uses.before_job.watch()
+
+
+def replaced_inputs(names: frozenset[str]) -> list[tuple[str, tuple[int, bytes]]]:
+    """The files of these names that a rerun would reset too early, with their first contents."""
+    found = []
+    for uses in [*_jobs.values()]:
+        if uses.before_job and uses.driver == _here():
+            with uses.unheard():
+                found += uses.before_job.replaced(names)
+    return found
+
+
 def before_loop(job: _native.Job) -> None:
     """Notes that the script's set-up is over."""
     with (uses := _uses(job)).unheard():
-        uses.prepared = PreparedFiles(os.getcwd())
+        uses.before_loop = PreparedFiles(os.getcwd())
 
 
 def save_prepared(job: _native.Job) -> Saved:
     """What a restart point must hold of the files that the set-up wrote."""
     with (uses := _uses(job)).unheard():
-        return uses.prepared.save() if uses.prepared else {}
+        return uses.before_loop.save() if uses.before_loop else {}
 
 
 def restore_prepared(job: _native.Job, saved: Saved) -> None:
     """Makes those files what they were at that point."""
     with (uses := _uses(job)).unheard():
-        if uses.prepared:
-            uses.prepared.restore(saved)
+        if uses.before_loop:
+            uses.before_loop.restore(saved)
 
 
 def begin_loop(job: _native.Job) -> None:
@@ -234,8 +259,8 @@ def begin_loop(job: _native.Job) -> None:
         uses.changed = None
         if not uses.is_unsaved:
             uses.watch()
-        if uses.prepared and not uses.writers:
-            uses.prepared.watch()
+        if uses.before_loop and not uses.writers:
+            uses.before_loop.watch()
 
 
 def obstacle(job: _native.Job) -> str | None:
@@ -298,10 +323,11 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
         if uses.writers:
             patterns = _paths(details[:1]) if event == "glob.glob" else []
             _wait_for_writers(job, uses, [*opened, *changed, *patterns], event in _LISTINGS)
-        if replaced and uses.prepared:
+        if replaced and uses.all_prepared:
             with uses.unheard():
                 for each in filter(file_names.is_scripts_file, replaced):
-                    uses.prepared.before_change(each)
+                    for prepared in uses.all_prepared:
+                        prepared.before_change(each)
         if path := next(filter(uses.is_input, changed), None):
             uses.changed = uses.changed or path
             release(job)

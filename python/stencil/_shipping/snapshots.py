@@ -16,6 +16,7 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from types import CodeType
 from typing import Any, NamedTuple
 
@@ -39,6 +40,7 @@ from stencil._shipping import (
 from stencil._shipping.assignments import Assignments, assignments
 from stencil._shipping.cached_inputs import CachedInputs
 from stencil._shipping.driver_code import driver_code
+from stencil._shipping.files import replaced_inputs
 from stencil._shipping.fingerprints import Fingerprint, fingerprint
 from stencil._shipping.floats import Floats
 from stencil._shipping.pickler import Pickler, Reach, Ship
@@ -282,7 +284,8 @@ def image_of(
     stamps = surroundings.stamps(words, pickler.packages) | frozen_variables | sent.stamps
     header.dump(tuple(sorted(stamps.items())))
     _add_facts(pickler, words, setups, sent)
-    data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue()
+    replaced = _replaced(files, pickler.guards) if reads_files and files else []
+    data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue(), *replaced
     code = zlib.crc32(b"".join([name.encode(), *sorted(it.co_code for it in pickler.codes)]))
     # The digest of a compiled or set-up function depends on the floats that it reaches. Unlike
     # Numba, JAX can reach an object of the user's in a package's variable.
@@ -295,6 +298,13 @@ def image_of(
     about_files = files, reads_files, folders, vocabulary
     tokens = resets.tokens(pickler, sent)
     return Image(whole, marks, code, *about_files, pickler.guards.hold, floats, tokens), pickler
+
+
+def _replaced(inputs: frozenset[str], guards: Guards) -> list[tuple[str, tuple[int, bytes]]]:
+    """The contents that tasks must not find in these files, with a guard on that list."""
+    replaced = replaced_inputs(inputs)
+    guards.returns(inputs, partial(replaced_inputs, inputs), replaced)
+    return replaced
 
 
 def _add_facts(

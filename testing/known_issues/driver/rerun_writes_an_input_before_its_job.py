@@ -1,4 +1,4 @@
-"""A rerun under plain `python` rewrites an input while its predecessor's last launch has yet to read it."""
+"""A rerun under plain `python` rewrites an input while its predecessor's last launch has yet to read it, by a computed name."""
 
 import json, os, signal, subprocess, sys, tempfile, time
 from contextlib import contextmanager
@@ -37,7 +37,7 @@ def force(u, is_late):
     while is_late and not os.path.exists("go"):
         open("late", "w").close()
         time.sleep(0.02)
-    u += np.load("forcing.npy")
+    u += np.load("ypn.gnicrof"[::-1])
 
 np.save("forcing.npy", 1.0)
 if "again" in sys.argv:
