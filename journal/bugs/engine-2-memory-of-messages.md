@@ -11,3 +11,8 @@ Reports: engine 2, engine 5.
 **Cost.** Each message is allocated afresh, and a large one faults its pages in at every step. The protocol between a worker and its Python hosts has a new version.
 
 **Test.** `python/tests/test_memory.py`.
+
+**The rest, which is open.** With checkpoints the same job peaked at 300 MiB. A list kept the buffer that it had lent to the last one, and now does not, which costs it fresh pages at each checkpoint
+(tested in `worker/src/engine/partition.rs`). That brought the peak to 265-270 MiB, but with 64 tiles it is still 300-330. Tiles send the next record while its writer works on the last,
+so the worker holds both records' messages, the outboxes, the staged record and the host's reply at once. Freeing that reply as it is copied gained nothing.
+An outbox is state until its partition receives, so it cannot be freed when it is sent, and other launches would keep earlier exports from being resumed.

@@ -1,4 +1,6 @@
-"""A worker that writes output while it saves checkpoints peaks above its documented memory."""
+"""A worker that writes output while it saves checkpoints peaks above its documented memory.
+
+Its argument is the number of tiles along each axis, which is 4 by default."""
 
 import json, subprocess, sys, tempfile
 from pathlib import Path
@@ -6,6 +8,7 @@ from pathlib import Path
 import stencil
 from stencil import halo, write
 
+TILES = int(sys.argv[1]) if sys.argv[1:] else 4
 STATE = 8 * 2048**2 / 2**20
 ALLOWED = 2.2 * STATE + 100 + 3 * STATE
 
@@ -17,7 +20,7 @@ with tempfile.TemporaryDirectory() as folder:
     command("up", "--machines", "3", "--cores", "2")
     try:
         with stencil.Job(cluster=f"{folder}/c", checkpoint_every=0.5, workers=1) as job:
-            u = job.grid((2048, 2048), (4, 4), periodic=True).field("u")
+            u = job.grid((2048, 2048), (TILES, TILES), periodic=True).field("u")
             output = job.output(f"{folder}/run.zarr", u)
             for step in job.steps(80):
                 job.launch(lambda u: u.__iadd__(1).size and None, write(halo(u)))

@@ -102,11 +102,14 @@ impl Partition {
 
     /// The field's contents, to change. If a checkpoint or a fetch still shares them, they are first
     /// copied into the buffer that was lent the time before. Fresh memory would take several times
-    /// as long to fill, and the partition's neighbours wait meanwhile.
+    /// as long to fill, and the partition's neighbours wait meanwhile. A list keeps no such buffer,
+    /// since `--memory` leaves no room for one.
     pub fn field_mut(&mut self, field: FieldId, schema: &Schema) -> &mut Buffer {
         if Arc::strong_count(self.field(field, schema)) > 1 {
             let shared = self.field(field, schema).clone();
-            let previous = grown(&mut self.lent, field).replace(shared.clone());
+            let is_fixed = schema.stored_bytes(field, self.id).is_some();
+            let previous =
+                is_fixed.then(|| grown(&mut self.lent, field).replace(shared.clone())).flatten();
             let reusable = |old: &Buffer| old.is_shared() == shared.is_shared();
             let mut copy = previous.and_then(Arc::into_inner).filter(reusable);
             copy.iter_mut().for_each(|copy| copy.assign(&shared));
@@ -356,4 +359,22 @@ fn in_topology(routes: &Routes, topology: TopologyId) -> (&[Link], &[RankId]) {
 
 fn find_link(links: &[Link], key: (Side, PartitionId)) -> Option<&Link> {
     links.binary_search_by_key(&key, Link::key).ok().map(|index| &links[index])
+}
+
+#[cfg(test)]
+mod tests {
+    use stencil_model::{Dtype, Field, Layout};
+
+    use super::*;
+
+    #[test]
+    fn a_list_keeps_no_second_copy_once_a_checkpoint_has_let_go_of_it() {
+        let fields = vec![Field::new("list", Layout::List(Dtype::U8))];
+        let (schema, mut partition) =
+            (Schema { fields, ..Schema::default() }, Partition::default());
+        partition.field_mut(FieldId(0), &schema).append(b"saved");
+        let saved = partition.snapshot(FieldId(0), &schema);
+        partition.field_mut(FieldId(0), &schema).append(b", and changed");
+        assert_eq!(Arc::into_inner(saved), Some(Buffer::from(&b"saved"[..])));
+    }
 }
