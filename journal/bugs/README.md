@@ -38,6 +38,14 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 9 | [A cache that the driver cleared stayed filled on the workers](driver-9-cleared-cache.md) |
 | driver 10 | [Workers went on reading a file that was replaced](driver-10-replaced-file-not-seen.md) |
 | driver 12 | [A script that exited with an error finished its job, and lost its checkpoint](driver-12-exit-finishes-the-job.md) |
+| driver 13 | [The check of undeclared variables missed ordinary kinds](driver-13-undeclared-variables-missed.md) |
+| driver 14 | [Declared state came back incomplete](driver-14-state-restored-in-part.md) |
+| driver 15 | [`repeat` accepted blocks that carry a Python value](driver-15-repeat-accepts-carried-values.md) |
+| driver 16 | [In a notebook, a branch always made its assignments](driver-16-branch-in-a-notebook.md) |
+| driver 20 | [A cached load between two launches made a resume repeat one](driver-20-resume-repeats-a-launch.md) |
+| driver 23 | [`--check` missed kernels that share scratch inside a block](driver-23-check-misses-scratch-in-a-block.md) |
+| driver 32 | [A rerun with a wrong argument failed the job](driver-32-wrong-argument-fails-the-job.md) |
+| driver 39 | [`value ** 0.5` and `value ** 2` differed from Python's in the last bit](driver-39-powers-differ-from-python.md) |
 | driver 18 | [Some views of a work array arrived as copies](driver-18-views-of-scratch.md) |
 | driver 22 | [Some captured objects changed on the way](driver-22-objects-change-on-the-way.md) |
 | driver 21 | [`stencil.build` ran old code from its cache](driver-21-stale-objects.md) |

@@ -18,7 +18,8 @@ from stencil._lints.carried import is_temporary
 from stencil._lints.rebinding import Bindings
 from stencil.errors import BadInput, Error
 from stencil.fields import Field
-from stencil.values import Value, Variable, Vector, operand
+from stencil.launches import Launcher
+from stencil.values import Value, Variable, Vector, Withdrawn, operand
 
 _HISTORY_LIMIT = 1000
 
@@ -42,8 +43,9 @@ class History:
 
 
 class _Scope:
-    def __init__(self, job: _native.Job, max_rounds: int, copies: list[Any]) -> None:
-        self._job, self._max_rounds, self._copies = job, max_rounds, copies
+    def __init__(self, launcher: Launcher, max_rounds: int, copies: list[Any]) -> None:
+        self._launcher, self._max_rounds, self._copies = launcher, max_rounds, copies
+        self._job = launcher._job
         self._done: _native.Value | float | None = None
 
     def _begin(self) -> None:
@@ -61,6 +63,8 @@ class _Scope:
 
         A value that may have been skipped is safe, because the job refuses every later use of it.
         """
+        if isinstance(thing, Withdrawn):
+            return True
         if isinstance(thing, Value) and not isinstance(thing, Variable):
             return thing._handle.scope() >= self._number
         if isinstance(thing, Vector):
@@ -71,14 +75,20 @@ class _Scope:
         return self._bindings.changed_after_break(self._is_safe_to_keep, is_temporary)
 
     def __exit__(self, kind: type[BaseException] | None, error: object, frames: object) -> None:
+        self._bindings.stop()
         mistake = self._mistake() if kind is None else None
+        withdrawn = self._bindings.withdrawn
         del self._bindings
         if kind is None and not mistake:
             self._job.end_repeat(False if self._done is None else self._done, self._max_rounds)
+            self._launcher.on_end_of_scope()
+            for space, name, why in withdrawn:
+                space[name] = Withdrawn(self._job, why)
             return
         # A driver that catches the error must find itself outside the scope.
         with suppress(Error):
             self._job.end_repeat(1.0, 1)
+            self._launcher.on_end_of_scope()
         if mistake:
             raise BadInput(mistake)
 
@@ -90,6 +100,7 @@ class Loop(_Scope):
         if not 0 < self._max_rounds < 2**32:
             raise BadInput(f"max_rounds must be from 1 to 2**32 - 1, not {self._max_rounds}")
         self._begin()
+        self._bindings.start()
         return self
 
     def until(self, done: Value) -> None:
@@ -133,9 +144,9 @@ class Loop(_Scope):
 class Branch(_Scope):
     """A block that the workers run only if a condition holds; see `Job.when`."""
 
-    def __init__(self, job: _native.Job, condition: Value | bool, copies: list[Any]) -> None:
-        super().__init__(job, 1, copies)
-        self._is_skipped = Value(job, job.compute("equal", operand(condition), 0))
+    def __init__(self, launcher: Launcher, condition: Value | bool, copies: list[Any]) -> None:
+        super().__init__(launcher, 1, copies)
+        self._is_skipped = Value(self._job, self._job.compute("equal", operand(condition), 0))
         self._done = True
 
     def __enter__(self) -> Self:
@@ -145,4 +156,4 @@ class Branch(_Scope):
 
     def otherwise(self) -> Branch:
         """The `else` of this branch, even if the branch has changed what its condition tested."""
-        return Branch(self._job, self._is_skipped, self._copies)
+        return Branch(self._launcher, self._is_skipped, self._copies)

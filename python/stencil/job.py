@@ -351,7 +351,7 @@ class Job(JobCore):
         `loop.break_if(condition)`. Loops and branches nest. The job fails if `max_rounds` are not
         enough. If the block raises, what it launched before that runs once.
         """
-        return Loop(self._native, max_rounds, self._loop_copies)
+        return Loop(self._launcher, max_rounds, self._loop_copies)
 
     def when(self, condition: Value | bool) -> Branch:
         """An `if` that the workers decide by themselves::
@@ -365,7 +365,7 @@ class Job(JobCore):
         fields and variables can carry its results out of it. Other values that it makes cannot be
         used afterwards, and it may not change Python variables or objects that are.
         """
-        return Branch(self._native, condition, self._loop_copies)
+        return Branch(self._launcher, condition, self._loop_copies)
 
     def variable(self, initial: Value | float) -> Variable:
         """A value that a loop can carry from one round to the next, and that a branch can set."""

@@ -207,10 +207,7 @@ class Launcher:
                 files.note_writer(self._job, kernel.code)
             if self._is_setup(kernel, *key):
                 return self._set_up(kernel, key[2:], params)
-        identity = _identity(kernel)
-        known = self._known.get(identity)
-        if known is None or not known.is_current():
-            known = self._learn(identity, kernel)
+        known = self._snapshot(kernel)
         launch = known.launches.get(tuple(key))
         if launch is None:
             if len(known.launches) >= _PREPARED_MAX:
@@ -224,7 +221,13 @@ class Launcher:
                 files.note_reader(self._job, image.files, image.folders)
             if image.vocabulary:
                 files.note_writer(self._job, image.vocabulary)
-        return self._job.launch(launch, params)
+        values = self._job.launch(launch, params)
+        files.after_launches(self._job)
+        return values
+
+    def on_end_of_scope(self) -> None:
+        """Call it when a loop or a branch has ended."""
+        files.after_launches(self._job)
 
     @property
     def setup_count(self) -> int:
@@ -274,6 +277,11 @@ class Launcher:
         """Lets go of the kernels, and of the copies of what they captured."""
         self._known.clear()
         files.close(self._job)
+
+    def _snapshot(self, kernel: Kernel) -> _Known:
+        identity = _identity(kernel)
+        known = self._known.get(identity)
+        return known if known and known.is_current() else self._learn(identity, kernel)
 
     def _learn(self, identity: Any, kernel: Kernel) -> _Known:
         stale = self._known.pop(identity, None)

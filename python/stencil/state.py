@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import copy
+import hashlib
 import io
 import itertools
 import pickle
@@ -11,13 +13,14 @@ import time
 import warnings
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from functools import cache, partial
 from types import FrameType, SimpleNamespace
 from typing import Any, NoReturn
 
 import numpy as np
 
-from stencil._capture.introspect import is_plain, root, slots
+from stencil._capture.introspect import CODE, IMMUTABLE, attributes, is_plain, root, slots
 from stencil._driver import saved_code
 from stencil._driver.core import JobCore
 from stencil._lints import edits
@@ -26,7 +29,7 @@ from stencil._shipping import files
 from stencil.control import History
 from stencil.errors import BadInput
 from stencil.fields import Field, TiledField
-from stencil.values import Value, Variable, Vector
+from stencil.values import Power, Value, Variable, Vector, Withdrawn
 
 # Restart points are this far apart in the workers' time, or take this share of it.
 _PERIOD_S = 0.25
@@ -34,6 +37,8 @@ _COST_SHARE = 0.02
 # Exports hold these pickles, so the protocol must not follow Python's default.
 _PICKLE_PROTOCOL = 5
 _KEYS = (int, str, tuple)
+_GENERATORS = (random.Random, np.random.Generator, np.random.RandomState)
+_SIMPLE = (type(None), int, float, complex, str, np.number, np.bool_)
 
 
 class State(SimpleNamespace):
@@ -61,12 +66,12 @@ def _is_plain_object(item: Any) -> bool:
     """Whether its attributes are all that there is to it, as with most classes of a script."""
     kind = type(item)
     has_only_a_dict = hasattr(item, "__dict__") and is_plain(kind) and not slots(kind)
-    return has_only_a_dict and kind.__module__.partition(".")[0] != "stencil"
+    return has_only_a_dict and str(kind.__module__).partition(".")[0] != "stencil"
 
 
 def _is_fixture(item: Any) -> bool:
     """Whether it is a part of the job that the script's set-up makes again, such as a grid."""
-    is_ours = type(item).__module__.partition(".")[0] == "stencil"
+    is_ours = str(type(item).__module__).partition(".")[0] == "stencil"
     return is_ours and not isinstance(item, Field | Value | Vector | History | State)
 
 
@@ -76,6 +81,8 @@ def _contents(holder: Any) -> Any:
         return holder._peek()
     if isinstance(holder, np.random.Generator):
         return holder.bit_generator.state
+    if isinstance(holder, np.random.SeedSequence):
+        return holder.state
     if isinstance(holder, np.random.RandomState):
         return holder.get_state(legacy=False)
     if isinstance(holder, random.Random):
@@ -94,6 +101,8 @@ def _refill(name: str, holder: Any, contents: Any) -> None:
         holder.set(contents)
     elif isinstance(holder, np.random.Generator):
         holder.bit_generator.state = contents
+    elif isinstance(holder, np.random.SeedSequence):
+        np.random.SeedSequence.__init__(holder, **contents)
     elif isinstance(holder, np.random.RandomState):
         holder.set_state(contents)
     elif isinstance(holder, random.Random):
@@ -104,10 +113,7 @@ def _refill(name: str, holder: Any, contents: Any) -> None:
             raise BadInput(f"`state.{name}` was saved as {was}; declare it so, or rename it")
         holder[...] = contents
     elif _is_plain_object(holder):
-        attributes, deleted = contents
-        vars(holder).update(attributes)
-        for attribute in deleted:
-            vars(holder).pop(attribute, None)
+        _set_attributes(holder, *contents)
     elif isinstance(holder, dict):
         holder.clear()
         for key, item in contents:
@@ -117,29 +123,75 @@ def _refill(name: str, holder: Any, contents: Any) -> None:
         (holder.update if isinstance(holder, set) else holder.extend)(contents)
 
 
+def _set_attributes(holder: Any, values: dict[str, Any], deleted: list[str]) -> None:
+    for name, value in values.items():
+        if name in slots(type(holder)):
+            object.__setattr__(holder, name, value)
+        else:
+            vars(holder)[name] = value
+    for name in deleted:
+        with suppress(AttributeError):
+            object.__delattr__(holder, name)
+
+
+def _has_attributes_too(holder: Any) -> bool:
+    """Whether it may have attributes beside its `_contents`, as a subclass of `list` may."""
+    kind = type(holder)
+    is_subclass = isinstance(holder, (list, dict, set, deque, *_GENERATORS))
+    return is_subclass and bool(kind.__dictoffset__ or slots(kind))
+
+
+def _seeds(holder: Any) -> np.random.SeedSequence | None:
+    """What a generator spawns its children from."""
+    found = isinstance(holder, np.random.Generator) and holder.bit_generator.seed_seq
+    return found if isinstance(found, np.random.SeedSequence) else None
+
+
+def _digest(item: Any) -> bytes | None:
+    """That of its pickle, if it has one. What belongs to the job is left out."""
+    data = io.BytesIO()
+    try:
+        _Pickler(data, lambda it: 0 if isinstance(it, Field | Value) else None).dump(item)
+    except Exception:
+        return None
+    return hashlib.sha256(data.getbuffer()).digest()
+
+
 def _parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
     """What a container or a plain object holds, by path."""
     if isinstance(item, dict):
         yield from ((f"{path}[{k!r}]", it) for k, it in item.items() if isinstance(k, _KEYS))
     elif isinstance(item, list | tuple | deque):
         yield from ((f"{path}[{index}]", it) for index, it in enumerate(item))
-    elif _is_plain_object(item):
-        yield from ((f"{path}.{name}", it) for name, it in vars(item).items())
+    if _is_plain_object(item) or _has_attributes_too(item):
+        yield from ((f"{path}.{name}", it) for name, it in attributes(item).items())
 
 
 def _restorable(
     variables: Iterable[tuple[str, Any]], avoided: Iterable[Any] = ()
 ) -> dict[str, Any]:
     """Everything in some named variables that can be restored in place, by its shortest path."""
-    found, seen, queue = {}, set(map(id, avoided)), deque(variables)
+    found = _objects(variables, avoided)
+    return {path: it for path, it in found if _contents(it) is not NotImplemented}
+
+
+def _objects(
+    variables: Iterable[tuple[str, Any]], avoided: Iterable[Any] = ()
+) -> Iterator[tuple[str, Any]]:
+    seen, queue = set(map(id, avoided)), deque(variables)
     while queue:
         path, item = queue.popleft()
         if id(item) not in seen and not isinstance(item, int | float | str):
             seen.add(id(item))
-            if _contents(item) is not NotImplemented:
-                found[path] = item
+            yield path, item
             queue.extend(_parts(path, item))
-    return found
+
+
+def _is_replaced(item: Any) -> bool:
+    """Whether it can change, but is restored only as a new object, as a masked array is."""
+    is_ours = str(type(item).__module__).partition(".")[0] in ("stencil", "numba")
+    is_fixed = isinstance(item, (*_SIMPLE, *CODE, *IMMUTABLE, tuple, bytes, frozenset))
+    return not (is_ours or is_fixed) and _contents(item) is NotImplemented
 
 
 def _shares_memory(arrays: Iterable[Any]) -> set[int]:
@@ -179,8 +231,12 @@ class _Codec:
         self.holders = {name: it for name, it in self._restorable.items() if name in vars(state)}
         """The objects that are restored in place, by their paths as the loop began: those that were
         declared, and those within them that something else refers to or shares memory with."""
-        if len(self._restorable) > len(self.holders):
+        self._shared = {path: it for path, it in _objects(vars(state).items()) if _is_replaced(it)}
+        """Those that cannot be, although they have another name. While that is in use, no restart
+        point finds one changed, so a new driver can keep its own."""
+        if self._shared or len(self._restorable) > len(self.holders):
             shared = around.reachable([state, *self.holders.values()])
+            self._shared = {path: it for path, it in self._shared.items() if id(it) in shared}
             arrays = [it for it in self._restorable.values() if isinstance(it, np.ndarray)]
             shared |= _shares_memory(arrays) | {id(it) for it in arrays if id(root(it)) in shared}
             self.holders |= {path: it for path, it in self._restorable.items() if id(it) in shared}
@@ -192,8 +248,16 @@ class _Codec:
         self._outside = self._find_outside()
         """The script's other objects, by path. They are as they were, so the path is saved."""
         self._outside_paths = {id(item): path for path, item in self._outside.items()}
-        plain = (name for name, holder in self.holders.items() if _is_plain_object(holder))
-        self._first_attributes = {name: _contents(self.holders[name]) for name in plain}
+        self._shared_paths = {id(item): path for path, item in self._shared.items()}
+        self._subclassed = [name for name, it in self.holders.items() if _has_attributes_too(it)]
+        plain = [name for name, holder in self.holders.items() if _is_plain_object(holder)]
+        self._first_attributes = {
+            it: attributes(self.holders[it]) for it in plain + self._subclassed
+        }
+        beside = (it for name in self._subclassed for it in self._first_attributes[name].values())
+        self._unsaved = {id(it) for it in beside if _digest(it) is None}
+        """What a container's class has given it, and cannot be pickled, such as a lock."""
+        self._loose = around.loose_variables()
         self._generators = _global_generators()
 
     def _named(self) -> list[tuple[str, Any]]:
@@ -205,17 +269,31 @@ class _Codec:
         return _restorable(around.globals_of_state(), avoided) | near
 
     def _saved_contents(self, name: str) -> Any:
-        contents, first = _contents(self.holders[name]), self._first_attributes.get(name)
-        if first is None:
-            return contents
-        fixed = {key for key, it in contents.items() if _is_fixture(it) and it is first.get(key)}
-        attributes = {key: it for key, it in contents.items() if key not in fixed}
-        return attributes, sorted(first.keys() - contents.keys())
+        holder = self.holders[name]
+        return self._saved_attributes(name) if _is_plain_object(holder) else _contents(holder)
+
+    def _saved_attributes(self, name: str) -> tuple[dict[str, Any], list[str]]:
+        now, first = attributes(self.holders[name]), self._first_attributes[name]
+        fixed = {key for key, it in now.items() if _is_fixture(it) or id(it) in self._unsaved}
+        saved = {key: it for key, it in now.items() if key not in fixed or it is not first.get(key)}
+        return saved, sorted(first.keys() - now.keys())
+
+    def _saved_loose(self) -> dict[str, tuple[Any, ...]]:
+        """Each that has been assigned, with its value if that is simple."""
+        space, first = self._loose
+        changed = {name: space.get(name) for name in first if space.get(name) is not first[name]}
+        return {
+            name: (it,)
+            if type(it).__module__ in ("builtins", "numpy") and isinstance(it, _SIMPLE)
+            else ()
+            for name, it in changed.items()
+        }
 
     def encode(self, step: int) -> tuple[bytes, list[Any]]:
         """Raises `_SharedMemory` if a pickle would turn views of one array into separate ones."""
         scalars: list[Any] = []
         arrays: dict[int, Any] = {}
+        twins: dict[str, Any] = {}
         outside_now = cache(self._find_outside)
 
         def reference(item: Any) -> tuple[Any, ...] | None:
@@ -227,10 +305,17 @@ class _Codec:
             # unnoticed.
             if (path := self._outside_paths.get(id(item))) and outside_now().get(path) is item:
                 return "outside", path, type(item).__name__
+            if (path := self._shared_paths.get(id(item))) and (digest := _digest(item)):
+                if path not in twins:
+                    twins[path] = copy.copy(item)
+                if twins[path] is not item:
+                    return "shared", path, digest, twins[path]
             if isinstance(item, Variable):
                 return "variable", id(item), item._peek()
             if isinstance(item, Value):
                 scalars.append(item._operand())
+                if isinstance(item, Power):
+                    return "power", len(scalars) - 1, item._base, item._exponent
                 return "value", len(scalars) - 1
             return ("field", item.name) if isinstance(item, Field) else self._code.reference(item)
 
@@ -243,8 +328,14 @@ class _Codec:
             "variables": vars(self._state),
             saved_code.MARK: True,
             "contents": contents,
+            "attributes": {name: self._saved_attributes(name) for name in self._subclassed},
+            "seeds": {
+                name: it.state for name in self.holders if (it := _seeds(self.holders[name]))
+            },
+            "loose": self._saved_loose(),
             "generators": None if generators == self._generators else generators,
             "files": sorted(files.in_use(self._job._native)),
+            "cuts early": files.cuts_early(self._job._native),
             "read": files.readers(self._job._native),
             "prepared": files.save_prepared(self._job._native),
             "outputs": {output._id: output._counts for output in self._job._outputs},
@@ -269,10 +360,15 @@ class _Codec:
             if kind == "value":
                 # Exports from before workers had booleans mark them here.
                 return Value._from_saved(native, bool(scalars[key]) if any(more) else scalars[key])
+            if kind == "power":
+                return Power(Value._from_saved(native, scalars[key]), *more)
             if kind == "variable":
                 if key not in variables:
                     variables[key] = Variable(native, more[0])
                 return variables[key]
+            if kind == "shared":
+                own = self._shared.get(key)
+                return own if _digest(own) == more[0] else more[1]
             if kind == "code":
                 return self._code.resolve(key, *more)
             places = {"declared": self._restorable, "outside": self._outside}
@@ -289,6 +385,15 @@ class _Codec:
             print(change, file=sys.stderr)
         for name in saved["contents"].keys() & self._restorable.keys():
             _refill(name, self._restorable[name], saved["contents"][name])
+        for name, state in saved.get("seeds", {}).items():
+            if seeds := _seeds(self._restorable.get(name)):
+                _refill(name, seeds, state)
+        for name in saved.get("attributes", {}).keys() & self._restorable.keys():
+            _set_attributes(self._restorable[name], *saved["attributes"][name])
+        space, first = self._loose
+        for name in saved.get("loose", {}).keys() & first.keys():
+            why = f"`{name}` was assigned in steps that were skipped; keep it in the stencil.State"
+            space[name] = next(iter(saved["loose"][name]), Withdrawn(native, why))
         vars(self._state).update(saved["variables"])
         if unpickler.has_code and (saved_code.MARK in saved or not self._code.renew(self._named())):
             print(saved_code.NOTICE, file=sys.stderr)
@@ -303,6 +408,7 @@ class _Codec:
         files.restore_prepared(native, saved.get("prepared", {}))
         if saved.get("files"):
             files.note(native, frozenset(saved["files"]))
+        files.cut_early(native, saved.get("cuts early", ()))
         if saved.get("read") is not None:
             files.note_reader(native, saved["read"])
         for output in self._job._outputs:
@@ -369,10 +475,19 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
             # This declares a topology on first use, which must not lie in steps that are skipped.
             _ = grid._neighbours
     files.before_loop(native)
+    if not (is_rerun := native.is_catching_up()) and around.has_caches():
+        # The loop's first driver decides this for all that follow it.
+        files.cut_early(native, ["python"])
     saved = native.resume_loop(*codec.encode(0))
-    first = 0 if saved is None else codec.restore(*saved)
-    if count is not None and count < first:
-        raise BadInput(f"the loop has {count} steps, but its saved state is from step {first}")
+    try:
+        first = 0 if saved is None else codec.restore(*saved)
+        if count is not None and count < first:
+            raise BadInput(f"the loop has {count} steps, but its saved state is from step {first}")
+    except Exception:
+        if is_rerun:
+            # The mistake is this driver's, so the job waits for another.
+            native.leave(None)
+        raise
     for output in job._outputs if saved else ():
         output._begin()
     if count is not None:

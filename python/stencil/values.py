@@ -154,10 +154,10 @@ class Value(Described):
     __rmul__ = __mul__
 
     def __pow__(self, other: Value | float) -> Any:
-        if type(other) is int and other == 2:
-            return self * self
-        if type(other) is float and other == 0.5:
-            return self.sqrt()
+        if (type(other) is int and other == 2) or (type(other) is float and other == 0.5):
+            base = self._operand()
+            made = self._job.compute("multiply" if other == 2 else "sqrt", base, self._operand())
+            return Power(Value(self._job, made), Value(self._job, base), other)
         return self._number() ** _awaited(other)
 
     def __rpow__(self, other: float) -> Any:
@@ -316,6 +316,48 @@ class Variable(Value):
     def __itruediv__(self, other: Value | float) -> Variable:
         self.set(self / other)
         return self
+
+
+class Power(Value):
+    """A square or a square root that was written with `**`.
+
+    Python has the C library's `pow` compute that, whose last bit differs among machines. So workers
+    use the exactly rounded result, and only a driver that reads it gets Python's.
+    """
+
+    __slots__ = ("_base", "_exponent")
+
+    def __init__(self, rounded: Value, base: Value, exponent: float) -> None:
+        super().__init__(rounded._job, rounded._handle)
+        self._base, self._exponent = base, exponent
+
+    def _read(self, advice: str) -> tuple[float, bool]:
+        number, has_overflowed = super()._read(advice)
+        if type(number) is float and math.isfinite(number) and not has_overflowed:
+            with suppress(OverflowError):
+                number = self._seen = self._job.read(self._base._handle)[0] ** self._exponent
+        return number, has_overflowed
+
+
+class Withdrawn(Value):
+    """Takes the place of a notebook's variable whose value is not known, and refuses every use."""
+
+    __slots__ = ("_why",)
+
+    def __init__(self, job: _native.Job, why: str) -> None:
+        self._job, self._why, self._uses = job, why, 0
+
+    def _operand(self) -> NoReturn:
+        raise BadInput(self._why)
+
+    def __reduce__(self) -> NoReturn:
+        self._operand()
+
+    def __getattr__(self, name: str) -> NoReturn:
+        raise AttributeError(name) if name[0] == "_" else BadInput(self._why)
+
+    def _facts(self) -> dict[str, object]:
+        return {"why": self._why}
 
 
 @dataclass(frozen=True)

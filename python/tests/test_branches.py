@@ -205,6 +205,28 @@ def test_python_state_that_the_workers_may_skip_is_refused(body, scope, in_funct
         run_script(source, tmp_path / "script.py", job=job, SimpleNamespace=SimpleNamespace)
 
 
+@pytest.mark.parametrize(
+    ("body", "later"),
+    [
+        ("dt = dt / 2", "job.launch(add, write(u), dt)"),
+        ("dt = 2.0", "job.launch(lambda u: add(u, dt), write(u))"),
+        ("dt = 2.0", "print(f'{dt}')"),
+        ("blew_up = True", "if blew_up: pass"),
+        ("when = step", "when is None"),
+        ("dt = step / 2; job.launch(add, write(u), dt)", None),
+    ],
+)
+def test_a_later_cell_cannot_read_what_a_branch_assigned(body, later):
+    loop = f"for step in range(3):\n with job.when(u.max() > 0):\n  {body}"
+    with stencil.Job(reference=True) as job, ExitStack() as stack:
+        u = job.grid((2,), (2,)).field("u")
+        space = {**globals(), "job": job, "u": u, "dt": 1.0, "blew_up": False, "when": None}
+        if later:
+            stack.enter_context(pytest.raises(stencil.BadInput, match=f"`{body.split()[0]}` chang"))
+        exec(loop, space)
+        exec(later or loop, space)
+
+
 @pytest.mark.parametrize("jump", ["continue", "return"])
 def test_a_branch_cannot_be_left_in_python(jump, tmp_path):
     source = f"def main():\n  for _ in 'ab':\n    with job.when(False):\n      {jump}\nmain()"

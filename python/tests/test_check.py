@@ -183,6 +183,47 @@ def test_state_in_scratch_within_a_repeat_loop(breach):
     breach(script, run="isolated", kernel="relax", partition=1, variables=["`last`"])
 
 
+def test_scratch_that_two_kernels_share_within_a_repeat_loop(breach):
+    script = """
+        flux = stencil.scratch({})
+
+        def find(task, u):
+            flux[task.partition] = 1.0
+
+        def advance(task, u):
+            u += flux.get(task.partition, 0.0)
+
+        with stencil.Job() as job:
+            u = field(job)
+            with job.repeat(1) as loop:
+                job.launch(find, stencil.TASK, u)
+                job.launch(advance, stencil.TASK, write(u))
+                loop.until(job.variable(True))
+    """
+    breach(script, run="isolated", kernel="advance", partition=0, variables=["`flux`"])
+
+
+def test_a_block_may_change_what_its_kernels_capture_and_they_may_fill_scratch(check):
+    script = """
+        import threading
+        work = stencil.scratch({})
+
+        def scale(u, by):
+            work["lock"] = threading.Lock()
+            u *= by.real
+
+        with stencil.Job() as job:
+            u = field(job)
+            for _ in job.steps(2):
+                with job.repeat(1) as loop:
+                    for stage in (1.0, 2.0):
+                        job.launch(lambda u: u.__iadd__(stage)[:0].fill(0), write(u))
+                    job.launch(scale, write(u), 3 + 0j)
+                    loop.until(job.variable(True))
+    """
+    check(script, code=0)
+
+
 def test_state_in_a_library_of_python(breach):
     script = """
         def mark(u):

@@ -2,11 +2,12 @@
 
 import itertools
 import logging
+import sys
 from contextlib import ExitStack, contextmanager
-from types import SimpleNamespace
+from types import SimpleNamespace  # noqa: F401
 
 import numba
-import numpy as np
+import numpy as np  # noqa: F401
 import pandas
 import pytest
 
@@ -55,6 +56,15 @@ class Model:
         self.error = self.old.max()
 
 
+class Solver:
+    def __init__(self):
+        self.rho = 0.0
+
+    def shift(self, other):
+        other.rho = 1.0
+        self.rho = self.rho + other.rho
+
+
 BODIES = {
     "a, b = b, a": "job.swap",
     "k += 1": "`k`",
@@ -93,6 +103,33 @@ BODIES = {
     "options.n = rounds; options.old = options.n; options.n += 1": "options.n.get",
     "options.n = rounds; rounds += 1": None,
     "os.environ['ROUNDS'] = os.environ.get('ROUNDS', '') + 'I'": "`os.environ`",
+    "new.rho = a.max(); job.launch(add, write(a), old.rho); old.rho = new.rho": "`old.rho`",
+    "ps[0].rho = 1.0; job.launch(add, write(a), ps[1].rho); ps[1].rho = 2.0": ".rho`",
+    "old.rho = 1.0; job.launch(add, write(a), sum([p.rho for p in ps])); new.rho = 1.0": ".rho`",
+    "job.launch(add, write(a), getattr(old, 'rho')); old.rho = 1.0": "`old.rho`",
+    "old.t = getattr(old, 't', 0.0) + 0.5": ".t`",
+    "if hasattr(old, 'r'): job.launch(add, write(a), old.r)\n    old.r = a.max()": ".r`",
+    "if not hasattr(old, 'dx'): old.dx = 0.5": None,
+    "new.rho = 1.0; old.rho += 1": "`old.rho`",
+    "old.shift(new)": "`old.rho`",
+    "if not first: k = 0\n    job.launch(add, write(a), k); k = a.max()": "`k`",
+    "for k in (): pass\n    k += 1": "`k`",
+    "try: k = nested['none']\n    except KeyError: pass\n    k += 1": "`k`",
+    "job.launch(add, write(a), draw())": "`random`|`draw`",
+    "job.launch(add, write(a), own_draw())": "`own_draw`",
+    "job.launch(add, write(a), normal())": "`normal`",
+    "job.launch(add, write(a), next_count())": "`next_count`",
+    "job.launch(add, write(a), float(next(rows)[0]))": "`rows`",
+    "job.launch(add, write(a), len(next(lines)))": "`lines`",
+    "job.launch(add, write(a), nested.get('rho', 0.0)); nested['rho'] = a.max()": "`nested`",
+    "model.previous = (a.max(), 1) if model.previous is None else None": "`model.previous`",
+    "if first: k = 2\n    if first: k += 1": None,
+    "for n in range(3):\n        if n == 0: k = 1\n        k *= 2": None,
+    "for p in ps: p.rho = 1.0\n    for p in ps: p.rho *= 2": None,
+    "ps[0].rho = 1.0; job.launch(add, write(a), old.rho); (first and old).rho = 3.0": None,
+    "new.rho = a.max(); job.launch(add, write(a), new.rho + old.rho)": None,
+    "if first: k = 2\n    with job.repeat() as inner:\n        if first: n = k\n"
+    "        inner.until(a.max() >= n - 2)\n    k = 5": None,
     "before = rounds.get(); rounds += 1": None,
     "job.launch(add, write(a), large[5] + series[0] + len(seen))": None,
     "total = a.sum(); job.launch(add, write(a), total)": None,
@@ -115,6 +152,11 @@ foreign, compiled = logging.Logger("of a library"), numba.njit(lambda: STEPS)
 chance, counter, rates = np.random.default_rng(0), itertools.count(), iter([1, 2])
 seen, large, series = set(), np.zeros(300_000), pandas.Series([0.0])
 turns, mapped = itertools.cycle([1, 2]), map(float, [1, 2])
+import csv, random
+old, new, n, lines = Solver(), Solver(), 0, stack.enter_context(open(os.__file__))
+normal = np.random.default_rng(0).normal
+ps, rows, _ = [old, new], csv.reader("12"), next(lines)
+draw, own_draw, next_count = random.random, random.Random(1).random, itertools.count().__next__
 with job.repeat(2) as loop:
     BODY
     loop.until(a.sum() >= 0)
@@ -133,8 +175,26 @@ def test_state_that_the_workers_cannot_carry_is_refused(body, in_function):
         modules = {each.__name__: each for each in (itertools, logging, numba, pandas)}
         exec(
             source,
-            {**globals(), **modules, "job": job, "SimpleNamespace": SimpleNamespace, "np": np},
+            {**globals(), **modules, "job": job, "stack": stack},
         )
+
+
+def test_a_traced_block_puts_a_debuggers_trace_back():
+    def debugger(*_):
+        pass
+
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        k, before = 0, sys.gettrace()
+        sys.settrace(debugger)
+        try:
+            with job.repeat(1) as loop:
+                if job:
+                    k = 1
+                loop.until(job.variable(k) == 1)
+            assert sys.gettrace() is debugger
+        finally:
+            sys.settrace(before)
 
 
 def test_through_a_wrapper_too():

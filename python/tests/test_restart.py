@@ -1,15 +1,19 @@
 """Drivers that are run again, and exports that are resumed, edited, read and damaged."""
 
+import csv
 import functools
+import hashlib
 import io
+import itertools
 import json
 import os
 import shutil
 import signal
 import sys
+import threading
 import warnings
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import redirect_stderr
+from contextlib import contextmanager, redirect_stderr, suppress
 from time import sleep
 from types import SimpleNamespace
 
@@ -385,6 +389,57 @@ def caches_a_reading(job):
         first()
 
 
+def ticks_through_a_dispatcher(job):
+    advance = functools.singledispatch(print)
+    advance.register(int, lambda _: tick())
+    for step in job.steps(3, stencil.State()):
+        advance(step)
+
+
+class Forgiving:
+    def __enter__(self):
+        pass
+
+    def __exit__(self, kind, *_):
+        return kind is KeyError
+
+
+@contextmanager
+def forgiving():
+    try:
+        yield
+    except KeyError:
+        print("no change")
+
+
+def assigns_under(manager):
+    def script(job):
+        rate = 0.0
+        for step in job.steps(3, stencil.State()):
+            with manager():
+                rate = {0: 1.0}[step]
+            print(rate)
+
+    return script
+
+
+def suppresses(job):
+    rate = 0.0
+    for step in job.steps(3, stencil.State()):
+        with np.errstate(), suppress(KeyError):
+            rate = {0: 1.0}[step]
+        print(rate)
+
+
+def advances(make, advance=next):
+    def script(job):
+        thing = make()
+        for _ in job.steps(3, stencil.State()):
+            advance(thing)
+
+    return script
+
+
 def enumerates(job):
     for _ in enumerate(job.steps(3, stencil.State())):
         pass
@@ -412,6 +467,19 @@ def enumerates(job):
         (imports_a_module, "`restartable_job`"),
         (keeps_views, "views of one array"),
         (caches_a_reading, "`first`"),
+        (ticks_through_a_dispatcher, "`advance`"),
+        (suppresses, "`rate`"),
+        (assigns_under(Forgiving), "`rate`"),
+        (assigns_under(forgiving), "`rate`"),
+        (advances(lambda: csv.reader(["1"] * 9)), "`thing`"),
+        (advances(lambda: csv.DictReader(["1"] * 9)), "`thing`"),
+        (advances(lambda: itertools.pairwise([0.0] * 9)), "`thing`"),
+        (advances(lambda: np.nditer(np.zeros(9))), "`thing`"),
+        (advances(lambda: np.ndindex(3, 3)), "`thing`"),
+        (advances(lambda: np.zeros(9).flat), "`thing`"),
+        (advances(lambda: np.random.default_rng(0).normal, lambda it: it()), "`thing`"),
+        (advances(hashlib.sha256, lambda it: it.update(b"1")), "`thing`"),
+        (advances(hashlib.shake_128, lambda it: it.update(b"1")), "`thing`"),
         (enumerates, "another iterator"),
     ],
 )
@@ -428,6 +496,43 @@ def test_temporaries_and_constants_need_no_declaring():
             peak = u.max() + table[step] + np.random.random()
             print([float(peak) for _ in range(2)], file=sys.stderr)
         assert peak is not None
+
+
+def test_nor_do_those_of_a_with_block_or_things_that_stay_as_they_are():
+    with stencil.Job(reference=True) as job, warnings.catch_warnings(action="error"):
+        idle = csv.reader(["1"]), hashlib.md5(), {"a": 1}.keys(), itertools.pairwise("ab")
+        for step in job.steps(3, stencil.State()):
+            with np.errstate(), redirect_stderr(None):
+                rate = step + len(idle)
+            with suppress(KeyError):
+                print({}[rate])
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "sst += 1",
+        "sst[0] = 1",
+        "sst.values[0] = 1",
+        "sst.attrs['n'] = 1",
+        "sst.load()",
+        "sst[0].item",
+    ],
+)
+def test_an_opened_dataset_may_be_read_and_not_changed(tmp_path, line):
+    xarray.Dataset({"sst": (("y", "x"), [[0.0, np.nan], [2.0, 3.0]])}).to_netcdf(
+        tmp_path / "sst.nc"
+    )
+    with stencil.Job(reference=True) as job, warnings.catch_warnings(record=True) as said:
+        warnings.simplefilter("always", UserWarning)
+        sst = xarray.open_dataset(tmp_path / "sst.nc").sst
+        for _ in job.steps(3, stencil.State()):
+            exec_in(line, sst=sst)
+    assert any("`sst`" in str(it.message) for it in said) == ("=" in line)
+
+
+def exec_in(line, **names):
+    exec(line, names)
 
 
 def test_a_driver_never_skips_steps_that_changed_an_undeclared_variable(cluster):
@@ -504,6 +609,142 @@ def test_what_the_state_holds_keeps_its_other_names_and_its_views(cluster):
     with warnings.catch_warnings():
         warnings.simplefilter("error")
         assert run_twice(cluster, "aliases", loop) == [*range(1, 36), *range(37, 46, 2)]
+
+
+@pytest.fixture
+def every_step_is_saved(monkeypatch):
+    monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
+
+
+class Series(list):
+    __slots__ = ("__dict__", "count")
+
+    def __init__(self):
+        self.lock, self.count, self.total = threading.Lock(), 0, 0.0
+
+    def add(self, x):
+        self.append(x)
+        self.count, self.total = self.count + 1, self.total + x
+
+
+def test_generators_and_subclasses_come_back_whole(cluster, every_step_is_saved):
+    def loop(job, steps):
+        rng, seeds, series = np.random.default_rng(1), np.random.SeedSequence(2), Series()
+        late = np.ma.zeros(1)
+        state = stencil.State(rng=rng, seeds=seeds, series=series, held={"late": late})
+        for step in job.steps(steps, state):
+            series.add(rng.spawn(1)[0].random() + state.seeds.spawn(1)[0].spawn_key[0])
+            state.held["late"] += step > 35
+        return series, series.count, series.total, seeds.n_children_spawned, late[0]
+
+    with stencil.Job(reference=True) as job, warnings.catch_warnings(action="ignore"):
+        wanted = loop(job, 40)
+        assert run_twice(cluster, "whole", loop) == wanted
+
+
+def test_a_power_in_the_state_is_read_as_before(cluster, every_step_is_saved):
+    def loop(job, steps):
+        state = stencil.State(root=None)
+        for step in job.steps(steps, state):
+            if step == 1:
+                state.root = job.variable(number) ** 0.5
+        return float(state.root)
+
+    number = next((x for x in map(float, range(10**5)) if x**0.5 != np.sqrt(x)), 2.0)
+    assert run_twice(cluster, "power", loop) == number**0.5
+
+
+def test_a_later_cell_finds_what_skipped_steps_assigned(cluster, every_step_is_saved):
+    def loop(job, steps):
+        space = {"job": job, "stencil": stencil, "day": None, "row": [], "other": []}
+        stencil.scratch(space)
+        exec(f"for n in job.steps({steps}, stencil.State()):\n if n == 3: day, row = n, [n]", space)
+        return space
+
+    space = run_twice(cluster, "cells", loop)
+    assert (space["day"], space["other"], space["n"]) == (3, [], 39)
+    with pytest.raises(stencil.BadInput, match="`row` was assigned in steps"):
+        print(space["row"])
+
+
+@pytest.mark.parametrize(("steps", "size"), [(2, 3), (9, 4)])
+def test_a_rerun_with_a_wrong_argument_leaves_the_job_unharmed(
+    cluster, every_step_is_saved, steps, size
+):
+    def drive(steps, size):
+        with stencil.Job(name, cluster=cluster.folder) as job:
+            job.grid((4,), (2,)).field("u")
+            done = loop(job, steps, size)
+            if steps == 6:
+                job.wait()
+                abandon(job)
+        return done
+
+    def loop(job, steps, size):
+        done = []
+        stencil.scratch(done)
+        for step in job.steps(steps, stencil.State(profile=np.zeros(size))):
+            done.append(step)
+        return done
+
+    name = f"wrong argument {size}"
+    drive(6, 3)
+    with pytest.raises(stencil.BadInput):
+        drive(steps, size)
+    assert drive(7, 3) == [5, 6]
+
+
+def blow(u, folder):
+    u += np.load(f"{folder}/wind.npy")
+
+
+def add(u, amount):
+    u += amount
+
+
+def test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches(
+    cluster, tmp_path, every_step_is_saved
+):
+    def drive(steps):
+        rate = functools.cache(lambda: float(np.load(tmp_path / "wind.npy")))
+        job = stencil.Job("cached", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(steps, stencil.State()):
+            job.launch(functools.partial(blow, folder=str(tmp_path)), write(u))
+            job.launch(add, write(u), rate())
+            job.wait()
+        job.wait()
+        return job, u
+
+    np.save(tmp_path / "wind.npy", 2.0)
+    abandon(job := drive(4)[0])
+    job._launcher.close()
+    job, u = drive(6)
+    assert u.fetch()[0] == 24
+    job.finish()
+
+
+def test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait(cluster, tmp_path):
+    def drive(job, waits_early):
+        u = job.grid((4,), (2,)).field("u")
+        job.end_iteration()
+        job.launch(add, write(u), 1.0)
+        if waits_early:
+            job.wait()
+        job.launch(add, write(u), 2.0)
+        job.wait()
+        return u
+
+    drive(job := stencil.Job("inside", cluster=cluster.folder), False)
+    abandon(job)
+    cluster.run("export", "inside", tmp_path)
+    cluster.run("cancel", "inside")
+    cluster.run("resume", tmp_path)
+    refusal = pytest.raises(stencil.Error, match="waits after another number of launches")
+    with refusal, stencil.Job("inside", cluster=cluster.folder) as job:
+        drive(job, True)
+    with stencil.Job("inside", cluster=cluster.folder) as job:
+        assert drive(job, False).fetch()[0] == 3
 
 
 def test_an_object_of_the_script_that_the_loop_puts_in_the_state_keeps_its_identity(cluster):

@@ -86,6 +86,18 @@ def test_the_rest_of_arithmetic_and_numpys_functions(job):
         assert float(compute(total)) == compute(18)
 
 
+def test_a_power_that_the_driver_reads_has_pythons_bits(job):
+    job.graph(1)
+    numbers = np.random.default_rng(0).random(20_000).tolist()
+    hard = [x for x in numbers if x**0.5 != math.sqrt(x) or x**2 != x * x]
+    for number, exponent in itertools.product([*hard[:20], 0.0, 3, math.inf], (0.5, 2)):
+        with job.repeat(1) as loop:
+            power = (variable := job.variable(number)) ** exponent
+            variable += 1
+            loop.until(job.variable(True))
+        assert str(power) == str(number**exponent)
+
+
 NUMBERS = [np.float64(x) for x in (0.0, -0.0, -0.5, 2.5, 2.0**53, math.inf, -math.inf, math.nan)]
 NUMBERS += [np.int64(n) for n in (0, -3, 2**53 + 1)] + [np.True_, np.False_]
 

@@ -59,7 +59,7 @@ impl Loader {
     }
 
     /// For the runs of `stencil run --check` whose tasks share the driver's process. `serve` runs
-    /// the Python kernels that have no code.
+    /// the Python kernels that have no code, and any others that it chooses.
     pub fn for_serial_run(builtins: Registry, serve: python::Serve) -> Self {
         Self {
             hosts: python::Hosts::with_driver(serve).into(),

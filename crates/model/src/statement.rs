@@ -261,6 +261,11 @@ impl Record {
 }
 
 impl Body {
+    /// How many of its launches write a field.
+    pub fn writers(&self) -> u32 {
+        self.launches().filter(|launch| !launch.writes.is_empty()).count() as u32
+    }
+
     /// The launches, in order of appearance.
     pub fn launches(&self) -> impl Iterator<Item = &Launch> {
         self.ops

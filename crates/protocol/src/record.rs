@@ -21,6 +21,7 @@ pub const DIVERGED: &str = "this driver diverged from its job's record";
 
 const HEADER_BYTES: usize = 13;
 const SCALAR_BYTES: usize = 9;
+const COUNT_BYTES: usize = 4;
 /// Keeps the entries of an answer far below the 4 GiB that their headers can describe.
 const PARTS_PER_ENTRY: usize = 64;
 
@@ -39,8 +40,9 @@ pub enum Kind {
     /// An upload. The word is its digest.
     Upload = b'U',
     /// A block that ends no iteration. The word is its fingerprint, and the bytes are its values.
+    /// Four more count its launches that write a field, except in exports of early releases.
     Block = b'B',
-    /// The same for a block that ends an iteration.
+    /// The same for a block that ends an iteration, without that count.
     Iteration = b'I',
     /// A chunk of a fetch's answer. Bit 0 of the word marks the first, and bit 1 the last. The other
     /// bits are the [digest](indices_digest) of the fetch's indices.
@@ -111,6 +113,10 @@ impl Entry {
         let literal = |arg: &Arg| if let Arg::Literal(it) = *arg { it } else { Scalar::default() };
         let (word, bytes) = match statement {
             Statement::RestartPoint(point) => (0, encode_scalars(point.args.iter().map(literal))),
+            Statement::Block(block) if !block.ends_iteration => {
+                let count = block.body.writers().to_le_bytes();
+                (Self::word_of(statement), [&encode_scalars(values), &count[..]].concat().into())
+            }
             _ => (Self::word_of(statement), encode_scalars(values)),
         };
         Self { kind: Kind::of(statement), word, bytes }
@@ -137,7 +143,10 @@ impl Entry {
     /// How many bytes the entry of this statement will take, if it is no fetch.
     pub fn len_for(statement: &Statement) -> u64 {
         let bytes = match statement {
-            Statement::Block(block) => block.body.registers as usize * SCALAR_BYTES,
+            Statement::Block(block) => {
+                let count = if block.ends_iteration { 0 } else { COUNT_BYTES };
+                block.body.registers as usize * SCALAR_BYTES + count
+            }
             Statement::RestartPoint(point) => point.args.len() * SCALAR_BYTES,
             _ => 0,
         };
@@ -164,6 +173,11 @@ impl Entry {
     /// The fingerprint of a block.
     pub fn fingerprint(&self) -> Fingerprint {
         Fingerprint { code: (self.word >> 32) as u32, data: self.word as u32 }
+    }
+
+    /// How many of a block's launches write a field, if the entry says.
+    pub fn writers(&self) -> Option<u32> {
+        self.bytes.as_chunks::<SCALAR_BYTES>().1.try_into().ok().map(u32::from_le_bytes)
     }
 
     /// The values of a block, or the scalars of a restart point.

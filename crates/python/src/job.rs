@@ -521,6 +521,10 @@ impl Job {
         self.call(client::Job::wait)
     }
 
+    fn end_block(&self) -> PyResult<()> {
+        self.call(client::Job::end_block)
+    }
+
     fn wait_for_issued(&self) -> PyResult<()> {
         self.call(client::Job::wait_for_issued)
     }

@@ -71,7 +71,7 @@ def variables(code: CodeType) -> dict[int, list[tuple[bool, str]]]:
     that are named as its own are, and puts them back when it ends or raises. All that is left out.
     """
     steps = instructions(code)
-    found = {step.offset: _named_by(step) for step in steps}
+    found = {step.offset: named_by(step) for step in steps}
     for at, step in enumerate(steps):
         if step.opname == "LOAD_FAST_AND_CLEAR":
             loop = next(it for it in steps[at:] if it.opname in ("FOR_ITER", "GET_ANEXT"))
@@ -97,8 +97,8 @@ def own_variables(code: CodeType) -> frozenset[str]:
     return frozenset({*code.co_varnames, *code.co_cellvars} - outer - {*code.co_freevars})
 
 
-def _named_by(step: dis.Instruction) -> list[tuple[bool, str]]:
-    """From Python 3.13, one instruction may name two variables."""
+def named_by(step: dis.Instruction) -> list[tuple[bool, str]]:
+    """The same for one instruction, whosever they are. From Python 3.13, it may name two."""
     verbs = [] if step.opname == "LOAD_FAST_AND_CLEAR" else _NAMES_A_VARIABLE.findall(step.opname)
     names = step.argval if isinstance(step.argval, tuple) else [step.argval]
     return [(verb != "STORE", name) for verb, name in zip(verbs, names, strict=False)]

@@ -13,6 +13,14 @@ def is_read_on_demand(thing: Any) -> bool:
     return is_variable(thing) and not thing._in_memory
 
 
+def source(variable: Any) -> Any:
+    """What a variable takes its items from. Reading it, or writing to it, replaces that."""
+    found = variable._data
+    while type(found).__name__ in ("MemoryCachedArray", "CopyOnWriteArray"):
+        found = found.array
+    return found
+
+
 def fill_defaults(thing: Any) -> None:
     """Has xarray make the empty dictionaries that it would otherwise make when they are first read.
 

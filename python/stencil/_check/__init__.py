@@ -4,3 +4,11 @@
 begins, in a copy of the working directory that `folder` makes. The isolated run's Python kernels
 run in `host`. `docs/kernel-contract.md` says what each run is for.
 """
+
+from collections.abc import Callable
+from typing import Any
+
+
+def without_first(kernel: Callable[..., Any], _: int, *arguments: Any) -> Any:
+    """Calls a kernel of the serial run without the number of its launch."""
+    return kernel(*arguments)

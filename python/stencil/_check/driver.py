@@ -7,6 +7,7 @@ import os
 import signal
 import sys
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from numbers import Number
 from pathlib import Path
@@ -15,14 +16,15 @@ from typing import Any
 import numpy as np
 
 from stencil import _native
-from stencil._check import trace
+from stencil._check import trace, without_first
 from stencil._driver import run, venue
 from stencil._driver.core import JobCore
 from stencil._hosting import host
 from stencil._io.tiling import Tiling
 from stencil._shipping import files
-from stencil.fields import TiledField
-from stencil.launches import Kernel, Launcher, name_of
+from stencil.errors import BadInput
+from stencil.fields import Adapted, TiledField
+from stencil.launches import Kernel, Launcher, _kind, name_of
 from stencil.library import NativeKernel
 
 Pieces = list[tuple[int, bytes]]
@@ -147,11 +149,20 @@ class _InDriver(NativeKernel):
         return lambda: True
 
 
+@dataclass
+class _Call:
+    kernel: Any
+    arguments: tuple[Any, ...]
+    known: Any = None
+    """What the launcher knew of the kernel, if it was shipped."""
+    is_in_driver: bool = True
+
+
 class SerialLauncher(Launcher):
     """Calls each Python kernel as it is launched, on the driver's own objects.
 
-    The launches of a `repeat` loop run after the driver has left its block, and may have changed
-    what they capture. So those are shipped as usual, to one process.
+    The launches of a loop or a branch run when the driver leaves its block, which may have changed
+    what they capture. So those are shipped as well, and run in another process if it has.
     """
 
     active = None
@@ -159,27 +170,66 @@ class SerialLauncher(Launcher):
     def __init__(self, job: _native.Job) -> None:
         super().__init__(job)
         self._host: _native.Host | None = None
+        self._latest: Any = None
+        self._calls: list[_Call] = []
+        """The launches that have not run to their end. Each has its index as its first argument."""
 
     def launch(self, kernel: Kernel, arguments: tuple[Any, ...], *options: Any) -> Any:
-        if self._job.is_in_loop():
-            return super().launch(kernel, arguments, *options)
-        if not isinstance(kernel, NativeKernel):
-            self._kernel, self._arguments = kernel, arguments
-            kernel = _InDriver(name_of(kernel), b"")
-            arguments = tuple(0 if _is_number(each) else each for each in arguments)
-        values = super().launch(kernel, arguments, *options)
-        files.forget_writers(self._job)
-        self._job.wait()
+        if isinstance(kernel, NativeKernel):
+            values = super().launch(kernel, arguments, *options)
+        else:
+            values = self._launch_python(kernel, arguments, *options)
+        self.on_end_of_scope()
         return values
+
+    def _launch_python(self, kernel: Any, arguments: tuple[Any, ...], *options: Any) -> Any:
+        number = len(self._calls)
+        self._calls.append(call := _Call(kernel, arguments))
+        if self._job.is_in_loop():
+            # Earlier tasks may have left in scratch what cannot be shipped. Whether the script
+            # itself has done so shows in the isolated run.
+            with suppress(BadInput):
+                shipped = Adapted(without_first, kernel)
+                values = super().launch(shipped, (number, *arguments), *options)
+                call.known = self._latest
+                return values
+        arguments = tuple(0 if _is_number(each) else each for each in arguments)
+        return super().launch(_InDriver(name_of(kernel), b""), (number, *arguments), *options)
+
+    def _snapshot(self, kernel: Kernel) -> Any:
+        self._latest = super()._snapshot(kernel)
+        return self._latest
+
+    def on_end_of_scope(self) -> None:
+        if self._job.is_in_loop():
+            return
+        newest = {id(it) for it in self._known.values()}
+        for call in self._calls:
+            if call.known:
+                call.is_in_driver = id(call.known) in newest and call.known.is_current()
+        files.forget_writers(self._job)
+        try:
+            self._job.wait()
+        finally:
+            self._calls.clear()
 
     def serve(self, mailbox: str, arena: str) -> None:
         """Answers the request in `mailbox` as a host would, but with the two methods below."""
         self._host = self._host or _native.Host(mailbox, host.map_arena(arena))
-        host.answer(self._host, self._host.next(), self, host.Labelled())  # type: ignore[arg-type]
+        task = self._host.next()
+        if self._calls[task[2][0]].is_in_driver:
+            host.answer(self._host, task, self, host.Labelled())  # type: ignore[arg-type]
+        else:
+            self._host.outdated()
 
     def load(self, _: bytes, given: Sequence[Any]) -> tuple[Any, list[Any]]:
-        pairs = zip(self._arguments, given, strict=True)
-        return self._kernel, [own if _is_number(own) else it for own, it in pairs]
+        call = self._calls[given[0]]
+        # A number that no parameter can hold is part of a shipped kernel, and is not given.
+        rest = iter(given[1:])
+        kinds: list[Any] = [*map(type, call.arguments)]
+        is_given = [not call.known or _kind(it) is not Number for it in kinds]
+        pairs = zip(call.arguments, (next(rest) if it else None for it in is_given), strict=True)
+        return call.kernel, [own if _is_number(own) else it for own, it in pairs]
 
     def run(self, kernel: Callable[..., Any], arguments: list[Any]) -> Any:
         return kernel(*arguments)

@@ -89,7 +89,7 @@ def _is_native(item: Any) -> bool:
 
 
 def _is_compiled(item: Any) -> bool:
-    is_numbas = type(item).__module__.startswith(("numba.core.registry", "numba.np.ufunc"))
+    is_numbas = str(type(item).__module__).startswith(("numba.core.registry", "numba.np.ufunc"))
     return _is_native(item) or (is_numbas and callable(item))
 
 
@@ -141,6 +141,6 @@ def _members(path: str, item: Any) -> Variables:
         named = vars(item) if is_users(item) else {}
     elif isinstance(item, type):
         named = {**vars(item), "__bases__": item.__bases__} if is_users_class(item) else {}
-    elif type(item).__module__.partition(".")[0] != "stencil":
+    elif str(type(item).__module__).partition(".")[0] != "stencil":
         named = {**introspect.attributes(item), "__class__": type(item)}
     return [(f"{path}.{name}", it) for name, it in named.items() if name != "__builtins__"]

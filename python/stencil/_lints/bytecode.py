@@ -2,16 +2,20 @@
 
 from __future__ import annotations
 
+import bisect
 import dis
 import itertools
 import re
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from functools import lru_cache
-from types import CodeType
-from typing import NamedTuple
+from functools import lru_cache, partial
+from types import CodeType, FrameType
+from typing import Any, NamedTuple
 
 from stencil._capture import code_names
+from stencil._capture.introspect import ABSENT
+
+_NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
 
 _LAUNCHES = (".launch", ".map_overlap")
 
@@ -24,6 +28,8 @@ class Names:
     read_first: set[str] = field(default_factory=set)
     """Those that it reads before it has assigned them."""
     assigned_after_launch: set[str] = field(default_factory=set)
+    probed: set[str] = field(default_factory=set)
+    """The attributes that it reads first by `getattr` or `hasattr`, and that so may be absent."""
 
     def note(self, name: str, is_assigned: bool) -> None:
         if is_assigned:
@@ -38,12 +44,19 @@ class Names:
 def of_function(code: CodeType) -> Names:
     """What a function uses from outside itself."""
     names, own = _scan(code, code_names.instructions(code)), code_names.own_variables(code)
-    return Names(names.assigned - own, names.read_first - own, names.assigned_after_launch)
+    return Names(
+        names.assigned - own, names.read_first - own, names.assigned_after_launch, names.probed
+    )
 
 
 @lru_cache(maxsize=4096)
 def of_with_block(code: CodeType, entered_at: int) -> Names:
     """What the `with` block uses that the instruction at the offset `entered_at` enters."""
+    return _scan(code, with_block(code, entered_at))
+
+
+def with_block(code: CodeType, entered_at: int) -> list[dis.Instruction]:
+    """The instructions of that block."""
     bytecode = dis.Bytecode(code)
     later = [each for each in bytecode if each.offset > entered_at]
     entries = bytecode.exception_entries  # type: ignore[attr-defined]
@@ -58,7 +71,53 @@ def of_with_block(code: CodeType, entered_at: int) -> Names:
 
     # The block is the code whose exceptions reach the handler that calls `__exit__`.
     own = handlers(later[0].offset)[:1]
-    return _scan(code, (each for each in later if not own or own[0] in handlers(each.offset)))
+    return [each for each in later if not own or own[0] in handlers(each.offset)]
+
+
+@lru_cache(maxsize=4096)
+def successors(code: CodeType) -> list[tuple[list[int], int | None]]:
+    """For each of `code_names.instructions`, the indices of those that may follow it, and of the
+    one that follows if it raises."""
+    steps = code_names.instructions(code)
+    at = partial(bisect.bisect_left, [it.offset for it in steps])
+    entries = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
+    found = []
+    for index, it in enumerate(steps):
+        after = [] if _NEVER_FALLS_THROUGH.match(it.opname) else [index + 1]
+        after += [at(it.argval)] if it.opcode in dis.hasjrel else []
+        handlers = (at(entry.target) for entry in entries if entry.start <= it.offset < entry.end)
+        found.append((after, next(handlers, None)))
+    return found
+
+
+def assigned(code: CodeType) -> set[str]:
+    """The variables that `code` itself assigns."""
+    uses = itertools.chain.from_iterable(code_names.variables(code).values())
+    return {name for is_read, name in uses if not is_read}
+
+
+def announced(code: CodeType, offset: int) -> int:
+    """The offset of the instruction that a trace means by `offset`, which may be its prefix's."""
+    while code.co_code[offset] == dis.EXTENDED_ARG:
+        offset += 2
+    return offset
+
+
+def line(step: dis.Instruction) -> int:
+    """The line that an instruction is from, or 0."""
+    return (step.positions and step.positions.lineno) or 0
+
+
+def is_cell(frame: FrameType) -> bool:
+    """Whether `frame` runs a piece of a module, as in a notebook, where more code may follow."""
+    is_whole = frame.f_code.co_filename == frame.f_globals.get("__file__")
+    return frame.f_locals is frame.f_globals and not is_whole
+
+
+def variable(frame: FrameType, name: str) -> Any:
+    """What `name` stands for in `frame`; or else `ABSENT`."""
+    found = frame.f_locals.get(name, ABSENT)
+    return frame.f_globals.get(name, ABSENT) if found is ABSENT else found
 
 
 @lru_cache(maxsize=4096)
@@ -108,7 +167,7 @@ def _steps(code: CodeType) -> list[_Step]:
     steps: list[_Step] = []
     for step in code_names.instructions(code):
         place = step.offset, step.positions and step.positions.lineno
-        verb = _attribute_verb(step)
+        verb = attribute_verb(step)
         if verb and step.argval == "append":
             steps.append(_Step("APPEND", "", *place))
         elif verb and steps[-1].verb == "LOAD":
@@ -122,7 +181,7 @@ def _steps(code: CodeType) -> list[_Step]:
     return steps
 
 
-def _attribute_verb(step: dis.Instruction) -> str:
+def attribute_verb(step: dis.Instruction) -> str:
     """`LOAD` or `STORE`, if the instruction does that to an attribute."""
     match = re.fullmatch(r"(LOAD|STORE)_(SUPER_)?(ATTR|METHOD)", step.opname)
     return match[1] if match else ""
@@ -130,11 +189,18 @@ def _attribute_verb(step: dis.Instruction) -> str:
 
 def _scan(code: CodeType, instructions: Iterable[dis.Instruction]) -> Names:
     names, variables = Names(), code_names.variables(code)
+    is_probing = False
     for step in instructions:
+        if is_probing and step.opname == "LOAD_CONST" and isinstance(step.argval, str):
+            names.note(f".{step.argval}", False)
+            names.probed |= {f".{step.argval}"} - names.assigned
+        is_probing = step.argval in ("getattr", "hasattr") or (
+            is_probing and not step.opname.startswith(("LOAD_CONST", "CALL"))
+        )
         if isinstance(step.argval, CodeType):
             for name in of_function(step.argval).read_first:
                 names.note(name, False)
-        elif verb := _attribute_verb(step):
+        elif verb := attribute_verb(step):
             names.note(f".{step.argval}", verb == "STORE")
         for is_read, name in variables.get(step.offset, ()):
             names.note(name, not is_read)

@@ -9,7 +9,7 @@ Which variables may still be read follows from the bytecode of the script's runn
 values are compared by a hash of all that can be reached from them. So are the classes and functions
 that the `State` holds, since those are saved only by name.
 
-Progress bars are left out, and so is what xarray reads on demand or the script has declared to be
+Progress bars are left out, and so is xarray's reading on demand, and what is declared to be
 scratch. But scratch that a kernel captures is compared, unless it is an array: a solver that is
 declared for its buffers may hold the model's clock too.
 """
@@ -17,16 +17,20 @@ declared for its buffers may hold the model's clock too.
 from __future__ import annotations
 
 import dis
+import gc
 import hashlib
 import inspect
 import io
+import mmap
 import os
 import pickle
-import re
+import queue
 import sys
 import types
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from contextvars import ContextVar
 from functools import cache
 from operator import itemgetter
 from types import CodeType, FrameType
@@ -38,14 +42,24 @@ from stencil._capture import code_names, datasets, introspect, scratch, settings
 from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import is_users, is_users_class, is_users_file
 from stencil._driver.core import JobCore
+from stencil._lints import bytecode, swallowing
 from stencil.fields import Field
-from stencil.values import Value, Variable
+from stencil.values import Value, Variable, Withdrawn
 
-_NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
 # Code that calls one of these can read any variable.
 _REFLECTIVE = {"eval", "exec", "globals", "locals", "vars"}
 _HOLD_DATA = ("State", "History", "Vector")
 """Stencil's classes whose objects are compared by what they hold."""
+_WRAPPERS = (
+    "reader",
+    "pairwise",
+    "batched",
+    "mappingproxy",
+    "dict_keys",
+    "dict_values",
+    "dict_items",
+)
+"""Types that cannot be pickled, and that change only if something that they refer to does."""
 
 
 def _uses(code: CodeType, instruction: dis.Instruction) -> list[tuple[bool, str]]:
@@ -80,29 +94,28 @@ def _users_modules(names: frozenset[str]) -> dict[str, Any]:
     return {name: it for name, it in named if is_users_file(getattr(it, "__file__", None))}
 
 
+def _live(frame: FrameType) -> frozenset[str]:
+    """The variables that may be read before they are assigned, from where `frame` is now."""
+    return _live_after(frame.f_code, frame.f_lasti, swallowing.handlers(frame))
+
+
 @cache
-def _live_after(code: CodeType, offset: int) -> frozenset[str]:
+def _live_after(code: CodeType, offset: int, swallowers: frozenset[int]) -> frozenset[str]:
     """The variables that may be read before they are assigned, after the instruction at `offset`.
 
     If that instruction begins a round of a `for` loop, the round is taken to begin.
     """
     instructions = code_names.instructions(code)
 
-    def at(offset: int) -> int:
-        return next(index for index, it in enumerate(instructions) if it.offset >= offset)
+    def is_way_on(handler: int) -> bool:
+        """An error that passes through a `with` block, such as the job's, ends the script."""
+        is_of_with = any(it.opname == "WITH_EXCEPT_START" for it in instructions[handler:][:2])
+        return handler in swallowers or not is_of_with
 
-    # The handler of a `with` block is left out, since an error in the job's own ends the script.
-    entries = dis.Bytecode(code).exception_entries  # type: ignore[attr-defined]
-    handlers = [
-        (range(entry.start, entry.end), at(entry.target))
-        for entry in entries
-        if all(it.opname != "WITH_EXCEPT_START" for it in instructions[at(entry.target) :][:2])
+    successors = [
+        [*after, handler] if handler is not None and is_way_on(handler) else after
+        for after, handler in bytecode.successors(code)
     ]
-    successors = []
-    for index, it in enumerate(instructions):
-        after = [] if _NEVER_FALLS_THROUGH.match(it.opname) else [index + 1]
-        after += [at(it.argval)] if it.opcode in dis.hasjrel else []
-        successors.append(after + [target for covered, target in handlers if it.offset in covered])
     live: list[set[str]] = [set() for _ in range(len(instructions) + 1)]
     has_grown = True
     while has_grown:
@@ -129,7 +142,38 @@ def is_temporary(frame: FrameType, name: str) -> bool:
     if not code.co_flags & inspect.CO_OPTIMIZED:
         functions = (it for it in code.co_consts if isinstance(it, CodeType))
         is_private = all(name not in globals_read(it) for it in functions)
-    return is_private and name not in _live_after(code, frame.f_lasti)
+    return is_private and name not in _live(frame)
+
+
+class _OnDemand:
+    """A variable of xarray that had not been read when it was first seen."""
+
+    def __init__(self, variable: Any) -> None:
+        self._variable, self._source = variable, datasets.source(variable)
+        self._dims = variable.dims
+        self._digest: bytes | None = None
+
+    def change(self) -> bytes | None:
+        """None while it holds what its file does, whether or not it has been read."""
+        if (source := datasets.source(variable := self._variable)) is self._source:
+            return None
+        if datasets.is_read_on_demand(variable):
+            return id(source).to_bytes(8)
+        if self._digest is None:
+            # Opening the file in the driver's thread would wait for the kernels that name it.
+            with ThreadPoolExecutor(1) as pool:
+                self._digest = pool.submit(
+                    _digest, type(variable)(self._dims, self._source)
+                ).result()
+        return None if (now := _digest(variable)) == self._digest else now
+
+
+def _digest(variable: Any) -> bytes:
+    items = np.ascontiguousarray(variable.values)
+    data: Any = (
+        repr(items.tolist()).encode() if items.dtype.kind in "OT" else items.ravel().view("u1")
+    )
+    return hashlib.sha256(data).digest()
 
 
 class _Hasher(pickle.Pickler):
@@ -161,11 +205,12 @@ class _Hasher(pickle.Pickler):
             if isinstance(item, np.ndarray):
                 self.reached.add(id(item.base))
         if datasets.is_read_on_demand(item):
-            # The dataset stays exempt after it has been read. It is kept alive, so that no other
-            # object gets its id.
-            self._on_demand[id(item)] = item
-        if id(item) in self._declared or id(item) in self._on_demand:
+            # Reading it later is no change. It is kept alive, so that no other object gets its id.
+            self._on_demand.setdefault(id(item), _OnDemand(item))
+        if id(item) in self._declared:
             return id(item)
+        if id(item) in self._on_demand and not self.skips(id(item), {}):
+            return id(item), item.dims, item.attrs, self._on_demand[id(item)].change()
         # The loop may put another scratch object in its place.
         is_work_array = isinstance(item, np.ndarray) and scratch.is_declared(item)
         is_bar = isinstance(item, getattr(sys.modules.get("tqdm.std"), "tqdm", ()))
@@ -183,7 +228,7 @@ class _Hasher(pickle.Pickler):
                     return object, (), (reduced[:3], *([*(it or ())] for it in reduced[3:5]))
                 parts = getattr(item, "__wrapped__", reduced)
             except Exception:
-                parts = id(item), getattr(item, "__dict__", None)
+                parts = id(item), getattr(item, "__dict__", None), _opaque_state(item)
         # The parts come as the object's state, so that pickle copes with cycles through them.
         return object, (), (parts,)
 
@@ -193,15 +238,18 @@ class _Hasher(pickle.Pickler):
         if isinstance(item, Variable):
             held = item._peek()
             return held._handle.number() if isinstance(held, Value) else held
-        if isinstance(item, Value):
+        if isinstance(item, Value) and not isinstance(item, Withdrawn):
             return item._handle.number()
-        if kind.__module__.partition(".")[0] == "stencil" and kind.__name__ not in _HOLD_DATA:
+        if str(kind.__module__).partition(".")[0] == "stencil" and kind.__name__ not in _HOLD_DATA:
             return id(item)
         if isinstance(item, types.FunctionType):
             if is_users_file(item.__code__.co_filename):
                 return self._function(item)
             # A library's decorator may have put it around a function of the user's.
-            return id(item), vars(item).get("__wrapped__")
+            inner = [introspect.read(cell) for cell in item.__closure__ or ()]
+            if isinstance(registry := vars(item).get("registry"), types.MappingProxyType):
+                inner += registry.values()
+            return id(item), vars(item).get("__wrapped__"), [*filter(_is_users_function, inner)]
         if isinstance(item, types.ModuleType | type):
             home = item if isinstance(item, types.ModuleType) else sys.modules.get(item.__module__)
             if not (is_users_file(getattr(home, "__file__", None)) or is_users(home)):
@@ -230,7 +278,7 @@ class _Hasher(pickle.Pickler):
             return item.__wrapped__, item.cache_info().currsize
         if (contents := datasets.contents(item)) is not None:
             return contents
-        if kind.__module__.startswith("numba."):
+        if str(kind.__module__).startswith("numba."):
             return getattr(item, "py_func", id(item))
         return NotImplemented
 
@@ -265,10 +313,51 @@ class _CodeFinder(_Hasher):
     def persistent_id(self, item: Any) -> Any:
         if isinstance(item, type) and is_users_class(item):
             self.found.update((id(it), it) for it in item.__mro__ if is_users_class(it))
-        elif isinstance(item, types.FunctionType) and is_users_file(item.__code__.co_filename):
+        elif _is_users_function(item):
             self.found[id(item)] = item
         is_numbers = type(item) is np.ndarray and not item.dtype.hasobject
         return 0 if is_numbers or isinstance(item, introspect.CODE) else super().persistent_id(item)
+
+
+class _CacheFinder(_Hasher):
+    """Looks for a cached function, an unread dataset, or scratch that is no array."""
+
+    has_found = False
+
+    def persistent_id(self, item: Any) -> Any:
+        is_array = isinstance(item, np.ndarray)
+        self.has_found |= (
+            type(item) is introspect.CACHED_FUNCTION
+            or datasets.is_read_on_demand(item)
+            or (id(item) in scratch.objects and not is_array)
+        )
+        is_numbers = is_array and not item.dtype.hasobject
+        return 0 if self.has_found or is_numbers else super().persistent_id(item)
+
+
+def _is_users_function(item: Any) -> bool:
+    return isinstance(item, types.FunctionType) and is_users_file(item.__code__.co_filename)
+
+
+def _opaque_state(item: Any) -> Any:
+    """What can be seen of an object that cannot be pickled."""
+    kind = type(item)
+    if kind.__name__ in _WRAPPERS:
+        return gc.get_referents(item)
+    if hasattr(kind, "hexdigest") and hasattr(kind, "copy"):
+        return item.copy().hexdigest(*([] if item.digest_size else [32]))
+    if kind is memoryview and not item.readonly:
+        return item.tobytes()
+    if kind is mmap.mmap and not (item.closed or memoryview(item).readonly):
+        return item.tell(), hashlib.sha256(item).digest()
+    if kind is ContextVar:
+        return item.get(None)
+    if kind is queue.SimpleQueue:
+        return item.qsize()
+    if kind.__name__ == "Cursor" and getattr(item, "description", ()) is None:
+        return None  # It has selected no rows.
+    # Nothing shows how far such an iterator has come, so it counts as changed.
+    return os.urandom(8) if isinstance(item, Iterator) or kind.__name__ == "SRE_Scanner" else None
 
 
 def _position(file: io.IOBase) -> Any:
@@ -285,7 +374,7 @@ class Surroundings:
     """The script's variables around its resumable loop."""
 
     def __init__(self, caller: FrameType, state: Any) -> None:
-        self._caller, finder = caller, _CodeFinder()
+        self._caller, self._state, finder = caller, state, _CodeFinder()
         for value in (type(state), *vars(state).values()):
             with suppress(Exception):
                 finder.dump(value)
@@ -326,6 +415,30 @@ class Surroundings:
             with suppress(Exception):
                 hasher.dump(value)
         return reached
+
+    def loose_variables(self) -> tuple[dict[str, Any], dict[str, Any]]:
+        """In a notebook, its variables, and those of them that this cell assigns and that only a
+        later cell could read, as they are now. Otherwise, nothing."""
+        cell = next(filter(bytecode.is_cell, self._frames()), None)
+        if cell is None:
+            return {}, {}
+        space = cell.f_globals
+        names = bytecode.assigned(cell.f_code).union(
+            *(
+                code_names.names(it.__code__).rebound
+                for it in [*space.values()]
+                if isinstance(it, types.FunctionType) and it.__globals__ is space
+            )
+        )
+        return space, {name: space[name] for name in (names & space.keys()) - _live(cell)}
+
+    def has_caches(self) -> bool:
+        """Whether the loop can reach something that it may fill, and that is not saved."""
+        finder = _CacheFinder(set(), self._ignored_globals, {})
+        for value in (*(it[2] for it in self._variables()), self._state):
+            with suppress(Exception):
+                finder.dump(value)
+        return finder.has_found or bool(scratch.variables)
 
     def inputs(self) -> list[tuple[str, Any]]:
         """The loop's code, and the variables that the script may still read, by name."""
@@ -383,7 +496,7 @@ class Surroundings:
         """The depth of its frame, the name and the value of each that may still be read."""
         for depth, frame in enumerate(self._frames()):
             code, own = frame.f_code, frame.f_locals
-            names = _live_after(code, frame.f_lasti)
+            names = _live(frame)
             if names & _REFLECTIVE:
                 names |= {name for name in (*own, *frame.f_globals) if name[:2] != "__"}
             for name in names:

@@ -93,6 +93,6 @@ def _members(path: str, item: Any) -> Iterator[tuple[str, Any]]:
             yield from ((f"{path}[{k!r}]", it) for k, it in members if isinstance(k, int | str))
     elif isinstance(item, types.ModuleType) and not is_users_file(getattr(item, "__file__", None)):
         return
-    elif type(item).__module__.partition(".")[0] != "stencil":
+    elif str(type(item).__module__).partition(".")[0] != "stencil":
         members = getattr(item, "__dict__", {}).items()
         yield from ((f"{path}.{name}", it) for name, it in members if name[:1] != "_")

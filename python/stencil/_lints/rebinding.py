@@ -13,6 +13,7 @@ from __future__ import annotations
 import ast
 import contextlib
 import gc
+import io
 import itertools
 import linecache
 import os
@@ -34,7 +35,7 @@ from stencil._capture import fortran, introspect
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.introspect import ABSENT, is_flat, root
 from stencil._capture.origin import PACKAGE_FOLDER, is_users_file
-from stencil._lints import bytecode
+from stencil._lints import bytecode, first_reads
 from stencil.errors import BadInput
 
 _HOLD_ARRAYS = ("pandas.core", "pandas.Series", "pandas.DataFrame", "xarray.core", "scipy.sparse")
@@ -54,6 +55,8 @@ class _Place(NamedTuple):
     before: Any
     frame: FrameType | None = None
     """For a variable that the `with` block itself names, the frame that runs the block."""
+    owner: Any = ABSENT
+    """For an attribute, the object that has it."""
 
 
 class Bindings:
@@ -65,6 +68,9 @@ class Bindings:
         self._value_class, self._field_class, self._is_loop = value_class, field_class, is_loop
         self._package = frame.f_globals.get("__name__", "").partition(".")[0]
         self._names = bytecode.Names()
+        self._doubtful: set[str] = set()
+        self._trace: first_reads.Trace | None = None
+        self._blocks = [*_driver_frames(frame)]
         self._places: list[_Place] = []
         self._at_breaks: list[_Place] = []
         self._uses: dict[int, int] = {}
@@ -72,20 +78,42 @@ class Bindings:
         self._pending: list[tuple[str, Any]] = []
         self._unnamed: dict[str, list[tuple[str, Any]]] = {}
         """Attributes that no code has named so far, with their owners."""
+        self._namespaces: list[tuple[str, Any]] = []
         self._foreign: list[tuple[str, Any]] = []
         """Objects and modules of libraries. Only what the driver assigns to them is watched."""
         self.copies: list[Any] = []
         """The copies of the arrays that it watches."""
-        for each in _driver_frames(frame):
+        self.withdrawn: list[tuple[dict[str, Any], str, str]] = []
+        """The changes that are mistakes only if a later cell reads them: where, what, and why."""
+        for each in self._blocks:
             self._add_block(each)
+        # Libraries draw from these too, as SciPy's distributions do.
+        self._add_place("random", None, lambda: pickle.dumps(random.getstate()))
+        self._add_place("np.random", None, lambda: pickle.dumps(np.random.get_state(legacy=False)))
         while self._pending:
             self._visit(*self._pending.pop())
         for label, block in [it for it in self._foreign if fortran.is_fortran(it[1])]:
             self._add_fortran(label, block)
+        for name, (label, space) in itertools.product(self._names.probed, self._namespaces):
+            if name[1:] not in space:
+                self._add_place(label + name, name, partial(space.get, name[1:], ABSENT))
         for name in self._names.assigned:
             for label, owner in self._foreign if name[0] == "." else ():
                 if name[1:] in vars(owner):
-                    self._add_place(label + name, name, partial(vars(owner).get, name[1:], ABSENT))
+                    read = partial(vars(owner).get, name[1:], ABSENT)
+                    self._add_place(label + name, name, read, owner=owner)
+
+    def start(self) -> None:
+        """Call this just before the body of a loop runs, and `stop` just after."""
+        held = {it.name for it in self._places if it.before is not ABSENT}
+        if names := (self._doubtful & self._names.assigned & held) - self._names.read_first:
+            self._trace = first_reads.Trace(
+                names, self._blocks, lambda it: _is_own(it.f_globals.get("__name__"), self._package)
+            )
+
+    def stop(self) -> None:
+        if self._trace:
+            self._trace.stop()
 
     def rebound(self) -> str | None:
         """Describes a change that the next round would have seen, and how to do without it."""
@@ -112,30 +140,51 @@ class Bindings:
             # A new name is harmless, since plain Python would fail at its use if the line had been
             # skipped. A new entry in a dictionary may be a cache.
             is_new = before is ABSENT and (place.name or not isinstance(now, Number | str))
-            if is_new or is_safe(now) or (place.frame and is_temporary(place.frame, place.label)):
+            if is_new or is_safe(now):
                 continue
             where = "after a break_if" if self._is_loop else "inside a branch"
-            return (
+            mistake = (
                 f"`{place.label}` changes {where}, but Python runs those lines even if the "
                 f"workers skip them; {self._fix(before)}"
             )
+            if place.frame and is_temporary(place.frame, place.label):
+                if not bytecode.is_cell(place.frame):
+                    continue
+                # `is None` would not notice that the name is withdrawn.
+                if before is not None:
+                    self.withdrawn.append((place.frame.f_globals, place.label, mistake))
+                    continue
+            return mistake
         return None
 
     def _is_carried(self, place: _Place, before: Any, now: Any, moved: set[int]) -> bool:
-        if place.name in self._names.assigned and place.name not in self._names.read_first:
+        is_assigned_first = place.name in self._names.assigned - self._names.read_first
+        if is_assigned_first and not (
+            self._trace and self._trace.is_read_first(place.name, place.owner)
+        ):
             return False
         if isinstance(before, self._value_class):
             # Storing each round's result over an older one is harmless if that was never used.
             uses = self._uses.get(id(before))
             return uses != before._uses or id(before) in moved  # type: ignore[attr-defined]
+        if before is ABSENT and place.name in self._names.probed:
+            # A number that is made when it is first needed may be a constant.
+            is_constant = isinstance(now, Number) and "getattr" not in self._names.read_first
+            return self._is_result(now) and not is_constant
         if before is ABSENT:
             # A new entry is a cache or a result, unless it is a count.
             has_default = not self._names.read_first.isdisjoint((".get", ".setdefault"))
-            is_count = type(now) is int or (isinstance(now, Number) and has_default)
+            is_count = type(now) is int or (has_default and self._is_result(now))
             return place.name is None and is_count
         if before is None:
-            return isinstance(now, Number | self._field_class | self._value_class)
+            return isinstance(now, self._field_class) or self._is_result(now)
         return True
+
+    def _is_result(self, thing: Any) -> bool:
+        """Whether it is a number, a value, or a row with a value."""
+        is_row = isinstance(thing, tuple | list) or type(thing).__name__ == "Vector"
+        has_value = is_row and any(isinstance(it, self._value_class) for it in thing)
+        return has_value or isinstance(thing, Number | self._value_class)
 
     def _add_block(self, frame: FrameType) -> None:
         if jump := _jump_out(frame.f_code, frame.f_lasti, self._is_loop):
@@ -145,14 +194,14 @@ class Bindings:
                 "loop with loop.break_if(...) or loop.until(...), and skip lines with job.when(...)"
             )
         names = bytecode.of_with_block(frame.f_code, frame.f_lasti)
-        self._add_names(names)
+        self._add_names(names, first_reads.doubtful(frame.f_code, frame.f_lasti))
         for name in names.assigned | names.read_first:
             if name[0] != ".":
-                self._add_place(name, name, partial(_variable, frame, name), frame)
+                self._add_place(name, name, partial(bytecode.variable, frame, name), frame)
 
     def _add_function(self, function: FunctionType) -> None:
         names = bytecode.of_function(function.__code__)
-        self._add_names(names)
+        self._add_names(names, first_reads.doubtful(function.__code__))
         cells = introspect.cells(function)
         for name in (names.read_first | names.assigned) & (
             cells.keys() | function.__globals__.keys()
@@ -161,31 +210,42 @@ class Bindings:
             self._add_place(name, name, partial(introspect.read, owner, name))
         self._pending.append((f"a default of {function.__name__}", function.__defaults__))
 
-    def _add_names(self, names: bytecode.Names) -> None:
+    def _add_names(self, names: bytecode.Names, doubtful: frozenset[str]) -> None:
+        self._doubtful |= doubtful
         self._names.assigned |= names.assigned
         self._names.assigned_after_launch |= names.assigned_after_launch
         self._names.read_first |= names.read_first
-        for name in names.read_first & self._unnamed.keys():
+        self._names.probed |= names.probed
+        for name in (names.read_first | doubtful) & self._unnamed.keys():
             self._pending += self._unnamed.pop(name)
 
     def _add_place(
-        self, label: str, name: str | None, read: Callable[[], Any], frame: FrameType | None = None
+        self,
+        label: str,
+        name: str | None,
+        read: Callable[[], Any],
+        frame: FrameType | None = None,
+        owner: Any = ABSENT,
     ) -> None:
         before = read()
-        self._places.append(_Place(label, name, read, before, frame))
+        self._places.append(_Place(label, name, read, before, frame, owner))
         if name is None:
             return
-        if name[0] != "." or name in self._names.read_first or name in _IMPLICIT:
+        is_read = name in self._names.read_first or name in self._doubtful
+        if name[0] != "." or is_read or name in _IMPLICIT:
             self._pending.append((label, before))
         else:
             self._unnamed.setdefault(name, []).append((label, before))
 
     def _add_attributes(self, label: str, owner: Any) -> None:
         namespace = getattr(owner, "__dict__", {})
+        self._namespaces.append((label, namespace))
         for name in list(namespace):
-            self._add_place(f"{label}.{name}", f".{name}", partial(namespace.get, name, ABSENT))
+            read = partial(namespace.get, name, ABSENT)
+            self._add_place(f"{label}.{name}", f".{name}", read, owner=owner)
         for name in getattr(type(owner), "__slots__", ()):
-            self._add_place(f"{label}.{name}", f".{name}", partial(getattr, owner, name, ABSENT))
+            read = partial(getattr, owner, name, ABSENT)
+            self._add_place(f"{label}.{name}", f".{name}", read, owner=owner)
 
     def _add_fortran(self, label: str, block: Any) -> None:
         """f2py assigns in place, and a launched kernel may read any variable without naming it."""
@@ -194,7 +254,8 @@ class Bindings:
             if f".{name}" in names.read_first | names.assigned_after_launch:
                 self._add_place(f"{label}.{name}", None, partial(_fortran_bits, block, name))
             elif f".{name}" in names.assigned:
-                self._add_place(f"{label}.{name}", f".{name}", partial(_fortran_bits, block, name))
+                read = partial(_fortran_bits, block, name)
+                self._add_place(f"{label}.{name}", f".{name}", read, owner=block)
 
     def _add_array(self, label: str, array: Any) -> None:
         array = np.asarray(array)
@@ -231,14 +292,8 @@ class Bindings:
             self._foreign.append((label, module))
             blocks = (it for it in vars(module).items() if fortran.is_fortran(it[1]))
             self._pending += [(f"{label}.{name}", block) for name, block in blocks]
-        if module is random:
-            self._add_place(label, None, random.getstate)
-        elif module is os:
+        if module is os:
             self._pending.append((f"{label}.environ", os.environ))
-        elif module is np:
-            self._add_place(f"{label}.random", ".random", lambda: np.random)
-        elif module is np.random:
-            self._add_place(label, None, lambda: pickle.dumps(np.random.get_state(legacy=False)))
 
     def _visit_object(self, label: str, thing: Any) -> None:
         is_namespace = isinstance(thing, types.SimpleNamespace | Namespace)
@@ -253,7 +308,7 @@ class Bindings:
             self._add_array(label, thing)
         elif _state(thing) is not None:
             self._add_place(label, None, partial(_state, thing))
-        elif isinstance(thing, Iterator) and type(thing).__module__ in ("builtins", "itertools"):
+        elif _has_inline_position(thing):
             guards = Guards()
             guards.inline_state(thing)
             self._add_place(label, None, guards.hold)
@@ -298,7 +353,7 @@ def alias(variable: Any, was_set: bool) -> str | None:
 def _named(frame: FrameType, path: str) -> Any:
     """What a name such as `self.total` stands for. No property is called."""
     name, *attributes = path.split(".")
-    found = _variable(frame, name)
+    found = bytecode.variable(frame, name)
     for attribute in attributes:
         found = getattr(found, "__dict__", {}).get(attribute, ABSENT)
     return found
@@ -356,12 +411,15 @@ def _driver_frames(frame: FrameType | None) -> Iterator[FrameType]:
 def _is_own(module: str | None, package: str) -> bool:
     """Whether a module is the driver's own. Libraries keep caches, which may change at will."""
     path = getattr(sys.modules.get(module or ""), "__file__", None)
-    return (module or "").partition(".")[0] in (package, "__main__") or is_users_file(path)
+    return str(module).partition(".")[0] in (package, "__main__") or is_users_file(path)
 
 
-def _variable(frame: FrameType, name: str) -> Any:
-    found = frame.f_locals.get(name, ABSENT)
-    return frame.f_globals.get(name, ABSENT) if found is ABSENT else found
+def _has_inline_position(thing: Any) -> bool:
+    """Whether it is an iterator or an input file whose own memory shows how far it has come."""
+    if isinstance(thing, io.TextIOWrapper | io.BufferedReader):
+        return not (thing.closed or thing.writable())
+    is_known = type(thing).__module__ in ("builtins", "itertools", "_csv")
+    return is_known and isinstance(thing, Iterator)
 
 
 def _fortran_bits(block: Any, name: str) -> Any:
@@ -400,6 +458,8 @@ def _parts(thing: Any) -> Any:
         return thing.func, thing.args, thing.keywords
     if isinstance(thing, types.MethodType):
         return thing.__func__, thing.__self__
+    if isinstance(thing, types.BuiltinMethodType | types.MethodWrapperType):
+        return () if isinstance(thing.__self__, ModuleType) else (thing.__self__,)
     if isinstance(thing, staticmethod | classmethod):
         return (thing.__func__,)
     return (thing.fget, thing.fset) if isinstance(thing, property) else ()

@@ -67,6 +67,9 @@ class _Uses:
     """How the inputs looked when the driver was last free to change them, if it still is."""
     changed: str | None = None
     """An input that the driver has changed since its resumable loop began."""
+    cuts_early: set[str] = field(default_factory=set)
+    """The kinds of kernel after which a block ends if they use files: `python`, `native`."""
+    is_cut_due: bool = False
 
     @property
     def all_prepared(self) -> list[PreparedFiles]:
@@ -113,7 +116,35 @@ _resumable: set[_native.Job] = set()
 
 def note(job: _native.Job, names: frozenset[str]) -> None:
     """Notes that a kernel which may open files of these names has been launched."""
-    _uses(job).running.update(names)
+    (uses := _uses(job)).running.update(names)
+    uses.is_cut_due |= "python" in uses.cuts_early
+
+
+def cut_early(job: _native.Job, kinds: Iterable[str]) -> None:
+    """From now on, ends the block after each launch of these kinds that the driver may wait for.
+
+    Its waits then leave no mark in the record. A driver that has skipped steps lacks what the
+    caches of its predecessor held, so it opens files at other places. Every kernel of a library
+    counts if one opens files, so libraries are added only once the driver has waited for one.
+    """
+    uses = _uses(job)
+    uses.cuts_early, uses.is_cut_due = {*kinds}, False
+
+
+def cuts_early(job: _native.Job) -> list[str]:
+    """What to give `cut_early` in a driver that skips the launches so far."""
+    return sorted(_uses(job).cuts_early)
+
+
+def after_launches(job: _native.Job) -> None:
+    """Call it after each launch, and at the end of each loop or branch."""
+    if (uses := _jobs.get(job)) and uses.is_cut_due and not job.is_in_loop():
+        job.end_block()
+        uses.is_cut_due = False
+
+
+def _kind(known: Vocabulary) -> str:
+    return "native" if isinstance(known, bytes) else "python"
 
 
 def note_writer(job: _native.Job, known: Vocabulary) -> None:
@@ -124,6 +155,7 @@ def note_writer(job: _native.Job, known: Vocabulary) -> None:
             for prepared in uses.all_prepared:
                 prepared.compare()
     uses.writers[known] = job.iteration()
+    uses.is_cut_due |= _kind(known) in uses.cuts_early
 
 
 def note_set_up(job: _native.Job, library: bytes, calls: int) -> None:
@@ -168,6 +200,14 @@ def wait(job: _native.Job) -> None:
         with uses.unheard():
             for prepared in uses.all_prepared:
                 prepared.watch()
+
+
+def _wait_without_cut(job: _native.Job, uses: _Uses) -> None:
+    job.wait_for_issued()
+    uses.writers = {it: at for it, at in uses.writers.items() if _kind(it) not in uses.cuts_early}
+    with uses.unheard():
+        for prepared in () if uses.writers else uses.all_prepared:
+            prepared.watch()
 
 
 def release(job: _native.Job) -> None:
@@ -319,7 +359,7 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
             continue
         if _names(opened) & uses.running and not job.is_in_loop():
             forget(job)
-            wait(job)
+            _wait_without_cut(job, uses) if uses.cuts_early else wait(job)
         if uses.writers:
             patterns = _paths(details[:1]) if event == "glob.glob" else []
             _wait_for_writers(job, uses, [*opened, *changed, *patterns], event in _LISTINGS)
@@ -346,8 +386,9 @@ def _wait_for_writers(job: _native.Job, uses: _Uses, paths: list[str], is_listin
         return
     iteration = job.iteration()
     try:
-        if any(uses.writers[known] == iteration for known in awaited):
+        if {_kind(it) for it in awaited if uses.writers[it] == iteration} - uses.cuts_early:
             wait(job)
+            uses.cuts_early |= {"native"} if uses.cuts_early else set()
         else:
             job.wait_for_issued()
     except BadInput:

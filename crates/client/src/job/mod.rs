@@ -193,6 +193,11 @@ impl Job {
         self.backend()?.wait()
     }
 
+    /// Issues the launches so far, as [`Job::wait`] does, but does not wait for them.
+    pub fn end_block(&mut self) -> Result<()> {
+        self.cut("end a block")
+    }
+
     /// Like [`Job::wait`], but it leaves out the open block, and so cuts none.
     pub fn wait_for_issued(&mut self) -> Result<()> {
         self.backend()?.wait()

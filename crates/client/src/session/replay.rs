@@ -6,6 +6,8 @@
 //! A job that was resumed from an export may begin with that export's record. The script may have
 //! been edited since, so that part is compared *leniently*: declarations, edits and uploads are passed over,
 //! and a block must only make as many values as before. Differences are reported, not refused.
+//! But where that part ends inside an iteration, the script must have written fields as often in that
+//! iteration. Otherwise it may have waited at another place, and would repeat or lose a launch.
 //!
 //! Blocks are compared by their [fingerprints](stencil_model::Fingerprint), and declarations of code,
 //! kernels and subsets are passed over. A driver that has skipped to a restart point may have other
@@ -71,6 +73,8 @@ struct Leniency {
     foreign_entries: u64,
     /// The sum of the digests of the recorded uploads, less that of the driver's.
     uploads: u64,
+    /// How many more launches than the recorded ones have written a field in this iteration.
+    extra_writers: i64,
     first_other_launch: Option<Iteration>,
     first_other_upload: Option<Iteration>,
 }
@@ -142,6 +146,12 @@ impl Replay {
 
     /// Goes on beyond the export's record, and says how the script differs from that.
     pub fn pass_import(&mut self) -> Result<Vec<String>, Stop> {
+        if self.lenient.extra_writers != 0 {
+            return Err(self.diverged(
+                "the export lies inside that iteration, where the script waits after another \
+                 number of launches",
+            ));
+        }
         self.imported = None;
         self.look_ahead()?;
         let launches = self.lenient.first_other_launch.map(|iteration| {
@@ -190,6 +200,11 @@ impl Replay {
         } else if !is_same {
             self.lenient.first_other_launch.get_or_insert(self.iteration);
         }
+        if let Statement::Block(block) = statement {
+            let extra = |theirs| i64::from(block.body.writers()) - i64::from(theirs);
+            let before = self.lenient.extra_writers;
+            self.lenient.extra_writers = entry.writers().map_or(0, |theirs| before + extra(theirs));
+        }
         values.extend(self.value, entry.scalars());
         self.value.0 += u64::from(made);
         self.iteration.0 += u64::from(kind == Kind::Iteration);
@@ -222,6 +237,7 @@ impl Replay {
         (self.offset, self.iteration, self.value) = (at.record, at.iteration, at.value);
         (self.readable, self.next, self.is_asked, self.is_skipping) = (self.end, None, false, true);
         self.buffer.clear();
+        self.lenient.extra_writers = 0;
         self.imported.take_if(|end| *end <= at.record);
         (self.has_skipped, self.lenient.uploads, self.lenient.foreign_entries) = (true, 0, 0);
         Ok(())

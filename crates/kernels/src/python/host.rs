@@ -64,19 +64,23 @@ impl Hosts {
         Self { driver: Some((serve, Mutex::default())), ..Self::default() }
     }
 
-    /// Has the driver answer `request`, in this thread.
+    /// Has the driver answer `request`, in this thread, unless it is no host. It leaves a task to
+    /// another host by calling itself outdated.
     pub fn ask_driver<T>(
         &self,
         request: &Request<'_>,
         accept: impl FnOnce(Reply<'_>) -> Result<T, KernelError>,
-    ) -> Result<T, KernelError> {
-        let (serve, slot) = self.driver.as_ref().ok_or("its code was not shipped")?;
+    ) -> Result<Option<T>, KernelError> {
+        let Some((serve, slot)) = &self.driver else { return Ok(None) };
         let mut slot = slot.lock();
         let mailbox = slot.take().map_or_else(Mailbox::create, Ok).map_err(cannot_start)?;
         let mailbox = slot.insert(mailbox);
         mailbox.post(request).map_err(broken)?;
         serve(&mailbox.path(), &arena::path()?)?;
-        accept(mailbox.read().map_err(broken)?)
+        match mailbox.read().map_err(broken)? {
+            Reply::Outdated => Ok(None),
+            reply => accept(reply).map(Some),
+        }
     }
 
     /// Has this thread's host answer `request`. It fails once the hosts are closed.

@@ -92,9 +92,10 @@ impl Kernel for PythonKernel {
             reductions: task.launch.reductions.iter().map(|&(reduce, _)| reduce).collect(),
             bins: self.signature.bins.clone(),
         };
-        if self.hash.is_none() {
-            return self.hosts.ask_driver(&request, |reply| self.accept(task, reply)).map(drop);
+        if self.hosts.ask_driver(&request, |reply| self.accept(task, reply))?.is_some() {
+            return Ok(());
         }
+        self.hash.ok_or("its code was not shipped")?;
         while let Some(hash) =
             self.hosts.ask(&request, self.role, |reply| self.accept(task, reply))?
         {

@@ -39,7 +39,7 @@ impl Mark {
     fn after(mut self, statement: &Statement, kept: &Kept) -> Self {
         self.statement = self.statement.next();
         self.bytes += kept.bytes.len() as u64;
-        self.record += kept.entry_len;
+        self.record += kept.entry_bytes;
         match statement {
             Statement::Block(block) => {
                 self.blocks += 1;
@@ -69,7 +69,7 @@ impl Mark {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Kept {
     bytes: Bytes,
-    entry_len: u64,
+    entry_bytes: u64,
     is_change: bool,
 }
 
@@ -142,14 +142,14 @@ impl History {
                 "an old value was named, and not given as a literal",
             ));
         }
-        let entry_len = match &mut statement {
+        let entry_bytes = match &mut statement {
             Statement::Fetched(answer) => self.record_answer(answer)?,
             statement => Entry::len_for(statement),
         };
         let bytes = postcard::to_stdvec(&statement).expect("every statement can be encoded");
         let is_change = matches!(statement, Statement::Change(_));
         let (before, kept) =
-            (self.head, Kept { bytes: bytes.into_boxed_slice().into(), entry_len, is_change });
+            (self.head, Kept { bytes: bytes.into_boxed_slice().into(), entry_bytes, is_change });
         self.head = before.after(&statement, &kept);
         self.statements.push(kept);
         match statement {

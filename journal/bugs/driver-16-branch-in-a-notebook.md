@@ -1,0 +1,13 @@
+# In a notebook, a branch always made its assignments
+
+Reports: driver 16.
+
+**How it showed.** `with job.when(c): dt = dt / 2` halved `dt` although `c` was false. A script was refused.
+
+**Cause.** IPython compiles each statement alone, so no later reader was seen.
+
+**Fix.** Counting every global as read later would refuse real temporaries. So a name that a branch of a cell has changed, and that this statement does not read again, is replaced by a value that refuses every use, and names the remedy. One that held `None` is refused at once, since `is None` cannot be caught.
+
+**Cost.** The error comes at the later use, and the name's old value is gone.
+
+**Test.** `test_a_later_cell_cannot_read_what_a_branch_assigned` in `python/tests/test_branches.py`.

@@ -1,0 +1,13 @@
+# A cached load between two launches made a resume repeat one
+
+Reports: driver 20.
+
+**How it showed.** A driver that had skipped steps filled its cache again, waited for a file where its predecessor had not, and was refused. Its export, which lay inside an iteration, then ran a launch twice.
+
+**Cause.** That wait ended a block, and an export's record let a shorter block stand for a longer one.
+
+**Fix.** A resumable loop that can reach a cache, scratch or an unread dataset ends its block after each launch that names files. Its waits for files then end none, so the record does not depend on them. The first driver decides this, and restart points carry it. Launches of a library count only once the driver has waited for one, since every kernel of most libraries would. Also, the record counts the writing launches of each block inside an iteration, and a script that has made another number in the export's last, partial iteration is refused.
+
+**Cost.** Such a loop has one more block for each such launch, across which nothing is fused. Those entries have four more bytes, so the log and the messages have new formats. Earlier exports load as before, with neither protection. An export from inside an iteration needs a script that writes fields as often in that part.
+
+**Test.** `test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches` and `test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait` in `python/tests/test_restart.py`.
