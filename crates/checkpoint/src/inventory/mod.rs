@@ -118,7 +118,10 @@ impl Inventory {
     pub fn on_message(&mut self, name: &MachineName, message: &FromNode, now_ms: u64) {
         self.now_ms = now_ms;
         let Some(machine) = self.machines.get_mut(name) else { return };
-        if matches!(message, FromNode::Stored(..) | FromNode::NotStored(..)) {
+        if matches!(
+            message,
+            FromNode::Stored(..) | FromNode::NotStored(..) | FromNode::Verified { .. }
+        ) {
             machine.silent_since_ms = None;
         }
         match *message {

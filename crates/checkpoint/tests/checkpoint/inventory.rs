@@ -27,6 +27,19 @@ fn nothing_is_safe_before_the_last_copy_of_the_last_pack() {
 }
 
 #[test]
+fn a_disk_that_missed_one_pack_but_reads_others_is_not_taken_for_hung() {
+    let mut world = World::new(3);
+    world.begin(&[0]);
+    let (late, pack) = world.unsent.pop().unwrap();
+    world.deliver(0);
+    world.reconcile(6_000);
+    assert!(world.inventory.lacks_answering_disks(40_000));
+    let pack = *world.disks[usize::from(late)].iter().find(|&&it| it != pack).unwrap();
+    world.tell(late, &FromNode::Verified { checkpoint: pack.checkpoint, pack });
+    assert!(!world.inventory.lacks_answering_disks(40_000));
+}
+
+#[test]
 fn inherited_packs_must_be_safe_too() {
     let mut world = World::new(4);
     world.save(&[0, 1]);
