@@ -6,9 +6,9 @@ Reports: driver 23.
 
 **Cause.** Even the serial run gave each kernel in a block its own snapshot.
 
-**Fix.** The serial run runs a block when the driver leaves it, and calls each kernel on the driver's objects if all that it captures is still as at its launch.
+**Fix.** The serial run runs a block when the driver leaves it, and calls each kernel on the driver's objects, with its variables put back as they were at its launch. Its fingerprint confirms that nothing else has changed.
 
-**What remains.** A kernel whose captured variables the block goes on to change still runs from its snapshot, since the driver no longer has what it saw. Prints are not compared, by design.
+**What remains.** Putting variables back does not undo a change to an object in place, so a kernel that has captured such an object still runs from its snapshot. Prints are not compared, by design.
 
 **Cost.** None.
 

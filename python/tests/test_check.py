@@ -188,7 +188,7 @@ def test_scratch_that_two_kernels_share_within_a_repeat_loop(breach):
         flux = stencil.scratch({})
 
         def find(task, u):
-            flux[task.partition] = 1.0
+            flux[task.partition] = share
 
         def advance(task, u):
             u += flux.get(task.partition, 0.0)
@@ -196,7 +196,9 @@ def test_scratch_that_two_kernels_share_within_a_repeat_loop(breach):
         with stencil.Job() as job:
             u = field(job)
             with job.repeat(1) as loop:
+                share = 1.0
                 job.launch(find, stencil.TASK, u)
+                share = 0.0
                 job.launch(advance, stencil.TASK, write(u))
                 loop.until(job.variable(True))
     """
@@ -216,8 +218,11 @@ def test_a_block_may_change_what_its_kernels_capture_and_they_may_fill_scratch(c
             u = field(job)
             for _ in job.steps(2):
                 with job.repeat(1) as loop:
+                    row = np.ones(1)
                     for stage in (1.0, 2.0):
                         job.launch(lambda u: u.__iadd__(stage)[:0].fill(0), write(u))
+                        job.launch(lambda u: u.__iadd__(row[0])[:0].fill(0), write(u))
+                        row *= 2
                     job.launch(scale, write(u), 3 + 0j)
                     loop.until(job.variable(True))
     """

@@ -11,11 +11,14 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from numbers import Number
 from pathlib import Path
+from types import FunctionType, MethodType
 from typing import Any
 
 import numpy as np
 
 from stencil import _native
+from stencil._capture import code_names, introspect
+from stencil._capture.origin import is_users_file
 from stencil._check import trace, without_first
 from stencil._driver import run, venue
 from stencil._driver.core import JobCore
@@ -24,10 +27,12 @@ from stencil._io.tiling import Tiling
 from stencil._shipping import files
 from stencil.errors import BadInput
 from stencil.fields import Adapted, TiledField
-from stencil.launches import Kernel, Launcher, _kind, name_of
+from stencil.launches import Kernel, Launcher, _kind, _users_function, name_of
 from stencil.library import NativeKernel
 
 Pieces = list[tuple[int, bytes]]
+Variables = Sequence[tuple[Any, str, Any]]
+"""Each as its module's dictionary or its cell, its name, and a value."""
 
 
 @dataclass(frozen=True)
@@ -156,13 +161,15 @@ class _Call:
     known: Any = None
     """What the launcher knew of the kernel, if it was shipped."""
     is_in_driver: bool = True
+    variables: Variables = ()
 
 
 class SerialLauncher(Launcher):
     """Calls each Python kernel as it is launched, on the driver's own objects.
 
     The launches of a loop or a branch run when the driver leaves its block, which may have changed
-    what they capture. So those are shipped as well, and run in another process if it has.
+    what they capture. Variables are put back for each task. In case an object has changed, such
+    launches are shipped as well, and then run in another process.
     """
 
     active = None
@@ -191,7 +198,7 @@ class SerialLauncher(Launcher):
             with suppress(BadInput):
                 shipped = Adapted(without_first, kernel)
                 values = super().launch(shipped, (number, *arguments), *options)
-                call.known = self._latest
+                call.known, call.variables = self._latest, _variables(kernel)
                 return values
         arguments = tuple(0 if _is_number(each) else each for each in arguments)
         return super().launch(_InDriver(name_of(kernel), b""), (number, *arguments), *options)
@@ -203,10 +210,18 @@ class SerialLauncher(Launcher):
     def on_end_of_scope(self) -> None:
         if self._job.is_in_loop():
             return
-        newest = {id(it) for it in self._known.values()}
         for call in self._calls:
             if call.known:
-                call.is_in_driver = id(call.known) in newest and call.known.is_current()
+                # Whatever else has changed shows in the fingerprint.
+                now = _assign(call.variables)
+                call.variables = [
+                    it for it, was in zip(call.variables, now, strict=True) if it[2] is not was[2]
+                ]
+                with suppress(BadInput):
+                    call.is_in_driver = False
+                    marks = self._snapshot(call.known.kernel).snapshot.image.fingerprint
+                    call.is_in_driver = marks == call.known.snapshot.image.fingerprint
+                _assign(now)
         files.forget_writers(self._job)
         try:
             self._job.wait()
@@ -217,8 +232,10 @@ class SerialLauncher(Launcher):
         """Answers the request in `mailbox` as a host would, but with the two methods below."""
         self._host = self._host or _native.Host(mailbox, host.map_arena(arena))
         task = self._host.next()
-        if self._calls[task[2][0]].is_in_driver:
+        if (call := self._calls[task[2][0]]).is_in_driver:
+            now = _assign(call.variables)
             host.answer(self._host, task, self, host.Labelled())  # type: ignore[arg-type]
+            _assign(now)
         else:
             self._host.outdated()
 
@@ -233,6 +250,37 @@ class SerialLauncher(Launcher):
 
     def run(self, kernel: Callable[..., Any], arguments: list[Any]) -> Any:
         return kernel(*arguments)
+
+
+def _variables(kernel: Any) -> Variables:
+    """The outer variables that are set, of a kernel and of the user's functions that it names."""
+    found, pending, seen = [], [_users_function(kernel)], set()
+    while pending:
+        function: Any = pending.pop()
+        function = function.__func__ if type(function) is MethodType else function
+        is_users = type(function) is FunctionType and is_users_file(function.__code__.co_filename)
+        if is_users and function not in seen:
+            seen.add(function)
+            names = code_names.names(function.__code__).globals_read
+            owners = dict.fromkeys(names, function.__globals__) | introspect.cells(function)
+            for name, owner in owners.items():
+                if (value := introspect.read(owner, name)) is not introspect.ABSENT:
+                    found.append((owner, name, value))
+                    pending.append(value)
+    return found
+
+
+def _assign(variables: Variables) -> Variables:
+    """Sets those that are still set, and returns them all as they were."""
+    before = [(owner, name, introspect.read(owner, name)) for owner, name, _ in variables]
+    for (owner, name, value), (*_, was) in zip(variables, before, strict=True):
+        if introspect.ABSENT is was or introspect.ABSENT is value:
+            continue
+        if type(owner) is dict:
+            owner[name] = value
+        else:
+            owner.cell_contents = value
+    return before
 
 
 def _is_number(argument: Any) -> bool:

@@ -1,4 +1,4 @@
-"""Two kernels share scratch in a block that goes on to change what one of them has captured."""
+"""Two kernels share scratch in a block that goes on to change an object that one has captured."""
 
 from _kit import STENCIL, is_wrong, main
 
@@ -8,7 +8,7 @@ import stencil
 flux = stencil.scratch({})
 
 def find_flux(task, u):
-    flux[task.partition] = u * share
+    flux[task.partition] = u * share[0]
 
 def advance(task, u):
     u -= flux.get(task.partition, 0.0)
@@ -16,10 +16,10 @@ def advance(task, u):
 with stencil.Job() as job:
     u = job.grid((8, 8), tiles=(2, 2)).field("u", 8.0)
     with job.repeat() as loop:
-        share = 0.5
+        share = [0.5]
         job.launch(find_flux, stencil.TASK, u)
         job.launch(advance, stencil.TASK, stencil.write(u))
-        share = 0.0
+        share[0] = 0.0
         loop.until(job.variable(True))
     print("ANSWER", u.fetch().mean())
 """
