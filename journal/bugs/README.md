@@ -196,5 +196,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A script's own list was taken for a package's of the same name](new-own-list-taken-for-a-packages.md) |
 | new | [A set-up call found the Fortran variables of the launch](new-set-up-call-finds-later-fortran-variables.md) |
 | new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
+| new | [A script that was run again after its job deleted that job's output](new-rerun-clears-a-finished-output.md) |
+| new | [An unknown first bound was shown as the date of the units](new-unknown-bound-shown-as-a-date.md) |
+| new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
 | new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |
 | new | [A script that started a manager first ignored `--resume-from`](new-resume-ignored-after-a-manager.md) |

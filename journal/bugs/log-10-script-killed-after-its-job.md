@@ -12,7 +12,7 @@ If the script is missing, the leader starts it again, on another machine if need
 To finish the job only as the script exits would be simpler, but would keep the workers from the script's next job, and idle during its plots.
 
 **Cost.** The last fetch is written to three machines first, and a fetch of over a page adds at least 0.25 s to the job's end. The record stays on disk while the script runs. The log and the wire have one more field.
-The whole script runs twice, as after any other kill. One that deletes its output as it starts therefore loses a finished one, and a later job that had finished is computed again.
+The whole script runs twice, as after any other kill. One that clears away files as it starts [is stopped](new-rerun-clears-a-finished-output.md), and a later job that had finished is computed again.
 A finished job cannot be cancelled, so the fourth kill under one leader fails the script. If the stores take nothing for 30 s, the job finishes all the same, and a kill after that is as before.
 
 **Test.** `test_a_submitted_script_that_is_killed_after_its_job_is_run_again`, `test_a_submitted_script_that_keeps_being_killed_after_its_job_fails` and `a_script_whose_machine_is_lost_after_its_job_is_run_again_from_the_record`.

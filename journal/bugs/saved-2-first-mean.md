@@ -12,6 +12,6 @@ A `start=` is believed if it is later than that record, or with declared state i
 Dropping the record would lose a whole mean where the export was cut between two. Scaling by weights or iterations is wrong for samples that are taken on a condition, or a time step that varies.
 
 **Cost.** A right `start=` gives NaN too where it cannot be told from a stale one: if it equals an exported mean's, if the restart point is an earlier release's, or if no earlier record with a plain number for its time is repeated.
-The manifest has one more field. xarray opens such a store in any calendar, but only the standard one has a missing date: in the others it shows the date of the units.
+The manifest has one more field. Among dates, [NaN will not do](new-unknown-bound-shown-as-a-date.md).
 
 **Test.** `test_a_mean_that_begins_at_an_export_claims_no_earlier_time` and `test_a_mean_that_is_added_at_a_restart_point_begins_where_it_is_told`. They replace the repro, which took NaN for a wrong bound.

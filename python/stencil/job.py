@@ -85,9 +85,10 @@ class Job(JobCore):
             raise BadInput(
                 "`work_lost_max`, `checkpoint_every` and `driver_grace` cannot be negative"
             )
-        named = naming.name_job(name)
+        named = naming.name_job(name, reference)
         self.name = named.name
         """What the cluster calls it."""
+        self._takes_idle_workers = workers is None
         self._log_records = log_records.receiver()
         self._cluster = venue.cluster(cluster, reference)
         self._recorder = venue.recorder(self) if venue.recorder else None
@@ -101,7 +102,7 @@ class Job(JobCore):
                 named, (workers, spares), iterations, seconds, balance, placement
             )
             naming.note_opened(named, self._native)
-            if unfinished.names() and (folder := cluster or os.environ.get("STENCIL_CLUSTER")):
+            if unfinished.jobs() and (folder := cluster or os.environ.get("STENCIL_CLUSTER")):
                 check = queueing.deadlock_check(folder, self.name, (workers or 1) + spares)
                 self._native.check_while_waiting(check)
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
@@ -424,7 +425,7 @@ class Job(JobCore):
                 not split. A dict chooses axes by name.
             mean: Whether each record is the mean of the calls of `sample` since the one before.
             start: The time at which the first mean begins; by default 0. If a resumed job begins a
-                new store, give the export's time, or else the first lower bound may be NaN.
+                new store, give the export's time, or else the first lower bound may be unknown.
             overwrite: Whether to replace another job's output. Other files are never replaced.
         """
         mean_start = float(start or 0) if mean else None

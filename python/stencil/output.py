@@ -99,8 +99,7 @@ class Output:
         self._id = self._store.manifest.id
         self._is_resumed = newcomer.has_exported(self._store.manifest)
         self._is_loading = self._is_resumed and export is not None and not export.is_loaded
-        self._is_owner, self._tenure = False, Uncompared(0)
-        self._exported_at = export.iteration if export else 0
+        self._is_owner, self._tenure = False, Uncompared(newcomer.early_tenure)
         if self._store.is_inherited and export and not export.is_loaded and _is_repeating(job):
             # A resume that is refused must leave the store to the job that has it.
             self._declare_stages()
@@ -229,7 +228,7 @@ class Output:
             if math.isnan(time):
                 print(
                     f"the first mean in {self.path} covers only the time since the export, which "
-                    "is not known, so its lower bound is NaN",
+                    "is not known, so its lower bound is NaN, or among dates its upper one",
                     file=sys.stderr,
                 )
 
@@ -305,9 +304,6 @@ class Output:
             self._take_over()
             self._store.begin_at(self._settled)
             self._has_begun = True
-        elif self._job.iteration >= self._exported_at:
-            # The export's record may end between the launches that follow, which need a tenure.
-            self._take_over()
 
     def _check_writers(self) -> None:
         """An export's staged record can be written only by the tiles that it was sent to."""
@@ -332,6 +328,8 @@ class Output:
             self._note_settled()
 
     def _note_settled(self) -> None:
+        # An export's record may have ended within the launches since the last call.
+        self._begin()
         self._settled = self._written
         self._due.append((self._job.iteration, self._settled))
 

@@ -6,6 +6,7 @@ import re
 import shutil
 import socket
 import subprocess
+import sys
 import tempfile
 import threading
 from contextlib import contextmanager, suppress
@@ -480,3 +481,50 @@ def test_a_submitted_script_that_keeps_being_killed_after_its_job_fails(cluster,
     Path("model.py").write_text(EPILOGUE)
     line = "submit", "model.py", "--name", name, "--wait", "--", tmp_path, 99
     assert "keeps being killed" in cluster.run(*line, code=1)[1]
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "shutil.rmtree(out, ignore_errors=True)",
+        "os.system(f'rm -rf {out}')",
+        "os.path.exists(out) and os.rename(out, f'{out}.old')",
+        "open(log, 'w').close()",
+    ],
+)
+def test_a_script_that_is_run_again_after_its_job_cannot_clear_away_its_files(
+    cluster, name, tmp_path, start
+):
+    setting = f"import os, shutil\nout, log = {str(tmp_path / 'out')!r}, {str(tmp_path / 'runs')!r}"
+    Path("model.py").write_text(f"{setting}\n{start}{EPILOGUE}")
+    line = "submit", "model.py", "--name", name, "--wait", "--", tmp_path, 1, "declared"
+    assert "cannot be run again" in cluster.run(*line, code=1)[1]
+    assert Path("runs").read_text() == "21.0 6.0\n"
+    assert xarray.open_zarr("out", chunks=None).u.values[:, 0, 0].tolist() == [*range(1, 7)]
+
+
+def test_a_script_that_is_run_again_after_its_job_may_use_files_of_its_own(cluster, name, tmp_path):
+    start = f"""
+import os, tempfile
+os.makedirs({str(tmp_path)!r}, exist_ok=True)
+with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile(), open("log", "a"):
+    open(f"{{scratch}}/draft", "w").close()
+    os.replace(f"{{scratch}}/draft", f"{{scratch}}/whole")
+"""
+    Path("model.py").write_text(f"{start}{EPILOGUE}os.system(f'rm {{folder}}/runs')")
+    cluster.run("submit", "model.py", "--name", name, "--wait", "--", tmp_path, 1)
+    assert not Path("runs").exists()
+
+
+def test_a_whole_command_is_not_run_again_after_its_job(cluster, name, tmp_path):
+    Path("model.py").write_text(EPILOGUE)
+    command = f"cd {tmp_path}; rm -rf out; exec {sys.executable} model.py . 1"
+    cluster.run("submit", "--name", name, "--wait", "--", "sh", "-c", command, code=4)
+    assert xarray.open_zarr("out", chunks=None).u.values[:, 0, 0].tolist() == [*range(1, 7)]
+
+
+def test_a_reference_run_may_follow_an_earlier_releases_unnamed_job(cluster, name):
+    shutil.copytree(HERE / "exports/format-1-sweep", ".", dirs_exist_ok=True)
+    calls = Path("model.py").read_text().replace("for rate in (1, 100):", "def member(rate):")
+    Path("model.py").write_text(f"{calls}\nmember(100)\nstencil.Job(reference=True).finish()")
+    assert cluster.run("run", "model.py", "--name", name, *RESUME)[0] == "500\n"

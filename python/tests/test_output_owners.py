@@ -669,3 +669,59 @@ def test_outputs_from_before_manifests_that_nothing_tells_apart_are_refused(
     cluster.run(*line, "01", cwd=tmp_path)
     means = [xarray.open_zarr(tmp_path / it, chunks=None).u.values.flat[0] for it in "01"]
     assert means == [50.5, 1050.5]
+
+
+@pytest.mark.parametrize("calendar", ["noleap", "standard"])
+def test_an_unknown_first_bound_is_not_shown_as_the_date_of_the_units(tmp_path, calendar):
+    with stencil.Job(reference=True) as job:
+        attrs = {"time": {"units": "days since 0001-01-01", "calendar": calendar}}
+        mean = job.output(tmp_path / "out", field(job), mean=True, attrs=attrs)
+        mean._start_at(np.nan)
+        mean.sample()
+        mean.write(36500)
+    dates = xarray.coders.CFDatetimeCoder(use_cftime=True)
+    first, last = xarray.open_zarr(tmp_path / "out", decode_times=dates).time_bounds.values[0]
+    assert first == last
+
+
+# It ends no iteration. After 1,022 launches, a full block is cut within its second record's last.
+PARTS = """
+import os, sys, stencil
+
+def add(u):
+    u += 1
+
+launches, dtype, *is_mortal = sys.argv[1:]
+with stencil.Job(workers=1) as job:
+    grid = job.grid((2,), (1,))
+    u, other = grid.field("u"), grid.field("other", dtype=dtype)
+    output = job.output("out", u)
+    output.write(0)
+    job.wait()
+    for _ in range(int(launches)):
+        job.launch(add, stencil.write(u))
+    output.write(1)
+    if is_mortal:
+        job._native.wait_for_issued()
+        os._exit(9)
+    output.write(2)
+"""
+
+
+@pytest.mark.parametrize("launches", [1021, 1022, 1023])
+def test_a_refused_resume_from_a_part_of_an_iteration_leaves_the_output_alone(
+    cluster, tmp_path, launches
+):
+    def run(*words, code=0):
+        cluster.run("run", "model.py", "--name", "parts", *words, cwd=tmp_path, code=code)
+
+    (tmp_path / "model.py").write_text(PARTS)
+    run("--", launches, "f8", "mortal", code=9)
+    export(cluster, tmp_path / "exports", "parts")
+    cluster.run("cancel", "parts")
+    manifest = (tmp_path / "out/zarr.json").read_text()
+    run("--resume-from", "exports", "--", launches, "f4", code=2)
+    assert (tmp_path / "out/zarr.json").read_text() == manifest
+    run("--resume-from", "exports", "--", launches, "f8")
+    found = xarray.open_zarr(tmp_path / "out", chunks=None).u.values[:, 0].tolist()
+    assert found == [0, launches, launches]

@@ -9,6 +9,9 @@ import textwrap
 import pytest
 from support import PATIENCE_S, finish, run, start, state, wait_for
 
+import stencil
+from stencil._driver import queueing
+
 PRELUDE = """
 import multiprocessing, os, sys, time
 from sys import exit as early_exit
@@ -237,3 +240,19 @@ def test_a_job_that_would_wait_for_ever_for_the_scripts_other_job_is_refused(scr
     """)
     assert "workers=" in own_cluster.run("run", driver, code=3)[1]
     assert own_cluster.run("run", driver, "--", "in turn")[0] == "1.0\n"
+
+
+def test_jobs_that_have_shared_out_the_workers_wait_for_missing_ones(monkeypatch):
+    def job(name, state, *workers):
+        return {"name": name, "state": state, "workers": workers, "spares": 0}
+
+    jobs = [job("sea", "running", "the only one left"), job("air", "queued")]
+    status = {"jobs": jobs, "processes": [{"role": "worker"}]}
+    monkeypatch.setattr(queueing, "_status", lambda _: status)
+    monkeypatch.setattr(queueing, "_is_only_thread", lambda: True)
+    monkeypatch.setattr(queueing, "_PERIOD_S", 0)
+    check = queueing.deadlock_check("", "air", 1)
+    with stencil.Job("sea", reference=True, workers=1):
+        check(), check()
+    with stencil.Job("sea", reference=True), pytest.raises(stencil.Refused):
+        check(), check()

@@ -144,8 +144,15 @@ pub enum ToNode {
     Heartbeat,
     /// Have the store do this.
     Store(StoreOrder),
-    /// Run the driver of the job with this id and name, unless it is running here already.
-    StartDriver { job: JobId, incarnation: Incarnation, name: String, driver: Driver },
+    /// Run the driver of the job with this id and name, unless it is running here already. It is
+    /// told if the job has finished.
+    StartDriver {
+        job: JobId,
+        incarnation: Incarnation,
+        name: String,
+        driver: Driver,
+        has_finished: bool,
+    },
     /// Kill this job's driver.
     StopDriver(JobId),
     /// Replace this worker process by a fresh one, unless it has ended. It holds no job.

@@ -46,7 +46,7 @@ class Naming(NamedTuple):
     is_in_loop: bool = False
 
 
-def name_job(asked: str | None) -> Naming:
+def name_job(asked: str | None, is_reference: bool) -> Naming:
     """The command line's name, else the script's, else one that no other job has."""
     nth = next(_named)
     # The order of a notebook's jobs says nothing about any script.
@@ -56,7 +56,7 @@ def name_job(asked: str | None) -> Naming:
     if given := os.environ.get("STENCIL_JOB"):
         if not _claim_name(given):
             return Naming(f"{given}-{asked or secrets.token_hex(3)}", _UNORDERED, asked)
-        if asked in _claimants:
+        if asked in _claimants and not is_reference:
             raise Refused(
                 f"the export for `{given}` went to the script's first job, but may be of job "
                 f"number {nth}, so the first job's results are not to be trusted. Run the same "
@@ -88,6 +88,11 @@ def note_finished(name: str) -> None:
             mark.touch()
 
 
+def has_finished(name: str) -> bool:
+    """Whether a process of this run of a submitted script has come to the end of its job."""
+    return bool((mark := _finished_mark(name)) and mark.exists())
+
+
 def is_export_unused() -> bool:
     """Whether no process of the script has opened the job that `--resume-from` made for it."""
     if _NAMER in os.environ or not (name := os.environ.get("STENCIL_RESUMED")):
@@ -109,7 +114,7 @@ def _claim_name(given: str) -> bool:
     if name == given:
         return process == str(os.getpid())
     # The members of a pool start together, so none of them sees what another has claimed.
-    if _is_later_child() or ((mark := _finished_mark(given)) and mark.exists()):
+    if _is_later_child() or has_finished(given):
         return False
     # Nor does a parent see what a child has claimed, or a child what it or a sibling claims later.
     if _reserve(_word_for(given)):

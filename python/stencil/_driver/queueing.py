@@ -29,11 +29,14 @@ def deadlock_check(folder: str | os.PathLike[str], name: str, needed: int) -> Ca
         live = {it["name"]: it for it in status.get("jobs", ())}
         is_queued = live.get(name, {"state": "queued"})["state"] == "queued"
         due_s = time.monotonic() + _PERIOD_S if is_queued else float("inf")
-        own = [live[it] for it in unfinished.names() & live.keys() - {name}]
+        others = [it for it in unfinished.jobs() if it.name in live.keys() - {name}]
+        own = [live[it.name] for it in others]
         held = sum(len(it["workers"]) + it["spares"] for it in own if it["state"] == "running")
         total = sum(it["role"] == "worker" for it in status.get("processes", ()))
+        # Jobs that were given their shares wait for missing machines, as a lone one does.
+        is_taken = any(it._takes_idle_workers for it in others)
         # Machines may still be joining, so once is not enough.
-        is_stuck = is_queued and total - held < needed <= total
+        is_stuck = is_queued and is_taken and total - held < needed <= total
         if is_stuck and was_stuck:
             raise Refused(
                 f"the job `{name}` would wait for ever, since this script's other open jobs hold "

@@ -37,10 +37,10 @@ def add(job: Job) -> None:
         sys.exit = _noted_exit
 
 
-def names() -> set[str]:
-    """Those of the jobs that this process has open."""
+def jobs() -> list[Any]:
+    """Those that this process has open."""
     own: list[Any] = [job for job, pid in [*_opened_by.items()] if pid == os.getpid()]
-    return {job.name for job in own if job._is_open}
+    return [job for job in own if job._is_open]
 
 
 def restore_exit() -> None:

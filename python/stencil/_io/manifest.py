@@ -199,6 +199,12 @@ class Newcomer:
         """Whether an earlier driver of this very job may have written to the output."""
         return self.is_repeated and (self.export is None or self.export.is_loaded)
 
+    @property
+    def early_tenure(self) -> int:
+        """That of a launch within which the job's export is loaded, since the store is taken over
+        only after that. No other job has it, and the count of tenures never gets so far."""
+        return 1 << 48 | int(digest(self.job)[:12], 16)
+
     def new_manifest(self) -> Manifest:
         """That of a store which the job makes."""
         first = self.export.next_iteration if self.export and self.is_repeated else 0

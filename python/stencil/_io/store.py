@@ -409,6 +409,7 @@ class Store:
                     f"{self._root} is a copy from before this job, or its export's, wrote to it; "
                     "put back a later one, or resume from an earlier export"
                 )
+            self._heir.tenures = [newcomer.early_tenure]
             return True
         if not newcomer.export or newcomer.is_repeated or not newcomer.is_related(found):
             return False
@@ -603,6 +604,9 @@ class Store:
         items: dict[str, Any] = {"time": time, "iteration": iteration}
         if (start := self._contents.mean_start) is not None:
             start = float(self.manifest.start or start)
+            # Most calendars have no missing date, and readers would show that of the units.
+            if np.isnan(start) and " since " in str(self._contents.attrs["time"].get("units")):
+                start = time
             items["time_bounds"] = self._item("time", record - 1) if record else start, time
         chunks = {}
         for name, item in items.items():

@@ -62,7 +62,13 @@ pub enum Action {
     /// Pass an order to the store.
     Store(StoreOrder),
     /// Run the driver of the job with this id and name, and call [`Node::on_driver_ended`] in the end.
-    StartDriver { job: JobId, incarnation: Incarnation, name: String, driver: Driver },
+    StartDriver {
+        job: JobId,
+        incarnation: Incarnation,
+        name: String,
+        driver: Driver,
+        has_finished: bool,
+    },
     /// Kill this job's driver, and do not report its end.
     StopDriver(JobId),
 }
@@ -188,9 +194,15 @@ impl Node {
                 actions.push_back(Action::Store(StoreOrder::Confirm(self.last_check)));
             }
             ToNode::Store(order) => actions.push_back(Action::Store(order)),
-            ToNode::StartDriver { job, incarnation, name, driver } => {
+            ToNode::StartDriver { job, incarnation, name, driver, has_finished } => {
                 if self.drivers.start(job) {
-                    actions.push_back(Action::StartDriver { job, incarnation, name, driver });
+                    actions.push_back(Action::StartDriver {
+                        job,
+                        incarnation,
+                        name,
+                        driver,
+                        has_finished,
+                    });
                 }
             }
             ToNode::RestartWorker(incarnation) => {

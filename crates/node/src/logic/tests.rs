@@ -255,6 +255,7 @@ fn a_driver_that_lost_the_cluster_is_run_again() {
         incarnation: Incarnation(7),
         name: "j".into(),
         driver: Driver { files: vec![], command: vec![] },
+        has_finished: false,
     };
     let refused = DriverEnd::Exited(3, String::new());
     let report = |end| [Action::Send(CallId(0), FromNode::DriverEnded(JobId(1), end))];
@@ -285,7 +286,16 @@ fn a_new_leader_hears_of_a_driver_that_ended_since_its_hello() {
     let driver = Driver { files: vec![], command: vec![] };
     let mut rig = Rig::led();
     let incarnation = Incarnation(7);
-    rig.hear(0, ToNode::StartDriver { job: JobId(1), incarnation, name: "j".into(), driver });
+    rig.hear(
+        0,
+        ToNode::StartDriver {
+            job: JobId(1),
+            incarnation,
+            name: "j".into(),
+            driver,
+            has_finished: false,
+        },
+    );
     assert!(rig.pass(1100).contains(&Action::Greet(CallId(1))));
     rig.node.on_driver_ended(JobId(1), DriverEnd::Killed);
     let report = FromNode::DriverEnded(JobId(1), DriverEnd::Killed);

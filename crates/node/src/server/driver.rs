@@ -1,5 +1,6 @@
 //! One run of a submitted driver.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
@@ -31,17 +32,20 @@ pub(super) async fn run(
     (job, incarnation): (JobId, Incarnation),
     name: String,
     driver: Driver,
+    has_finished: bool,
 ) {
     let program = driver.command.first().cloned().unwrap_or_default();
-    let end = live(&shared, (job, incarnation), &name, driver).await.unwrap_or_else(|error| {
-        tracing::error!(job = name, %error, "cannot run a driver");
-        let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
-        if is_machines_fault(&error) {
-            DriverEnd::NoRoom
-        } else {
-            DriverEnd::Exited(BAD_INPUT, why)
-        }
-    });
+    let end = live(&shared, (job, incarnation), &name, driver, has_finished).await.unwrap_or_else(
+        |error| {
+            tracing::error!(job = name, %error, "cannot run a driver");
+            let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
+            if is_machines_fault(&error) {
+                DriverEnd::NoRoom
+            } else {
+                DriverEnd::Exited(BAD_INPUT, why)
+            }
+        },
+    );
     if !matches!(end, DriverEnd::Exited(..)) {
         tokio::time::sleep(RETRY_DELAY).await;
     }
@@ -65,6 +69,7 @@ async fn live(
     (job, incarnation): (JobId, Incarnation),
     name: &str,
     driver: Driver,
+    has_finished: bool,
 ) -> io::Result<DriverEnd> {
     let home = shared.config.data_dir.join("drivers").join(job.to_string());
     let mut command = command(&shared.config, &driver.command)?;
@@ -89,7 +94,8 @@ async fn live(
     command.env("STENCIL_CLUSTER", home.join("cluster")).env("STENCIL_JOB", name);
     command.env("STENCIL_SUBMISSION", format!("{job}@{}", shared.config.machine));
     // The processes of one run settle among themselves which of them takes the name.
-    command.env("STENCIL_JOB_FAMILY", format!("{}:{name}", killer.id().unwrap_or_default()));
+    command.env("STENCIL_JOB_FAMILY", format!("{}:{name}", RandomState::new().hash_one(job.0)));
+    command.env("STENCIL_FINISHED", if has_finished { "1" } else { "" });
     command.env("STENCIL_CONFIG", "");
     let log = home.join("output.log");
     let tail = output::capture(shared, &mut command, Printer::Driver(job), log)?;

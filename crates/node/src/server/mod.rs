@@ -157,8 +157,8 @@ impl Server {
             Action::InspectWorker(index) => self.workers[&index].inspect(),
             Action::KillWorker(index) => self.workers[&index].kill(),
             Action::Store(order) => self.store.obey(order),
-            Action::StartDriver { job, incarnation, name, driver } => {
-                let run = driver::run(shared(), (job, incarnation), name, driver);
+            Action::StartDriver { job, incarnation, name, driver, has_finished } => {
+                let run = driver::run(shared(), (job, incarnation), name, driver, has_finished);
                 self.drivers.insert(job, Task::spawn(run));
             }
             Action::StopDriver(job) => drop(self.drivers.remove(&job)),

@@ -102,6 +102,7 @@ impl Hosting {
                 incarnation: job.incarnation,
                 name: job.spec.name.clone(),
                 driver: submitted.clone(),
+                has_finished: job.history.finished,
             };
             out.tell_node(conn, start);
         }

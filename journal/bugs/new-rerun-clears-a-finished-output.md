@@ -1,0 +1,14 @@
+# A script that was run again after its job deleted that job's output
+
+Reports: none; found in the review of killed script.
+
+**How it showed.** A submitted script began with `shutil.rmtree(out)`, and was killed after its `with` block. It was run again, and the finished output was gone. With declared state, a log that it opened with `"w"` was emptied, and it exited with 0.
+
+**Cause.** [The rerun](log-10-script-killed-after-its-job.md) repeats the script's start, but no kernel and no skipped step.
+
+**Fix.** The node tells such a script that its job has finished. Until it has come to the job's end again, an audit hook refuses to remove, rename or replace a file that this run has not made, and to start a program. A whole command, which no hook can watch, is not run again.
+A run's processes also share a random word now, not a process id, so that an earlier run's mark of the job's end cannot pass for this one's.
+
+**Cost.** Those scripts fail as they did before, with their files whole (*rest of killed script*). To skip the removal would hide it from a script that then makes the folder anew. The hook does not hear compiled code or a spawned process. The wire has one more field.
+
+**Test.** `test_a_script_that_is_run_again_after_its_job_*` and `test_a_whole_command_is_not_run_again_after_its_job`.
