@@ -287,11 +287,12 @@ def linger():
 with stencil.Job() as job:
     os.system("echo >>opened")
     job.graph(1)
+    # After the launch, a command that names the kernel's file would wait for that kernel.
+    if is_first and when == "finishing":
+        os.system(f"(until test -e lingering; do sleep 0.1; done; sleep 3; kill -9 {os.getpid()}) &")
     job.launch(linger)
     if is_first and when == "running":
         os.kill(os.getpid(), 9)
-    if is_first and when == "finishing":
-        os.system(f"(until test -e lingering; do sleep 0.1; done; sleep 3; kill -9 {os.getpid()}) &")
 if when == "later":
     with stencil.Job(driver_grace=1) as job:
         job.graph(1)
