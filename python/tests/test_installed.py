@@ -209,6 +209,12 @@ def test_the_use_of_an_added_item_that_cannot_travel_is_refused(lab, line):
     assert "job.setup" in lab(script([f"ocean.{line}"]), code=1, ocean=PRESETS)
 
 
+def test_an_item_that_cannot_travel_is_refused_in_an_inherited_list_too(lab):
+    lines = ["self = ocean.Model(); self.STAGES.append(ocean.Locked())"]
+    model = f"{PRESETS}class Model:\n    STAGES = STAGES"
+    assert "job.setup" in lab(script(lines), code=1, ocean=model)
+
+
 @pytest.mark.parametrize(
     "own",
     ["STAGES = []; STAGES.append(1)", "self = lambda: 0; self.STAGES = []; self.STAGES.append(1)"],

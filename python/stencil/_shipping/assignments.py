@@ -128,7 +128,8 @@ class _Chooser:
         self._entered: set[int] = set()
         self._assigned = set().union(*(names.assigned for names in script))
         self._said = self._assigned.union(*(names.words for names in script))
-        self._borrowed = set().union(*(names.borrowed for names in script))
+        # What the script reads of `self` and never assigns may be inherited from a package.
+        self._borrowed = set().union(*(it.borrowed | (it.read - self._assigned) for it in script))
         self._stores: dict[str, set[str]] = collections.defaultdict(set)
         for owner, name in set().union(*(names.stores for names in script)):
             self._stores[name].add(owner)
