@@ -201,3 +201,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
 | new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |
 | new | [A script that started a manager first ignored `--resume-from`](new-resume-ignored-after-a-manager.md) |
+| leader 3 | [A machine that had been undrained was never quarantined again](leader-3-undrained-machine-stays-in.md) |
+| leader 7 | [A dead machine on probation kept others from being quarantined](leader-7-dead-machine-fills-quarantine.md) |
+| leader 8 | [A job that had shrunk could not be woken or retried](leader-8-shrunk-job-cannot-be-woken.md) |
+| leader 13 | [Two jobs that each lacked a worker waited for each other](leader-13-jobs-wait-for-each-other.md) |
+| leader 14 | [A job that waited for workers lifted every quarantine](leader-14-waiting-job-lifts-quarantines.md) |

@@ -161,6 +161,10 @@ impl State {
         self.excluded.get(machine) == Some(&Exclusion::Drained)
     }
 
+    pub(crate) fn is_quarantined(&self, machine: &MachineName) -> bool {
+        matches!(self.excluded.get(machine), Some(Exclusion::Quarantined(_)))
+    }
+
     /// Carries on from a log that may lack the cluster's last commits, after `stencil recover`.
     ///
     /// Workers may have run orders that this log never saw, and stores may hold packs under ids that

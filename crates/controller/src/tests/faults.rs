@@ -8,7 +8,7 @@ use stencil_protocol::{JobId, RankId};
 
 use super::*;
 
-fn excluded(world: &mut World) -> Vec<String> {
+pub fn excluded(world: &mut World) -> Vec<String> {
     let Reply::Status(status) = world.ask(Request::Status) else { panic!() };
     status.excluded.into_iter().map(|(machine, _)| machine.0).collect()
 }
@@ -207,6 +207,43 @@ fn of_machines_whose_links_break_the_worst_is_left_out_at_the_first_rollback() {
     driver.run(&mut world, 1000);
     assert_eq!(world.rollbacks("job").len(), 1);
     assert_eq!((world.shares(), excluded(&mut world)), (vec![8, 0, 8, 8], vec!["m1".into()]));
+    driver.finish(&mut world);
+}
+
+pub fn break_links(world: &mut World, from: usize, to: &[u32]) {
+    let assignment = world.machines[from].worker.logic.assignment.unwrap();
+    for &to in to {
+        let fault = WorkerFault::LinkBroken(RankId(to));
+        world.worker_says(from, FromWorker::WorkerFault(assignment, fault));
+    }
+}
+
+#[test]
+fn a_machine_that_was_undrained_is_left_out_when_its_links_break_again() {
+    let (mut world, mut driver) = running(4, |_| ());
+    for _ in 0..2 {
+        break_links(&mut world, 1, &[0, 2]);
+        driver.run(&mut world, 3000);
+        assert_eq!((world.shares()[1], excluded(&mut world)), (0, vec!["m1".into()]));
+        let machine = fixtures::machine_name(1);
+        world.order(|key| Request::Drain { key, machine, drained: false }).unwrap();
+        driver.run(&mut world, 3000);
+    }
+    driver.finish(&mut world);
+}
+
+#[test]
+fn a_quarantined_machine_that_has_died_leaves_room_for_another() {
+    let (mut world, mut driver) = running(5, |_| ());
+    break_links(&mut world, 1, &[0, 2]);
+    driver.run(&mut world, 3000);
+    world.machines[1].is_up = false;
+    driver.run(&mut world, 10_000);
+    for _ in 0..3 {
+        world.kill_worker(0, Vec::new());
+        driver.run(&mut world, 1000);
+    }
+    assert_eq!(excluded(&mut world), ["m0", "m1"]);
     driver.finish(&mut world);
 }
 

@@ -1,8 +1,9 @@
 //! No worker is given more than its memory, and a job that fits is not failed.
 
 use stencil_model::{Change, Declaration, Dtype, Edit, Field, Layout, PartitionId, Statement};
-use stencil_protocol::client::Outcome;
+use stencil_protocol::client::{FromDriver, Outcome};
 
+use super::faults::{break_links, excluded};
 use super::*;
 
 const MIB: u64 = 1 << 20;
@@ -124,5 +125,47 @@ fn a_job_is_not_refused_just_after_a_machine_has_gone() {
         world.run(wait_ms);
         driver.listen(&mut world);
         assert_eq!(matches!(driver.outcome, Some(Outcome::Failed(_))), is_refused);
+    }
+}
+
+#[test]
+fn a_quarantine_ends_for_a_waiting_job_only_if_that_could_then_go_on() {
+    for (mib, is_readmitted) in [(2.0, false), (13.0, true)] {
+        let mut world = cluster(&[13.0, 13.0, 2.0, mib, 2.0]);
+        let mut large = start(&mut world, "large", Some(2));
+        let mut small = Driver::open(&mut world, spec("small"), 6);
+        small.run(&mut world, 1000);
+        world.lose_worker(0);
+        large.run(&mut world, 10_000);
+        break_links(&mut world, 3, &[0, 2]);
+        small.run(&mut world, 3000);
+        assert_eq!(excluded(&mut world).is_empty(), is_readmitted);
+    }
+}
+
+#[test]
+fn of_two_jobs_that_each_lack_a_worker_one_runs_and_then_the_other() {
+    let mut world = cluster(&[13.0; 4]);
+    let mut drivers = ["a", "b"].map(|name| start(&mut world, name, Some(2)));
+    [0, 2].into_iter().for_each(|machine| world.lose_worker(machine));
+    world.run(15_000);
+    if world.job("a").workers.is_empty() {
+        drivers.reverse();
+    }
+    drivers.iter_mut().for_each(|driver| driver.finish(&mut world));
+}
+
+#[test]
+fn a_job_that_has_run_starts_again_on_the_workers_that_can_hold_it_and_grows_back() {
+    let mut world = cluster(&[9.0; 4]);
+    let mut driver = start(&mut world, "job", Some(4));
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+    [2, 3].into_iter().for_each(|machine| world.lose_worker(machine));
+    world.order(|key| Request::Retry(key, "job".into())).unwrap();
+    let _driver = Driver::open(&mut world, JobSpec { workers: Some(4), ..spec("job") }, 6);
+    for expected in [0, 3, 4, 4] {
+        world.run(10_000);
+        assert_eq!(world.job("job").workers.len(), expected);
+        add_machines(&mut world, &[9.0]);
     }
 }

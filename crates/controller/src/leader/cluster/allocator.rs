@@ -96,9 +96,8 @@ impl Review<'_> {
         let mut all = None;
         let is_ready = |job: &&Job| job.drivers.key.is_some() && !job.exports.is_importing;
         for job in state.live.values().filter(|job| job.phase == Phase::Queued).filter(is_ready) {
-            let spares = job.spec.spares as usize;
-            let wanted =
-                job.spec.workers.map_or(idle.len().saturating_sub(spares).max(1), |n| n as usize);
+            let (workers, spares) = self.demand(job);
+            let wanted = workers.unwrap_or(idle.len().saturating_sub(spares).max(1));
             if wanted + spares <= idle.len()
                 && matches!(queue, Queue::Empty)
                 && let Some(idle) = arrange(job, idle, wanted)
@@ -114,18 +113,18 @@ impl Review<'_> {
             }
             let all = all.get_or_insert_with(|| registry.undrained(state));
             let total = all.len();
-            let most = job.spec.workers.map_or(total.saturating_sub(spares), |n| n as usize);
+            let most = workers.unwrap_or(total.saturating_sub(spares));
             let is_too_large = arrange(job, all, most).is_none();
             let asked = wanted + spares;
             let text = match asked > total {
-                true => format!(
+                true if job.allocation.strength == 0 => format!(
                     "the job needs {asked} workers and the cluster has {total}, so it waits until \
                      more join; add machines, or cancel it and ask for fewer"
                 ),
-                false if is_too_large => {
+                _ if is_too_large || asked > total => {
                     "the job waits for workers with enough memory; add machines".into()
                 }
-                false => "the job is queued until other jobs free the workers that it needs".into(),
+                _ => "the job is queued until other jobs free the workers that it needs".into(),
             };
             jobs.touch(job.id).notices.set(Topic::Workers, now.has_heard_all().then_some(&text));
             if (asked <= total && !is_too_large) || !now.has_heard_all() {
@@ -133,6 +132,24 @@ impl Review<'_> {
             }
         }
         queue
+    }
+
+    /// The workers and the spares that a queued job waits for. One that has run makes do with a
+    /// cluster that has shrunk, as it would have if it had never stopped.
+    fn demand(&self, job: &Job) -> (Option<usize>, usize) {
+        let Self { state, registry, now, .. } = *self;
+        let (workers, spares) = (job.spec.workers.map(|n| n as usize), job.spec.spares as usize);
+        if job.allocation.strength == 0 || !now.has_heard_all() {
+            return (workers, spares);
+        }
+        let all = registry.undrained(state);
+        // Only the checkpoint shows how large the lists are.
+        let memory = all.iter().map(|it| it.memory_bytes).fold(0, u64::saturating_add);
+        if all.is_empty() || memory < job.checkpoints.saved_bytes {
+            return (workers, spares);
+        }
+        let workers = workers.map(|n| n.min(all.len()));
+        (workers, spares.min(all.len() - workers.unwrap_or(1)))
     }
 
     fn reallocate(&mut self, jobs: &mut Jobs, expand: bool, out: &mut Output) -> Option<Proposal> {

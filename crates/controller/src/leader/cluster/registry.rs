@@ -254,9 +254,10 @@ impl Registry {
     }
 
     /// How many more machines may be quarantined for their own faults. If more than a third have
-    /// faults, the machines are not the cause.
+    /// faults, the machines are not the cause. One that is gone does not count, since it may never
+    /// pass its probation.
     pub fn quarantine_room(&self, state: &State) -> usize {
-        let quarantined = state.excluded.keys().filter(|name| !state.is_drained(name));
+        let quarantined = self.connected_nodes().filter(|(name, _)| state.is_quarantined(name));
         (self.nodes.len() / 3).max(1).saturating_sub(quarantined.count())
     }
 

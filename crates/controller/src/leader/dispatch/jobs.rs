@@ -11,7 +11,7 @@ use crate::leader::health::MachineActions;
 use crate::leader::job::{Topic, balance};
 use crate::leader::recovery::{Need, plan_rollback, wait_for_workers};
 use crate::leader::{JobCoordinator, Leader};
-use crate::state::{Applying, AttemptOp, Effect, Job};
+use crate::state::{Applying, AttemptOp, Effect, Job, JobOp};
 
 impl Leader {
     pub fn on_applied(&mut self, state: &State, applied: Applying) {
@@ -252,6 +252,10 @@ impl Leader {
     }
 
     fn roll_back(&mut self, state: &State, job: &Job, lost: &BTreeMap<RankId, String>) {
+        let lacks_workers = |other: &&Job| {
+            other.is_running() && self.jobs.get(other.id).is_some_and(|it| it.needs().lacks_workers)
+        };
+        let stalled = Vec::from_iter(state.live.values().filter(lacks_workers).map(|it| it.id));
         let JobCoordinator { recovery, ranks, notices, .. } = self.jobs.touch(job.id);
         let (registry, now, out) = (&self.registry, self.now, &mut self.out);
         let incident = recovery.incident(job, lost, now.ms);
@@ -261,6 +265,11 @@ impl Leader {
             Some((plan_rollback(state, job, ranks, registry, lost, &actions.unfit)?, actions))
         });
         let Some((rollback, actions)) = planned else {
+            // Jobs must not wait for each other's workers, so the queue decides between them.
+            if stalled.len() > 1 && stalled.contains(&job.id) {
+                let reason = "it and another job each had too few workers left".into();
+                return ranks.await_change(out.propose_for_job(job, JobOp::Suspend { reason }));
+            }
             return wait_for_workers(job, ranks, registry, notices, now, out);
         };
         self.health.record(incident, actions, state, now, out);

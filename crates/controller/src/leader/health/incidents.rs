@@ -87,7 +87,7 @@ impl Health {
                 Some(peers) if !state.is_drained(&machine) => self.cut_off(&machine, peers, now_ms),
                 _ => QuarantineEnd::Time { wall_ms: now.wall_ms + self.tolerances.quarantine_ms },
             };
-            out.propose(Op::Quarantine(machine, Quarantine { reason, until }));
+            self.proposal = out.propose(Op::Quarantine(machine, Quarantine { reason, until }));
         }
     }
 

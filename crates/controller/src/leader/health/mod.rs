@@ -45,7 +45,7 @@ pub(super) struct Health {
     incidents: VecDeque<Incident>,
     /// When a test last got through from the first machine to the second.
     tested_links: BTreeMap<(MachineName, MachineName), u64>,
-    /// The latest eviction or readmission.
+    /// The latest quarantine or readmission.
     proposal: Proposal,
     next_review_ms: u64,
 }

@@ -37,7 +37,7 @@ pub struct Review<'a> {
 impl Health {
     /// Quarantines or readmits at most one machine, since each decision bears on the next.
     pub fn review(&mut self, review: Review, out: &mut Output) {
-        let Review { registry, now, .. } = review;
+        let Review { state, registry, now, .. } = review;
         // A node that is held up by itself holds no job up. Its workers' answers show that.
         for (machine, record) in &mut self.machines {
             if record.take_ping(self.tolerances.gap_allowance_ms, now.ms)
@@ -50,6 +50,10 @@ impl Health {
             return;
         }
         self.next_review_ms = now.ms + self.tolerances.link_test_every_ms;
+        // An operator can end a quarantine too.
+        for (machine, record) in &mut self.machines {
+            record.is_cut_off &= state.is_quarantined(machine);
+        }
         if let Some(op) = self.readmission(review, out).or_else(|| self.eviction(review)) {
             (self.proposal, self.next_review_ms) = (out.propose(op), now.ms);
         }
@@ -84,7 +88,10 @@ impl Health {
         }
         // A queued job counts only if none is running, since it may just be waiting its turn.
         let any_runs = state.live.values().any(|job| job.is_running());
-        let is_short = |job: &Job| (job.is_running() || !any_runs) && needs(job.id).lacks_workers;
+        let is_short = |job: &Job| {
+            needs(job.id).lacks_workers
+                && if job.is_running() { could_go_on(job, review) } else { !any_runs }
+        };
         let is_needed =
             registry.all_usable().all(|it| state.excluded.contains_key(&it.name.machine))
                 || state.live.values().any(is_short);
@@ -157,6 +164,19 @@ impl Health {
         shares.iter_mut().for_each(|(_, share)| *share -= median);
         shares
     }
+}
+
+/// Whether a job that lacks workers might have enough if no machine were quarantined.
+fn could_go_on(job: &Job, review: Review) -> bool {
+    let Review { state, registry, needs, .. } = review;
+    let is_available = |it: &&WorkerInfo| {
+        job.allocation.holds(&it.name)
+            || (state.holder(&it.name).is_none() && !state.is_drained(&it.name.machine))
+    };
+    let workers = Vec::from_iter(registry.all_usable().filter(is_available));
+    let memory = workers.iter().map(|it| it.memory_bytes).fold(0, u64::saturating_add);
+    (workers.len() >= job.allocation.staying().count() || memory >= needs(job.id).state_bytes)
+        && job.would_fit(workers.into_iter())
 }
 
 /// The share of its speed that a job would lose with a machine's cores, after replacements. It is

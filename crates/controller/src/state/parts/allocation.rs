@@ -30,7 +30,7 @@ pub(crate) struct Allocation {
     pub next: RankId,
     /// The cores of ranks and spares.
     pub cores: u32,
-    /// How many ranks it started with, and so grows back to.
+    /// How many ranks it asked for or else started with, and so grows back to. Zero until it has run.
     pub strength: usize,
 }
 
@@ -94,6 +94,11 @@ impl Allocation {
         self.reserve(spares);
     }
 
+    /// Lets a job that has started on fewer ranks grow to this many.
+    pub fn aim_for(&mut self, ranks: usize) {
+        self.strength = self.strength.max(ranks);
+    }
+
     /// Does nothing if a rank has that name.
     pub fn add(&mut self, info: WorkerInfo, joined: Position) {
         if self.ids.contains_key(&info.name) {
@@ -131,7 +136,7 @@ impl Allocation {
 
     /// Holds nobody, and gives no rank's id again.
     pub fn emptied(&self) -> Self {
-        Self { next: self.next, ..Self::default() }
+        Self { next: self.next, strength: self.strength, ..Self::default() }
     }
 
     /// Holds nobody, and remembers how many cores it held.

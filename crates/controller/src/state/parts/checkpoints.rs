@@ -43,6 +43,8 @@ pub(crate) struct Checkpoints {
     pub manifest: Manifest,
     /// The checkpoint to which the job rolls back. The history begins there, or else at the start.
     pub saved: Option<CheckpointPosition>,
+    /// The size of one copy of it.
+    pub saved_bytes: u64,
     pub fallback: Option<Box<Fallback>>,
     pub pending: Option<CheckpointPosition>,
     /// Why the last checkpoint failed, or none can begin, if none was saved since.
@@ -116,7 +118,7 @@ impl Checkpoints {
     }
 
     /// Makes the pending checkpoint the saved one, and the base of `history`. Returns whether it did.
-    pub fn acknowledge(&mut self, policy: &str, history: &mut History) -> bool {
+    pub fn acknowledge(&mut self, policy: &str, bytes: u64, history: &mut History) -> bool {
         let Some(saved) = self.pending.take().filter(|it| self.manifest.acknowledge(it.id)) else {
             return false;
         };
@@ -134,7 +136,7 @@ impl Checkpoints {
         if !saved.is_provisional {
             (self.not_saved, self.policy) = (None, policy.into());
         }
-        self.saved = Some(saved);
+        (self.saved, self.saved_bytes) = (Some(saved), bytes);
         true
     }
 

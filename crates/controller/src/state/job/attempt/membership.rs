@@ -28,6 +28,7 @@ impl Job {
         self.round_trip_us = round_trip_us;
         self.note(EventKind::Started { workers: workers.len() as u32 }, cx);
         self.allocation.start(workers, spares);
+        self.spec.workers.into_iter().for_each(|asked| self.allocation.aim_for(asked as usize));
         if self.checkpoints.saved.is_some() {
             self.place(cx);
         }

@@ -63,7 +63,7 @@ impl Job {
             self.note(EventKind::CheckpointFailed { reason: NO_THIRD_COPY.into() }, cx);
         }
         let left_out = self.checkpoints.manifest.left_out().collect();
-        if self.checkpoints.acknowledge(&policy, &mut self.history)
+        if self.checkpoints.acknowledge(&policy, bytes, &mut self.history)
             && self.checkpoints.replicated().is_some()
             && let Some(iteration) = self.checkpoints.reported().map(|saved| saved.mark.iteration)
         {
