@@ -6,8 +6,10 @@ Reports: compiled 9.
 
 **Cause.** Only the default number of threads was set.
 
-**Fix.** `crates/kernels/src/native/openmp.rs` allows no active region while user code runs, and ignores its calls that would ask OpenMP or BLAS for more. A region that asks for several threads, and for its thread's number but never for the size of its team or for a share of a loop, would now do only part of its work. It fails the job, with the remedy.
+**Fix.** `crates/kernels/src/native/openmp.rs` allows no active region while user code runs, and ignores its calls that would ask OpenMP or BLAS for more. Libraries that number their threads are [left out](new-openmp-team-was-counted-on.md).
 
-**Cost.** Such a kernel used to run. One that asks for the team's size and then counts on four threads anyway is not noticed, nor is one that Clang has compiled. OpenMP promises neither of them its threads. Modules of f2py still get only the default of one.
+**Cost.** None that is known.
+
+**Still open.** Such a library gets the team that it asks for, as does a module of f2py. To hold it too was tried, and gave wrong answers. To run its threads in turn would hang those that wait for each other by spinning.
 
 **Test.** `test_openmp_has_one_thread_whatever_a_kernel_asks_for` in `python/tests/test_native.py`.

@@ -104,20 +104,26 @@ int teams(stencil_task *task) {
   #pragma omp parallel for num_threads(4) reduction(+:items)
   for (int i = 0; i < 8; i++) items++;
   #pragma omp parallel for num_threads(4) schedule(dynamic) reduction(+:items)
-  for (int i = 0; i < threads; i++) items += 1 + omp_get_thread_num();
-  #pragma omp parallel num_threads(4) reduction(+:items)
-  for (int i = omp_get_thread_num(); i < 8; i += omp_get_num_threads()) items++;
-  int size = omp_get_max_threads();
-  #pragma omp parallel reduction(+:items)
-  for (int i = omp_get_thread_num(); i < 8; i += size) items++;
-  stencil_contribute(task, 0, 100 * threads + items);
+  for (int i = 0; i < threads; i++) items++;
+  stencil_contribute(task, 0, 100 * threads * omp_get_max_threads() + items);
   return STENCIL_OK;
-}
+}"""
+BY_HAND = """#include <omp.h>
+#include "stencil.h"
 int by_hand(stencil_task *task) {
-  int items = 0;
+  int items = 0, parts[4] = {-9, -9, -9, -9};
+  #pragma omp parallel reduction(+:items)
+  items += 100;
   #pragma omp parallel num_threads(4) reduction(+:items)
   for (int i = omp_get_thread_num(); i < 8; i += 4) items++;
-  stencil_contribute(task, 0, items);
+  omp_set_num_threads(4);
+  #pragma omp parallel
+  {
+    parts[omp_get_thread_num()] = 0;
+    #pragma omp for
+    for (int i = 0; i < 8; i++) parts[omp_get_thread_num()]++;
+  }
+  stencil_contribute(task, 0, items + parts[0] + parts[1] + parts[2] + parts[3]);
   return STENCIL_OK;
 }"""
 
@@ -127,7 +133,12 @@ def test_openmp_has_one_thread_whatever_a_kernel_asks_for(venue, tmp_path):
     library = stencil.build(tmp_path / "teams.c", flags=["-fopenmp"])
     with stencil.Job(**venue) as job:
         job.graph(2)
-        assert float(job.launch(library.teams, reduce="max")) == 226
-    with pytest.raises(stencil.JobFailed, match="has only one"), stencil.Job(**venue) as job:
+        assert float(job.launch(library.teams, reduce="max")) == 210
+
+
+def test_but_one_that_numbers_its_threads_gets_those_that_it_asks_for(venue, tmp_path):
+    (tmp_path / "hand.c").write_text(BY_HAND)
+    library = stencil.build(tmp_path / "hand.c", flags=["-fopenmp"])
+    with stencil.Job(**venue) as job:
         job.graph(2)
-        float(job.launch(library.by_hand, reduce="max"))
+        assert float(job.launch(library.by_hand, reduce="max")) == 116

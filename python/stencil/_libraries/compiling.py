@@ -34,6 +34,10 @@ INCLUDE_FOLDER = Path(__file__).parents[1] / "include"
 _FLAGS = ["-O3", "-fPIC", "-fno-semantic-interposition", "-ffp-contract=off", "-fexceptions"]
 # Backtraces need line numbers. The recorded switches would name temporary files.
 _LINE_NUMBERS = ["-g1", "-gno-record-gcc-switches"]
+# GCC asks for a thread's number in each loop that it shares out. These give the calls in C sources
+# the name that they have in Fortran, and tell workers so, which can then tell the two kinds apart.
+_RENAMES_THREAD_NUMBERS = "-Domp_get_thread_num=omp_get_thread_num_"
+_MARKS_THREAD_NUMBERS = "-Wl,--defsym=stencil_marks_thread_numbers=0"
 _COMPILERS = {"CC": "cc", "CXX": "c++", "FC": "gfortran"}
 _LANGUAGES = {".c": "CC", ".cc": "CXX", ".cpp": "CXX", ".f": "FC", ".f90": "FC"}
 _NOT_CACHED = re.compile(
@@ -55,6 +59,8 @@ def build(sources: list[Path], flags: Sequence[str], folder: Path) -> Path:
     runtimes = ["-lstdc++", "-lm"] if "CXX" in languages else ["-lm"]
     # Symbolic, so that a kernel's helper called `step` is not the C library's.
     link = ["-shared", "-Wl,-Bsymbolic", "-o", "kernels.so", *objects, *flags, *runtimes]
+    has_other_code = any(it.startswith("-L") or it.endswith((".a", ".o")) for it in flags)
+    link += [_MARKS_THREAD_NUMBERS] if "-fopenmp" in flags and not has_other_code else []
     # With -flto, the linker compiles too.
     _run(linker, [_unnamed(folder), "-gno-record-gcc-switches", *link], folder)
     return folder / "kernels.so"
@@ -79,6 +85,7 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str]) -> str:
     language, source, folder = _language(path), f"{own_folder.name}/{path.name}", own_folder.parent
     # Fortran would otherwise keep large local arrays in static memory, where writes cause audits.
     options = [*_FLAGS, *_LINE_NUMBERS, *(["-frecursive"] if language == "FC" else [])]
+    options += [_RENAMES_THREAD_NUMBERS] if "-fopenmp" in flags and language != "FC" else []
     options += [f"-frandom-seed={source}", f"-ffile-prefix-map={INCLUDE_FOLDER}=."]
     options += [*_linked([f"-I{path.parent}"], own_folder), f"-I{INCLUDE_FOLDER}"]
     options += _linked(flags, own_folder)

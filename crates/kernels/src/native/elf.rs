@@ -6,6 +6,8 @@ use object::elf::{self, ProgramHeader64};
 use object::read::elf::{Dyn, ElfFile64, ProgramHeader};
 use object::{LittleEndian as LE, Object, ObjectSymbol, Pod, SymbolKind, U16, U32, U64, bytes_of};
 
+use super::openmp;
+
 /// The largest page size of any supported system.
 const PAGE_BYTES: usize = 64 << 10;
 
@@ -19,6 +21,8 @@ pub struct Elf {
     pub imports: Vec<String>,
     /// Whether it has an `operator new` of its own.
     pub defines_new: bool,
+    /// Whether its code may ask OpenMP for the number of its thread.
+    pub numbers_threads: bool,
     /// The size of the variables that each thread has to itself.
     pub thread_local_bytes: usize,
     /// Where its static variables are, counted from the address at which it is loaded.
@@ -37,9 +41,12 @@ impl Elf {
             needed.map(|entry| Some(str::from_utf8(links.string(entry).ok()?).ok()?.into()));
         let needed = needed.collect::<Option<_>>()?;
         let imports = file.dynamic_symbols().filter(|symbol| symbol.is_undefined());
-        let imports = imports.filter_map(|symbol| Some(symbol.name().ok()?.into())).collect();
+        let imports: Vec<_> =
+            imports.filter_map(|symbol| Some(symbol.name().ok()?.into())).collect();
         let mut defined = file.dynamic_symbols().filter(|symbol| !symbol.is_undefined());
         let defines_new = defined.any(|symbol| matches!(symbol.name(), Ok("_Znwm" | "_Znam")));
+        let is_marked = file.dynamic_symbols().any(|symbol| symbol.name() == Ok(openmp::MARK));
+        let numbers_threads = openmp::numbers_threads(&imports, is_marked);
 
         let of_kind = |kind| segments.iter().filter(move |segment| segment.p_type(LE) == kind);
         of_kind(elf::PT_DYNAMIC).next().filter(|_| !links.is_empty())?;
@@ -62,7 +69,16 @@ impl Elf {
         });
         let variables = variables.collect();
         let thread_local_bytes = of_kind(elf::PT_TLS).next().map_or(0, |it| addresses(it).len());
-        Some(Self { bytes, needed, imports, defines_new, thread_local_bytes, writable, variables })
+        Some(Self {
+            bytes,
+            needed,
+            imports,
+            defines_new,
+            numbers_threads,
+            thread_local_bytes,
+            writable,
+            variables,
+        })
     }
 
     /// A copy of the file that calls itself `own_path`, links to the paths that `path_of` gives for

@@ -25,7 +25,7 @@ use super::context::Environment;
 use super::elf::Elf;
 use super::files;
 use super::kept;
-use super::openmp::Threads;
+use super::openmp::{self, Threads};
 use super::redirect::{self, OwnVariables};
 use super::statics::{self, Statics};
 use super::stops;
@@ -102,6 +102,11 @@ impl Image {
         files.filter(|(_, (name, _))| !name.starts_with(FORTRAN_RUNTIME)).map(|(i, f)| (i, &f.1))
     }
 
+    /// Code that numbers its threads might do only a part of its work with fewer than it asks for.
+    fn allows_teams(&self) -> bool {
+        self.user_files().any(|(_, elf)| elf.numbers_threads)
+    }
+
     fn starts_threads(&self) -> bool {
         let starts = |name: &String| name == "pthread_create" || name.contains("_M_start_thread");
         self.imports.iter().any(starts)
@@ -136,7 +141,11 @@ impl Image {
                 Voice::Muted => files::address_of::<true>(name)
                     .or_else(|| allocations::address_of(name, defines_new)),
             };
-            let address_of = |name: &str| redirect::address_of(name).or_else(|| of_voice(name));
+            let address_of = |name: &str| {
+                redirect::address_of(name)
+                    .or_else(|| openmp::address_of(name, self.allows_teams()))
+                    .or_else(|| of_voice(name))
+            };
             let relinked = elf.relinked(&own_path, path_of, address_of);
             file.write_all(&relinked.ok_or("it has over 4 GiB of static variables")?)?;
         }
@@ -276,7 +285,7 @@ impl Instance {
             variables,
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
-            threads: Threads::of(&library),
+            threads: Threads::of(&library, image.allows_teams()),
             keeps_its_blocks: image.keeps_its_blocks(),
             leaked_bytes: 0,
             thread_locals: thread_locals.collect(),

@@ -11,7 +11,7 @@ use std::ffi::{CStr, c_char, c_int, c_long, c_uint};
 use std::mem::MaybeUninit;
 
 use super::context::Environment;
-use super::{openmp, stops};
+use super::stops;
 
 /// The environment variables that one instance has set or unset itself. Values are never freed.
 #[derive(Default)]
@@ -73,7 +73,7 @@ pub fn address_of(name: &str) -> Option<usize> {
         "lrand48" => lrand48 as _,
         "mrand48" => mrand48 as _,
         "exit" => stops::exit as _,
-        _ => return openmp::address_of(name),
+        _ => return None,
     };
     Some(function as usize)
 }
