@@ -8,6 +8,8 @@ Reports: compiled 4.
 
 **Fix.** `_shipping/fortran_settings.py` reads the source of all the user's modules and of a notebook's cells. It sends each further variable that those name, or any if they compute names, from when it differs from what a fresh import and the set-up calls leave. To send all that differs would break a module that raises a public flag as it fills private tables on first use.
 
-**Cost.** A short-lived Python process reads the fresh values, once for each Fortran module that needs it. Hosts are replaced when such a variable first differs. A script that computes names has all the module's variables compared at each launch, and should leave first uses to `job.setup`.
+**Cost.** A short-lived Python process reads the fresh values, once for each Fortran module that needs it. Hosts are replaced when such a variable first differs. A script that computes names has all the module's variables compared at each launch.
+
+**Still open.** Once the driver's own call has filled private variables, a switch that is set by a computed name [cannot be told from a flag](new-fortran-flag-without-its-tables.md), since f2py's assignments cannot be watched.
 
 **Test.** `test_a_variable_travels_wherever_it_was_set` in `python/tests/test_f2py.py`.

@@ -12,13 +12,14 @@ module physics
   real(8), parameter :: unit = 1
   real(8) :: rate = 1, flux(2, 3) = 0
   real(8), allocatable :: depth(:)
-  logical :: ready = .false.
+  logical :: ready = .false., doubles = .false.
   real(8), private :: table = 0
 contains
   real(8) function force()
     if (.not. ready) table = 100
     ready = .true.
     force = rate * table
+    if (doubles) force = 2 * force
     if (allocated(depth)) force = force + sum(depth)
   end function
   real(8) function plain()
@@ -37,6 +38,7 @@ end module
 """
 HELPERS = {
     "options": "def configure(value): physics.rate = value",
+    "switches": "def double(): physics.doubles = True",
     "defaults": "physics.rate = 9",
     "loader": "def load(values):\n    for it in values.items(): setattr(physics, *it)",
 }
@@ -101,6 +103,21 @@ job.setup(physics.init)
 physics.rate = 5
 compare(lambda: physics.force())""",
     "a flag for private tables": "physics.force()\ncompare(lambda: physics.force())",
+    "such a flag and computed names": """from loader import load
+from switches import double
+load({"RATE".lower(): 4}), double(), physics.force()
+compare(lambda: physics.force())""",
+    "a timed cell of a notebook": """cell = "physics." + "RATE".lower() + " = 4"
+_ih = [f"get_ipython().run_cell_magic('time', '', {cell!r})"]
+eval(compile(cell, "cell", "exec"))
+compare(lambda: physics.plain())""",
+    "a computed switch": """from loader import load
+load({"DOUBLES".lower(): True})
+compare(lambda: physics.force())""",
+    "a computed switch and tables from a set-up call": """from loader import load
+job.setup(physics.force)
+load({"DOUBLES".lower(): True})
+compare(lambda: physics.force())""",
 }
 
 

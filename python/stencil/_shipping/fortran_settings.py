@@ -1,7 +1,8 @@
 """Finds the variables of f2py's modules that the script has set from afar.
 
 Not all that has changed is sent. A routine that the driver has called may have raised a public flag
-for private tables, which a host would then never fill.
+for private tables, which a host would then never fill. So once it has filled any, what looks like
+a flag is sent only if the user's code assigns it by name.
 """
 
 import ast
@@ -21,6 +22,7 @@ from stencil._capture import fortran
 from stencil._capture.guards import Guards
 from stencil._capture.origin import is_users
 from stencil._capture.settings import Assignment
+from stencil._shipping import fortran_tables
 
 _ANY = "<any name>"
 _SMALL_ITEMS = 512
@@ -28,6 +30,8 @@ _Place = tuple[str, tuple[str, str]]
 _set_up: dict[_Place, str] = {}
 """The digests of the variables that set-up calls have changed, as they will in each host."""
 _differed: dict[Any, set[str]] = {}
+_tables: dict[str, bytes] = {}
+"""The digest of each module's private variables, for as long as only set-up calls change them."""
 
 
 def call_setup(function: Callable[[], object]) -> tuple[Assignment, ...]:
@@ -35,7 +39,10 @@ def call_setup(function: Callable[[], object]) -> tuple[Assignment, ...]:
     before = _variables()
     small = {at: copy.copy(it) for at, it in before.items() if np.size(it) <= _SMALL_ITEMS}
     digests = {at: fortran.digest(it) for at, it in before.items()}
+    unlike_hosts = {home for home, _ in before if _has_own_tables(home)}
     function()
+    for home in {home for home, _, _ in fortran.wrapped()} - unlike_hosts:
+        _tables[home] = fortran_tables.digest(home)
     for at, value in _variables().items():
         if digests.get(at) != (digest := fortran.digest(value)):
             _set_up[at] = digest
@@ -58,7 +65,9 @@ def add(
                     kept = None if value is None else value.copy("K")
                     guards.equals(block, block, variable, kept)
                     in_hosts = _set_up.get(at) or _fresh(module, name).get(variable)
-                    if differs := fortran.digest(kept) != in_hosts:
+                    differs = fortran.digest(kept) != in_hosts
+                    is_doubtful = f"{variable}=" not in said and _is_flag(kept, in_hosts)
+                    if differs and not (is_doubtful and _has_own_tables(module)):
                         differed.add(variable)
                     if variable in differed:
                         (meant if differs else spare).append((*at, kept))
@@ -67,6 +76,17 @@ def add(
             # A module that is imported later may set more.
             guards.keys(sys.modules)
     return stamps
+
+
+def _has_own_tables(module: str) -> bool:
+    return fortran_tables.digest(module) != _tables.get(module, b"")
+
+
+def _is_flag(value: Any, in_hosts: str | None) -> bool:
+    """Whether it is a logical variable, which f2py shows as an integer, or one that was zero."""
+    if value is None or value.ndim or value.dtype.kind not in "bi":
+        return False
+    return value in (0, 1, -1) or fortran.digest(np.zeros_like(value)) == in_hosts
 
 
 def _variables() -> dict[_Place, Any]:
@@ -84,14 +104,27 @@ def _said() -> set[str]:
 
 @functools.cache
 def _attributes(text: str) -> set[str]:
-    """With `_ANY`, if it sets some whose names it computes."""
+    """Those that it assigns come with `=` too, and `_ANY` stands for names that it computes."""
     found, nodes = set[str](), []
     with suppress(SyntaxError):
         nodes = [*ast.walk(ast.parse(text))]
     for node in nodes:
         match node:
+            case ast.Attribute(ast.Name("self" | "cls")):
+                pass
+            case (
+                ast.Attribute(_, name, ast.Store())
+                | ast.Subscript(ast.Attribute(_, name), _, ast.Store())
+                | ast.Call(ast.Name("setattr"), [_, ast.Constant(str(name)), _])
+            ):
+                found.add(f"{name}=")
+        match node:
             case ast.Attribute(attr=name) | ast.Constant(value=str(name)):
                 found.add(name)
+            case ast.Call(ast.Attribute(_, "run_cell_magic" | "run_line_magic"), words):
+                # IPython has made strings of a cell under `%%time`, and of the path after `%run`.
+                texts = [str(it.value) for it in words if isinstance(it, ast.Constant)]
+                found.update(*map(_attributes, texts), [_ANY] if texts[:1] == ["run"] else [])
             case ast.Call(_, [ast.Name("self" | "cls"), *_] | [_, ast.Constant(), *_]):
                 pass
             case ast.Call(ast.Name("setattr" | "exec" | "run_path") | ast.Attribute(_, "run_path")):
