@@ -10,6 +10,6 @@ Reports: compiled 14.
 
 **Cost.** A call of one with no signature checks its arguments' types.
 
-**Still open.** `register_jitable` enters a function in a table of the driver's Numba, which does not travel. A set-up call does not help, since each snapshot has its own copy of the function. No fix has been tried.
+**Still open.** Overloads [travel with the user's own functions](new-overloads-stay-behind.md) only. Those of a library's function would have to enter the host's table, from which a later snapshot could not remove them.
 
 **Test.** `test_vectorize_needs_no_signature` and the two that follow it in `python/tests/test_jit.py`.

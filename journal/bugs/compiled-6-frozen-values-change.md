@@ -6,10 +6,12 @@ Reports: compiled 6.
 
 **Cause.** The check began at a function's first launch, knew only `@njit` and `jax.jit`, and looked for those words in the whole script.
 
-**Fix.** `_driver/compilers.py` follows Numba's `compile` and `recompile`, and hears JAX's traces, once the script has imported them. `_shipping/frozen.py` then notes what the function reads. It covers those other kinds too. A function is current again only when it is itself recompiled, after its callees. JAX's `clear_cache` cannot be followed, so it still goes by the script's words, but not if those name only other functions.
+**Fix.** `_driver/compilers.py` follows Numba's `compile` and `recompile`, and JAX's traces, once the script has imported them. `_shipping/frozen.py` then notes what the function reads. It covers those other kinds too. A function is current again only when it is itself recompiled, after its callees. JAX's `clear_cache` cannot be followed, so it still goes by the script's words, but not if those name only other functions.
 
-**Cost.** One digest for each function that the driver compiles. `import stencil` adds a finder to `sys.meta_path`. A change after a trial call is refused even if JAX would have traced again for the tiles' shape, or if only object mode reads the value.
+**Cost.** One digest for each function that the driver compiles. `import stencil` adds a finder to `sys.meta_path`. A change after a trial call is refused even if Numba would have compiled again for the tiles' types, or if only object mode reads the value. [Other such refusals](new-change-after-a-trial-call.md) are gone.
 
-**Still open.** A script that is run by `python` may compile a function, and change an array that it has frozen, before it imports Stencil. Numba's own record of the function holds the array itself, which has changed with it, so only a global number can be compared afterwards. A static argument of JAX is recognised only if the jitted function itself reads an attribute of it. To count every object that the kernel captures would refuse a model that changes at each step and is passed as a pytree.
+A function that Numba compiled before `import stencil`, and that reads an array, a tuple or a module of the user's, is compiled once more at its first launch. It is refused if the two have other floating-point constants or arrays.
 
-**Test.** `test_a_change_to_what_is_frozen_is_refused` and the seven that follow it in `python/tests/test_jit.py`.
+**Still open.** That comparison misses integers, which cannot be told from the sizes and addresses in the code, and functions that call themselves or come from Numba's cache. JAX keeps no such text to compare.
+
+**Test.** `test_a_change_to_what_is_frozen_is_refused` and those that follow it, up to `test_a_change_before_stencil_is_imported_counts_too`, in `python/tests/test_jit.py`.

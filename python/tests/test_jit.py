@@ -11,6 +11,7 @@ import numba
 import numpy as np
 import pytest
 from numba.experimental import jitclass
+from numba.extending import overload, register_jitable
 from support import run
 
 import stencil
@@ -21,6 +22,13 @@ def launch():
     with stencil.Job(reference=True) as job:
         job.graph(1)
         yield lambda kernel: float(job.launch(kernel, reduce="max"))
+
+
+def alone(kernel):
+    """Launches it in a job of its own, which a task's refusal ends."""
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        return float(job.launch(kernel, reduce="max"))
 
 
 COMPILERS = {
@@ -44,6 +52,10 @@ def test_a_change_to_what_is_frozen_is_refused(launch, kind, first):
     kernel = lambda: float(compiled(1.0))  # noqa: E731
     assert (kernel() if first == "call" else launch(kernel)) == 2
     table[1] = 5
+    if (kind, first) == ("jax", "call"):
+        with pytest.raises(stencil.JobFailed, match=r"`shift`.*pass it as an argument"):
+            alone(kernel)
+        return
     with pytest.raises(stencil.BadInput, match=r"`shift`.*pass it as an argument"):
         launch(kernel)
     table[1] = 1
@@ -121,23 +133,65 @@ def test_jax_freezes_what_a_method_reads_of_a_static_object(launch, first):
     model.log.append(1)
     assert first == "call" or launch(kernel) == 4
     model.rate = 5.0
-    with pytest.raises(stencil.BadInput, match="`force`"):
-        launch(kernel)
+    with pytest.raises(stencil.JobFailed, match="`force`"):
+        alone(kernel)
 
 
-def test_and_what_a_function_reads_of_a_static_argument(launch):
+@pytest.mark.parametrize("first", ["call", "launch"])
+@pytest.mark.parametrize("reader", ["function", "helper"])
+def test_and_what_a_function_reads_of_a_static_argument(launch, reader, first):
     class Options:
         pass
 
     options, other = Options(), Options()
-    options.rate, other.step = 2.0, 0
-    scaled = jax.jit(lambda x, options: x * options.rate, static_argnames="options")
-    kernel = lambda: float(scaled(1, options)) + other.step  # noqa: E731
-    for other.step in 0, 1:
-        assert launch(kernel) == 2 + other.step
+    options.rate, other.rate = 2.0, 0
+    body = direct = lambda x, options: x * options.rate
+    if reader == "helper":
+        body = lambda x, options: direct(x, options)  # noqa: E731
+    scaled = jax.jit(body, static_argnames="options")
+    kernel = lambda: float(scaled(1, options)) + other.rate  # noqa: E731
+    for other.rate in 0, 1:
+        assert (kernel() if first == "call" else launch(kernel)) == 2 + other.rate
     options.rate = 5.0
+    with pytest.raises(stencil.JobFailed, match="has changed since it was compiled"):
+        alone(kernel)
+
+
+def test_jax_reads_afresh_for_other_shapes(launch):
+    rate = 2.0
+    inner = jax.jit(lambda x: x.sum() * rate)
+    outer, mixed = jax.jit(lambda x: inner(x)), jax.jit(lambda x: inner(x[:2]))
+    outer(np.ones(2))
+    rate = 5.0
+    kernel = lambda: float(outer(np.ones(3)))  # noqa: E731
+    assert launch(kernel) == kernel() == 15
+    with pytest.raises(stencil.JobFailed, match="has changed since it was compiled"):
+        alone(lambda: float(mixed(np.ones(3))))
+
+
+def test_numba_does_not_freeze_what_a_large_array_holds(launch):
+    forcing, bound = np.zeros(200_000), np.zeros(200_000)
+    filled, replaced = numba.njit("f8()")(lambda: forcing[1]), numba.njit("f8()")(lambda: bound[1])
+    forcing[:], bound = 5, np.ones(200_000)
+    assert launch(filled) == filled() == 5
     with pytest.raises(stencil.BadInput, match="has changed since it was compiled"):
-        launch(kernel)
+        launch(replaced)
+
+
+def test_a_function_travels_with_its_overloads(launch):
+    rate = 2.0
+    scaled = register_jitable(lambda x: rate * x)
+    shifted = register_jitable(inline="always")(lambda x: scaled(x) + 1)
+
+    def first(a):
+        raise NotImplementedError
+
+    overload(first)(lambda a: lambda a: a[0])
+    whole = numba.njit("f8()")(lambda: shifted(2.0) + first(np.ones(2)))
+    assert launch(lambda: whole() + scaled(1) + numba.njit(lambda: scaled(3))()) == 14
+    rate = 5.0
+    with pytest.raises(stencil.BadInput, match="has changed since it was compiled"):
+        launch(whole)
 
 
 CLEARS = """import jax, stencil
@@ -180,6 +234,27 @@ def test_the_order_of_imports_does_not_matter(tmp_path, imports):
     line = [sys.executable, tmp_path / "model.py"]
     done = subprocess.run(line, env=os.environ | {"STENCIL_REFERENCE": "1"}, capture_output=True)
     assert b"has changed since it was compiled" in done.stderr
+
+
+EARLY = """import numba, numpy as np
+table, large = np.ones(3), np.ones(200_000)
+helper = numba.njit(lambda i: table[i] + large[i])
+kernel = numba.njit(lambda: 0.3 * helper(1) + np.exp(table).sum())
+kernel()
+{}[1] = 5
+import stencil
+with stencil.Job(reference=True) as job:
+    job.graph(1)
+    assert job.launch(kernel, reduce="max") == kernel()
+"""
+
+
+@pytest.mark.parametrize("changed", ["table", "large"])
+def test_a_change_before_stencil_is_imported_counts_too(tmp_path, changed):
+    (tmp_path / "model.py").write_text(EARLY.format(changed))
+    done = subprocess.run([sys.executable, tmp_path / "model.py"], capture_output=True)
+    is_refused = b"has changed since it was compiled" in done.stderr
+    assert is_refused if changed == "table" else done.returncode == 0, done.stderr
 
 
 OBJECT_MODE = """import numba, numpy as np, stencil

@@ -14,6 +14,8 @@ from typing import Any
 is_watching = True
 """A kernel's process turns this off."""
 watches_recompile = False
+in_kernel: Callable[[Any, Any, list[Any]], None] | None = None
+"""In a kernel's process, this hears what JAX traces, and may refuse it."""
 
 
 @functools.cache
@@ -80,15 +82,26 @@ def _watch_numba() -> None:
 
 
 def _watch_jax() -> None:
-    def hear(event: str, *_: Any, **__: Any) -> None:
-        # The event gives only the function's name.
-        frame: Any = sys._getframe() if event.endswith("/jaxpr_trace_duration") else None
-        while frame and frame.f_globals.get("__name__") != "jax._src.pjit":
-            frame = frame.f_back
-        if frame and "fun" in frame.f_locals:
-            _tell("note_traced", frame.f_locals["fun"], frame.f_locals.get("args", ()))
+    pjit: Any = importlib.import_module("jax._src.pjit")
+    trace = pjit._trace_for_jit
 
-    importlib.import_module("jax.monitoring").register_event_duration_secs_listener(hear)
+    @functools.wraps(trace)
+    def followed(*arguments: Any, **options: Any) -> Any:
+        result = trace(*arguments, **options)
+        try:
+            body, jit, _, _, types, given, named = arguments
+            statics = [given[at] for at in jit.static_argnums if -len(given) <= at < len(given)]
+            statics += [named[name] for name in jit.static_argnames if name in named]
+            numbers = [it for it in statics if isinstance(it, int | float | str)]
+            signature = repr(([(it.shape, str(it.dtype), it.weak_type) for it in types], numbers))
+        except (AttributeError, TypeError, ValueError):
+            return result
+        if in_kernel:
+            in_kernel(body, signature, statics)
+        _tell("note_traced", body, signature, statics)
+        return result
+
+    pjit._trace_for_jit = followed
 
 
 _WATCHERS = {"numba": _watch_numba, "jax": _watch_jax}

@@ -17,6 +17,7 @@ from stencil import _native
 from stencil._capture import fortran
 from stencil._capture.restoring import PYTHON, Manifest, Unpickler, installed
 from stencil._capture.settings import Settings
+from stencil._capture.stale import Stale
 from stencil._driver import compilers
 from stencil._hosting import reset_inputs
 from stencil._hosting.effects import GlobalGenerators, Watch
@@ -49,6 +50,7 @@ class Loaded:
         self._source, modules, self._scratch, names, keys, *setting_up = unpickler.load()
         found, self._addresses, self.recompiled, self.package_caches = setting_up
         setups = [functools.partial(_set_up_from, *it) for it in zip(found, setups, strict=True)]
+        self.stale = [Stale(*it) for it in unpickler.load()]
         self.objects = unpickler.objects()
         self.modules = {module.__name__: module for module in modules}
         self.scratch_names = frozenset(names)
@@ -131,7 +133,7 @@ class Kernels:
     """The kernels that this process has loaded."""
 
     def __init__(self, host: _native.Host) -> None:
-        compilers.is_watching = False
+        compilers.is_watching, compilers.in_kernel = False, self._check_trace
         self._host = host
         self._process, self._packages = Process(), PackageVariables()
         self._generators = GlobalGenerators()
@@ -177,6 +179,10 @@ class Kernels:
         self._generators.check(loaded.scratch_names)
         self._packages.check()
         return result
+
+    def _check_trace(self, *traced: Any) -> None:
+        for stale in self.active.stale if self.active else ():
+            stale.check(*traced)
 
     def _fetch(self, hashes: bytes) -> bytes:
         """Joins the pieces of the job's code that have these hashes."""

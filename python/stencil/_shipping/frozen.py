@@ -7,7 +7,9 @@ or shapes. The script's author nearly always expects the new one, so neither ans
 import enum
 import hashlib
 import itertools
+import re
 import sys
+import warnings
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -20,32 +22,40 @@ import numpy as np
 from stencil._capture import code_names, introspect
 from stencil._capture.origin import is_importable, is_users, is_users_class
 from stencil._capture.settings import SIMPLE, is_record
+from stencil._capture.stale import Stale, refusal
 from stencil._driver import compilers
 from stencil._shipping import contents
 from stencil._shipping.assignments import Assignments
 from stencil._shipping.calls import Calls
 from stencil._shipping.pickler import Pickler, Reach
-from stencil.errors import BadInput
 
 _LIBRARIES = ("numba", "jax", "numpy")
+_STATIC_OPTIONS = ("static_argnums", "static_argnames")
 _OWN = ""
 """Stands for all that a function reaches of the user's, among the names of packages' variables."""
+_COPIED = "<copied>"
+"""The same, without the contents of the large arrays that Numba reads where they lie.
+
+Those may change until the first launch. After it, hosts would have to compile for each change.
+"""
 _DEPTH_MAX = 3
+_CONSTANT = re.compile(r'\d\.\d+e[+-]\d+|0x[0-9A-F]{16}|(?<=@\.const\.array\.data).* c("[^"]*")')
+"""A floating-point number, or the bytes of an array, in the text of LLVM."""
+_early: weakref.WeakKeyDictionary[Any, list[Any]] = weakref.WeakKeyDictionary()
+"""The signatures that Numba compiled before Stencil was imported, until they are checked."""
 _digests: weakref.WeakKeyDictionary[Any, dict[str, bytes]] = weakref.WeakKeyDictionary()
 """What each function has frozen, by its dispatcher. JAX goes by the Python function instead."""
+_traces: weakref.WeakKeyDictionary[Any, dict[str, dict[str, bytes]]] = weakref.WeakKeyDictionary()
+"""The same for each signature for which JAX has traced a function in the driver."""
 _statics: weakref.WeakKeyDictionary[Any, dict[Any, bytes]] = weakref.WeakKeyDictionary()
-"""What JAX has frozen of each object that it takes as a static argument, by the Python function."""
-_checked: weakref.WeakKeyDictionary[Any, tuple[bytes, bytes]] = weakref.WeakKeyDictionary()
-"""The pickler's last digest of each function, and the one for `_OWN` that goes with that."""
+"""What JAX may have frozen of an object as a static argument, by Python function and signature."""
+_checked: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
+"""The pickler's last digest of each function, and the result of `_own` that goes with that."""
 
 
 def note_compiled(key: Any, body: Any) -> None:
     """Notes what a function reads, as the driver compiles it."""
-    home = sys.modules.get(getattr(body, "__module__", None) or "")
-    if key in _digests or getattr(home, "__name__", "").partition(".")[0] in _LIBRARIES:
-        return
-    # Each host imports an installed module too, and so freezes the same.
-    if not is_users(home) and getattr(getattr(home, "__spec__", None), "_initializing", False):
+    if key in _digests or not _is_frozen_here(body):
         return
     # One that has a signature, and calls itself, is compiled before it has its name.
     if type(body) is FunctionType and key is not body:
@@ -53,27 +63,27 @@ def note_compiled(key: Any, body: Any) -> None:
         is_named = name in (*code_names.names(body.__code__).globals, *body.__code__.co_freevars)
         if is_named and introspect.read(owner, name) is not key:
             return
-    _digests[key] = _read_by(body)
+    _digests[key] = _read_by(body, is_numba=key is not body)
 
 
-def note_traced(body: Any, arguments: Sequence[Any]) -> None:
-    """The same for JAX, which also traces the functions that `body` calls."""
-    for thing in filter(_is_known_by_identity, arguments):
-        _statics.setdefault(thing, {}).setdefault(body, _digest(MethodType(body, thing)))
-    if body not in _digests:
-        note_compiled(body, body)
-        for callee in Calls([body], ()).compiled if body in _digests else ():
-            if _is_jax(callee):
-                note_compiled(_key(callee), _key(callee))
+def note_traced(body: Any, signature: str, statics: Sequence[Any]) -> None:
+    """The same for JAX, which reads all afresh for each signature."""
+    if not _is_frozen_here(body):
+        return
+    for thing in filter(_is_known_by_identity, statics):
+        if (body, signature) not in _statics.setdefault(thing, {}):
+            _statics[thing][body, signature] = _digest(MethodType(body, thing))
+    if signature not in _traces.setdefault(body, {}):
+        _traces[body][signature] = _read_by(body, is_numba=False)
 
 
 def note_recompiled(function: Any) -> None:
     """It now has the present values, but its callees are as they were."""
     if _digests.pop(function, None) is not None:
-        now = _read_by(function.py_func)
+        now = _read_by(function.py_func, is_numba=True)
         for callee in Calls([function.py_func], ()).compiled:
             before, body = _digests.get(_key(callee)), introspect.body_of_compiled(callee)
-            if before and _changed(before, _read_by(body)):
+            if before and _changed(before, _read_by(body, is_numba=True)):
                 now |= dict.fromkeys(now, b"out of date")
         _digests[function] = now
 
@@ -84,16 +94,22 @@ def note_those_compiled() -> None:
         for it in filter(introspect.is_compiled, [*vars(module).values()]):
             if it._cache_size() if _is_jax(it) else _key(it).overloads:
                 note_compiled(_key(it), introspect.body_of_compiled(it))
+                if introspect.is_numba(it) and not (it.stats.cache_hits or is_importable(it)):
+                    _early[it] = it.signatures
 
 
-def check(pickler: Pickler, sent: Assignments, driver: Iterable[CodeType]) -> dict[str, bytes]:
+def check(
+    pickler: Pickler, sent: Assignments, driver: Iterable[CodeType]
+) -> tuple[dict[str, bytes], tuple[Stale, ...]]:
     """Checks the compiled functions in the kernel that `pickler` has pickled.
 
-    Returns a digest of each variable of an installed package that the kernel freezes.
+    Returns a digest of each variable of an installed package that the kernel freezes, and what only
+    a task can refuse.
     """
+    for_tasks: list[Stale] = []
     frozen: dict[str, bytes] = {}
     own = pickler.compiled
-    digests = {id(function): {_OWN: _own(function, digest)} for function, digest in own}
+    digests = {id(function): _own(function, digest) for function, digest in own}
     variables = {(module, path[0]) for module, path, _ in (*sent.meant, *sent.spare)}
     functions = {id(it): it for it in (*(function for function, _ in own), *sent.compiled)}
     for key, function in functions.items():
@@ -101,29 +117,26 @@ def check(pickler: Pickler, sent: Assignments, driver: Iterable[CodeType]) -> di
         frozen |= read
         now, before = digests.get(key, {}) | read, _digests.setdefault(_key(function), {})
         stale, changed = [*_stale_numbers(function)], _changed(before, now)
-        body, statics = _key(function), _static_arguments(function, pickler.trace)
-        changed += [_OWN for it, digest in statics if it.get(body, digest) != digest]
-        if changed and not stale:
+        changed += [] if changed or stale or not _has_other_constants(function) else [_OWN]
+        traces = _traces.get(_key(function), {})
+        calls = [Stale(function, it) for it in traces if _changed(traces[it], now)]
+        calls += (statics := [*_stale_statics(function, pickler.trace)])
+        if (changed or calls) and not stale:
             words = set().union(*(code_names.names(code).words for code in driver))
-            words |= set() if _OWN in changed else sent.words
+            is_own = statics or any(_OWN in _changed(it, now) for it in (before, *traces.values()))
+            words |= set() if is_own else sent.words
             is_unseen = "recompile" in words and not compilers.watches_recompile
             is_excused = (
                 _may_clear(function, words, pickler, driver) if _is_jax(function) else is_unseen
             )
-            stale = [] if is_excused else changed
+            # A task could not tell a function that lies within an installed package's object.
+            is_known = key in digests or is_importable(function)
+            stale = [] if is_excused else changed or ([] if is_known else [_OWN])
+            for_tasks += () if is_excused else calls
         if stale:
-            name = getattr(function, "__name__", "")
-            what = "something" if stale[0] == _OWN else f"`{stale[0]}`"
-            raise BadInput(
-                f"{what} that the compiled function `{name}` reads from outside has "
-                "changed since it was compiled, and plain Python would go on with the old value; "
-                "pass it as an argument, or call Numba's recompile() or JAX's clear_cache() on the "
-                "function, and then on those that call it, after each change"
-            )
+            raise refusal(function, stale[0].removeprefix(_COPIED))
         before |= now
-        for known, digest in statics:
-            known[body] = digest
-    return frozen
+    return frozen, tuple(for_tasks)
 
 
 def to_recompile(sent: Assignments) -> tuple[Any, ...]:
@@ -133,6 +146,14 @@ def to_recompile(sent: Assignments) -> tuple[Any, ...]:
     """
     functions = reversed(sent.compiled) if "recompile" in sent.words else ()
     return tuple(it for it in functions if introspect.is_numba(it) and is_importable(it))
+
+
+def _is_frozen_here(body: Any) -> bool:
+    home = sys.modules.get(getattr(body, "__module__", None) or "")
+    if getattr(home, "__name__", "").partition(".")[0] in _LIBRARIES:
+        return False
+    # Each host imports an installed module too, and so freezes the same.
+    return is_users(home) or not getattr(getattr(home, "__spec__", None), "_initializing", False)
 
 
 def _is_jax(function: Any) -> bool:
@@ -158,28 +179,18 @@ def _is_known_by_identity(thing: Any) -> bool:
     return kind.__hash__ is object.__hash__ and is_users_class(kind) and kind.__weakrefoffset__
 
 
-def _static_arguments(function: Any, things: list[Any]) -> list[tuple[dict[Any, bytes], bytes]]:
-    """For those of `things` that JAX may take as static: their `_statics`, and the present digest.
-
-    Those have all the attributes that the function reads of a static parameter.
-    """
-    body = introspect.body_of_compiled(function)
-    if not _is_jax(function) or type(body) is not FunctionType:
-        return []
-    options, code = function.__getstate__(), body.__code__
-    numbered = enumerate(code.co_varnames[: code.co_argcount])
-    names = {name for at, name in numbered if at in options.get("static_argnums", ())}
-    names.update(options.get("static_argnames", ()))
-    parts = map(code_names.instructions, code_names.nested(code))
-    read: dict[str, set[str]] = {}
-    for owner, step in itertools.pairwise(itertools.chain(*parts)):
-        name = owner.argval[-1] if owner.opname.count("FAST") > 1 else owner.argval
-        if step.opname in ("LOAD_ATTR", "LOAD_METHOD") and type(name) is str and name in names:
-            read.setdefault(name, set()).add(step.argval)
-    found = {id(it): it for it in things if _is_known_by_identity(it)} if read else {}
-    held = ((it, {*dir(type(it)), *introspect.attributes(it)}) for it in found.values())
-    chosen = (it for it, has in held if any(wanted <= has for wanted in read.values()))
-    return [(_statics.setdefault(it, {}), _digest(MethodType(body, it))) for it in chosen]
+def _stale_statics(function: Any, things: list[Any]) -> Iterator[Stale]:
+    """The calls in which JAX would have an old view of one of `things`, as a static argument."""
+    body, options = _key(function), function.__getstate__() if _is_jax(function) else {}
+    if type(body) is not FunctionType or not any(map(options.get, _STATIC_OPTIONS)):
+        return
+    words = Calls([body], ()).words
+    for it in {id(it): it for it in things if _is_known_by_identity(it)}.values():
+        if any(name in words for name in (*dir(type(it)), *introspect.attributes(it))):
+            known, now = _statics.setdefault(it, {}), _digest(MethodType(body, it))
+            known.setdefault((body, None), now)
+            older = (key for key, digest in known.items() if key[0] is body and digest != now)
+            yield from (Stale(function, signature, it) for _, signature in older)
 
 
 def _key(function: Any) -> Any:
@@ -194,19 +205,24 @@ def _changed(before: dict[str, bytes], now: dict[str, bytes]) -> list[str]:
     return [name for name in now if before.get(name, now[name]) != now[name]]
 
 
-def _read_by(body: Any) -> dict[str, bytes]:
-    return {_OWN: _digest(body), **dict(_package_variables(body, None))}
+def _read_by(body: Any, is_numba: bool) -> dict[str, bytes]:
+    own = {_COPIED if is_numba else _OWN: _digest(body, is_numba)}
+    return own | dict(_package_variables(body, None))
 
 
-def _own(function: Any, pickled: bytes) -> bytes:
+def _own(function: Any, pickled: bytes) -> dict[str, bytes]:
     if _checked.get(function, (b"",))[0] != pickled:
-        _checked[function] = pickled, _digest(introspect.body_of_compiled(function))
-    return _checked[function][1]
+        body = introspect.body_of_compiled(function)
+        copied = {} if _is_jax(function) else {_COPIED: _digest(body, is_for_numba=True)}
+        _checked[function] = pickled, {_OWN: _digest(body), **copied}
+    return dict(_checked[function][1])
 
 
-def _digest(body: Any) -> bytes:
+def _digest(body: Any, is_for_numba: bool = False) -> bytes:
     words = (code_names.names(it.__code__).words for it in Calls([body], ()).functions)
-    reach = Reach(set().union(*words), sends_caches=False, is_for_frozen=True)
+    reach = Reach(
+        set().union(*words), sends_caches=False, is_for_frozen=True, is_for_numba=is_for_numba
+    )
     return Pickler(reach, contents.of_memory).digest(body, reach)[0]
 
 
@@ -255,6 +271,27 @@ def _stale_numbers(function: Any) -> Iterator[str]:
                 is_own = read.name in function.py_func.__code__.co_names
                 if is_own and repr(now) != repr(read.value):
                     yield read.name
+
+
+def _has_other_constants(function: Any) -> bool:
+    """Whether Numba would now compile other numbers into it than it did before it was watched."""
+    if function not in _early:
+        return False
+    body, names = function.py_func, code_names.names(function.py_func.__code__).globals
+    read = [*map(body.__globals__.get, names), *map(introspect.read, body.__closure__ or ())]
+    may_differ = any(isinstance(it, np.ndarray | tuple) or is_users(it) for it in read)
+    # A copy of one that calls itself would call the original, and so be another function.
+    if may_differ and function not in Calls([body], ()).compiled:
+        with suppress(Exception), warnings.catch_warnings(action="ignore"):
+            fresh = type(function)(body, function.locals, dict(function.targetoptions))
+            for signature in _early[function]:
+                fresh.compile(function.overloads[signature].signature)
+                texts = (it.inspect_llvm(signature) for it in (function, fresh))
+                old, new = ({it[1] or it[0] for it in _CONSTANT.finditer(text)} for text in texts)
+                if old != new:
+                    return True
+    del _early[function]
+    return False
 
 
 def _assigned(blocks: dict[int, Any]) -> Iterator[Any]:

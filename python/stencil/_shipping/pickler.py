@@ -42,6 +42,7 @@ from stencil._capture import (
     datasets,
     fortran,
     introspect,
+    overloads,
     restoring,
     scratch,
     ufuncs,
@@ -100,6 +101,8 @@ class Reach:
     """Whether what caches hold is included."""
     is_for_frozen: bool = False
     """Whether only the values count that a compiled function may read."""
+    is_for_numba: bool = False
+    """Whether only the addresses count of the arrays that Numba does not copy into its code."""
 
 
 @dataclass(eq=False)
@@ -389,6 +392,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return restoring.numba_jit, (obj.py_func, *options, fixed)
 
     def _array(self, array: Any) -> Any:
+        if self.reach.is_for_numba and (array.nbytes > 10**6 or not introspect.is_flat(array)):
+            return tuple, ((_address(array), array.dtype, array.shape, array.strides),)
         self.guards.layout(array)
         if array.dtype.kind == "c":
             self.numerics.add("complex")
@@ -459,6 +464,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         own = [*vars(function).items()]
         for name in ("__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__"):
             own.append((name, getattr(function, name)))
+        if registered := overloads.of(function):
+            own.append(("_numba_type_", _Call((overloads.numba_type, (function, registered)))))
         cells = function.__closure__
         if self._is_for_digest:
             variables = tuple((name, _as_read(code, name, value)) for name, value in variables)

@@ -268,7 +268,7 @@ def image_of(
     if pickler.has_caches:
         # What a cache holds depends on the steps that the driver has skipped.
         trace = _pickle_for_libraries(name, roots, Reach(sends_caches=False), ship)[0].trace
-    frozen_variables = frozen.check(pickler, sent, driver)
+    frozen_variables, stale = frozen.check(pickler, sent, driver)
     may_use_files = pickler.packages - _ARITHMETIC or any(map(_FILE_WORDS.fullmatch, words))
     files = pickler.file_names() if may_use_files else frozenset()
     reads_files = reading.may_read_files(pickler, _ARITHMETIC)
@@ -284,6 +284,7 @@ def image_of(
     stamps = surroundings.stamps(words, pickler.packages) | frozen_variables | sent.stamps
     header.dump(tuple(sorted(stamps.items())))
     _add_facts(pickler, words, setups, sent)
+    pickler.dump(tuple(map(tuple, stale)))
     replaced = _replaced(files, pickler.guards) if reads_files and files else []
     data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue(), *replaced
     code = zlib.crc32(b"".join([name.encode(), *sorted(it.co_code for it in pickler.codes)]))
