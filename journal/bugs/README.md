@@ -194,6 +194,10 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A wait for input files could replace a saved checkpoint with a weaker one](new-unproved-checkpoints-for-input-files.md) |
 | new | [A kernel that used SymPy took minutes to launch](new-walk-through-sympy.md) |
 | new | [A script's own list was taken for a package's of the same name](new-own-list-taken-for-a-packages.md) |
+| new | [With one thread, OpenMP code that counted on its team went wrong](new-openmp-team-was-counted-on.md) |
+| new | [A change after a trial call was refused although plain Python would see it](new-change-after-a-trial-call.md) |
+| new | [A Fortran flag travelled without its private tables](new-fortran-flag-without-its-tables.md) |
+| new | [A function under `register_jitable` was unknown to workers](new-overloads-stay-behind.md) |
 | new | [A set-up call found the Fortran variables of the launch](new-set-up-call-finds-later-fortran-variables.md) |
 | new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
 | new | [A script that was run again after its job deleted that job's output](new-rerun-clears-a-finished-output.md) |

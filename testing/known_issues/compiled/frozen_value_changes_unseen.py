@@ -9,21 +9,20 @@ with stencil.Job(reference=True) as job:
     print(float(job.launch(kernel, reduce="max")) == kernel())
 """
 CASES = {
-    "a change before Stencil is imported": """
+    "a change to an integer before Stencil is imported": """
 import numba, numpy as np
-table = np.ones(3)
+table = np.ones(3, int)
 kernel = numba.njit(lambda: table[1])
 kernel()
 table[1] = 5
 """,
-    "a static argument that only a helper reads": """
-import jax, stencil
-class Options: rate = 1.0
-def rate_of(it): return it.rate
-options, traced = Options(), jax.jit(lambda it: rate_of(it), static_argnums=0)
-kernel = lambda: float(traced(options))
+    "a change for JAX before Stencil is imported": """
+import jax
+rate = 1.0
+traced = jax.jit(lambda: rate)
+kernel = lambda: float(traced())
 kernel()
-options.rate = 5.0
+rate = 5.0
 """,
 }
 

@@ -1,14 +1,13 @@
-"""A function of the script's own under `register_jitable` must work in a compiled kernel."""
+"""What the script has taught Numba about a library's function must work in a compiled kernel."""
 
 import _kit as kit
 
 SCRIPT = """
-import numba, stencil
-from numba.extending import register_jitable
+import numba, statistics, stencil
+from numba.extending import overload
 
-@register_jitable
-def doubled(x): return 2 * x
-kernel = numba.njit(lambda: doubled(2.0))
+overload(statistics.fmean)(lambda data: lambda data: sum(data) / len(data))
+kernel = numba.njit(lambda: statistics.fmean((3.0, 5.0)))
 
 print("plain", kernel())
 with stencil.Job() as job:
@@ -22,5 +21,5 @@ with kit.folder():
     got = kit.stencil("run", "model.py", "--reference")
 if "plain 4.0" not in got.stdout:
     kit.cannot(got.stderr)
-is_untyped = "Untyped global name" in got.stderr
+is_untyped = "Unknown attribute" in got.stderr
 kit.verdict(is_untyped * ["Numba did not know the function"], "it ran, or was refused")
