@@ -6,10 +6,16 @@ Reports: rest of grids 2.
 
 **Cause.** Terms with the shape of the cells or of a field were taken to be laid out like that.
 
-**Fix.** If their axes are out of order in memory, the host tries the kernel once on tiles that are one cell narrower, and sees which axes of the terms follow. It does so in a forked child that has 10 s, and can open no file, change no shared memory and start no process. If that shows nothing, the terms are refused unless every order gives one total. Refusing with no trial would have refused all right terms in Fortran's order, such as those of f2py or of `t[..., levels]`.
+**Fix.** If other axes would fit too, and the kernel's code names a transposition or its terms are out of order in memory, the host [tries it in a sealed child](new-trial-of-axes-harms-right-scripts.md). It changes one end of a made-up tile, and sees at which end of the terms that shows. Refusing with no trial would have refused all right terms in Fortran's order, such as those of f2py or of `t[..., levels]`.
 
-A copy such as `h.T.copy()`, and terms from Numba or C, have the same shape and strides as right ones. Only a trial of every kernel could find them, and it cannot run those that are written for one shape of tile. That is a known issue.
+What the trial cannot show stays a known issue:
 
-**Cost.** One fork for each such kernel and process. A kernel with such terms that works on only one shape of tile, or opens a file, now needs `stencil.terms` on square tiles with land, even if it was right.
+- A kernel that opens a file or waits cannot run in the child, and one whose terms are random, or depend on the whole tile or on none of it, shows no end. Refusing these was tried, and refused right scripts.
+- A copy that a helper makes gives no sign. Trying every kernel does find it, but then each ordinary reduction on a coast forks, whatever libraries it uses. That was not kept. C and Fortran kernels have no trial.
+- A kernel that was seen not to move its axes is not tried again with other numbers, since a step count would make every launch fork.
 
-**Test.** `test_axes_that_were_moved_on_a_square_tile_are_followed`, `test_moved_axes_that_cannot_be_followed_are_refused_if_they_matter` and `test_the_trial_of_moved_axes_leaves_no_trace` in `python/tests/test_terms.py`.
+In these cases one process may find what another does not. That changes only totals which were wrong in all of them before.
+
+**Cost.** One fork, and a call for each axis and two more, for each such kernel and process. A kernel that does move its axes is tried again whenever its numbers change.
+
+**Test.** `test_axes_that_were_moved_on_a_square_tile_are_followed` and `test_the_trial_of_moved_axes_leaves_no_trace` in `python/tests/test_terms.py`.

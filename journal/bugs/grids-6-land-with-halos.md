@@ -8,7 +8,7 @@ Reports: rest of grids 6.
 
 **Fix.** Faces are flooded like cells. With halos, a kernel is blamed if a tile of nothing but land gives its extreme, and if land beyond a halo's reach of the sea matters to it.
 
-If there is no such land, changing any land also changes the terms of a sound kernel that knows the coast by its place, so blame would be a guess. That is a known issue.
+If there is no such land, no trial can tell. A sound kernel that knows the coast by its place, and in which each sea cell gives its own value and those of the land beside it, has the same terms on every input as one that gives all cells. So blame would be a guess. That is a known issue.
 
 **Cost.** The isolated run makes up to three more trials of such a task.
 

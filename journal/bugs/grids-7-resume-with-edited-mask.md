@@ -8,7 +8,7 @@ Reports: grids 7.
 
 **Fix.** Each restart point lists the partitions that the loop has added or removed, and the export keeps that list. A resume makes those edits to the script's own set-up. An output whose staged record needs other writers is refused, and asks for a new folder.
 
-Earlier exports have no such list, and in them a removed tile looks exactly like a masked one. To refuse them would refuse an unchanged script that edits its grid, so they load as before, with a notice. That is a known issue.
+Earlier exports have no such list, and in them a removed tile looks exactly like a masked one. No fix is possible: a job whose mask closed a tile, and one whose loop removed it, export the same partitions, and a script whose mask has that tile must get it from the first and not from the second. Nor does it help to look for `job.edit` in the script, which may have dropped the steps that are done. To refuse would refuse an unchanged script that edits its grid, so they load as before, with a notice. That is a known issue.
 
 **Cost.** The log and wire formats change, and an export's description gains `edited`. Each restart point compares two sets of partitions.
 

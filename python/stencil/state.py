@@ -488,6 +488,7 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
             # The mistake is this driver's, so the job waits for another.
             native.leave(None)
         raise
+    job._link_corners()
     for output in job._outputs if saved else ():
         output._begin()
     if count is not None:

@@ -256,6 +256,9 @@ class Grid(Topology, GridCore):
             field = TiledField(self, name, dtype, layout, own_dims, scratch)
             field.attrs = attrs
             self._axes.add_dims(own_dims)
+        if faces:
+            self._job._staggered_axes |= faces
+            self._job._link_corners()
         if initial is not None:
             field.upload(initial)
         self._job._label_fields() if labels or coords else field._label()

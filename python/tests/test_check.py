@@ -475,6 +475,16 @@ def test_subtotals_that_leave_land_out_may_round_differently_on_other_tiles(chec
     assert "retiled" in runs(check(script, code=0))
 
 
+def test_transposed_terms_are_followed_in_every_run(check):
+    script = """
+        sea = np.triu(np.ones((4, 4), bool))
+        with stencil.Job() as job:
+            u = job.grid(sea.shape, (1, 1), mask=sea).field("u", 5.0 * sea)
+            assert float(job.launch(lambda by, u: (by * u).T, 2, u, reduce="sum")) == 100
+    """
+    check(script, code=0)
+
+
 def test_an_object_that_loses_its_identity_in_a_restart(breach):
     script = """
         def add(u, amount):

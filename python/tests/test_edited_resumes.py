@@ -225,8 +225,30 @@ def test_coordinates_may_be_mended_but_not_reversed_or_rolled(runs, is_declared)
         resumed(labelled("uploaded", lat=LAT[::-1], lon=LON))
     with pytest.raises(stencil.BadInput, match="seam near -180"):
         resumed(labelled("uploaded", lat=LAT, lon=LON - 180))
+    with pytest.raises(stencil.BadInput, match="seam near 180"):
+        resumed(labelled("uploaded", lat=LAT, lon=np.roll(LON, 4)))
     for mended in ({"latitude": LAT + 1, "lon": LON + 22.5}, {"row": LAT[::-1], "lon": LON / 57}):
         np.testing.assert_array_equal(resumed(labelled("declared", **mended)), VALUES)
+
+
+@pytest.mark.parametrize(
+    ("exported", "mended"),
+    [
+        (LON, (LON + 180) % 360 - 180),
+        (LON - 180, LON + 180),
+        (LON + 80, LON + 100),
+        ((LON / 10 + 350) % 360, LON / 10 - 10),
+        (0 * LON, LON),
+        (np.r_[np.nan, LON[1:]], LON),
+    ],
+)
+def test_longitudes_may_be_wrapped_or_mended_in_place(runs, exported, mended):
+    def set_up(lon):
+        coords = {"lat": LAT, "lon": lon}
+        return lambda job: job.grid((8, 8), (2, 2), coords=coords).field("u", VALUES)
+
+    runs.exported(set_up(exported))
+    np.testing.assert_array_equal(runs.resumed(set_up(mended)), VALUES)
 
 
 def test_levels_and_tracers_cannot_change_places(runs):
@@ -237,3 +259,13 @@ def test_levels_and_tracers_cannot_change_places(runs):
     runs.exported(set_up)
     with pytest.raises(stencil.BadInput, match="keep the exported order"):
         runs.resumed(partial(set_up, dims=("tracer", "level")))
+
+
+@pytest.mark.parametrize("is_declared", [True, False])
+def test_a_corner_between_removed_tiles_counts_on_a_star_grid(runs, is_declared):
+    def set_up(job):
+        return job.grid((4, 4), (2, 2), star=True).field("u", 1.0, staggered=(0, 1))
+
+    work = edit_once(remove=[2, 3])
+    runs.exported(set_up, work, is_declared)
+    assert runs.resumed(set_up, work, lambda u: float(u.sum()), is_declared) == 7 * 3 * 5

@@ -3,7 +3,10 @@
 The fields have as many levels as some of these tiles have rows, columns or cells.
 """
 
+import ctypes
 import re
+import sys
+import threading
 from contextlib import suppress
 
 import numpy as np
@@ -300,7 +303,11 @@ def test_labels_and_refusals_reach_the_workers(cluster):
         (lambda t: np.moveaxis(t, 0, -1), "t", DATA["t"][:, SEA].sum()),
         (lambda t: t.T * DZ, "t", (DATA["t"][:, SEA].T * DZ).sum()),
         (lambda u, v: u.swapaxes(1, 2), "u v", at_sea(DATA["u"], (1, 2), SEA).sum()),
+        (lambda h: (2 * h).T.copy(), "h", 2 * DATA["h"][SEA].sum()),
+        (lambda h: (h * np.ones((8, 8))).T, "h", DATA["h"][SEA].sum()),
         # These are only laid out in another order.
+        (lambda h: h.ravel("F").reshape(h.shape[::-1], order="F"), "h", DATA["h"][SEA].sum()),
+        (lambda h: h.T.copy().T, "h", DATA["h"][SEA].sum()),
         (lambda h: np.asfortranarray(h), "h", DATA["h"][SEA].sum()),
         (lambda h: h[:, np.arange(h.shape[1])], "h", DATA["h"][SEA].sum()),
         (lambda last: last[..., np.arange(LEVELS)], "last", DATA["last"][SEA].sum()),
@@ -310,12 +317,55 @@ def test_axes_that_were_moved_on_a_square_tile_are_followed(kernel, names, wante
     assert reduced(kernel, names, (2, 2), SEA) == wanted
 
 
-def test_moved_axes_that_cannot_be_followed_are_refused_if_they_matter():
-    weights = np.ones((8, 8))
-    with pytest.raises(stencil.JobFailed, match=REMEDY):
-        reduced(lambda h: (h * weights).T, "h", (2, 2), SEA)
-    sea = np.tile(SEA[:8, :8] | SEA[:8, :8].T, (2, 2))
-    assert reduced(lambda h: (h * weights).T, "h", (2, 2), sea) == DATA["h"][sea].sum()
+def is_a_true_tile(h):
+    return any(np.array_equal(h, DATA["h"][j : j + 8, i : i + 8]) for j in (0, 8) for i in (0, 8))
+
+
+def waits_on_other_tiles(h):
+    if not is_a_true_tile(h):
+        threading.Event().wait()
+    return np.asfortranarray(h)
+
+
+def spins_on_other_tiles(h):
+    while not is_a_true_tile(h):
+        pass
+    return np.asfortranarray(h)
+
+
+@pytest.mark.parametrize(
+    "kernel",
+    [
+        lambda h: np.asfortranarray(h * np.ones((8, 8))),
+        lambda h: np.asfortranarray(h * len(np.fromfile(sys.executable, np.uint8, 1))),
+        lambda h: np.linalg.solve(np.eye(8), h.T).T,
+        waits_on_other_tiles,
+        spins_on_other_tiles,
+    ],
+)
+def test_terms_in_fortrans_order_count_as_usual_if_the_kernel_cannot_be_tried(kernel):
+    assert reduced(kernel, "h", (2, 2), SEA) == DATA["h"][SEA].sum()
+
+
+def test_one_kernels_moved_axes_say_nothing_of_its_other_calls(job):
+    def either(values, moves):
+        return values.T if moves else np.asfortranarray(values)
+
+    grid = job.grid(SEA.shape, (2, 2), mask=SEA, dims=("y", "x"))
+    for name, moves in (("t", 1), ("t", 0), ("last", 0)):
+        field = grid.field(f"{name}{moves}", DATA[name], dims=FIELDS[name][0])
+        wanted = DATA[name][(..., SEA) if name == "t" else SEA].sum()
+        assert float(job.launch(either, field, moves, reduce="sum")) == wanted
+
+
+def test_the_trial_of_moved_axes_cannot_act_through_compiled_code(job, tmp_path):
+    def marks(h):
+        ctypes.CDLL(None).mkdir(bytes(tmp_path / str(is_a_true_tile(h))), 0o700)
+        return h.T
+
+    h = job.grid(SEA.shape, (2, 2), mask=SEA).field("h", DATA["h"])
+    assert float(job.launch(marks, h, reduce="sum")) == DATA["h"][SEA].sum()
+    assert (tmp_path / "True").exists() and not (tmp_path / "False").exists()
 
 
 def test_the_trial_of_moved_axes_leaves_no_trace(job, tmp_path):
@@ -338,9 +388,10 @@ def test_the_trial_of_moved_axes_leaves_no_trace(job, tmp_path):
     assert log.read_text() == "...."
 
 
+@pytest.mark.parametrize("options", [{}, {"star": True}, {"halo": 0}])
 @pytest.mark.parametrize("periodic", [False, True])
-def test_a_face_beside_a_removed_tile_counts_once(job, periodic):
-    grid = job.grid((6, 7), (3, 3), periodic=periodic)
+def test_a_face_beside_a_removed_tile_counts_once(job, periodic, options):
+    grid = job.grid((6, 7), (3, 3), periodic=periodic, **options)
     fields = [grid.field(str(it), 1.0, staggered=it, extra=(2,)) for it in (0, 1, (0, 1))]
     for tile in (4, 8, 3, 2, 7, 0):
         job.edit(remove=[tile])

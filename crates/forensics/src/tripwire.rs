@@ -13,9 +13,35 @@ const FATAL: [c_int; 5] = [libc::SIGKILL, libc::SIGTERM, libc::SIGINT, libc::SIG
 const SYS_SECCOMP: c_int = 1;
 
 /// Installs the filter for the calling thread, and for the threads and processes that it starts.
-#[allow(unsafe_code)]
 pub fn arm() -> io::Result<()> {
-    let mut filter = filter();
+    install(filter())
+}
+
+/// Leaves the calling thread, which must be its process's only one, no way to wait, and none to act
+/// but through the descriptors and shared memory that it has. A wait for a lock or for another
+/// thread ends the process with no core file, and other calls fail.
+pub fn seal() -> io::Result<()> {
+    use libc::*;
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    let memory = [SYS_brk, SYS_mmap, SYS_mremap, SYS_munmap, SYS_mprotect, SYS_madvise];
+    let queries = [SYS_getpid, SYS_gettid, SYS_clock_gettime, SYS_getrandom];
+    let others = [SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_write, SYS_writev, SYS_exit_group];
+    let allowed = memory.into_iter().chain(queries).chain(others);
+    let mut filter = vec![load(0)];
+    filter.extend(allowed.flat_map(|call| [require(call as u32, 1), answer(SECCOMP_RET_ALLOW)]));
+    filter.extend([
+        require(SYS_futex as u32, 4),
+        argument(1),
+        require((FUTEX_WAKE | FUTEX_PRIVATE_FLAG) as u32, 1),
+        answer(SECCOMP_RET_ALLOW),
+        answer(SECCOMP_RET_KILL_PROCESS),
+        answer(SECCOMP_RET_ERRNO | EPERM as u32),
+    ]);
+    install(filter)
+}
+
+#[allow(unsafe_code)]
+fn install(mut filter: Vec<sock_filter>) -> io::Result<()> {
     let program = sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
     // Without the flag, older kernels slow a filtered thread down with guards against speculation.
     let (mode, flags) = (libc::SECCOMP_SET_MODE_FILTER, libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW);
@@ -59,12 +85,6 @@ fn filter() -> Vec<sock_filter> {
         (libc::SYS_tkill, thread, 1),
         (libc::SYS_tgkill, process, 2),
     ];
-    let op = |code: u32, k, jf| sock_filter { code: code as u16, jt: 0, jf, k };
-    let load = |offset| op(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, offset, 0);
-    let argument =
-        |index: u32| load(16 + 8 * index + if cfg!(target_endian = "big") { 4 } else { 0 });
-    let require = |value, or_skip| op(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, value, or_skip);
-    let answer = |verdict| op(libc::BPF_RET | libc::BPF_K, verdict, 0);
     let rules = calls.into_iter().flat_map(|(call, target, index)| {
         FATAL.map(|signal| {
             [
@@ -77,4 +97,24 @@ fn filter() -> Vec<sock_filter> {
         })
     });
     rules.flatten().chain([answer(libc::SECCOMP_RET_ALLOW)]).collect()
+}
+
+fn op(code: u32, k: u32, jf: u8) -> sock_filter {
+    sock_filter { code: code as u16, jt: 0, jf, k }
+}
+
+fn load(offset: u32) -> sock_filter {
+    op(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, offset, 0)
+}
+
+fn argument(index: u32) -> sock_filter {
+    load(16 + 8 * index + if cfg!(target_endian = "big") { 4 } else { 0 })
+}
+
+fn require(value: u32, or_skip: u8) -> sock_filter {
+    op(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, value, or_skip)
+}
+
+fn answer(verdict: u32) -> sock_filter {
+    op(libc::BPF_RET | libc::BPF_K, verdict, 0)
 }

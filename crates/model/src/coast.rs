@@ -33,6 +33,9 @@ struct Points {
     orphans: Runs,
 }
 
+/// A tile's links, and whether those include its diagonal neighbours.
+type Links<'a> = (&'a [Link], bool);
+
 /// One way to take an array for the terms of a tile.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Reading {
@@ -75,6 +78,7 @@ impl Coast {
         };
         let mut corners = Tile { extent, is_staggered: [false; _], ..first };
         let ids = task.launch.reads.iter().chain(&task.launch.writes);
+        let twin = task.schema.with_corners(grid);
         for (&id, stored) in ids.zip(task.stored()) {
             let tile = task.tile(id).filter(|tile| tile.cells().extent == extent);
             let Some(((tiled, _), tile)) = task.schema.tiled(id).zip(tile) else { continue };
@@ -82,7 +86,8 @@ impl Coast {
             for axis in (0..tile.axes).filter(|&axis| tile.is_staggered[axis]) {
                 (corners.is_staggered[axis], corners.extent[axis]) = (true, tile.extent[axis]);
             }
-            let links = task.links.get(tiled.grid.index()).filter(|_| !grid.auto);
+            let links = task.links.get(twin.unwrap_or(tiled.grid).index()).filter(|_| !grid.auto);
+            let links = links.map(|links| (&links[..], twin.is_some()));
             coast.add_points(tiled, grid, &tile, links);
             coast.add_points(tiled, grid, &corners, links);
             let shape = tiled.spans(&tile).map(|span| span.len()).collect();
@@ -96,7 +101,7 @@ impl Coast {
         Some(coast)
     }
 
-    fn add_points(&mut self, tiled: &Tiled, grid: &Grid, tile: &Tile, links: Option<&Vec<Link>>) {
+    fn add_points(&mut self, tiled: &Tiled, grid: &Grid, tile: &Tile, links: Option<Links<'_>>) {
         let extent = tile.extent[..tile.axes].to_vec();
         if self.points.iter().any(|points| points.extent == extent) {
             return;
@@ -273,15 +278,18 @@ impl Coast {
         found
     }
 
-    /// Every way in which the grid's axes, in any order, could be among those of `shape`.
-    pub(crate) fn placements(&self, shape: &[usize]) -> Vec<Reading> {
+    /// Where a Python kernel's array of `shape` is usually taken to have the grid's axes, if they
+    /// would also fit in other places or in another order.
+    pub fn doubtful_axes(&self, shape: &[usize]) -> Option<Vec<usize>> {
+        let usual = self.usual(shape, false).ok()??;
         let splits = self.extent().iter().fold(vec![Vec::new()], |splits, &cells| {
             let places = || (0..shape.len()).filter(|&at| shape[at].wrapping_sub(cells) <= 1);
             let longer =
                 |split: &Vec<usize>| Vec::from_iter(places().map(|at| [split, &[at][..]].concat()));
             splits.iter().flat_map(longer).collect()
         });
-        splits.iter().filter_map(|split| self.labelled(shape, split).ok()).collect()
+        let is_rival = |it: &Vec<usize>| *it != usual.split && self.labelled(shape, it).is_ok();
+        splits.iter().any(is_rival).then_some(usual.split)
     }
 
     fn sea_count(&self) -> usize {
@@ -329,7 +337,7 @@ impl Coast {
 impl Points {
     /// Of the tiles that have a point, the last that is in the job counts it. A diagonal one that
     /// cannot be among the `links` is taken to be in the job.
-    fn orphans_among(&self, links: &[Link], grid: &Grid, tile: &Tile) -> Runs {
+    fn orphans_among(&self, (links, has_corners): Links<'_>, grid: &Grid, tile: &Tile) -> Runs {
         let axes = 0..tile.axes;
         let is_shared = |axis: usize| self.own[axis] < self.extent[axis];
         let is_linked = |side| links.iter().any(|link| link.side == side);
@@ -343,7 +351,7 @@ impl Points {
         let later =
             later.filter(|(_, it)| *it > [0; _] && axes.clone().all(|axis| reaches(it, axis)));
         let (present, gone): (Vec<_>, Vec<_>) =
-            later.partition(|(side, it)| is_linked(*side) || !(grid.corners || is_beside(it)));
+            later.partition(|(side, it)| is_linked(*side) || !(has_corners || is_beside(it)));
         if gone.is_empty() {
             return Runs::new();
         }

@@ -64,8 +64,8 @@ impl Field {
 pub struct AxisLabel {
     /// What it is called.
     pub name: String,
-    /// The order of its coordinates, as far as that is known, in words such as "ascending". Two
-    /// orders agree if one begins with the other.
+    /// The order of its coordinates, as far as that is known, in words: first the direction, and
+    /// then any seam, as in "ascending with its seam near -180 degrees".
     pub order: String,
 }
 
@@ -243,6 +243,13 @@ impl Schema {
     /// The geometry of a copy of some `cells` of `field`, if the field is tiled.
     pub fn part(&self, field: FieldId, cells: &Rectangle) -> Option<Tile> {
         self.tiled(field).map(|(tiled, grid)| tiled.tile(grid, cells))
+    }
+
+    /// A grid with the tiles of `grid`, whose links show which diagonal neighbours are in the job.
+    pub fn with_corners(&self, grid: &Grid) -> Option<TopologyId> {
+        let is_twin = |it: &Grid| (&it.tiles, &it.periodic) == (&grid.tiles, &grid.periodic);
+        let fits = |it: &Topology| matches!(it, Topology::Grid(it) if it.corners && is_twin(it));
+        self.topologies.iter().position(fits).map(|at| TopologyId(at as u32))
     }
 
     /// The tile counts of all the job's grids, if they are automatic.

@@ -31,8 +31,6 @@ pub enum Contributor {
         has_task: bool,
         /// Whether it has asked that task where the sea is.
         has_used_sea: bool,
-        /// Whether the terms' axes are out of order in memory, and it is not known why.
-        may_be_moved: bool,
     },
 }
 
@@ -124,7 +122,7 @@ impl<T: Copy + Default + PartialEq, Bin: Copy + Into<i64>> Terms<'_, T, Bin> {
             || match (self.contributor, usual) {
                 // A count that fits the tile is how C gives a term for each cell.
                 (Contributor::Native, _) => usual.is_none() && is_selected(),
-                (Contributor::Python { has_task, has_used_sea: false, .. }, _) => {
+                (Contributor::Python { has_task, has_used_sea: false }, _) => {
                     has_task && is_selected()
                 }
                 // A kernel that looks for the sea may well have left land out itself.
@@ -138,9 +136,6 @@ impl<T: Copy + Default + PartialEq, Bin: Copy + Into<i64>> Terms<'_, T, Bin> {
         let counted = |reading| coast.counted(&reading, !totals[0].is_sum());
         let mut rivals =
             Vec::from_iter(coast.rivals(shape, usual, is_native).into_iter().map(counted));
-        if let Contributor::Python { may_be_moved: true, .. } = self.contributor {
-            rivals.extend(coast.placements(shape).into_iter().map(counted));
-        }
         rivals.extend(could_be_subtotal.then(|| Vec::from_iter(Some(0..self.items.len()))));
         rivals
     }

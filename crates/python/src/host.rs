@@ -118,24 +118,21 @@ impl Host {
         (hash, place, arguments, &self.bins, sized).into_bound_py_any(py)
     }
 
-    /// Replies with the results and the outputs. The `hints` say whether the kernel has used its
-    /// task's sea, if it has a task, and which results may have had their axes moved.
+    /// Replies with the results and the outputs. `has_used_sea` is `None` if the kernel has no task.
     fn done(
         &mut self,
         results: Vec<Returned<'_>>,
-        hints: (Option<bool>, Vec<usize>),
+        has_used_sea: Option<bool>,
         outputs: Vec<(usize, usize, Bound<'_, PyBytes>)>,
     ) -> PyResult<()> {
-        let (has_used_sea, doubted) = hints;
         let mut reductions: Vec<_> =
             self.reductions.iter().copied().map(Accumulator::new).collect();
         let mut unused = &mut reductions[..];
-        for (at, (result, count)) in results.iter().zip(&self.bins).enumerate() {
-            let contributor = Contributor::Python {
-                has_task: has_used_sea.is_some(),
-                has_used_sea: has_used_sea == Some(true),
-                may_be_moved: doubted.contains(&at),
-            };
+        let contributor = Contributor::Python {
+            has_task: has_used_sea.is_some(),
+            has_used_sea: has_used_sea == Some(true),
+        };
+        for (result, count) in results.iter().zip(&self.bins) {
             let totals = unused.split_off_mut(..count.unwrap_or(1)).expect("each bin has a total");
             match result.add_to(totals, (self.coast.as_ref(), self.cells.as_ref()), contributor)? {
                 Ok(()) => {}
@@ -166,6 +163,11 @@ impl Host {
     /// Whether terms of `shape` that have no label all count.
     fn is_subtotal(&self, shape: Vec<usize>) -> bool {
         self.coast.as_ref().is_none_or(|coast| coast.is_subtotal(&shape))
+    }
+
+    /// [`Coast::doubtful_axes`].
+    fn doubtful_axes(&self, shape: Vec<usize>) -> Option<Vec<usize>> {
+        self.coast.as_ref()?.doubtful_axes(&shape)
     }
 
     /// For each argument of the current task, a bit for each of its axes that is a grid's.

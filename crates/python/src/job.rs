@@ -235,6 +235,20 @@ impl Job {
         self.call(declare).map(Topology)
     }
 
+    /// Declares the tiles of `grid` again with diagonal neighbours, unless some grid has those.
+    fn add_corners(&self, grid: Topology) -> PyResult<()> {
+        self.call(|job| {
+            let schema = job.structure().schema();
+            if let stencil_model::Topology::Grid(grid) = schema.topology(grid.0.id())
+                && schema.with_corners(grid).is_none()
+            {
+                let twin = Grid { corners: true, land: None, inland: None, ..grid.clone() };
+                job.topology(stencil_model::Topology::Grid(twin))?;
+            }
+            Ok(())
+        })
+    }
+
     fn graph(&self) -> PyResult<Topology> {
         self.call(client::Job::graph).map(Topology)
     }

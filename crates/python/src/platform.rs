@@ -50,3 +50,9 @@ pub fn sample_maths(name: &str) -> u64 {
 pub fn reset_float_modes() {
     float_modes::reset();
 }
+
+/// [`stencil_forensics::tripwire::seal`].
+#[pyfunction]
+pub fn seal() -> std::io::Result<()> {
+    stencil_forensics::tripwire::seal()
+}

@@ -41,6 +41,8 @@ class JobCore(Described):
     """Each is called as soon as so many iterations have ended."""
     _tiles = 0
     """The number of tiles in the job's largest grid."""
+    _staggered_axes: frozenset[int] = frozenset()
+    """The axes of its grids on which some field has faces."""
 
     @cached_property
     def _identity(self) -> str:
@@ -91,6 +93,12 @@ class JobCore(Described):
         for field in self._fields.values():
             field._label()
 
+    def _link_corners(self) -> None:
+        """Lets tiles see which diagonal ones are gone, where that decides who counts a corner."""
+        for grid in self._grids if len(self._staggered_axes) > 1 else ():
+            if len(grid.partitions) + len(grid._always_land) < prod(grid.tiles):
+                self._native.add_corners(grid._handle)
+
     def _edit(self, gone: Any, remove: Any, add: Any, new: Any) -> None:
         if min((*remove, *add, *(min(edge[1:]) for edge in gone + new)), default=0) < 0:
             raise BadInput("the ids of partitions start at 0")
@@ -104,6 +112,7 @@ class JobCore(Described):
         for output in outputs:
             output._settle()
         self._native.edit(gone, remove, add, new)
+        self._link_corners()
         for output in outputs:
             output._choose_writers()
 

@@ -7,6 +7,7 @@ import mmap
 import os
 import signal
 import sys
+import time
 import traceback
 from bdb import BdbQuit
 from collections.abc import Callable
@@ -64,6 +65,7 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
     try:
         try:
             loaded, own = kernels.load(key, arguments)
+            began = time.monotonic()
             result = kernels.run(loaded, own)
         finally:
             _native.reset_float_modes()
@@ -75,14 +77,11 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
             [each._has_shown_sea for each in arguments if type(each) is Task] if bins else []
         )
         returned = terms(result, bins)
-        doubted = []
-        if bins and (orders := moved_axes.disorder(result)):
-            kernel: Any = loaded.function if isinstance(loaded, Loaded) else loaded
-            kind = key, printer.place[0], getattr(kernel, "__code__", None)
-            doubted = moved_axes.label(
-                returned, orders, lambda *given: terms(kernel(*given), bins), own, host, kind
-            )
-        host.done(returned, (any(uses_of_sea) if uses_of_sea else None, doubted), outputs)
+        kernel: Any = loaded.function if isinstance(loaded, Loaded) else loaded
+        if bins and (signs := moved_axes.signs(code := getattr(kernel, "__code__", None), result)):
+            call = moved_axes.Call(lambda *it: terms(kernel(*it), bins), arguments, own, began)
+            moved_axes.label(returned, call, host, (key, printer.place[0], code, signs))
+        host.done(returned, any(uses_of_sea) if uses_of_sea else None, outputs)
     except UnlikeMachine as unlike:
         host.unlike(unlike.difference, unlike.variables)
     except Outdated:

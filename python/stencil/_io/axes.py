@@ -212,13 +212,18 @@ class Axes:
         known = [it for it in self._known(dim) if it.size > 1 and it.dtype.kind in "iuf"]
         if not known or np.array_equal(known[0], np.arange(known[0].size)):
             return ""
-        # Depth may be counted in either direction.
-        values = known[0] if self._split(dim) else abs(known[0])
+        values = known[0][np.isfinite(known[0])].astype(float)
+        is_longitude = dim.lower().startswith("lon") and np.all(abs(values) <= 720)
+        if is_longitude:
+            values = np.unwrap(values, period=360)
+        elif not self._split(dim) and np.all(values <= 0):
+            # Depth may be counted in either direction.
+            values = -values
+        if not values.size or values[0] == values[-1]:
+            return ""
         order = "ascending" if _ascends(values) else "descending"
-        if dim.lower().startswith("lon") and 270 <= np.ptp(values) <= 360:
-            start = 180 * np.round(values.min() / 180) + 0.0
-            return f"{order} with its seam near {start:.0f} degrees"
-        return order
+        is_global = is_longitude and np.ptp(values) >= 270
+        return f"{order} with its seam near {values[0]:.0f} degrees" if is_global else order
 
     def conflict(self, other: Axes) -> str | None:
         """What the labels show if one index means different places on the two grids."""

@@ -214,8 +214,7 @@ fn check_labels(ours: &FieldDescription, theirs: &FieldDescription) -> Result<()
     let field = &ours.name;
     for (axis, (name, exported)) in ours.dims.iter().zip(&theirs.dims).enumerate() {
         let orders = ours.orders.get(axis).zip(theirs.orders.get(axis));
-        let differ = |&(a, b): &(&String, &String)| !(a.starts_with(b) || b.starts_with(a));
-        let why = match (are_alike(name, exported), orders.filter(differ)) {
+        let why = match (are_alike(name, exported), orders.filter(|(a, b)| contradict(a, b))) {
             (false, _) if theirs.dims.iter().any(|other| are_alike(name, other)) => {
                 let [ours, theirs] = [ours, theirs].map(|it| it.dims.join(", "));
                 format!("`{field}` now has the axes ({ours}), and was exported with ({theirs})")
@@ -231,6 +230,17 @@ fn check_labels(ours: &FieldDescription, theirs: &FieldDescription) -> Result<()
         ));
     }
     Ok(())
+}
+
+/// Whether two [orders](AxisLabel::order) run in opposite directions, or have seams that lie more
+/// than a quarter of a turn apart.
+fn contradict(first: &str, second: &str) -> bool {
+    let orders = [first, second];
+    let ways = orders.map(|it| it.split_whitespace().next());
+    let seams = orders.map(|it| it.split_whitespace().find_map(|word| word.parse::<i16>().ok()));
+    let is_far = |a: i16, b: i16| (91..270).contains(&a.wrapping_sub(b).rem_euclid(360));
+    matches!(ways, [Some(a), Some(b)] if a != b)
+        || matches!(seams, [Some(a), Some(b)] if is_far(a, b))
 }
 
 /// Whether two names of axes are like `lat` and `Latitude`, or `x` and `x_face`.
