@@ -57,13 +57,15 @@ pub struct Worker {
     pub is_stuck: bool,
     is_lost: bool,
     pub unread: VecDeque<ToWorker>,
+    /// If set, it reports this much task time and this many bytes.
+    pub load: Option<(u64, u64)>,
 }
 
 impl Worker {
     pub fn new(machine: usize, incarnation: u64) -> Self {
         let logic = InstantWorker::new(fixtures::worker(machine as u32, 0, incarnation));
-        let (conn, is_stuck, is_lost, unread) = Default::default();
-        Self { logic, conn, is_instant: true, is_stuck, is_lost, unread }
+        let (conn, is_stuck, is_lost, unread, load) = Default::default();
+        Self { logic, conn, is_instant: true, is_stuck, is_lost, unread, load }
     }
 }
 

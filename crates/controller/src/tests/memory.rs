@@ -1,7 +1,10 @@
 //! No worker is given more than its memory, and a job that fits is not failed.
 
+use std::collections::BTreeSet;
+
 use stencil_model::{Change, Declaration, Dtype, Edit, Field, Layout, PartitionId, Statement};
 use stencil_protocol::client::{FromDriver, Outcome};
+use stencil_protocol::worker::{FromWorker, Loads, PartitionLoad, ToWorker};
 
 use super::faults::{break_links, excluded};
 use super::*;
@@ -167,5 +170,67 @@ fn a_job_that_has_run_starts_again_on_the_workers_that_can_hold_it_and_grows_bac
         world.run(10_000);
         assert_eq!(world.job("job").workers.len(), expected);
         add_machines(&mut world, &[9.0]);
+    }
+}
+
+#[test]
+fn a_machine_that_stutters_is_kept_if_the_job_needs_its_memory() {
+    for (mib, is_evicted) in [(8.0, true), (7.9, false)] {
+        let mut world = cluster(&[mib; 4]);
+        let mut driver = start(&mut world, "job", None);
+        for _ in 0..30 {
+            driver.run(&mut world, 1000);
+            world.worker_says(3, FromWorker::Paused { ms: 900 });
+        }
+        assert_eq!(excluded(&mut world).len(), usize::from(is_evicted));
+        assert_eq!(world.shares(), if is_evicted { [8, 8, 8, 0] } else { [6; 4] });
+    }
+}
+
+/// Runs an iteration in so many ticks. The `costly` partitions take four times as long as others.
+fn iterate_unevenly(
+    world: &mut World,
+    driver: &mut Driver,
+    costly: &BTreeSet<PartitionId>,
+    ticks: u64,
+) {
+    let cost_us = |it: &PartitionId| crate::TICK_MS * if costly.contains(it) { 120 } else { 30 };
+    for worker in world.machines.iter_mut().map(|machine| &mut machine.worker) {
+        worker.load.get_or_insert_default().0 += u64::from(worker.logic.info.cores)
+            * worker.logic.partitions.iter().map(cost_us).sum::<u64>();
+    }
+    driver.iterate(world, 1);
+    world.run(ticks * crate::TICK_MS);
+    for (index, message) in std::mem::take(&mut world.sent) {
+        let ToWorker::Measure(assignment, _) = message else { continue };
+        let partitions = world.machines[index].worker.logic.partitions.iter().map(|it| {
+            PartitionLoad { partition: *it, iteration_ns: 1000 * cost_us(it), state_bytes: 1 }
+        });
+        let loads = Loads { partitions: partitions.collect(), ..Loads::default() };
+        world.worker_says(index, FromWorker::Loads(assignment, loads));
+    }
+}
+
+#[test]
+fn a_harmful_patch_is_not_undone_if_lists_have_taken_the_room() {
+    for (bytes, is_undone) in [(MIB, true), (10 * MIB, false)] {
+        let mut world = cluster(&[10.0; 3]);
+        let mut driver = Driver::open(&mut world, JobSpec { balance: true, ..spec("job") }, 6);
+        driver.run(&mut world, 1000);
+        assert_eq!(world.shares(), [8; 3]);
+        let costly = world.machines[0].worker.logic.partitions.clone();
+        while world.shares() == [8; 3] {
+            assert!(world.now_ms < 60_000, "the balancer made no patch");
+            iterate_unevenly(&mut world, &mut driver, &costly, 1);
+        }
+        let mut is_back = false;
+        for machine in &mut world.machines {
+            machine.worker.load.get_or_insert_default().1 = bytes;
+        }
+        for _ in 0..200 {
+            iterate_unevenly(&mut world, &mut driver, &costly, 4);
+            is_back |= world.shares() == [8; 3];
+        }
+        assert_eq!(is_back, is_undone);
     }
 }

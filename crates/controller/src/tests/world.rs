@@ -196,7 +196,12 @@ impl World {
                 }
             }
         }
-        for answer in self.machines[machine].worker.logic.answer(message) {
+        let worker = &mut self.machines[machine].worker;
+        let load = worker.load;
+        for mut answer in worker.logic.answer(message) {
+            if let (FromWorker::Report(report), Some(load)) = (&mut answer, load) {
+                (report.busy_us, report.state_bytes) = load;
+            }
             self.worker_says(machine, answer);
         }
     }
