@@ -245,10 +245,10 @@ def test_a_set_up_call_that_sets_only_thread_local_variables_is_made_once(job, t
     assert set(u.fetch()) == {2}
 
 
-@pytest.mark.parametrize("more", ["", "void *reads = getline;"], ids=["freed", "counted"])
-def test_audits_do_not_leak_a_table_for_each_kernel(tmp_path, more):
+@pytest.mark.parametrize("more", ["", "void *reads = getline;"], ids=["given back", "leaked"])
+def test_audits_of_many_kernels_with_a_table_still_find_what_one_leaves(tmp_path, more):
     init = "void stencil_init(void) { table = memset(malloc(24 << 20), 1, 24 << 20); }"
-    stages = {f"stage{number}": f"*x += table[{number}]" for number in range(20)}
+    stages = {f"stage{number}": f"*x += table[{number}]" for number in range(4 if more else 20)}
     top = f"static char *table; static double kept; {init} {more}"
     kernels = in_c(tmp_path, top, set="kept = 9.81", use="*x *= kept", **stages)
     with Cluster(tmp_path / "c", machines=1, cores=1) as cluster:
@@ -256,14 +256,47 @@ def test_audits_do_not_leak_a_table_for_each_kernel(tmp_path, more):
         u = line(job)
         for name in stages:
             job.launch(getattr(kernels, name), write(u))
-        assert set(u.fetch()) == {21}
-        assert memory_mib(*cluster.pids("worker")) < 400
-        if not more:
-            with pytest.raises(stencil.JobFailed, match="earlier tasks"), job:
-                job.launch(kernels.set, write(u))
-                job.launch(kernels.use, write(u))
-        else:
-            job.finish()
+        assert set(u.fetch()) == {1 + len(stages)}
+        assert more or memory_mib(*cluster.pids("worker")) < 400
+        with pytest.raises(stencil.JobFailed, match="earlier tasks"), job:
+            job.launch(kernels.set, write(u))
+            job.launch(kernels.use, write(u))
+
+
+def test_an_audit_does_not_inherit_what_the_last_one_left_in_an_allocated_table(tmp_path):
+    top = "static double *table; void stencil_init(void) { table = malloc(1 << 20); }"
+    kernels = in_c(tmp_path, top, add="*x += 1", set="table[999] = 9.81", use="*x *= table[999]")
+    with Cluster(tmp_path / "c", machines=1, cores=1) as cluster:
+        job = stencil.Job(cluster=cluster.folder)
+        u = line(job)
+        with pytest.raises(stencil.JobFailed, match="earlier tasks"), job:
+            for kernel in kernels.add, kernels.set, kernels.use:
+                job.launch(kernel, write(u))
+
+
+OWN_NEW = "void *operator new(size_t bytes) { return malloc(bytes); }"
+GROWS = """std::ostringstream text(std::string(40000, 'a'), std::ios::ate);
+  text << std::string(90000, 'b');
+  done = text.str().size() == 130000;"""
+TRIES = "try { block = new char[1ul << 60]; } catch (std::bad_alloc &) { done = 1; }"
+
+
+@pytest.mark.parametrize(("top", "body"), [(OWN_NEW, GROWS), ("", TRIES)], ids=["own", "throws"])
+def test_audits_leave_operator_new_as_it_is(job, tmp_path, top, body):
+    (tmp_path / "k.cpp").write_text(f"""#include <cstdlib>
+#include <sstream>
+#include <stencil.h>
+char *block;
+int done;
+{top}
+extern "C" int add(stencil_task *task) {{
+  {body}
+  *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += done;
+  return STENCIL_OK;
+}}""")
+    u = line(job, 64)
+    job.launch(stencil.build(tmp_path / "k.cpp", flags=["-std=c++20"]).add, write(u))
+    assert set(u.fetch()[::4]) == {2}
 
 
 def test_set_up_calls_are_repeated_after_a_rollback_beyond_them(own_cluster, configurable):
