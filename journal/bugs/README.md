@@ -66,7 +66,6 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | engine 7 | [A fused task did not find NaN in `padded` margins](engine-7-padded-margins-in-bands.md) |
 | engine 12 | [An audit repeated its writes to a large file](engine-12-audit-writes-to-large-files.md) |
 | engine 4 | [Audits leaked a library's allocations twice for each kernel](engine-4-audits-leak-tables.md) |
-| engine 7 | [A fused task did not find NaN in `padded` margins](engine-7-padded-margins-in-bands.md) |
 | engine 10 | [A set-up call that set only thread-local variables was repeated](engine-10-set-up-with-thread-locals.md) |
 | grids 1, grids 2 | [Reductions guessed from the shape of their terms where land and shared faces lie](grids-1-terms-guessed-from-shape.md) |
 | rest of grids 2 | [Transposed terms were masked like the cells of a square tile](grids-2-transposed-terms.md) |
@@ -162,6 +161,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | scale 5 | [After a change of clock, a resume took the older export](scale-5-older-export-after-clock-change.md) |
 | scale 6 | [Periodic exports stopped under a leader whose clock was behind](scale-6-periodic-exports-stop.md) |
 | scale 7 | [Exports and resumes took several times a partition in memory](scale-7-memory-of-exports.md) |
+| new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
 | new | [A resume refused longitudes that were only mended](new-mended-longitudes-are-refused.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |

@@ -12,4 +12,4 @@ Rollbacks and drains choose replacements that fit, and a drain is accepted only 
 
 **Cost.** A field that is declared while the job runs can cause a patch. Where memory is short, shares follow it and not the cores.
 
-**Test.** `controller/src/tests/memory.rs`, and `r7_a_job_is_not_gathered_into_shares_that_do_not_fit` in the balancer's tests.
+**Test.** `controller/src/tests/memory.rs`, which also covers undoing and quarantine, and `r7_a_job_is_not_gathered_into_shares_that_do_not_fit` in the balancer's tests.

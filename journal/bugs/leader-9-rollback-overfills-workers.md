@@ -7,7 +7,7 @@ Report: leader 9.
 **Cause.** The rollback was planned from what ranks had told this leader, and the lost one had told it nothing.
 
 **Fix.** The declared fields, which are in the log, must also fit in whole partitions. If one replacement for each lost worker is not enough, a job takes more, up to its `workers`.
-Lists are not declared, so those of a rank that has not reported to this leader still count as empty.
+Lists are not declared, so those of a rank that has not reported to this leader still count as empty. That is open: a guess from the other ranks could make a job that fits wait for ever, so their sizes would have to be logged.
 
 **Cost.** Such a job now waits for a machine, as it did with no failover.
 

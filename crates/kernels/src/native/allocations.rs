@@ -1,6 +1,8 @@
 //! Keeps account of the large blocks that an audit's copy of a library allocates.
 //!
-//! Unloading a library frees none of them, and audits load it again and again.
+//! Unloading a library frees none of them, and audits load it again and again. So their pages go back
+//! to the system. The blocks themselves stay allocated: if they were freed, the next copy would get
+//! them with their contents, and would not be fresh.
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
@@ -13,7 +15,7 @@ use parking_lot::Mutex;
 /// Smaller blocks add up to little, and the C library is likelier to keep or free one itself.
 const BYTES_MIN: usize = 16 << 10;
 /// These functions of the C library keep a block that they are given, or free it.
-const TAKERS: [&str; 8] = [
+const TAKERS: [&str; 11] = [
     "getline",
     "getdelim",
     "setbuf",
@@ -21,14 +23,15 @@ const TAKERS: [&str; 8] = [
     "fmemopen",
     "reallocarray",
     "pthread_setspecific",
+    "tss_set",
+    "sigaltstack",
+    "__cxa_demangle",
     "dlsym",
 ];
 
 struct Block {
     owner: u64,
     bytes: usize,
-    /// Whether it came from `new`. The C++ library may delete such a block unseen.
-    is_new: bool,
 }
 
 /// By address. Any thread may free a block.
@@ -57,20 +60,19 @@ impl Allocations {
         result
     }
 
-    /// Forgets the blocks that are left, and returns how many bytes are lost.
+    /// Forgets the blocks that are left.
     ///
     /// # Safety
-    /// If it `may_free` them, no code may know of them any more, or have freed one unseen.
-    pub unsafe fn close(&self, may_free: bool) -> usize {
-        let (mut blocks, mut lost) = (BLOCKS.lock(), 0);
+    /// If it `may_discard` their contents, no code may know of them any more, or have freed one unseen.
+    pub unsafe fn close(&self, may_discard: bool) {
+        let (mut blocks, page) = (BLOCKS.lock(), rustix::param::page_size());
         for (address, block) in blocks.extract_if(.., |_, block| block.owner == self.0) {
-            match may_free && !block.is_new {
-                // SAFETY: the C library allocated it, and the caller vouches for the rest.
-                true => unsafe { libc::free(address as _) },
-                false => lost += block.bytes,
+            let pages = address.next_multiple_of(page)..(address + block.bytes) / page * page;
+            if may_discard {
+                // SAFETY: these pages lie within the block, and the caller vouches for the rest.
+                unsafe { libc::madvise(pages.start as _, pages.len(), libc::MADV_DONTNEED) };
             }
         }
-        lost
     }
 }
 
@@ -79,27 +81,24 @@ pub fn may_take_blocks(name: &str) -> bool {
     TAKERS.iter().any(|taker| name.contains(taker))
 }
 
-/// The address of the replacement for the function called `name`, if it has one. A library that
-/// `defines_new` keeps all of C++'s operators.
-pub fn address_of(name: &str, defines_new: bool) -> Option<usize> {
+/// The address of the replacement for the function called `name`, if it has one.
+pub fn address_of(name: &str) -> Option<usize> {
     let function = match name {
         "malloc" => malloc as *const (),
         "calloc" => calloc as _,
         "realloc" => realloc as _,
         "aligned_alloc" => aligned_alloc as _,
         "posix_memalign" => posix_memalign as _,
-        "free" => free as _,
-        _ if defines_new => return None,
-        "_Znwm" | "_Znam" => new as _,
-        "_ZdlPv" | "_ZdaPv" | "_ZdlPvm" | "_ZdaPvm" => free as _,
+        // Some code gives `delete` what came from `malloc`.
+        "free" | "_ZdlPv" | "_ZdaPv" | "_ZdlPvm" | "_ZdaPvm" => free as _,
         _ => return None,
     };
     Some(function as usize)
 }
 
-fn note(address: *mut c_void, bytes: usize, is_new: bool) -> *mut c_void {
+fn note(address: *mut c_void, bytes: usize) -> *mut c_void {
     if let Some(owner) = OWNER.get().filter(|_| bytes >= BYTES_MIN && !address.is_null()) {
-        BLOCKS.lock().insert(address as usize, Block { owner, bytes, is_new });
+        BLOCKS.lock().insert(address as usize, Block { owner, bytes });
     }
     address
 }
@@ -115,17 +114,17 @@ unsafe fn forget(address: *mut c_void) {
 
 unsafe extern "C" fn malloc(bytes: usize) -> *mut c_void {
     // SAFETY: it takes any size.
-    note(unsafe { libc::malloc(bytes) }, bytes, false)
+    note(unsafe { libc::malloc(bytes) }, bytes)
 }
 
 unsafe extern "C" fn calloc(count: usize, size: usize) -> *mut c_void {
     // SAFETY: it takes any sizes.
-    note(unsafe { libc::calloc(count, size) }, count.saturating_mul(size), false)
+    note(unsafe { libc::calloc(count, size) }, count.saturating_mul(size))
 }
 
 unsafe extern "C" fn aligned_alloc(alignment: usize, bytes: usize) -> *mut c_void {
     // SAFETY: it takes any sizes.
-    note(unsafe { libc::aligned_alloc(alignment, bytes) }, bytes, false)
+    note(unsafe { libc::aligned_alloc(alignment, bytes) }, bytes)
 }
 
 unsafe extern "C" fn posix_memalign(
@@ -137,7 +136,7 @@ unsafe extern "C" fn posix_memalign(
     unsafe {
         let error = libc::posix_memalign(out, alignment, bytes);
         if error == 0 {
-            note(*out, bytes, false);
+            note(*out, bytes);
         }
         error
     }
@@ -147,18 +146,8 @@ unsafe extern "C" fn realloc(address: *mut c_void, bytes: usize) -> *mut c_void 
     // SAFETY: the arguments are passed on.
     unsafe {
         forget(address);
-        note(libc::realloc(address, bytes), bytes, false)
+        note(libc::realloc(address, bytes), bytes)
     }
-}
-
-/// C++'s own calls `malloc` too. This cannot throw, but it repeats a task that has just succeeded.
-unsafe extern "C" fn new(bytes: usize) -> *mut c_void {
-    // SAFETY: it takes any size.
-    let address = unsafe { libc::malloc(bytes.max(1)) };
-    if address.is_null() {
-        std::process::abort();
-    }
-    note(address, bytes, true)
 }
 
 unsafe extern "C" fn free(address: *mut c_void) {

@@ -19,8 +19,6 @@ use super::{Callable, kept, large_files};
 /// audits is reloaded only for a kernel's first two tasks. It still has another history than the
 /// instance that it is compared with, since it runs only the audited tasks.
 const LEAKS_MAX: u32 = 8;
-/// Once this much is known to have leaked, it is not reloaded for those either.
-const LEAKED_BYTES_MAX: usize = 64 << 20;
 /// A refusal names at most this many variables.
 const NAMES_MAX: usize = 12;
 
@@ -62,13 +60,11 @@ impl Auditors {
         let thread = image.has_thread_locals().then(|| std::thread::current().id());
         let mut auditors = self.0.lock();
         let Auditor { instance, progress, leaks } = auditors.entry(thread).or_default();
-        let can_go_on = kernel.setups.missed_by(progress).is_some();
-        let is_optional = nth > 2 && can_go_on;
+        let is_optional = nth > 2 && kernel.setups.missed_by(progress).is_some();
         let may_skip_reload = is_optional && instance.as_ref().is_some_and(Instance::may_leak);
         let fresh = match instance.take() {
             None => Instance::load(image, kernel.environment, Voice::Muted)?,
             Some(used) if may_skip_reload && *leaks >= LEAKS_MAX => used,
-            Some(used) if can_go_on && used.leaked_bytes() > LEAKED_BYTES_MAX => used,
             Some(used) => {
                 *leaks += u32::from(may_skip_reload);
                 *progress = Progress::default();

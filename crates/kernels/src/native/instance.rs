@@ -116,6 +116,8 @@ impl Image {
     fn keeps_its_blocks(&self) -> bool {
         self.compared.is_empty()
             && !self.uses_loaded_files
+            // The C++ library frees some of what such an operator allocates.
+            && !self.files.iter().any(|(_, elf)| elf.defines_new)
             && !self.imports.iter().any(|name| allocations::may_take_blocks(name))
     }
 
@@ -128,7 +130,7 @@ impl Image {
                 (files[index], is_copied[index]) = (original, false);
             }
         }
-        let defines_new = self.files.iter().any(|(_, elf)| elf.defines_new);
+        let is_tracked = self.keeps_its_blocks();
         let names = self.files.iter().map(|(name, _)| &**name);
         let paths: BTreeMap<&str, String> = names.zip(files.iter().map(path)).collect();
         for (((_, elf), mut file), _) in
@@ -139,7 +141,7 @@ impl Image {
             let of_voice = |name: &str| match voice {
                 Voice::Heard => files::address_of::<false>(name),
                 Voice::Muted => files::address_of::<true>(name)
-                    .or_else(|| allocations::address_of(name, defines_new)),
+                    .or_else(|| allocations::address_of(name).filter(|_| is_tracked)),
             };
             let address_of = |name: &str| {
                 redirect::address_of(name)
@@ -215,9 +217,6 @@ pub struct Instance {
     /// copy.
     leaks_unseen: bool,
     threads: Threads,
-    keeps_its_blocks: bool,
-    /// What the copies that it has replaced could not give back, if they were for audits.
-    leaked_bytes: usize,
     /// The dynamic linker's number for each file with thread-local variables, and their size.
     thread_locals: Vec<(usize, usize)>,
     /// Whether it has ever opened a file for writing, and whether it can do so as a stream of C.
@@ -243,14 +242,11 @@ impl Instance {
 
     /// Unloads it and loads it again, which resets all of its variables.
     pub fn reload(mut self, image: &Image, environment: Environment) -> Result<Self, KernelError> {
-        let files = self.unload();
-        let is_still_loaded = files.is_none();
-        let mut another = match files {
-            Some(files) => Self::open(image, files, environment, self.voice)?,
-            None => Self::load(image, environment, self.voice)?,
-        };
-        another.leaks_unseen |= is_still_loaded;
-        another.leaked_bytes = self.leaked_bytes;
+        if let Some(files) = self.unload() {
+            return Self::open(image, files, environment, self.voice);
+        }
+        let mut another = Self::load(image, environment, self.voice)?;
+        another.leaks_unseen = true;
         Ok(another)
     }
 
@@ -286,8 +282,6 @@ impl Instance {
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
             threads: Threads::of(&library, image.allows_teams()),
-            keeps_its_blocks: image.keeps_its_blocks(),
-            leaked_bytes: 0,
             thread_locals: thread_locals.collect(),
             has_output: false,
             has_streams: image.imports.iter().any(|it| it.starts_with("fopen") || it == "fdopen"),
@@ -451,11 +445,6 @@ impl Instance {
         unsafe { statics::any_word(&self.segments_with_thread_locals(), is_on_heap) }
     }
 
-    /// What earlier reloads are known to have leaked.
-    pub fn leaked_bytes(&self) -> usize {
-        self.leaked_bytes
-    }
-
     /// Whether reloading it may leak memory.
     pub fn may_leak(&self) -> bool {
         self.is_permanent || self.leaks_unseen || self.has_allocated()
@@ -470,9 +459,8 @@ impl Instance {
             false => self.process.modes.isolated(|| drop(library)),
         }
         let is_loaded = files.iter().any(|file| locate(&path(file), libc::RTLD_NOLOAD).is_some());
-        // SAFETY: only the files that are gone knew of its blocks.
-        self.leaked_bytes +=
-            unsafe { self.process.allocations.close(self.keeps_its_blocks && !is_loaded) };
+        // SAFETY: blocks are tracked only if no code but its own files knows of them.
+        unsafe { self.process.allocations.close(!is_loaded) };
         if is_loaded {
             std::mem::forget(files);
             return None;
