@@ -162,6 +162,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | scale 6 | [Periodic exports stopped under a leader whose clock was behind](scale-6-periodic-exports-stop.md) |
 | scale 7 | [Exports and resumes took several times a partition in memory](scale-7-memory-of-exports.md) |
 | new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |
+| new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
 | new | [A resume refused longitudes that were only mended](new-mended-longitudes-are-refused.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |

@@ -47,6 +47,11 @@ impl Footprint {
         memories.into_iter().map(room).fold(0, u64::saturating_add) >= self.partitions
     }
 
+    /// Whether it is no larger than `other`, in all and in each partition.
+    pub fn is_within(self, other: Self) -> bool {
+        self.bytes <= other.bytes && self.partition_bytes() <= other.partition_bytes()
+    }
+
     /// The footprint of `structure`, unless it has declared nothing beyond this one.
     pub fn changed_in(self, structure: &Structure) -> Option<Self> {
         let size = (structure.schema().fields.len(), structure.partitions().len() as u64);

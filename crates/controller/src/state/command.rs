@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Copysets;
 use stencil_model::{Failure, Iteration, Place, Scalar, Statement, StatementId, ValueId};
-use stencil_placement::Rearrangement;
+use stencil_placement::{Footprint, Rearrangement};
 use stencil_protocol::client::{Fetch, Refusal, Request, RequestDigest, RetryKey};
 use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
@@ -127,8 +127,8 @@ pub enum JobOp {
     PagesLost(Option<std::ops::RangeInclusive<u64>>),
     /// The driver waits for a checkpoint, after which it may change the files that kernels read.
     InputFilesChange,
-    /// The cluster has room for this many bytes of its fields. If it loses that room, the job waits.
-    Fitted(u64),
+    /// The cluster has room for these fields. If it loses that room, the job waits.
+    Fitted(Footprint),
 }
 
 /// A change to one attempt.

@@ -234,3 +234,16 @@ fn a_harmful_patch_is_not_undone_if_lists_have_taken_the_room() {
         assert_eq!(is_back, is_undone);
     }
 }
+
+#[test]
+fn a_job_whose_partitions_have_become_fewer_but_too_large_is_refused() {
+    let mut world = cluster(&[7.0; 4]);
+    let mut driver = start(&mut world, "job", None);
+    let edit = Edit { remove: (1..24).map(PartitionId).collect(), ..Edit::default() };
+    let field = Field::new("huge", Layout::Array { dtype: Dtype::U8, shape: vec![8 * MIB] });
+    let changes = [Change::Edit(edit), Change::Declare(Declaration::Field(field))];
+    driver.issue(&mut world, changes.map(Statement::Change).into());
+    world.run(10_000);
+    driver.listen(&mut world);
+    assert!(matches!(driver.outcome, Some(Outcome::Failed(_))));
+}

@@ -57,9 +57,9 @@ impl MemoryAdmission {
                 && !state.is_drained(machine)
                 && registry.quiet_ms(machine, now.ms) < RETURN_TIMEOUTS * failure_ms
         };
-        let has_fitted = declared.bytes <= job.fitted_bytes.max(job.admitted.bytes);
+        let has_fitted = declared.is_within(job.fitted) || declared.is_within(job.admitted);
         let op = if !has_fitted && declared.fits(memories(&best)) {
-            JobOp::Fitted(declared.bytes)
+            JobOp::Fitted(declared)
         } else if !registry.is_unchanged_for(failure_ms, now.ms) {
             return;
         } else if !has_fitted {

@@ -65,7 +65,7 @@ pub(crate) struct Job {
     /// What it had declared when its workers were last found to have room.
     pub admitted: Footprint,
     /// The most that it has declared, and that the cluster had room for while the job waited.
-    pub fitted_bytes: u64,
+    pub fitted: Footprint,
     pub allocation: Allocation,
     pub placement: Placement,
     pub attempt: Attempt,
@@ -188,7 +188,7 @@ impl Job {
             JobOp::Suspend { reason } => self.suspend(reason, cx),
             JobOp::Wake if self.phase == Phase::Suspended => self.phase = Phase::Queued,
             JobOp::Wake => {}
-            JobOp::Fitted(bytes) => self.fitted_bytes = bytes,
+            JobOp::Fitted(declared) => self.fitted = declared,
             JobOp::Fail(failure) => self.fail(failure, cx),
             JobOp::DriverFailed { key, why } if key == self.drivers.key => {
                 self.fail(Failure::Driver(why), cx)

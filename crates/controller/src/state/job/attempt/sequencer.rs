@@ -52,7 +52,7 @@ impl Job {
     fn admit_declarations(&mut self) -> bool {
         let Some(declared) = self.unadmitted() else { return true };
         let memories = self.allocation.staying().map(|(_, worker)| worker.memory_bytes);
-        let fits = declared.bytes <= self.admitted.bytes || declared.fits(memories);
+        let fits = declared.is_within(self.admitted) || declared.fits(memories);
         self.admitted = if fits { declared } else { self.admitted };
         fits
     }
