@@ -8,9 +8,11 @@ Reports: driver 17.
 
 **Fix.** It also waits when the script lists a folder, and when a name that it opens, searches for or gives to a program is made of numbers and of parts of a kernel's strings (`_shipping/file_names.py`).
 Imports, and listings that packages make, do not count, since a rerun makes those at other steps. Only a launch of the present iteration ends a block, so a driver that has skipped steps ends the same ones.
+Python announces neither `os.stat` nor what `netCDF4`, `h5py` and `zarr` open, so one function of each is wrapped (`_shipping/silent_looks.py`). Folders that exist do not count, nor does a bare word such as `STOP` in a library.
 
-**Cost.** More waits. A script that now waits in the middle of an iteration has other blocks than before, so its earlier exports are refused unless it declares its state.
+**Cost.** More waits, and a second `stat` for each that the driver makes while a kernel may be writing. The first version had [two faults](new-waits-for-files-changed-the-record.md).
 
-**What remains.** Python announces neither `os.stat` nor what compiled code opens, and other threads cannot wait. Waiting after every launch that can write would end running ahead for every library that has a log, and change the blocks of all their exports.
+**What remains.** Another thread cannot wait, since it would end a block at whatever launch the driver has reached. Other compiled readers pass nothing that could be wrapped for all of them.
+Waiting after every launch that can write would end running ahead for every library that has a log.
 
-**Test.** `test_the_driver_waits_for_files_that_kernels_write`, in `python/tests/test_input_files.py`.
+**Test.** `test_the_driver_waits_for_files_that_kernels_write` and `test_the_driver_waits_although_python_announces_nothing`, in `python/tests/test_input_files.py`. `h5py` was tried by hand.

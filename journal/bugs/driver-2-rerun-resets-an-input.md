@@ -10,7 +10,7 @@ Reports: rest of driver 2.
 A task that has opened the file, and then finds those contents, fails the job and names it (`_hosting/reset_inputs.py`). After `stencil retry`, the rerun writes the later contents before any task runs, and the answer is right.
 
 **Cost.** As it opens a job, a driver reads up to 256 KiB of each of up to 100 recent files, and it looks at them after each wait. A kernel is shipped once more when such a file first changes.
-A task also fails if the driver changed a file, another kernel gave it exactly its first contents again, and the task read it.
+A kernel may [put the first contents back](new-false-failures-over-input-files.md), so nothing fails while the driver of a job that writes files still lives.
 
 **What remains.** Kernels in C or Fortran, names that are computed, reads by compiled code, and first contents that differ from run to run.
 Failing on any other contents than those at the launch would refuse kernels that write to such a file themselves. A first attempt left out every file that a kernel might write, and so missed the case that was reported.

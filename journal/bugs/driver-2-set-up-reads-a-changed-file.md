@@ -8,12 +8,12 @@ By reading, a library that used only `system` or `scandir` did not count as read
 **Cause.** Set-up calls are made again for as long as the job lasts, so no checkpoint frees their files.
 
 **Fix.** At the first wait after such a call, the driver ships the small files that the library names, and checksums of the others beside them (`_shipping/kept_files.py`). These are pieces of the job's code, so they outlive the driver and change no record.
-A repeated call, or `stencil_init`, is given the old contents by the replacements of `open` and `fopen` (`native/kept.rs`). If it reads a changed file that has only a checksum, the job fails and names it.
+A repeated call, or `stencil_init`, is given the old contents by the replacements of `open`, `fopen` and the methods that open C++ streams (`native/kept.rs`, `native/streams.rs`). Of a file that has only grown, it gets the old part. If it reads a changed file that has only a checksum, the job fails and names it.
 That is waived for a call whose function is called again later, as one that loads each step's forcing is, and for an audit that gives the same results. More functions now count as reading files.
 
-**Cost.** Up to 16 MiB in the job. At that wait the driver reads up to 256 KiB of each of a folder's first 1,000 files. A job can now fail although the change to such a file made no difference to the call.
+**Cost.** Up to 16 MiB in the job. At that wait the driver reads up to 256 KiB of each of a folder's first 1,000 files. A job can fail by name although the rewriting of such a file made no difference to the call. Without the old contents, nothing can show that.
 
-**What remains.** Reads through a C++ stream or an installed library pass no replacement. Failing whenever a named file has changed would refuse every library whose kernels read changing forcing.
+**What remains.** Reads through an installed library or another program pass no replacement. Failing whenever a named file has changed would refuse every library whose kernels read changing forcing.
 Nor is a change noticed in a file that was absent, in a folder that the library does not name, or between the pages of a checksum.
 
-**Test.** `test_a_set_up_call_that_is_made_again_finds_its_files_as_they_were`, and the two tests after it, in `python/tests/test_input_files.py`.
+**Test.** `test_a_set_up_call_that_is_made_again_finds_its_files_as_they_were`, the two tests after it, and `test_a_set_up_call_may_read_a_stream_or_a_log_that_grows`, in `python/tests/test_input_files.py`.

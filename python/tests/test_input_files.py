@@ -2,20 +2,24 @@
 
 import glob
 import os
+import shutil
 import signal
 import subprocess
 import warnings
 from contextlib import suppress
 from pathlib import Path
 
+import netCDF4
 import numpy as np
 import pytest
 import scipy.ndimage
 import xarray
+import zarr
 from support import Cluster, finish, start, wait_for
 
 import stencil
 from stencil import write
+from stencil._shipping import files
 
 READS_A_NUMBER = """
 #include <stdio.h>
@@ -542,3 +546,156 @@ def test_a_kernel_may_give_a_file_its_first_contents(cluster, tmp_path, monkeypa
         job.graph(1)
         Path("log.txt").write_text("begun")
         job.launch(report)
+
+
+def test_a_kernel_may_read_the_first_contents_that_another_has_put_back(
+    cluster, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    np.save("scale.npy", 1.0)
+    with stencil.Job(cluster=cluster.folder) as job:
+        u = job.grid((4,), (1,)).field("u")
+        np.save("scale.npy", 100.0)
+        job.launch(lambda: np.save("scale.npy", 1.0))
+        job.launch(lambda u: np.add(u, np.load("scale.npy"), u).size, write(u), reduce="sum")
+        assert u.fetch().tolist() == [1] * 4
+
+
+READS_IN_SET_UP = """
+#include <fstream>
+#include <stdio.h>
+#include <stencil.h>
+static double total;
+template <class Stream> void add(Stream &&stream) { for (double it; stream >> it;) total += it; }
+extern "C" int setup(stencil_task *task) {
+  char name[32];
+  sprintf(name, "run_%ld.log", (long)task->iteration);
+  FILE *log = fopen(name, "r");
+  for (double it; fscanf(log, "%lf", &it) == 1;) total += it;
+  add(std::ifstream("rate.txt"));
+  add(std::ifstream(std::string("rate.txt")));
+  add(std::fstream("rate.txt", std::ios::in));
+  std::ifstream later;
+  later.exceptions(std::ios::failbit);
+  try { later.open("absent.txt"); } catch (std::exception &) { later.exceptions({}); }
+  later.open("rate.txt");
+  add(later);
+  return fclose(log) ? 1 : STENCIL_OK;
+}
+extern "C" int step(stencil_task *task) {
+  *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += total;
+  return STENCIL_OK;
+}
+"""
+
+
+@pytest.mark.parametrize("changed", ["rate.txt", "run_0.log"])
+@pytest.mark.parametrize("level", ["-O0", "-O2"])
+def test_a_set_up_call_may_read_a_stream_or_a_log_that_grows(
+    own_cluster, tmp_path, monkeypatch, level, changed
+):
+    monkeypatch.chdir(tmp_path)
+    Path("k.cpp").write_text(READS_IN_SET_UP)
+    library = stencil.build("k.cpp", flags=[level])
+    save_unheard("rate.txt", 1)
+    save_unheard("run_0.log", 10)
+    with stencil.Job(cluster=own_cluster.folder, workers=4) as job:
+        u = job.grid((4,), (4,)).field("u")
+        job.launch(library.setup, 0)
+        job.wait()
+        with open(changed, "a") as file:
+            print(1000, file=file)
+        roll_back(own_cluster, job.name)
+        job.launch(library.step, write(u))
+        assert u.fetch().tolist() == [14] * 4
+
+
+@pytest.mark.parametrize("how", ["exists", "path", "c", "netCDF4", "zarr"])
+def test_the_driver_waits_although_python_announces_nothing(job, tmp_path, monkeypatch, how):
+    monkeypatch.chdir(tmp_path)
+    Path("k.c").write_text(SAVES_A_TILE)
+    u = job.grid((4,), (4,)).field("u")
+    store = zarr.create_array("all", shape=(4,), chunks=(1,), dtype=int)
+
+    def save_netcdf(task):
+        with netCDF4.Dataset(f"tile_{task.partition}.nc", "w") as dataset:
+            dataset.number = 1
+
+    def save_zarr(task):
+        zarr.open_array("all")[task.partition] = 1
+
+    if how == "c":
+        job.launch(stencil.build("k.c").save, u)
+    else:
+        job.launch(save_zarr if how == "zarr" else save_netcdf, stencil.TASK)
+    found = {
+        "exists": lambda tile: os.path.exists(f"tile_{tile}.nc"),
+        "path": lambda tile: Path(f"tile_{tile}.nc").is_file(),
+        "c": lambda tile: os.path.getsize(f"tile_{tile}.txt"),
+        "netCDF4": lambda tile: netCDF4.Dataset(f"tile_{tile}.nc").number,
+        "zarr": lambda tile: store[tile],
+    }
+    assert sum(map(found[how], range(4))) == 4
+
+
+def test_the_driver_does_not_wait_for_a_folder_or_for_a_kernel_that_only_reads(
+    job, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    os.mkdir("out")
+    Path("in_0.txt").write_text("1")
+    job.graph(1)
+
+    def read(task):
+        with open(f"in_{task.partition}.txt") as file:
+            file.read()
+
+    job.launch(lambda: np.save("out/whole.npy", 1))
+    job.launch(read, stencil.TASK)
+    os.makedirs("out", exist_ok=True)
+    assert os.path.exists("in_0.txt") and not os.path.exists("STOP")
+    assert not os.path.lexists("out/whole.npy")
+    job.wait()
+    job.launch(read, stencil.TASK)
+    job.launch(lambda: scipy.ndimage.shift(np.ones(4), 1).size, reduce="sum")
+    assert not files._jobs[job._native].writers
+
+
+LOOKS = """
+import os, sys
+import numpy as np
+import stencil
+
+def advance(task, u):
+    u += 1
+    np.save(f"tile_{task.partition}", u)
+
+with stencil.Job() as job:
+    u = job.grid((4,), (2,)).field("u")
+    for step in job.steps(6):
+        if step == 4 and "die" in sys.argv:
+            job.wait()
+            os._exit(9)
+        for half in "ab":
+            job.launch(advance, stencil.TASK, stencil.write(u))
+            if f"{step}{half}" in sys.argv:
+                os.listdir()
+    print(u.fetch().tolist())
+"""
+
+
+def test_a_rerun_may_look_at_files_at_other_times(cluster, tmp_path):
+    (tmp_path / "model.py").write_text(LOOKS)
+    command = "run", "model.py", "--cluster", cluster.folder, "--name", tmp_path.name, "--"
+    finish(start(*command, "0a", "1b", "3a", "die", cwd=tmp_path), code=9)
+    again = start(*command, "1a", "2b", "3a", "5a", cwd=tmp_path)
+    assert finish(again)[0] == f"{[12.0] * 4}\n"
+
+
+def test_an_export_from_before_these_waits_carries_on(cluster, tmp_path):
+    """A release that did not wait for listings wrote it, with the same arguments and `die`."""
+    (tmp_path / "model.py").write_text(LOOKS)
+    shutil.copytree(Path(__file__).with_name("exports") / "format-1-listing", tmp_path / "export")
+    command = "run", "model.py", "--cluster", cluster.folder, "--name", tmp_path.name
+    words = "--resume-from", "export", "--", "0a", "1b", "3a", "5a"
+    assert finish(start(*command, *words, cwd=tmp_path))[0] == f"{[12.0] * 4}\n"

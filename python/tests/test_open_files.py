@@ -4,11 +4,14 @@ import bz2
 import functools
 import gzip
 import lzma
+import os
 import shutil
+import signal
+import tarfile
 
 import netCDF4
 import pytest
-from support import Cluster, run
+from support import Cluster, run, wait_for
 
 import stencil
 
@@ -171,3 +174,55 @@ def test_an_audit_does_not_change_a_large_file(tmp_path, monkeypatch, source):
             job.launch(library.step, u)
     assert (tmp_path / "log").read_text().split()[1:] == [*"01234"]
     (tmp_path / "log").unlink()
+
+
+def test_a_file_that_stays_open_is_emptied_once_in_each_job(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    try:
+        os.setxattr(".", "user.test", b"")
+    except OSError:
+        pytest.skip("this file system has no extended attributes")
+
+    @functools.cache
+    def files():
+        return open("series.txt", "w"), gzip.open("series.gz", "wt")
+
+    def report(task, name):
+        with open("last.txt", "w") as last:
+            for file in (*files(), last):
+                print(f"{name}{task.iteration}", file=file)
+
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        for name in (1, 2):
+            with stencil.Job(cluster=cluster.folder) as job:
+                job.graph(1)
+                for step in job.steps(4):
+                    if step == 3:
+                        job.wait()
+                        os.kill(cluster.pids("worker")[0], signal.SIGKILL)
+                        wait_for(lambda: cluster.events(job.name, "resumed"))
+                    job.launch(report, stencil.TASK, name)
+            wanted = {f"{name}{step}" for step in range(4)}
+            assert {*(tmp_path / "series.txt").read_text().split()} == wanted
+            series = gzip.decompress((tmp_path / "series.gz").read_bytes())
+            assert {*series.decode().split()} == wanted
+            assert (tmp_path / "last.txt").read_text() == f"{name}3\n"
+
+
+def test_an_archive_that_stays_open_has_one_stream(tmp_path):
+    (tmp_path / "model.py").write_text("""
+import functools, tarfile, stencil
+
+archive = functools.cache(lambda: tarfile.open("all.tar.gz", "w:gz"))
+
+def add(task):
+    archive().addfile(tarfile.TarInfo(str(task.iteration)))
+
+with stencil.Job() as job:
+    job.graph(1)
+    for _ in job.steps(3):
+        job.launch(add, stencil.TASK)
+""")
+    run("run", "model.py", "--reference", cwd=tmp_path)
+    with tarfile.open(tmp_path / "all.tar.gz", "r|gz") as archive:
+        assert archive.getnames() == [*"012"]

@@ -8,6 +8,7 @@ use stencil_protocol::Incarnation;
 use stencil_protocol::client::Claim;
 use stencil_protocol::client::Resources;
 use stencil_protocol::client::{DriverNumber, Past};
+use stencil_protocol::record::Entry;
 use stencil_protocol::status::Traffic;
 
 use crate::{Error, Monitor, Result, TilingBasis};
@@ -82,6 +83,11 @@ pub trait Backend: Send {
     /// Whether an earlier driver got further than this one has yet.
     fn is_catching_up(&self) -> bool {
         false
+    }
+
+    /// The next block of that driver, if it ends inside an iteration. Call it when there is room.
+    fn next_recorded_cut(&self) -> Option<Entry> {
+        None
     }
 
     /// What had happened to the job when this driver opened it.

@@ -539,6 +539,15 @@ impl Job {
         self.call(client::Job::end_block)
     }
 
+    fn allow_optional_cuts(&self) -> PyResult<()> {
+        self.driver()?.job.allow_optional_cuts();
+        Ok(())
+    }
+
+    fn end_block_if_free(&self) -> PyResult<bool> {
+        self.call(client::Job::end_block_if_free)
+    }
+
     fn wait_for_issued(&self) -> PyResult<()> {
         self.call(client::Job::wait_for_issued)
     }

@@ -1,7 +1,11 @@
 """Cheap ways to tell whether a file has changed, and whether it has changed back."""
 
+import fcntl
 import hashlib
 import os
+import struct
+import sys
+import zlib
 from contextlib import suppress
 from functools import lru_cache
 from typing import NamedTuple
@@ -9,6 +13,10 @@ from typing import NamedTuple
 _PAGES, _PAGE_BYTES = 64, 4096
 
 Stamp = tuple[int, int, int, int]
+Place = tuple[str, int]
+"""A file, and an offset in it."""
+Replaced = tuple[str, tuple[int, bytes], Place]
+"""A file that the driver has changed, its first contents, and where that driver's `Presence` is."""
 
 
 def stamp(path: str) -> Stamp | None:
@@ -44,3 +52,41 @@ def has_contents(path: str, start: tuple[int, bytes]) -> bool:
 @lru_cache
 def _start_when(path: str, _: Stamp | None) -> Start | None:
     return start_of(path)
+
+
+class Presence:
+    """A shared lock far beyond the end of the script, which shows to any machine that a driver
+    is still running it in `folder`."""
+
+    def __init__(self, folder: str) -> None:
+        script = os.path.abspath(getattr(sys.modules.get("__main__"), "__file__", None) or "")
+        offset = (1 << 40) + zlib.crc32(os.fsencode(folder))
+        self.place = script if os.path.isfile(script) else folder, offset
+        self._file: int | None = None
+
+    def show(self) -> None:
+        with suppress(OSError):
+            if self._file is None:
+                self._file = os.open(self.place[0], os.O_RDONLY)
+                _lock(self._file, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, self.place[1])
+
+    def hide(self) -> None:
+        if self._file is not None:
+            os.close(self._file)
+            self._file = None
+
+
+def is_present(place: Place) -> bool:
+    """Whether a `Presence` is shown there. It is not where files cannot be locked."""
+    with suppress(OSError):
+        file = os.open(place[0], os.O_RDONLY)
+        try:
+            return _lock(file, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, place[1]) != fcntl.F_UNLCK
+        finally:
+            os.close(file)
+    return False
+
+
+def _lock(file: int, command: int, kind: int, offset: int) -> int:
+    answer = fcntl.fcntl(file, command, struct.pack("hhqqq", kind, os.SEEK_SET, offset, 1, 0))
+    return int(struct.unpack_from("h", answer)[0])

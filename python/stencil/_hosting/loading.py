@@ -15,11 +15,12 @@ import numpy as np
 
 from stencil import _native
 from stencil._capture import fortran
+from stencil._capture.file_marks import Replaced
 from stencil._capture.restoring import PYTHON, Manifest, Unpickler, installed
 from stencil._capture.settings import Settings
 from stencil._capture.stale import Stale
 from stencil._driver import compilers
-from stencil._hosting import reset_inputs
+from stencil._hosting import open_files, reset_inputs
 from stencil._hosting.effects import GlobalGenerators, Watch
 from stencil._hosting.process import PackageVariables, Process, is_scratch
 from stencil._hosting.setting_up import Launched
@@ -40,7 +41,7 @@ class Loaded:
     """Guards those objects, from when they have been set up."""
     tokens: list[int]
     """For each of `package_caches`, a number that changes when the driver clears it."""
-    replaced_inputs: reset_inputs.Replaced = ()
+    replaced_inputs: Sequence[Replaced] = ()
 
     def __init__(self, folder: str, settings: Settings, unpickler: Unpickler) -> None:
         self.folder, self.settings = folder, settings
@@ -207,7 +208,11 @@ class Kernels:
             manifest, words = Manifest(*pickle.loads(self._fetch(words[:4].tobytes()))), words[4:]
         image = np.frombuffer(self._fetch(manifest.pieces), np.int64).copy()
         image[list(manifest.offsets)] = words
-        folder, header, body, *replaced = pickle.loads(image.tobytes())
+        folder, header, body, *for_files = pickle.loads(image.tobytes())
+        keeps_files, *replaced = for_files or [False]
+        if keeps_files:
+            open_files.serve_job(int(image[-1]))
+            image = image[:-1]
         self._deactivate()
         self._process.folder.enter(folder)
         self._process.adopt(settings := self._settings(header))

@@ -3,6 +3,9 @@
 A host may be killed at any time, and a task that a checkpoint holds is never run again. So Python's
 own files are flushed after each task, compressed ones end a stream there, and NetCDF and HDF5 files
 are synced. Any others are whole only once closed.
+
+Plain Python would open such a file once, and here each process does. So a file that was emptied
+and is kept open bears its job's mark, and the job's next process goes on at its end.
 """
 
 import atexit
@@ -15,6 +18,7 @@ import gzip
 import io
 import lzma
 import os
+import re
 import stat
 import struct
 import sys
@@ -27,12 +31,20 @@ from stencil._capture.introspect import CACHED_FUNCTION
 
 _INNER_LAYERS = (io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _COMPRESSED = (gzip.GzipFile, bz2.BZ2File, lzma.LZMAFile)
+_ARCHIVE = re.compile(r"\.(tar\.\w+|t[gbx]z2?)$")
+"""`tarfile` reads only the first stream of such a file, if it reads as from a pipe."""
 _HELD_BYTES_MAX = 16 << 20
 _written: weakref.WeakSet[Any] = weakref.WeakSet()
 _outer_layers: list[weakref.ref[Any]] = []
 """The objects that have buffers of their own above those files or descriptors, outermost first."""
 _searched: set[tuple[int, int]] = set()
 """The files, by device and inode, that were open for writing when those were last looked for."""
+_MARK = "user.stencil.kept-open-by"
+_job = b""
+_emptied: set[str] = set()
+"""The paths that this process has opened with mode `w`."""
+_marks: list[tuple[str, weakref.ref[Any], bool]] = []
+"""Those that were open after the last task, or were opened since, and whether each is marked."""
 
 
 class _Streams:
@@ -72,12 +84,57 @@ class _Streams:
         return bytes(held)
 
 
+def serve_job(number: int) -> None:
+    """Says which job this process works for. 0 stands for one that has no other process."""
+    global _job
+    _job = b"%d" % number if number else b""
+
+
+def _emptied_path(file: Any = None, mode: str = "r", *more: Any, **options: Any) -> str | None:
+    """The file that `open` empties if given these, unless that is for reading too."""
+    is_plain = isinstance(file, str | bytes | os.PathLike) and len(more) < 6
+    if _job and is_plain and mode in ("w", "wt", "wb") and "opener" not in options:
+        return os.path.abspath(os.fsdecode(file))
+    return None
+
+
+def _open_once(path: str, flags: int) -> int:
+    """Empties a file, unless another of this job's processes has done so and has not closed it."""
+    is_kept = False
+    with suppress(OSError):
+        is_kept = os.getxattr(path, _MARK) == _job
+    file = os.open(path, flags & ~os.O_TRUNC if is_kept else flags, 0o666)
+    if is_kept:
+        os.lseek(file, 0, os.SEEK_END)
+    return file
+
+
+def _update_marks() -> None:
+    """Marks the files that have stayed open, where the file system has extended attributes."""
+    kept = []
+    for path, reference, is_marked in _marks:
+        with suppress(OSError):
+            if (file := reference()) is not None and file in _written:
+                kept.append((path, reference, True))
+                if not is_marked:
+                    os.setxattr(path, _MARK, _job)
+            elif is_marked:
+                os.removexattr(path, _MARK)
+    _marks[:] = kept
+
+
 def watch() -> None:
     """Notes each file that is opened for writing from now on."""
     plain = io.open
 
     def noting(*arguments: Any, **options: Any) -> Any:
+        path = _emptied_path(*arguments, **options)
+        if is_first := path is not None and path not in _emptied:
+            options["opener"] = _open_once
         file = plain(*arguments, **options)
+        if path and is_first:
+            _emptied.add(path)
+            _marks.append((path, weakref.ref(file), False))
         if file.writable():
             _written.add(file)
         return file
@@ -100,6 +157,8 @@ def flush() -> None:
         except ValueError:
             # It has been closed, or detached from its buffer.
             _written.discard(file)
+    if _marks:
+        _update_marks()
 
 
 def _find_outer_layers() -> None:
@@ -152,7 +211,7 @@ def _save(layer: Any) -> None:
 def _end_stream(file: Any) -> None:
     is_gzip = isinstance(file, gzip.GzipFile)
     inner, name = (file.fileobj, "compress") if is_gzip else (file._fp, "_compressor")
-    if inner not in _written or inner.closed:
+    if inner not in _written or inner.closed or _ARCHIVE.search(str(inner.name)):
         return
     if isinstance(file, lzma.LZMAFile) and not str(inner.name).endswith(".xz"):
         return

@@ -9,29 +9,27 @@ from collections.abc import Sequence
 from functools import cache
 from typing import Any
 
-from stencil._capture.file_marks import has_contents
+from stencil._capture.file_marks import Replaced, has_contents, is_present
 from stencil.errors import BadInput
-
-Replaced = Sequence[tuple[str, tuple[int, bytes]]]
-"""The files that the driver had changed by a launch, with their first contents."""
 
 _watched: set[str] = set()
 _read: set[str] = set()
 
 
-def watch(replaced: Replaced) -> None:
+def watch(replaced: Sequence[Replaced]) -> None:
     """Notes which of these files are read from now on."""
     if replaced or _watched:
         _listen()
         _read.clear()
         _watched.clear()
-        _watched.update(path for path, _ in replaced)
+        _watched.update(path for path, *_ in replaced)
 
 
-def check(replaced: Replaced) -> None:
-    """Raises if one that has been read has its first contents again."""
-    for path, first in replaced:
-        if path in _read and has_contents(path, first):
+def check(replaced: Sequence[Replaced]) -> None:
+    """Raises if one that has been read has its first contents again. While the driver that
+    replaced them lives, only a kernel can have put them back."""
+    for path, first, driver in replaced:
+        if path in _read and has_contents(path, first) and not is_present(driver):
             raise BadInput(
                 f"`{path}` has its first contents again, although this task needs later ones. "
                 "Write inputs only after opening the job, or start the script with `stencil run "

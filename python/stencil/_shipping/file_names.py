@@ -6,20 +6,17 @@ import sys
 from collections.abc import Iterator
 
 from stencil._capture.origin import PACKAGE_FOLDER, is_users_file
+from stencil._shipping import silent_looks
 
 Vocabulary = frozenset[bytes] | bytes
 """The parts of the strings of a Python kernel that can write files, or a library's code."""
 
-_WRITES = re.compile(
-    r"open.*|save.*|to_?(file|netcdf|zarr|csv|json|pickle|parquet|hdf)|dump|(im)?write.*"
-    r"|Dataset|File|memmap|mkdir|makedirs|touch|copyfile|rename"
-)
 _BETWEEN_PARTS = re.compile(r"%[-.\d]*[a-z]|\{[^}]*\}|[\d_/*?-]")
 _LISTING_CODE = re.compile(r"<frozen os>|.*/python3[.\d]+/(os|glob|shutil|pathlib(/\w+)?)\.py")
 _ADDED_EXTENSIONS = (".npy", ".npz")
 _LETTERS_MIN = 4
 """Any library has most shorter names somewhere in its code."""
-_HOOK = (__file__, os.path.join(os.path.dirname(__file__), "files.py"))
+_HOOK = (__file__, os.path.join(os.path.dirname(__file__), "files.py"), silent_looks.__file__)
 
 
 def _parts(name: str) -> list[bytes]:
@@ -27,12 +24,11 @@ def _parts(name: str) -> list[bytes]:
 
 
 def vocabulary(strings: frozenset[str], words: set[str]) -> frozenset[bytes]:
-    """That of a Python kernel whose code has these `words`. It is empty if that writes no files."""
-    if not (strings and any(map(_WRITES.fullmatch, words))):
-        return frozenset()
+    """That of a Python kernel which can write files, and whose code has these `words`."""
+    stores = [silent_looks.ZARR] if words & {"zarr", "to_zarr"} else []
     names = [it for it in strings if len(it) < 4096 and it.isprintable() and it[-3:] != ".py"]
     added = _ADDED_EXTENSIONS if words & {"save", "savez", "savez_compressed"} else ()
-    return frozenset(part for name in (*names, *added) for part in _parts(name))
+    return frozenset(part for name in (*names, *added, *stores) for part in _parts(name))
 
 
 def may_name(known: Vocabulary, path: str) -> bool:
@@ -45,6 +41,11 @@ def may_name(known: Vocabulary, path: str) -> bool:
     elif len(name) < _LETTERS_MIN:
         return False
     return any(parts and all(part in known for part in parts) for parts in forms)
+
+
+def is_bare(path: str) -> bool:
+    """Whether its name is a mere word, like that of a file which tells a script to stop."""
+    return os.path.basename(path).isalpha()
 
 
 def _callers() -> Iterator[str]:

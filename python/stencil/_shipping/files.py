@@ -2,7 +2,8 @@
 
 A launch returns before its tasks run. Without this, a driver that rewrites an input file for the
 next step would change what the last step reads, and one that reads a kernel's output would find it
-unfinished. A driver that is run again must wait at the same places, so only names decide.
+unfinished. A driver that is run again must wait at the same places, so only names and its record
+decide.
 
 A launch may also run again, until a checkpoint holds it. So before an input file can change, the
 driver waits for one. That adds nothing to the job's record, and need not recur in a rerun.
@@ -19,9 +20,9 @@ from functools import cache, partial
 from typing import Any
 
 from stencil import _native
-from stencil._capture.file_marks import Stamp, stamp
+from stencil._capture.file_marks import Presence, Replaced, Stamp, stamp
 from stencil._driver import venue
-from stencil._shipping import file_names
+from stencil._shipping import file_names, silent_looks
 from stencil._shipping.file_names import Vocabulary
 from stencil._shipping.kept_files import KeptFiles
 from stencil._shipping.prepared_files import PreparedFiles, Saved, listed
@@ -32,6 +33,7 @@ _EVENTS = {"open": 1, "os.remove": 1, "os.truncate": 1, "os.rename": 2}
 _COMMANDS = {"subprocess.Popen": 1, "os.system": 0}
 """The audit events that start a program, and which of their details is its command."""
 _LISTINGS = {"os.listdir", "os.scandir"}
+_LOOKS = {"glob.glob", silent_looks.EVENT}
 _FOLDER_IN_LIBRARY = re.compile(rb"(?<![\w.+/-])[\w.+/-]{2,200}/")
 
 
@@ -56,6 +58,8 @@ class _Uses:
     before_job: PreparedFiles | None = None
     before_loop: PreparedFiles | None = None
     """The files that the script wrote before it opened the job, and before its resumable loop."""
+    presence: Presence | None = None
+    """Tells tasks that no rerun can have reset an input, once kernels may have done so."""
     is_unsaved: bool = False
     """Whether a launch that can read files may run again."""
     inputs: set[str] = field(default_factory=set)
@@ -150,8 +154,12 @@ def _kind(known: Vocabulary) -> str:
 def note_writer(job: _native.Job, known: Vocabulary) -> None:
     """Notes the launch of a kernel that may write files whose names have these parts."""
     uses = _uses(job)
+    silent_looks.announce()
     if not uses.writers:
+        job.allow_optional_cuts()
         with uses.unheard():
+            if uses.presence:
+                uses.presence.show()
             for prepared in uses.all_prepared:
                 prepared.compare()
     uses.writers[known] = job.iteration()
@@ -252,7 +260,10 @@ def forget_writers(job: _native.Job) -> None:
 
 def close(job: _native.Job) -> None:
     """Notes that `job` has ended."""
-    _jobs.pop(job, None)
+    if (uses := _jobs.pop(job, None)) and uses.presence:
+        uses.presence.hide()
+    if not _jobs:
+        silent_looks.leave_stat_alone()
     _resumable.discard(job)
 
 
@@ -261,15 +272,16 @@ def begin_job(job: _native.Job) -> None:
     with (uses := _uses(job)).unheard():
         uses.before_job = PreparedFiles(venue.working_directory())
         uses.before_job.watch()
+        uses.presence = Presence(venue.working_directory())
 
 
-def replaced_inputs(names: frozenset[str]) -> list[tuple[str, tuple[int, bytes]]]:
-    """The files of these names that a rerun would reset too early, with their first contents."""
+def replaced_inputs(names: frozenset[str]) -> list[Replaced]:
+    """The files of these names that a rerun would reset too early."""
     found = []
     for uses in [*_jobs.values()]:
-        if uses.before_job and uses.driver == _here():
+        if uses.before_job and uses.presence and uses.driver == _here():
             with uses.unheard():
-                found += uses.before_job.replaced(names)
+                found += [(*it, uses.presence.place) for it in uses.before_job.replaced(names)]
     return found
 
 
@@ -340,6 +352,7 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
     if not _jobs:
         return
     replaced: list[str] = []
+    looked_at: list[str] = []
     if event in _EVENTS:
         opened = _paths(details[: _EVENTS[event]])
         is_read = event == "open" and not details[2] & (os.O_WRONLY | os.O_RDWR)
@@ -350,8 +363,10 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
         command = details[_COMMANDS[event]]
         words = _paths(command if isinstance(command, list | tuple) else [command])
         opened, changed = [], re.findall(r"""[^\s'"<>=;|&]+""", " ".join(words))
-    elif event in _LISTINGS or event == "glob.glob":
+    elif event in _LISTINGS:
         opened, changed = [], []
+    elif event in _LOOKS or (event == "import" and details[0] in silent_looks.PACKAGES):
+        opened, changed, looked_at = [], [], _paths(details[:1])
     else:
         return
     for job, uses in [*_jobs.items()]:
@@ -361,8 +376,7 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
             forget(job)
             _wait_without_cut(job, uses) if uses.cuts_early else wait(job)
         if uses.writers:
-            patterns = _paths(details[:1]) if event == "glob.glob" else []
-            _wait_for_writers(job, uses, [*opened, *changed, *patterns], event in _LISTINGS)
+            _wait_for_writers(job, uses, event, [*opened, *changed, *looked_at])
         if replaced and uses.all_prepared:
             with uses.unheard():
                 for each in filter(file_names.is_scripts_file, replaced):
@@ -373,20 +387,30 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
             release(job)
 
 
-def _wait_for_writers(job: _native.Job, uses: _Uses, paths: list[str], is_listing: bool) -> None:
+def _writers_of(uses: _Uses, event: str, paths: list[str]) -> list[Vocabulary]:
+    """The kernels that may be writing what the script is about to look at."""
+    if event in _LISTINGS:
+        return [*uses.writers] if file_names.is_scripts_listing() else []
+    own = [*filter(file_names.is_scripts_file, paths)]
+    if event == "import":
+        # What this package opens is not yet announced.
+        return [*uses.writers] if own else []
+    is_bare = event == silent_looks.EVENT and all(map(file_names.is_bare, own))
+    writers = (it for it in uses.writers if not (is_bare and _kind(it) == "native"))
+    return [it for it in writers if any(file_names.may_name(it, path) for path in own)]
+
+
+def _wait_for_writers(job: _native.Job, uses: _Uses, event: str, paths: list[str]) -> None:
     """A driver that skips steps knows nothing of their launches. So only a launch of this
     iteration makes it end a block."""
     with uses.unheard():
-        if is_listing:
-            awaited = [*uses.writers] if file_names.is_scripts_listing() else []
-        else:
-            own = [*filter(file_names.is_scripts_file, paths)]
-            awaited = [it for it in uses.writers if any(file_names.may_name(it, p) for p in own)]
+        awaited = _writers_of(uses, event, paths)
     if not awaited or job.is_in_loop():
         return
     iteration = job.iteration()
+    uncut = {_kind(it) for it in awaited if uses.writers[it] == iteration} - uses.cuts_early
     try:
-        if {_kind(it) for it in awaited if uses.writers[it] == iteration} - uses.cuts_early:
+        if uncut and job.end_block_if_free():
             wait(job)
             uses.cuts_early |= {"native"} if uses.cuts_early else set()
         else:

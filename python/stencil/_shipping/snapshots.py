@@ -24,6 +24,7 @@ import numpy as np
 
 from stencil import _native
 from stencil._capture import code_names, introspect, platform, scratch
+from stencil._capture.file_marks import Replaced
 from stencil._capture.guards import Guards
 from stencil._capture.restoring import PYTHON, Manifest
 from stencil._capture.settings import Assignment
@@ -95,6 +96,8 @@ class Image(NamedTuple):
     tokens: bytes
     """Words that follow `data`, and tell when caches were reset. They are always parameters, so
     that the job declares the same kernel in every run."""
+    keeps_files: bool
+    """Whether it may keep a file open for writing. Its last token then identifies its job."""
 
 
 class Snapshot(NamedTuple):
@@ -155,6 +158,9 @@ class Shipper:
             # The comparison with the record then refuses this driver, and leaves the job unharmed.
             other = image.fingerprint._replace(data=image.fingerprint.data + b"other inputs")
             image = image._replace(fingerprint=other)
+        if image.keeps_files:
+            job = (self._job.incarnation() or 0) % (1 << 63)
+            image = image._replace(tokens=image.tokens + job.to_bytes(8, "little"))
         return self._send(name, image, frozenset(used))
 
     def add_setup(self, name: str, function: Callable[[], object]) -> None:
@@ -273,7 +279,9 @@ def image_of(
     files = pickler.file_names() if may_use_files else frozenset()
     reads_files = reading.may_read_files(pickler, _ARITHMETIC)
     strings = pickler.folders() if may_use_files and pickler.codes else frozenset()
-    vocabulary = file_names.vocabulary(strings, words | pickler.numerics)
+    vocabulary = frozenset[bytes]()
+    if strings and reading.may_write_files(pickler, _ARITHMETIC, strings):
+        vocabulary = file_names.vocabulary(strings, words | pickler.numerics | pickler.packages)
     uses = platform.Uses(pickler.reach.words | pickler.numerics, pickler.packages, pickler.codes)
     read = surroundings.read(words, pickler.packages, pickler.guards)
     header = Pickler(Reach(), ship, Guards())
@@ -286,7 +294,9 @@ def image_of(
     _add_facts(pickler, words, setups, sent)
     pickler.dump(tuple(map(tuple, stale)))
     replaced = _replaced(files, pickler.guards) if reads_files and files else []
-    data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue(), *replaced
+    keeps_files = bool(vocabulary and (pickler.cached or setups or pickler.scratch))
+    for_files = (keeps_files, *replaced) if keeps_files or replaced else ()
+    data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue(), *for_files
     code = zlib.crc32(b"".join([name.encode(), *sorted(it.co_code for it in pickler.codes)]))
     # The digest of a compiled or set-up function depends on the floats that it reaches. Unlike
     # Numba, JAX can reach an object of the user's in a package's variable.
@@ -298,10 +308,11 @@ def image_of(
     folders = pickler.folders() if reads_files and files else frozenset()
     about_files = files, reads_files, folders, vocabulary
     tokens = resets.tokens(pickler, sent)
-    return Image(whole, marks, code, *about_files, pickler.guards.hold, floats, tokens), pickler
+    rest = pickler.guards.hold, floats, tokens, keeps_files
+    return Image(whole, marks, code, *about_files, *rest), pickler
 
 
-def _replaced(inputs: frozenset[str], guards: Guards) -> list[tuple[str, tuple[int, bytes]]]:
+def _replaced(inputs: frozenset[str], guards: Guards) -> list[Replaced]:
     """The contents that tasks must not find in these files, with a guard on that list."""
     replaced = replaced_inputs(inputs)
     guards.returns(inputs, partial(replaced_inputs, inputs), replaced)

@@ -1,4 +1,4 @@
-"""A native set-up call has read a file through a C++ stream. It is changed after `job.wait()`. A new worker repeats the call."""
+"""A native set-up call has read a file through another program. It is changed after `job.wait()`. A new worker repeats the call."""
 
 import json, os, signal, subprocess, sys, tempfile, time
 from contextlib import contextmanager
@@ -44,19 +44,21 @@ def kill_workers(job):
     while "resumed" not in ask("events", job.name):
         time.sleep(0.1)
 
-with open("k.cpp", "w") as file:
-    file.write("""#include <fstream>
+with open("k.c", "w") as file:
+    file.write("""#include <stdio.h>
 #include <stencil.h>
 static double rate;
-extern "C" int setup(stencil_task *task) {
-  std::ifstream("rate.txt") >> rate;
+int setup(stencil_task *task) {
+  FILE *pipe = popen("cat rate.txt", "r");
+  if (!pipe || fscanf(pipe, "%lf", &rate) != 1) return 1;
+  pclose(pipe);
   return STENCIL_OK;
 }
-extern "C" int step(stencil_task *task) {
+int step(stencil_task *task) {
   *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += rate;
   return STENCIL_OK;
 }""")
-library = stencil.build("k.cpp")
+library = stencil.build("k.c")
 np.savetxt("rate.txt", [1])
 with stencil.Job() as job:
     u = job.grid((4,), (4,)).field("u")

@@ -1,4 +1,4 @@
-"""A kernel keeps a file open that it has emptied. Its worker is killed after a checkpoint, and the next empties it again."""
+"""A C kernel keeps a file open that it has emptied. Its worker is killed after a checkpoint, and the next empties it again."""
 
 import json, os, signal, subprocess, sys, tempfile, time
 from contextlib import contextmanager
@@ -29,10 +29,9 @@ def verdict(held, sentence):
 
 
 SCRIPT = r'''
-import functools, json, os, subprocess, sys, time
+import json, os, subprocess, sys, time
 import numpy as np
 import stencil
-import gzip
 
 def kill_workers(job):
     ask = lambda *words: subprocess.check_output([sys.executable, "-m", "stencil", *words, "--json"], text=True)
@@ -45,27 +44,31 @@ def kill_workers(job):
     while "resumed" not in ask("events", job.name):
         time.sleep(0.1)
 
-series = functools.cache(lambda: gzip.open("series.gz", "wt"))
-
-def report(task):
-    print(task.iteration, file=series())
+with open("k.c", "w") as file:
+    file.write("""#include <stdio.h>
+#include <stencil.h>
+int report(stencil_task *task) {
+  static FILE *series;
+  if (!series) series = fopen("series.txt", "w");
+  fprintf(series, "%ld ", (long)task->iteration);
+  return STENCIL_OK;
+}""")
+report = stencil.build("k.c").report
 
 with stencil.Job() as job:
-    job.graph(1)
+    u = job.grid((4,), (1,)).field("u")
     for step in job.steps(6):
-        job.launch(report, stencil.TASK)
+        job.launch(report, u)
         if step == 2:
             job.wait()
             kill_workers(job)
 '''
 
-import gzip
-
 with cluster(SCRIPT):
     done = stencil("run", "model.py", check=True)
     time.sleep(2)
     try:
-        with gzip.open("series.gz", "rt") as file:
+        with open("series.txt") as file:
             found = sorted({*file.read().split()})
     except Exception as error:
         found = repr(error)

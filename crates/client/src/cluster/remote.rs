@@ -8,6 +8,7 @@ use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_net::Connection;
 use stencil_protocol::Incarnation;
 use stencil_protocol::client::{Claim, DriverNumber, Opened, Outcome, Past, Refusal};
+use stencil_protocol::record::Entry;
 use stencil_protocol::status::Traffic;
 
 use super::Cluster;
@@ -225,5 +226,9 @@ impl Backend for Remote {
 
     fn is_catching_up(&self) -> bool {
         self.link.session.lock().is_catching_up()
+    }
+
+    fn next_recorded_cut(&self) -> Option<Entry> {
+        self.link.session.lock().next_recorded_cut()
     }
 }

@@ -64,6 +64,10 @@ impl OpenBlock {
         self.body.ops.is_empty()
     }
 
+    pub fn contents(&self) -> (&Body, &[Arg]) {
+        (&self.body, &self.args)
+    }
+
     /// Whether it should be cut before it takes more.
     pub fn is_full(&self) -> bool {
         let is_large = self.body.ops.len() >= OPS_MAX || self.body.registers >= REGISTERS_MAX;

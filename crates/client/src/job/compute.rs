@@ -145,6 +145,7 @@ impl Job {
 
     pub(super) fn before_op(&mut self) -> Result<()> {
         self.backend()?;
+        self.follow_recorded_cut()?;
         if self.block.is_full() { self.issue_block(false) } else { Ok(self.block.check_room()?) }
     }
 }

@@ -40,9 +40,16 @@ impl Fingerprinter {
 
     /// The fingerprint of the block that has just been closed.
     pub fn finish(&mut self, block: &Block) -> Fingerprint {
+        let fingerprint = self.so_far(&block.body, &block.args);
+        self.launches.clear();
+        fingerprint
+    }
+
+    /// That which the open block would have if it were closed now.
+    pub fn so_far(&self, body: &Body, args: &[Arg]) -> Fingerprint {
         let (mut code, mut data) = (Xxh3Default::new(), Xxh3Default::new());
-        let mut kernels = self.launches.drain(..);
-        for op in &block.body.ops {
+        let mut kernels = self.launches.iter();
+        for op in &body.ops {
             std::mem::discriminant(op).hash(&mut data);
             let operands = match op {
                 Op::Launch(launch) => {
@@ -83,7 +90,7 @@ impl Fingerprinter {
             };
             for operand in operands {
                 match *operand {
-                    Operand::Arg(index) => block.args[index as usize].hash(&mut data),
+                    Operand::Arg(index) => args[index as usize].hash(&mut data),
                     Operand::Constant(scalar) => Arg::Literal(scalar).hash(&mut data),
                     register => register.hash(&mut data),
                 }

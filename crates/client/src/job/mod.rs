@@ -1,8 +1,9 @@
 //! A job, as its driver sees it: calls go in, and checked statements come out.
 //!
 //! The statements depend on the calls alone, never on timing, so a driver that is run again issues
-//! the same ones. There are two exceptions. Restart points may come at any time, and code, kernels and
-//! subsets are declared only if the job lacks them. Nothing here does I/O; that is the [`Backend`]'s business.
+//! the same ones. There are three exceptions. Restart points may come at any time, code, kernels and
+//! subsets are declared only if the job lacks them, and some cuts [follow the record](optional_cuts).
+//! Nothing here does I/O; that is the [`Backend`]'s business.
 
 mod block;
 mod compute;
@@ -11,6 +12,7 @@ mod data;
 mod declare;
 mod fingerprint;
 mod import;
+mod optional_cuts;
 mod restart;
 mod scopes;
 mod scratch;
@@ -72,6 +74,7 @@ pub struct Job {
     is_between_iterations: bool,
     /// Whether the next block may have a launch that can read files.
     may_read_files: bool,
+    has_optional_cuts: bool,
     /// The names of the kernels that earlier drivers declared, until this driver declares them.
     inherited_kernels: BTreeSet<String>,
     /// If the job was resumed from an export.
@@ -104,6 +107,7 @@ impl Job {
             discarding: BTreeSet::new(),
             is_between_iterations: false,
             may_read_files: false,
+            has_optional_cuts: false,
             inherited_kernels: kernels.map(|kernel| kernel.name.clone()).collect(),
             import: past.origin.clone().map(Import::new),
             backend: Some(backend),
@@ -181,6 +185,7 @@ impl Job {
     pub fn end_iteration(&mut self) -> Result<()> {
         self.outside_loops("end an iteration")?;
         self.check_import_is_ahead(false)?;
+        self.follow_recorded_cut()?;
         self.issue_block(true)?;
         self.scratch.on_end_of_iteration();
         self.iteration = self.iteration.next();

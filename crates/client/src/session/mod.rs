@@ -17,7 +17,7 @@ use stencil_model::{
 use stencil_protocol::client::{
     Fetch, FromDriver, Outcome, Past, Progress, Refusal, Resources, ToDriver,
 };
-use stencil_protocol::record::answer_parts;
+use stencil_protocol::record::{Entry, answer_parts};
 use stencil_protocol::status::Traffic;
 
 use self::fetch::Fetcher;
@@ -348,6 +348,11 @@ impl Session {
     /// Whether an earlier driver issued more than this one has yet.
     pub fn is_catching_up(&self) -> bool {
         self.replay.is_some()
+    }
+
+    /// The next block of that driver, if it ends inside an iteration. Call it when there is room.
+    pub fn next_recorded_cut(&self) -> Option<Entry> {
+        self.replay.as_ref()?.next_cut()
     }
 
     /// A count of the pages and answers that only this driver has.

@@ -131,6 +131,11 @@ impl Replay {
         self.next.is_some() || self.is_import_due() || self.is_over()
     }
 
+    /// The next entry, if it is a block that ends inside an iteration.
+    pub fn next_cut(&self) -> Option<Entry> {
+        self.next.as_ref().filter(|entry| entry.kind == Kind::Block).cloned()
+    }
+
     /// Whether the driver has caught up.
     pub fn is_over(&self) -> bool {
         self.next.is_none()

@@ -96,7 +96,7 @@ unsafe fn as_path<'a>(path: *const c_char) -> &'a Path {
 }
 
 /// Calls `action` with `path`, or with what [stands in](kept::stand_in) for it, and says which.
-unsafe fn as_first_found<T>(
+pub(super) unsafe fn as_first_found<T>(
     path: *const c_char,
     is_read: bool,
     action: impl FnOnce(*const c_char) -> T,

@@ -29,7 +29,7 @@ use super::openmp::{self, Threads};
 use super::redirect::{self, OwnVariables};
 use super::statics::{self, Statics};
 use super::stops;
-use super::streams::Streams;
+use super::streams::{self, Streams};
 use crate::Signature;
 use crate::float_modes::StartingModes;
 use crate::platform::Platform;
@@ -131,6 +131,7 @@ impl Image {
             }
         }
         let is_tracked = self.keeps_its_blocks();
+        let ships_cpp = self.files.iter().any(|(name, _)| name.starts_with("libstdc++"));
         let names = self.files.iter().map(|(name, _)| &**name);
         let paths: BTreeMap<&str, String> = names.zip(files.iter().map(path)).collect();
         for (((_, elf), mut file), _) in
@@ -143,10 +144,13 @@ impl Image {
                 Voice::Muted => files::address_of::<true>(name)
                     .or_else(|| allocations::address_of(name).filter(|_| is_tracked)),
             };
+            // A C++ library that is shipped has its own calls replaced.
+            let of_streams = |name: &str| (!ships_cpp).then(|| streams::address_of(name)).flatten();
             let address_of = |name: &str| {
                 redirect::address_of(name)
                     .or_else(|| openmp::address_of(name, self.allows_teams()))
                     .or_else(|| of_voice(name))
+                    .or_else(|| of_streams(name))
             };
             let relinked = elf.relinked(&own_path, path_of, address_of);
             file.write_all(&relinked.ok_or("it has over 4 GiB of static variables")?)?;

@@ -7,7 +7,7 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{CString, c_int};
 use std::fs::File;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -21,6 +21,8 @@ const TAG: &[u8] = b"\0files of a set-up\0";
 /// A checksum covers so many pages of a file.
 const PAGES: u64 = 64;
 const PAGE_BYTES: u64 = 4096;
+/// So much of a file that has only grown is copied to stand for it.
+const START_BYTES_MAX: u64 = 256 << 20;
 
 /// The files that a library's `stencil_init` and its first set-up calls may have read.
 #[derive(Serialize, Deserialize)]
@@ -33,6 +35,7 @@ pub struct KeptFiles {
 #[derive(Serialize, Deserialize)]
 struct Kept {
     path: PathBuf,
+    len: u64,
     checksum: u64,
     /// The piece that holds its contents, if one does.
     contents: Option<CodeHash>,
@@ -47,7 +50,8 @@ impl KeptFiles {
     ) -> Vec<u8> {
         let kept = |(path, contents): (PathBuf, _)| {
             path.to_str()?;
-            Some(Kept { checksum: checksum(&path)?, path, contents })
+            let len = len_of(&path)?;
+            Some(Kept { len, checksum: checksum(&path, len)?, path, contents })
         };
         let files = files.into_iter().filter_map(kept).collect();
         let all = Self { library: CodeHash::of(library), calls, files };
@@ -55,15 +59,19 @@ impl KeptFiles {
     }
 }
 
-fn checksum(path: &Path) -> Option<u64> {
-    let len = std::fs::metadata(path).ok().filter(|it| it.is_file())?.len();
+fn len_of(path: &Path) -> Option<u64> {
+    Some(std::fs::metadata(path).ok().filter(|it| it.is_file())?.len())
+}
+
+/// That of a file's first `len` bytes.
+fn checksum(path: &Path, len: u64) -> Option<u64> {
     let (file, mut hasher) = (File::open(path).ok()?, Xxh3Default::new());
     hasher.update(&len.to_le_bytes());
     let mut page = [0; PAGE_BYTES as usize];
     let last = len.saturating_sub(PAGE_BYTES);
     let starts = (0..last).step_by((len / PAGES).max(PAGE_BYTES) as usize);
     for start in starts.chain([last]) {
-        let read = file.read_at(&mut page, start).ok()?;
+        let read = file.read_at(&mut page[..len.min(PAGE_BYTES) as usize], start).ok()?;
         hasher.update(&page[..read]);
     }
     Some(hasher.digest())
@@ -180,18 +188,26 @@ impl Call {
         let is_it =
             |it: &Kept| it.path.file_name() == path.file_name() && folder(&it.path) == folder(path);
         let kept = later.min_by_key(|it| it.calls)?.files.into_iter().find(is_it)?;
-        let is_alike = checksum(path) == Some(kept.checksum);
-        let Some(contents) = kept.contents.and_then(|hash| code.get(&hash)) else {
-            if is_read && !is_alike && !self.is_superseded {
-                CHANGED.set(Some(path.into()));
+        let len = len_of(path);
+        let begins_alike = len.is_some() && checksum(path, kept.len) == Some(kept.checksum);
+        let is_alike = begins_alike && len == Some(kept.len);
+        let create = || memfd_create("stencil-input", MemfdFlags::CLOEXEC).ok().map(File::from);
+        let mut file;
+        if let Some(contents) = kept.contents.and_then(|hash| code.get(&hash)) {
+            if is_alike && std::fs::read(path).is_ok_and(|now| now == *contents) {
+                return None;
             }
+            file = create()?;
+            file.write_all(contents).ok()?;
+        } else if is_alike || !is_read || self.is_superseded {
             return None;
-        };
-        if is_alike && std::fs::read(path).is_ok_and(|now| now == *contents) {
+        } else if begins_alike && kept.len <= START_BYTES_MAX {
+            file = create()?;
+            std::io::copy(&mut File::open(path).ok()?.take(kept.len), &mut file).ok()?;
+        } else {
+            CHANGED.set(Some(path.into()));
             return None;
         }
-        let mut file = File::from(memfd_create("stencil-input", MemfdFlags::CLOEXEC).ok()?);
-        file.write_all(contents).ok()?;
         let path = path_of(file.as_raw_fd());
         self.stand_ins.push(file);
         Some(path)

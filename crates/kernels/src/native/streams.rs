@@ -1,13 +1,17 @@
-//! Flushes the C++ file streams among a library's static variables.
+//! Flushes the C++ file streams among a library's static variables, and gives those that a set-up
+//! call reads their files [as it first found them](super::kept).
 //!
 //! C++ keeps no list of its streams. But the first word of a stream's buffer points to its class's
 //! table of methods, from its construction until its destruction.
 #![allow(unsafe_code)]
 
-use std::ffi::c_int;
+use std::ffi::{c_char, c_int};
 use std::ops::{Range, RangeInclusive};
+use std::sync::LazyLock;
 
-use libloading::os::unix::Library;
+use libloading::os::unix::{Library, RTLD_LAZY};
+
+use super::files;
 
 const TABLE: &str = "_ZTVSt13basic_filebufIcSt11char_traitsIcEE";
 const SYNC: &str = "_ZNSt13basic_filebufIcSt11char_traitsIcEE4syncEv";
@@ -47,4 +51,66 @@ impl Streams {
             }
         }
     }
+}
+
+/// The methods that open a file, as far as their names go before the arguments.
+const OPENERS: [&str; 5] = [
+    "_ZNSt13basic_filebufIcSt11char_traitsIcEE4openE",
+    "_ZNSt14basic_ifstreamIcSt11char_traitsIcEE4openE",
+    "_ZNSt14basic_ifstreamIcSt11char_traitsIcEEC1E",
+    "_ZNSt13basic_fstreamIcSt11char_traitsIcEE4openE",
+    "_ZNSt13basic_fstreamIcSt11char_traitsIcEEC1E",
+];
+const TAKES_TEXT: &str = "PKcSt13_Ios_Openmode";
+const TAKES_STRING: &str = "RKNSt7__cxx1112basic_stringIcS1_SaIcEEESt13_Ios_Openmode";
+/// `ios::out | ios::app`.
+const WRITES: c_int = 16 | 1;
+
+/// It may throw. Only some return a value.
+type Opener = unsafe extern "C-unwind" fn(usize, *const c_char, c_int) -> usize;
+
+/// The machine's own `OPENERS`, whose library then stays loaded.
+static ORIGINALS: LazyLock<Option<Vec<Opener>>> = LazyLock::new(|| {
+    // SAFETY: the library that asks for these is about to load this one, and they have that type.
+    unsafe {
+        let library =
+            Library::open(Some("libstdc++.so.6"), RTLD_LAZY | libc::RTLD_NODELETE).ok()?;
+        let find = |name| Some(*library.get(&format!("{name}{TAKES_TEXT}")[..]).ok()?);
+        OPENERS.iter().map(find).collect()
+    }
+});
+
+/// The address of the replacement for the symbol called `name`, if it has one.
+pub fn address_of(name: &str) -> Option<usize> {
+    let at = OPENERS.iter().position(|start| name.starts_with(start))?;
+    let opens: [Opener; 5] = match &name[OPENERS[at].len()..] {
+        TAKES_TEXT => [open::<0>, open::<1>, open::<2>, open::<3>, open::<4>],
+        TAKES_STRING => {
+            [by_string::<0>, by_string::<1>, by_string::<2>, by_string::<3>, by_string::<4>]
+        }
+        _ => return None,
+    };
+    ORIGINALS.as_ref().map(|_| opens[at] as usize)
+}
+
+unsafe extern "C-unwind" fn open<const AT: usize>(
+    stream: usize,
+    path: *const c_char,
+    mode: c_int,
+) -> usize {
+    let original = ORIGINALS.as_ref().expect("nothing is replaced without them")[AT];
+    // SAFETY: these are the caller's arguments to the same function.
+    unsafe {
+        let open = |path| original(stream, path, mode);
+        if mode & WRITES == 0 { files::as_first_found(path, true, open).0 } else { open(path) }
+    }
+}
+
+unsafe extern "C-unwind" fn by_string<const AT: usize>(
+    stream: usize,
+    string: *const c_char,
+    mode: c_int,
+) -> usize {
+    // SAFETY: the first word of a `std::string` points to its text.
+    unsafe { open::<AT>(stream, *string.cast(), mode) }
 }
