@@ -2,12 +2,14 @@
 
 import collections
 import datetime
+import enum
 import fractions
 import math
 import sys
 import zlib
 
 import numpy as np
+import pandas as pd
 import pytest
 import scipy.constants
 from numpy.lib import stride_tricks
@@ -184,6 +186,47 @@ def test_nor_does_a_subclass_of_a_rarer_type(base):
 
     thing = Shifted([1] if base in (set, frozenset) else 1)
     assert_like_plain_python(lambda: zlib.crc32(f"{thing} {type(thing).__name__}".encode()))
+
+
+@pytest.mark.parametrize(
+    "thing", [pd.Timedelta(5), np.str_("a"), datetime.datetime(2020, 10, 25, 1, fold=1)], ids=repr
+)
+def test_a_subclass_keeps_all_that_its_base_holds(thing):
+    class Own(type(thing)):
+        def __new__(cls, *given, **named):
+            return super().__new__(cls, *given, **named)
+
+    own = Own(*thing.timetuple()[:4], fold=1) if hasattr(thing, "fold") else Own(thing)
+    assert_like_plain_python(lambda: zlib.crc32(repr(own).encode()))
+
+
+def test_a_dictionary_may_be_its_own_attributes():
+    class Bunch(dict):
+        def __init__(self, **items):
+            super().__init__(**items)
+            self.__dict__ = self
+
+    def kernel():
+        work["heat"] += 1
+        return work.heat
+
+    work = stencil.scratch(Bunch(heat=1))
+    assert_like_plain_python(kernel)
+
+
+def test_the_members_of_an_enumeration_keep_their_attributes(job):
+    class Planet(enum.Enum):
+        EARTH = (6.0, 2.0)
+
+        def __init__(self, mass, radius):
+            self.mass, self.radius, self.log = mass, radius, (it for it in ())
+
+        def gravity(self):
+            return self.mass / self.radius**2
+
+    job.graph(1)
+    for Planet.EARTH.mass in 6.0, 8.0:
+        assert job.launch(lambda: Planet.EARTH.gravity(), reduce="max") == Planet.EARTH.mass / 4
 
 
 ANNOTATED = """

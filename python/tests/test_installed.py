@@ -277,6 +277,25 @@ def test_a_setting_of_one_is_not_taken_for_a_first_use_flag(lab):
     lab(script(["ocean.set_order(1)"]), ocean=LAZY)
 
 
+BARS = """
+import io, stencil, threading, tqdm
+def work():
+    sum(tqdm.tqdm(range(3), file=io.StringIO()))
+    return sum(it.name == "tqdm_monitor" for it in threading.enumerate())
+def {0}(): return 0
+with stencil.Job() as job:
+    job.graph(1)
+    for _ in range(3):
+        assert job.launch(work, reduce="max") == 1
+        job.launch({0}, reduce="max")
+"""
+
+
+@pytest.mark.parametrize("name", ["other", "monitor"])
+def test_a_host_keeps_what_a_class_makes_with_its_first_instance(lab, name):
+    lab(BARS.format(name))
+
+
 FINGERPRINT = """
 import ocean, tools
 from stencil._shipping.pickler import Reach

@@ -192,6 +192,8 @@ def fill_instance(made: Any, members: _Members) -> None:
         slot = getattr(type(made), name, None)
         if type(slot).__name__ == "member_descriptor":
             slot.__set__(made, value)  # type: ignore[union-attr]
+        elif name == "__dict__":
+            object.__setattr__(made, name, value)
         else:
             vars(made)[name] = value
 

@@ -148,6 +148,8 @@ class _Chooser:
         self._rebound: dict[tuple[str, str], bool] = {}
         self._written = set(self._said)
         """The names that the script says, and those that its preparations assign."""
+        self._chosen_attributes = set(self._assigned)
+        """The attributes that the script or its preparations assign."""
         self._edited: set[tuple[str, str]] = set()
         """The variables that are read by a function which the script names, and no task calls."""
         self._counters: set[tuple[str, str]] = set()
@@ -174,6 +176,8 @@ class _Chooser:
             return
         self._prepared |= names.words
         self._written |= names.assigned | names.rebound
+        if function.__name__ != "__new__":
+            self._chosen_attributes |= names.assigned
         if function.__name__ in self._said:
             self._edited.update((scope["__name__"], name) for name in names.globals_read)
         read = {name: scope.get(name) for name in names.globals_read}
@@ -316,8 +320,11 @@ class _Chooser:
                 for variable, value in _fortran_variables(scope[name], named, self._guards):
                     self.meant.append((at.module, (*at.path, name, variable), value))
         known_as = at.path[-1] if at.path else at.module.rpartition(".")[2]
+        left_to_hosts = _yet_to_be_made(scope) - self._chosen_attributes
         for name in sorted(name for name in chosen & scope.keys() if not name.startswith("__")):
             self._guards.entry(scope, name)
+            if name in left_to_hosts:
+                continue
             is_readable = at.is_readable or (at.module, name) in self._kernel.variables
             is_set = self._is_set(holder, known_as, name)
             if type(value := scope[name]) is list and self._is_set(value, name, "[]"):
@@ -417,6 +424,14 @@ class _Chooser:
             self._send(at, value, at.is_set or is_value)
         else:
             self._send(at, _unsent(at, value), False)
+
+
+def _yet_to_be_made(scope: dict[str, Any]) -> frozenset[str]:
+    """What a class will make with its first instance, as `tqdm` makes a thread."""
+    if type(new := getattr(scope.get("__new__"), "__func__", None)) is not FunctionType:
+        return frozenset()
+    made = code_names.names(new.__code__).assigned
+    return made if any(scope.get(name, 0) is None for name in made) else frozenset()
 
 
 def _can_be_shared(value: Any) -> bool:

@@ -561,8 +561,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not members.get("__annotations__"):
             members.pop("__annotations__", None)
         if isinstance(kind, enum.EnumType):
-            for member in kind:  # type: ignore[var-annotated]
-                self.guards.items(vars(member))
+            extra = extra | self._enum_members(kind)
         # Numba compiles every method of a class that it has subclassed.
         children: list[type] = type.__subclasses__(kind)
         is_jitted = any(type(each).__name__ == "JitClassType" for each in children)
@@ -576,8 +575,24 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if "__subclasses__" in self.reach.words:
             subclasses = functools.partial(type.__subclasses__, kind)
             self.guards.returns(kind, subclasses, subclasses())
-            extra = {"subclasses": subclasses()}
+            extra = extra | {"subclasses": subclasses()}
         return make, arguments, (named, extra), *rest
+
+    def _enum_members(self, kind: Any) -> dict[str, _Call]:
+        """Gives the members their attributes, since a host makes them from their values alone."""
+        calls = {}
+        for member in kind:
+            self.guards.items(vars(member))
+            own = {
+                name: value
+                for name, value in vars(member).items()
+                if not (name[0] == name[-1] == "_" or _is_cached_property(kind, name))
+            }
+            chosen = self._select({n: it for n, it in own.items() if self.can_pickle(it)}, False)
+            if state := tuple(it for it in chosen if type(it[1]) is not _Call):
+                parts = restoring.itself, (member,), state, None, None, restoring.fill_instance
+                calls[member._name_] = _Call(parts)
+        return calls
 
     def _instance(self, thing: Any) -> Any:
         kind = type(thing)
@@ -723,6 +738,10 @@ def _is_jitclass_of(method: FunctionType, name: str, value: Any) -> bool:
     """Numba makes a class from its finished methods, so those are given its name afterwards."""
     is_jitclass = type(value).__name__ == "JitClassType"
     return is_jitclass and method.__qualname__.startswith(f"{name}.")
+
+
+def _is_cached_property(kind: type, name: str) -> bool:
+    return type(getattr(kind, name, None)) is functools.cached_property
 
 
 def _is_special(name: object) -> bool:

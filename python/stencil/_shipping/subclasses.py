@@ -1,6 +1,6 @@
 """Takes apart instances of subclasses that their own way of pickling would change."""
 
-from collections import OrderedDict, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Collection
 from datetime import date, datetime, timedelta
 from decimal import Decimal
@@ -27,9 +27,13 @@ def reducer(kind: type) -> Callable[[Any], Any] | None:
 
     Those may convert what they are given, as from degrees to radians.
     """
-    own = [vars(it) for it in kind.__mro__ if is_users_class(it)]
-    if not issubclass(kind, _BASES) or any(name in it for it in own for name in _OWN_PICKLING):
+    if not issubclass(kind, _BASES):
         return None
+    # A library's class in between, such as a time of pandas, may hold more than its base does.
+    added = set(kind.__mro__) - {Counter, *_base(kind).__mro__}
+    if any(name in vars(it) for it in added for name in _OWN_PICKLING):
+        return None
+    own = [vars(it) for it in added if is_users_class(it)]
     methods = (it.get(name) for it in own for name in _CALLED_BY_PICKLE)
     bodies = (getattr(it, "__func__", it) for it in methods)
     # Python itself writes the methods of a named tuple.
@@ -40,8 +44,10 @@ def reducer(kind: type) -> Callable[[Any], Any] | None:
 
 def by_its_base(thing: Any) -> Any:
     """Pickles `thing` as a value of its built-in base, and its attributes."""
-    base: Any = next(it for it in _BASES if isinstance(thing, it))
-    members = introspect.attributes(thing)
+    base = _base(type(thing))
+    # A dictionary may serve as its own attributes.
+    is_own_scope = introspect.read(thing, "__dict__") is thing
+    members = {"__dict__": thing} if is_own_scope else introspect.attributes(thing)
     items: list[Any] = []
     value: Any = ()
     if isinstance(thing, defaultdict):
@@ -55,9 +61,13 @@ def by_its_base(thing: Any) -> Any:
     elif hasattr(base, "__getnewargs__"):
         value = base.__getnewargs__(thing)
     else:
-        value = base.__reduce__(thing)[1]
+        value = base.__reduce_ex__(thing, 5)[1]
     made, state = (type(thing), base, *value), (base, items, tuple(members.items()))
     return restoring.derived, made, state, None, None, restoring.fill_derived
+
+
+def _base(kind: type) -> Any:
+    return next(it for it in _BASES if issubclass(kind, it))
 
 
 def is_view_of(array: Any, roots: Collection[int]) -> bool:
