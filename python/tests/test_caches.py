@@ -3,6 +3,7 @@
 import collections
 import functools
 
+import numpy as np
 import pytest
 from test_restart import abandon
 
@@ -80,4 +81,20 @@ def test_an_unchanged_kernel_with_a_cache_is_not_said_to_differ(cluster, capfd, 
 
     monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
     assert (drive(4), drive(9)) == (None, 36)
+    assert "other code" not in capfd.readouterr().err
+
+
+@pytest.mark.filterwarnings("ignore:the loop changes")
+def test_nor_is_one_that_reads_a_mapped_file(cluster, capfd, tmp_path):
+    np.save(tmp_path / "tau.npy", np.ones(1 << 18))
+    tau = np.load(tmp_path / "tau.npy", mmap_mode="r")
+    for _ in range(2):
+        job = stencil.Job("mapped", cluster=cluster.folder)
+        job.graph(1)
+        for _ in job.steps(2, stencil.State()):
+            job.launch(lambda: tau[0], reduce="max")
+        job.wait()
+        job._launcher.close()
+        abandon(job)
+    cluster.run("cancel", "mapped")
     assert "other code" not in capfd.readouterr().err

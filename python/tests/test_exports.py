@@ -175,6 +175,14 @@ def test_an_earlier_versions_export_does_not_say_that_the_same_script_differs(
     assert "has other code" not in errors and errors.count("it is not known whether") == 1
 
 
+def test_nor_does_one_whose_folder_has_kept_its_name(cluster, name, tmp_path):
+    shutil.copytree(HERE / "exports/format-1-declared", "old/export-2000-0-2005")
+    steps = stencil.open_checkpoint("old").attrs["iteration"] + 2
+    words = "run", HERE / "restartable_job.py", "--name", name, "--resume-from", "old"
+    errors = cluster.run(*words, "--", tmp_path, steps, "declared")[1]
+    assert "has other code" not in errors and errors.count("it is not known whether") == 1
+
+
 def test_a_job_is_opened_from_the_export_that_was_just_written(cluster, name):
     fail_at(cluster, name, 3, 1)
     shutil.copytree(HERE / "exports/format-1-declared", f"{name}.restart/export-{10**15}-0-0")

@@ -94,8 +94,8 @@ class Image(NamedTuple):
     is_current: Callable[[], bool]
     floats: Floats | None
     tokens: bytes
-    """Words that follow `data`, and tell when caches were reset. They are always parameters, so
-    that the job declares the same kernel in every run."""
+    """Words that follow `data`, and tell when caches were reset or files may have changed. They
+    are always parameters, so that the job declares the same kernel in every run."""
     keeps_files: bool
     """Whether it may keep a file open for writing. Its last token then identifies its job."""
 
@@ -304,10 +304,10 @@ def image_of(
     floats = None if pickler.compiled or setups or has_frozen_objects else pickler.floats
     # Hosts must not take an earlier image's view of a file for this one's, however alike they are.
     nonce = os.urandom(16) if reads_files and reading.holds_a_file(pickler) else b""
-    whole = pickle.dumps(data, 5) + nonce
+    whole = pickle.dumps(data, 5)
     folders = pickler.folders() if reads_files and files else frozenset()
     about_files = files, reads_files, folders, vocabulary
-    tokens = resets.tokens(pickler, sent)
+    tokens = nonce + resets.tokens(pickler, sent)
     rest = pickler.guards.hold, floats, tokens, keeps_files
     return Image(whole, marks, code, *about_files, *rest), pickler
 

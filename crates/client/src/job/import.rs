@@ -55,9 +55,9 @@ impl Import {
     /// The notice of how this kernel differs from the exported job's, unless that has been given.
     pub fn change_in(&mut self, kernel: &KernelSpec) -> Option<String> {
         let description = &self.origin.contents.description;
-        // Versions that gave exports no ids also pickled the same kernel in another way.
+        // Versions that named no author also pickled the same kernel in another way.
         let is_unknown =
-            description.id.is_none() && matches!(kernel.source, KernelSource::Python(_));
+            description.author.is_none() && matches!(kernel.source, KernelSource::Python(_));
         let change = match description.kernels.get(&kernel.name) {
             _ if kernel.source == KernelSource::Builtin => return None,
             Some(hashes) if hashes.contains(&code_hash(kernel)) => return None,
