@@ -185,6 +185,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Disks that paused together multiplied the copies of pages and constant fields](new-paused-disks-multiplied-copies.md) |
 | new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |
 | new | [Choosing one of a package's presets, or adding a hook, gave a wrong answer](new-presets-and-hooks-of-a-package.md) |
+| new | [A rerun did not notice another `bytearray`](new-bytearray-not-compared.md) |
 | new | [Some subclasses and members of enumerations arrived incomplete](new-subclasses-and-enumerations.md) |
 | new | [A kernel with a progress bar leaked threads, or was refused](new-thread-of-a-progress-bar.md) |
 | new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |

@@ -6,8 +6,8 @@ Reports: driver 18.
 
 **Cause.** The search for a view's base stopped at anything but an array, and subclasses were pickled by NumPy, which copies their items.
 
-**Fix.** `introspect.root` goes through NumPy's stride tricks and through `memoryview`. An array of a subclass whose items or mask lie in scratch travels as a view of a plain one (`_shipping/subclasses.py`).
+**Fix.** `introspect.root` goes through NumPy's stride tricks and through `memoryview`. An array of a subclass whose items or mask lie in scratch travels as a view of a plain one (`_shipping/subclasses.py`). Scratch in a `bytearray`, an `array.array`, an array of ctypes or a writable `mmap` that the kernel also reaches in another way travels as views of all of that buffer (`_shipping/buffers.py`).
 
-**Cost.** A snapshot with such a subclass takes one more pass. Fingerprints of kernels that capture such views have changed, so an earlier export of one, with no declared state, is said to differ. Two arrays that were each made over a buffer which is no array still arrive as two; that is a known issue.
+**Cost.** A snapshot with such a subclass takes one more pass. Fingerprints of kernels that capture such views have changed, so an earlier export of one, with no declared state, is said to differ.
 
-**Test.** `test_a_view_of_scratch_stays_a_view` and the one that follows it in `python/tests/test_captured_objects.py`.
+**Test.** `test_a_view_of_scratch_stays_a_view` and the three that follow it in `python/tests/test_captured_objects.py`.

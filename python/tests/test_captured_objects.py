@@ -1,10 +1,13 @@
 """Objects whose identity, memory or class a plain copy would not keep."""
 
+import array
 import collections
+import ctypes
 import datetime
 import enum
 import fractions
 import math
+import mmap
 import sys
 import zlib
 
@@ -16,6 +19,8 @@ from numpy.lib import stride_tricks
 from support import run
 
 import stencil
+from stencil._shipping.pickler import Reach
+from stencil._shipping.snapshots import image_of
 
 RESIZES = """
 import numpy as np, stencil
@@ -93,6 +98,59 @@ def test_a_kernel_may_write_scratch_through_a_masked_view():
     work = stencil.scratch(np.zeros(4))
     sea = np.ma.array(work, mask=[1, 0, 0, 0])
     assert_like_plain_python(kernel)
+
+
+BUFFERS = {
+    "bytearray": lambda: bytearray(16),
+    "array": lambda: array.array("B", bytes(16)),
+    "ctypes": lambda: (ctypes.c_uint8 * 16)(),
+    "mmap": lambda: mmap.mmap(-1, 16),
+}
+
+
+@pytest.mark.parametrize("kind", BUFFERS)
+def test_scratch_arrays_over_one_buffer_share_it(kind):
+    def kernel():
+        first[1] = 3.0
+        return second[0] + (third[15] > 0)
+
+    raw = BUFFERS[kind]()
+    first, second = stencil.scratch(np.frombuffer(raw)), np.ndarray((1,), buffer=raw, offset=8)
+    third = memoryview(raw).cast("B")
+    assert_like_plain_python(kernel)
+
+
+@pytest.mark.parametrize("kind", ["bytearray", "array"])
+def test_they_share_it_with_the_buffer_itself(kind):
+    def kernel():
+        work[0], raw[1] = 1, 2
+        return raw[0] + work[1]
+
+    raw = BUFFERS[kind]()
+    work = stencil.scratch(np.frombuffer(raw, np.uint8))
+    assert_like_plain_python(kernel)
+
+
+def test_a_rerun_compares_a_bytearray_unless_it_is_scratch():
+    def fingerprint(raw):
+        return image_of("", lambda: raw, Reach(), None)[0].fingerprint
+
+    first, second = bytearray(b"a"), bytearray(b"b")
+    assert fingerprint(first) == fingerprint(first.copy()) != fingerprint(second)
+    assert fingerprint(stencil.scratch(first)) == fingerprint(stencil.scratch(second))
+
+
+def test_items_that_only_containers_hold_keep_their_identity():
+    def nested():
+        first = known["upwind"]
+        return any(it is first for it in chosen)
+
+    known = {"upwind": (1.0, float("0")), "limits": [float("1e30")]}
+    chosen = [known["upwind"], known["limits"][0], (*[*known["upwind"]],)]
+    assert_like_plain_python(lambda: chosen[0] is known["upwind"])
+    assert_like_plain_python(lambda: chosen[2] is known["upwind"])
+    assert_like_plain_python(lambda: chosen[1] is max(known["limits"]))
+    assert_like_plain_python(nested)
 
 
 def test_objects_that_a_kernel_compares_keep_their_identity():

@@ -28,6 +28,7 @@ IMMUTABLE = (
     type(np.sum),
 )
 CACHED_FUNCTION: Any = type(functools.cache(print))
+_BUFFERS = ("bytearray", "array", "mmap")
 _PICKLING = {"__reduce__", "__reduce_ex__", "__getstate__", "__getnewargs__", "__getnewargs_ex__"}
 
 
@@ -40,6 +41,18 @@ def root(array: np.ndarray[Any, Any]) -> np.ndarray[Any, Any]:
                 break
         array = base
     return array
+
+
+def buffer_of(base: np.ndarray[Any, Any]) -> Any:
+    """The writable object that lends a `root` its memory, such as a `bytearray`; or else None."""
+    owner: Any = base.base
+    owner = owner.obj if type(owner) is memoryview else owner
+    is_buffer = isinstance(owner, ctypes.Array) or type(owner).__name__ in _BUFFERS
+    return owner if is_buffer and type(base) is np.ndarray and _is_writable(owner) else None
+
+
+def _is_writable(buffer: Any) -> bool:
+    return type(buffer).__name__ != "mmap" or not memoryview(buffer).readonly
 
 
 def _viewed(base: Any) -> Any:
@@ -155,7 +168,8 @@ def parts(things: Iterable[Any]) -> dict[int, Any]:
         is_data = not issubclass(type(part), (*CODE, str, bytes, int, float, type(None)))
         if is_data and part is not ABSENT and id(part) not in found:
             found[id(part)] = part
-            pending += [root(part)] if issubclass(type(part), np.ndarray) else []
+            if issubclass(type(part), np.ndarray):
+                pending += root(part), buffer_of(part)
             pending += gc.get_referents(part)
     return found
 

@@ -3,10 +3,11 @@
 Any other is sent by value wherever it is met, since which equal ones are one object is an accident.
 """
 
+import gc
 import itertools
 import math
 import pickle
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Iterator
 from functools import lru_cache
 from types import CodeType, ModuleType
 from typing import Any
@@ -28,10 +29,13 @@ _KINDS = (*_NUMBERS, tuple, frozenset)
 _ANY = "<any variable>"
 
 
-def compared(codes: Iterable[CodeType], variables: list[tuple[str, Any]]) -> Homes:
+def compared(codes: Collection[CodeType], variables: list[tuple[str, Any]]) -> Homes:
     """Those among the values of `variables`, and in their modules, that `codes` may give `is`."""
     names = frozenset[str]().union(*map(_operands, codes))
-    found: Homes = {}
+    if any(name in names for code in codes for name in code.co_cellvars):
+        names |= {_ANY}
+    shared = _shared_items(value for _, value in variables) if _ANY in names else ()
+    found: Homes = dict.fromkeys(shared, ())
     for name, value in variables:
         is_nan = type(value) is float and math.isnan(value)
         if is_nan or ((name in names or _ANY in names) and _can_be_copied(value)):
@@ -39,6 +43,19 @@ def compared(codes: Iterable[CodeType], variables: list[tuple[str, Any]]) -> Hom
         elif names and type(value) is ModuleType and not is_users(value):
             found |= _constants(value, names)
     return found
+
+
+def _shared_items(values: Iterable[Any]) -> Iterator[int]:
+    """The ids of the numbers and tuples that these containers hold more than once."""
+    pending, seen = [*{id(it): it for it in values}.values()], set()
+    while pending:
+        thing = pending.pop()
+        if id(thing) not in seen:
+            seen.add(id(thing))
+            if issubclass(type(thing), dict | list | tuple | set | frozenset):
+                pending += gc.get_referents(thing)
+        elif _can_be_copied(thing):
+            yield id(thing)
 
 
 def _constants(module: ModuleType, names: frozenset[str]) -> Homes:
@@ -70,7 +87,7 @@ def _operands(code: CodeType) -> frozenset[str]:
             lines = range(test.positions.lineno or 0, (test.positions.end_lineno or 0) + 1)
             near = (it for it in steps if it.positions and it.positions.lineno in lines)
             names.update(it.argval for it in near if type(it.argval) is str)
-            # A local variable may hold anything.
-            if "LOAD_FAST" in before.opname:
+            # A local variable, an item or the result of a call may be anything.
+            if before.opname not in ("LOAD_GLOBAL", "LOAD_ATTR", "LOAD_DEREF"):
                 names.add(_ANY)
     return frozenset(names)

@@ -50,7 +50,7 @@ from stencil._capture import (
 from stencil._capture.fortran import is_fortran
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import is_importable, is_users, is_users_class
-from stencil._shipping import contents, identities, mapped, subclasses
+from stencil._shipping import buffers, contents, identities, mapped, subclasses
 from stencil._shipping.fingerprints import BEGIN, END
 from stencil._shipping.floats import Floats
 
@@ -95,6 +95,7 @@ class Reach:
     """The ids of arrays that are reached through several views, which must stay aliases."""
     over_scratch: set[int] = field(default_factory=set)
     """The ids of masked arrays, and of those of other subclasses, that are views of scratch."""
+    shared_buffers: dict[int, buffers.Shared] = field(default_factory=dict)
     compared: identities.Homes = field(default_factory=identities.CONSTANTS.copy)
     """The numbers and tuples that keep their identity."""
     sends_caches: bool = True
@@ -148,6 +149,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._is_sliced = self._is_trial = self._is_for_digest = False
         self._copied: set[int] = set()
         self._subclassed: list[Any] = []
+        self._buffers: dict[int, Any] = {}
+        """By the id of a buffer that it has met, what stands for all of it if it is shared."""
         self._serials: dict[int, int] = {}
         self._views: dict[int, int] = {}
         self._strings: dict[str | bytes, str | bytes] = {}
@@ -161,13 +164,16 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Whether nothing was left out that code which was found later can reach."""
         words = self.reach.words
         missed = words & self._left_out or (self._is_sliced and words & _REFLECTION)
-        held = introspect.parts(self.scratch_roots()) if self._subclassed else {}
+        held = introspect.parts(self.scratch_roots()) if self._subclassed or self._buffers else {}
+        shared = buffers.shared(self.trace, held) if self._buffers else {}
+        shared = {key: it for key, it in shared.items() if key not in self.reach.shared_buffers}
+        self.reach.shared_buffers |= shared
         views = {id(it) for it in self._subclassed if subclasses.is_view_of(it, held)}
         self.reach.over_scratch |= views
         found = identities.compared(self.codes, self.variables)
         compared = {key: it for key, it in found.items() if key not in self.reach.compared}
         self.reach.compared |= compared
-        return not (missed or views or compared or self._copied & self.reach.shared_bases)
+        return not (missed or views or shared or compared or self._copied & self.reach.shared_bases)
 
     def scratch_roots(self) -> list[Any]:
         """The objects that it reaches and that are scratch, by themselves or by their names."""
@@ -249,7 +255,9 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _guard_container(self, obj: Any) -> Any:
         if type(obj) is bytearray:
-            self.guards.returns(obj, obj.copy, bytes(obj))
+            self.guards.returns(obj, obj.copy, data := bytes(obj))
+            if not (scratch.is_declared(obj) or id(obj) in self.reach.shared_buffers):
+                self.trace.append(data)
             return None
         self.guards.items(obj)
         return (restoring.SET, *_in_order(obj)) if type(obj) is set else None
@@ -325,7 +333,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             # This number depends on what else the process has compiled.
             make, (*made, state) = typing.cast(Any, obj.__reduce__())
             return make, (*made, {name: state[name] for name in state if name != "_code"})
-        if kind is memoryview and isinstance(obj.obj, np.ndarray):
+        if kind is memoryview and (isinstance(obj.obj, np.ndarray) or not obj.readonly):
             return memoryview, (np.asarray(obj),)
         if issubclass(kind, np.ndarray) and obj.nbytes and not obj.dtype.hasobject:
             if id(obj) in self.reach.over_scratch:
@@ -406,6 +414,13 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if base.base is None and not base.flags.owndata and (held := fortran.holder(base)):
             offset = _address(array) - _address(held[2])
             return fortran.view, (self._tie(*held), offset, array.dtype, array.shape, array.strides)
+        if (buffer := introspect.buffer_of(base)) is not None:
+            shared = self.reach.shared_buffers.get(id(buffer))
+            if id(buffer) not in self._buffers:
+                self._buffers[id(buffer)] = shared and _whole_buffer(buffer, shared)
+            if shared and array is not shared.whole:
+                whole, offset = self._buffers[id(buffer)], _address(array) - _address(shared.whole)
+                return restoring.view, (whole, offset, array.dtype, array.shape, array.strides)
         if self._views.setdefault(id(base), id(array)) != id(array):
             self.reach.shared_bases.add(id(base))
         if base is not array and introspect.is_flat(base) and type(base) in (np.ndarray, np.memmap):
@@ -694,6 +709,12 @@ def _own_type(thing: Any) -> Any:
 def _no_data(item: Any) -> _Call:
     """Pickles as `item`, which is left out of the data of the kernel's fingerprint."""
     return _Call((restoring.between, (BEGIN, item, END)))
+
+
+def _whole_buffer(buffer: Any, shared: buffers.Shared) -> Any:
+    if shared.is_reached:
+        return _Call((np.frombuffer, (buffer, "u1")))
+    return _no_data(shared.whole) if shared.is_declared else shared.whole
 
 
 def _stored_form(thing: Any) -> Any:
