@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import xarray
 import xarray as xr
+import zarr
 from support import Cluster, finish, run, start, wait_for
 from test_restart import abandon
 
@@ -338,6 +339,25 @@ def test_a_rerun_is_refused_for_one_other_number_among_many(cluster, tmp_path, m
     path.rename(tmp_path / "second")
     (tmp_path / "first").rename(path)
     assert drive(8) == 16
+
+
+@pytest.mark.parametrize("kind", ["wrapped", "derived"])
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_the_files_of_large_forcing_are_found_behind_other_objects(tmp_path, monkeypatch, kind):
+    def digest():
+        store = zarr.storage.WrapperStore(zarr.storage.LocalStore(path.parents[2], read_only=True))
+        with xr.open_zarr(store, chunks=None) if kind == "wrapped" else xr.open_dataset(path) as it:
+            # What dask joins or computes has no source either.
+            return contents.of_variable(it.drop_encoding().tau.variable)
+
+    monkeypatch.setattr(contents, "_READ_BYTES_MAX", 64)
+    data = xr.Dataset({"tau": ("day", np.ones(200))})
+    path = tmp_path / ("tau/c/0" if kind == "wrapped" else "tau.nc")
+    data.to_zarr(tmp_path, mode="w") if kind == "wrapped" else data.to_netcdf(path)
+    first = digest()
+    assert digest() == first
+    os.utime(path, (1, 1))
+    assert digest() != first
 
 
 def test_a_rerun_is_refused_for_any_of_many_cached_calls(cluster, tmp_path):

@@ -160,8 +160,11 @@ def cells(function: FunctionType) -> dict[str, CellType]:
     return dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
 
 
-def parts(things: Iterable[Any]) -> dict[int, Any]:
-    """By id, those of `things` that are not code, and all the data that they hold."""
+def parts(things: Iterable[Any], closed: tuple[str, ...] = ()) -> dict[int, Any]:
+    """By id, those of `things` that are not code, and all the data that they hold.
+
+    It does not look into the instances of classes that have the `closed` names.
+    """
     found, pending = {}, [*things]
     while pending:
         part = pending.pop()
@@ -170,7 +173,7 @@ def parts(things: Iterable[Any]) -> dict[int, Any]:
             found[id(part)] = part
             if issubclass(type(part), np.ndarray):
                 pending += root(part), buffer_of(part)
-            pending += gc.get_referents(part)
+            pending += () if type(part).__name__ in closed else gc.get_referents(part)
     return found
 
 

@@ -1,18 +1,18 @@
 """Digests of the items of arrays, which do not depend on where those lie or came from."""
 
 import hashlib
+import os
 import sys
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from stencil import _native
-from stencil._capture import datasets
+from stencil._capture import datasets, introspect
 from stencil._capture.guards import copy_of
 
 _WHOLE_BYTES_MAX = 256 << 20
@@ -21,6 +21,8 @@ _READ_BYTES_MAX = 4 << 30
 """A larger one may take hours to read, so it is known by samples, and by its files' times."""
 _SAMPLES = 16
 _SAMPLE_BYTES = 4 << 20
+_OPENERS = ("CachingFileManager", "AsyncArray")
+"""The classes of xarray and Zarr that know where a variable's files are."""
 _of_memory: weakref.WeakKeyDictionary[_native.Memory, bytes] = weakref.WeakKeyDictionary()
 _of_unread: dict[int, tuple[Any, bytes]] = {}
 """By id, what xarray reads variables through, which can have no weak reference."""
@@ -98,13 +100,22 @@ def _selection(variable: Any) -> Iterator[bytes]:
 
 
 def _file_stamps(variable: Any) -> list[bytes]:
-    """The size and time of its file, or of each of those of a Zarr array, if it names any."""
-    paths = [Path(str(variable.encoding.get("source")))]
-    for source in _sources(variable):
-        with suppress(AttributeError):
-            paths += (source._array.store.root / source._array.path).rglob("*")
-    found = (it.stat() for it in paths if it.is_file())
+    """The size and time of each local file that it is read from, also through dask."""
+    paths = {Path(str(variable.encoding.get("source")))}
+    for part in introspect.parts([variable._data], _OPENERS).values():
+        if type(part).__name__ in _OPENERS:
+            paths.update(_files(part))
+    found = (it.stat() for it in paths if os.path.isfile(it))
     return sorted(b"%d %d," % (it.st_size, it.st_mtime_ns) for it in found)
+
+
+def _files(opener: Any) -> Iterable[Path]:
+    if (store := getattr(opener, "store", None)) is None:
+        return (Path(it) for it in getattr(opener, "_args", ()) if isinstance(it, str | Path))
+    while hasattr(store, "_store"):
+        store = store._store
+    place = getattr(store, "root", None) or getattr(store, "path", None)
+    return [Path(place), *Path(place, opener.path).rglob("*")] if place else ()
 
 
 def _sample(variable: Any, number: int) -> tuple[slice, ...]:

@@ -6,9 +6,11 @@ from pathlib import Path
 import zarr
 
 MODEL = """import os, sys, stencil, xarray as xr, zarr
-# Like a store on a server, this one names no files.
-store = zarr.storage.WrapperStore(zarr.storage.LocalStore("forcing.zarr", read_only=True))
-tau = xr.open_zarr(store, chunks=None, consolidated=False).tau
+class Server(zarr.storage.MemoryStore):
+    "Like a store on a server, it only answers requests."
+    def get(self, *given, **named): return zarr.storage.LocalStore("forcing.zarr").get(*given, **named)
+    def list_dir(self, prefix): return zarr.storage.LocalStore("forcing.zarr").list_dir(prefix)
+tau = xr.open_zarr(Server(read_only=True), chunks=None, consolidated=False).tau
 def push(u): u += float(tau[10, 0])
 job = stencil.Job()
 u = job.grid((4,), (2,)).field("u")
