@@ -81,6 +81,7 @@ def test_an_unchanged_kernel_with_a_cache_is_not_said_to_differ(cluster, capfd, 
 
     monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
     assert (drive(4), drive(9)) == (None, 36)
+    cluster.run("cancel", "cleared")
     assert "other code" not in capfd.readouterr().err
 
 
