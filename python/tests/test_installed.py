@@ -257,6 +257,25 @@ def test_a_package_behind_another_gets_its_settings_and_keeps_its_own_business(l
     lab(text, ocean=USES_TOOLS, tools=TOOLS)
 
 
+MEMO = """
+_known, gain = {}, 1.0
+def forget(): _known.clear()
+def work(x): return _known.setdefault(x, x * gain)
+"""
+USES_MEMO = """
+import tools
+def retune(gain): tools.gain = gain; tools.forget()
+def step(t): return tools.work(t)
+"""
+
+
+def test_a_package_may_clear_a_cache_of_the_one_behind_it(lab):
+    text = script(["ocean.retune(2.0)"]).replace(
+        "wanted.append(kernel())", "wanted.append(next(it))"
+    )
+    lab(f"it = iter([2.0, 4.0]){text}", ocean=USES_MEMO, tools=MEMO)
+
+
 LAZY = """
 import threading
 order, _lock = 2, None

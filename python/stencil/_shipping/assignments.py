@@ -151,7 +151,8 @@ class _Chooser:
         self._chosen_attributes = set(self._assigned)
         """The attributes that the script or its preparations assign."""
         self._edited: set[tuple[str, str]] = set()
-        """The variables that are read by a function which the script names, and no task calls."""
+        """The variables that are read by a function which no task calls, if the script names that
+        or it clears something."""
         self._counters: set[tuple[str, str]] = set()
         """The variables that tasks may assign."""
         self._settable: set[tuple[str, str]] = set()
@@ -178,7 +179,7 @@ class _Chooser:
         self._written |= names.assigned | names.rebound
         if function.__name__ != "__new__":
             self._chosen_attributes |= names.assigned
-        if function.__name__ in self._said:
+        if function.__name__ in self._said or "clear" in names.read:
             self._edited.update((scope["__name__"], name) for name in names.globals_read)
         read = {name: scope.get(name) for name in names.globals_read}
         modules = {name: it.__name__ for name, it in read.items() if type(it) is ModuleType}
