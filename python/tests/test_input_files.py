@@ -699,3 +699,44 @@ def test_an_export_from_before_these_waits_carries_on(cluster, tmp_path):
     command = "run", "model.py", "--cluster", cluster.folder, "--name", tmp_path.name
     words = "--resume-from", "export", "--", "0a", "1b", "3a", "5a"
     assert finish(start(*command, *words, cwd=tmp_path))[0] == f"{[12.0] * 4}\n"
+
+
+def test_a_large_skipped_file_is_named_although_kernels_compute_its_name(cluster, tmp_path):
+    script = PREPARED.replace('load("forcing.npy")', 'load("ypn.gnicrof"[::-1])')
+    (tmp_path / "model.py").write_text(script)
+    command = "run", "model.py", "--cluster", cluster.folder, "--name", tmp_path.name, "--", "large"
+    finish(start(*command, "die", cwd=tmp_path), code=9)
+    assert "forcing.npy` again" in finish(start(*command, cwd=tmp_path), code=1)[1]
+
+
+NUMBERED = """
+import os, time
+import numpy as np
+import stencil
+
+def force(u, number):
+    while not os.path.exists("go"):
+        os.close(os.open("late", 0o101))  # O_CREAT | O_WRONLY, without seeming to write
+        time.sleep(0.02)
+    u += np.load(f"forcing_{number}.npy")
+
+np.save("forcing_1.npy", 1.0)
+with stencil.Job() as job:
+    u = job.grid((4,), (1,)).field("u")
+    np.save("forcing_1.npy", 100.0)
+    job.launch(force, stencil.write(u), 1)
+    job.end_iteration()
+    job.wait()
+"""
+
+
+def test_a_reset_input_is_named_although_its_name_has_a_number(cluster, tmp_path):
+    (tmp_path / "model.py").write_text(NUMBERED)
+    command = "run", "model.py", "--cluster", cluster.folder, "--name", tmp_path.name
+    first = start(*command, cwd=tmp_path)
+    wait_for((tmp_path / "late").exists)
+    first.kill()
+    first.communicate()
+    np.save(tmp_path / "forcing_1.npy", 1.0)
+    (tmp_path / "go").touch()
+    assert "forcing_1.npy` has its first" in cluster.run("wait", tmp_path.name, code=1)[1]

@@ -15,8 +15,9 @@ _PAGES, _PAGE_BYTES = 64, 4096
 Stamp = tuple[int, int, int, int]
 Place = tuple[str, int]
 """A file, and an offset in it."""
-Replaced = tuple[str, tuple[int, bytes], Place]
-"""A file that the driver has changed, its first contents, and where that driver's `Presence` is."""
+Replaced = tuple[str, tuple[int, bytes], Place | None]
+"""A file that the driver has changed, its first contents, and where that driver's `Presence` is.
+There is none if the driver has skipped the step that changed it."""
 
 
 def stamp(path: str) -> Stamp | None:

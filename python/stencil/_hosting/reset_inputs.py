@@ -29,7 +29,14 @@ def check(replaced: Sequence[Replaced]) -> None:
     """Raises if one that has been read has its first contents again. While the driver that
     replaced them lives, only a kernel can have put them back."""
     for path, first, driver in replaced:
-        if path in _read and has_contents(path, first) and not is_present(driver):
+        if path not in _read or not has_contents(path, first):
+            continue
+        if driver is None:
+            raise BadInput(
+                f"the script has written the first contents of `{path}` again, and has skipped the "
+                "step that changed them; give each version of that file a name of its own"
+            )
+        if not is_present(driver):
             raise BadInput(
                 f"`{path}` has its first contents again, although this task needs later ones. "
                 "Write inputs only after opening the job, or start the script with `stencil run "

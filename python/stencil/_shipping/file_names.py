@@ -9,7 +9,7 @@ from stencil._capture.origin import PACKAGE_FOLDER, is_users_file
 from stencil._shipping import silent_looks
 
 Vocabulary = frozenset[bytes] | bytes
-"""The parts of the strings of a Python kernel that can write files, or a library's code."""
+"""The parts of the strings of a Python kernel, or a library's code."""
 
 _BETWEEN_PARTS = re.compile(r"%[-.\d]*[a-z]|\{[^}]*\}|[\d_/*?-]")
 _LISTING_CODE = re.compile(r"<frozen os>|.*/python3[.\d]+/(os|glob|shutil|pathlib(/\w+)?)\.py")
@@ -24,7 +24,7 @@ def _parts(name: str) -> list[bytes]:
 
 
 def vocabulary(strings: frozenset[str], words: set[str]) -> frozenset[bytes]:
-    """That of a Python kernel which can write files, and whose code has these `words`."""
+    """That of a Python kernel whose code has these `words`."""
     stores = [silent_looks.ZARR] if words & {"zarr", "to_zarr"} else []
     names = [it for it in strings if len(it) < 4096 and it.isprintable() and it[-3:] != ".py"]
     added = _ADDED_EXTENSIONS if words & {"save", "savez", "savez_compressed"} else ()

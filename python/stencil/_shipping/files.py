@@ -16,7 +16,7 @@ import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from typing import Any
 
 from stencil import _native
@@ -35,6 +35,8 @@ _COMMANDS = {"subprocess.Popen": 1, "os.system": 0}
 _LISTINGS = {"os.listdir", "os.scandir"}
 _LOOKS = {"glob.glob", silent_looks.EVENT}
 _FOLDER_IN_LIBRARY = re.compile(rb"(?<![\w.+/-])[\w.+/-]{2,200}/")
+_WRITERS_MAX = 64
+_may_name = lru_cache(4096)(file_names.may_name)
 
 
 def _here() -> tuple[int, int]:
@@ -52,6 +54,7 @@ class _Uses:
     """The files that tasks may still be using."""
     writers: dict[Vocabulary, int] = field(default_factory=dict)
     """The kernels that may still be writing files, with the iteration of their last launch."""
+    all_writers: set[Vocabulary] = field(default_factory=set)
     set_up: dict[bytes, tuple[int, str]] = field(default_factory=dict)
     """The libraries whose set-up may have read files that are not yet kept, with the number of
     their calls, and the folder of the last."""
@@ -85,6 +88,10 @@ class _Uses:
             "." in name[1:] and any(os.fsencode(name) in code for code in self.libraries)
         )
         return is_named and os.path.lexists(path)
+
+    def only_reads(self, parts: frozenset[bytes], path: str) -> bool:
+        """Whether the name in `path` is made of `parts`, and no kernel may write that file."""
+        return _may_name(parts, path) and not any(_may_name(it, path) for it in self.all_writers)
 
     def watch(self) -> None:
         """Looks at the inputs that can be found, since not every writer can be heard."""
@@ -163,6 +170,8 @@ def note_writer(job: _native.Job, known: Vocabulary) -> None:
             for prepared in uses.all_prepared:
                 prepared.compare()
     uses.writers[known] = job.iteration()
+    if len(uses.all_writers) < _WRITERS_MAX:
+        uses.all_writers.add(known)
     uses.is_cut_due |= _kind(known) in uses.cuts_early
 
 
@@ -275,13 +284,17 @@ def begin_job(job: _native.Job) -> None:
         uses.presence = Presence(venue.working_directory())
 
 
-def replaced_inputs(names: frozenset[str]) -> list[Replaced]:
-    """The files of these names that a rerun would reset too early."""
-    found = []
-    for uses in [*_jobs.values()]:
-        if uses.before_job and uses.presence and uses.driver == _here():
-            with uses.unheard():
-                found += [(*it, uses.presence.place) for it in uses.before_job.replaced(names)]
+def replaced_inputs(names: frozenset[str], parts: frozenset[bytes]) -> list[Replaced]:
+    """The files that a rerun has reset, or would reset too early, for a kernel that reads those of
+    these `names`, or of names that are made of `parts`."""
+    found: list[Replaced] = []
+    for uses in [it for it in [*_jobs.values()] if it.driver == _here()]:
+        with uses.unheard():
+            if uses.before_job and uses.presence:
+                changed = uses.before_job.replaced(names, partial(uses.only_reads, parts))
+                found += [(*it, uses.presence.place) for it in changed]
+            if uses.before_loop:
+                found += [(*it, None) for it in uses.before_loop.outdated().items()]
     return found
 
 

@@ -10,7 +10,7 @@ import itertools
 import os
 import stat
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,6 +19,8 @@ from stencil._capture.file_marks import Stamp, Start, has_contents, stamp, start
 _LISTED_MAX = 1000
 """How many of a folder's files are looked at."""
 _FILES_MAX = 100
+_COMPUTED_MAX = 32
+"""How many files are looked at for each launch because it may put their names together."""
 _RECENT_S = 600
 """A file that is older than the process by more than this is no work of its set-up."""
 _SAVED_BYTES_MAX = 128 << 10
@@ -113,14 +115,18 @@ class PreparedFiles:
             else:
                 Path(path).write_bytes(contents)
 
-    def replaced(self, names: frozenset[str]) -> list[tuple[str, tuple[int, bytes]]]:
-        """The files of these names that the driver has given other contents, with their first."""
+    def replaced(
+        self, names: frozenset[str], may_name: Callable[[str], bool]
+    ) -> list[tuple[str, tuple[int, bytes]]]:
+        """A kernel's files that the driver has given other contents, with their first."""
         self._look_at(it for it in self._watched if os.path.basename(it) in names)
         named = sorted(it for it in self._changed if os.path.basename(it) in names)
+        named += sorted(filter(may_name, self._changed.difference(named)))[:_COMPUTED_MAX]
         # One that it has removed or emptied may be for kernels to write again.
         filled = (it for it in named if (now := stamp(it)) and now[1])
         return [(it, self._first[it][:]) for it in filled if not has_contents(it, self._first[it])]
 
-    def outdated(self) -> list[str]:
-        """The files that could not be put back, and that the loop has not yet written again."""
-        return [path for path, reset in self._reset.items() if stamp(path) == reset]
+    def outdated(self) -> dict[str, tuple[int, bytes]]:
+        """The files that could not be put back, and that the loop has not yet written again, with
+        their first contents."""
+        return {it: self._first[it][:] for it, reset in self._reset.items() if stamp(it) == reset}

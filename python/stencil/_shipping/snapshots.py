@@ -279,9 +279,9 @@ def image_of(
     files = pickler.file_names() if may_use_files else frozenset()
     reads_files = reading.may_read_files(pickler, _ARITHMETIC)
     strings = pickler.folders() if may_use_files and pickler.codes else frozenset()
-    vocabulary = frozenset[bytes]()
-    if strings and reading.may_write_files(pickler, _ARITHMETIC, strings):
-        vocabulary = file_names.vocabulary(strings, words | pickler.numerics | pickler.packages)
+    parts = file_names.vocabulary(strings, words | pickler.numerics | pickler.packages)
+    writes_files = strings and reading.may_write_files(pickler, _ARITHMETIC, strings)
+    vocabulary = parts if writes_files else frozenset()
     uses = platform.Uses(pickler.reach.words | pickler.numerics, pickler.packages, pickler.codes)
     read = surroundings.read(words, pickler.packages, pickler.guards)
     header = Pickler(Reach(), ship, Guards())
@@ -293,7 +293,7 @@ def image_of(
     header.dump(tuple(sorted(stamps.items())))
     _add_facts(pickler, words, setups, sent)
     pickler.dump(tuple(map(tuple, stale)))
-    replaced = _replaced(files, pickler.guards) if reads_files and files else []
+    replaced = _replaced(files, parts, pickler.guards) if reads_files and files else []
     keeps_files = bool(vocabulary and (pickler.cached or setups or pickler.scratch))
     for_files = (keeps_files, *replaced) if keeps_files or replaced else ()
     data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue(), *for_files
@@ -312,10 +312,10 @@ def image_of(
     return Image(whole, marks, code, *about_files, *rest), pickler
 
 
-def _replaced(inputs: frozenset[str], guards: Guards) -> list[Replaced]:
+def _replaced(inputs: frozenset[str], parts: frozenset[bytes], guards: Guards) -> list[Replaced]:
     """The contents that tasks must not find in these files, with a guard on that list."""
-    replaced = replaced_inputs(inputs)
-    guards.returns(inputs, partial(replaced_inputs, inputs), replaced)
+    replaced = replaced_inputs(inputs, parts)
+    guards.returns(inputs, partial(replaced_inputs, inputs, parts), replaced)
     return replaced
 
 

@@ -1,4 +1,4 @@
-"""A rerun's set-up rewrites a large input whose name kernels compute, and it then skips the step that changed that file."""
+"""A rerun's set-up rewrites a large input that kernels read through another program, and it then skips the step that changed that file."""
 
 import json, os, signal, subprocess, sys, tempfile, time
 from contextlib import contextmanager
@@ -34,15 +34,15 @@ import numpy as np
 import stencil
 
 def force(u):
-    u += np.load("ypn.gnicrof"[::-1])[0]
+    u += float(os.popen("head -n 1 forcing.*").read())
 
-np.save("forcing.npy", np.ones(100_000))
+np.savetxt("forcing.txt", np.ones(100_000))
 with stencil.Job() as job:
     u = job.grid((4,), (4,)).field("u")
     for step in job.steps(8, stencil.State()):
         if step == 1:
             job.wait()
-            np.save("forcing.npy", np.full(100_000, 100.0))
+            np.savetxt("forcing.txt", np.full(100_000, 100.0))
         if step >= 2:
             job.launch(force, stencil.write(u))
         job.wait()
