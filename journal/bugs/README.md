@@ -85,6 +85,12 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | grids 20 | [An empty last axis panicked on a fold](grids-20-empty-axis-on-fold.md) |
 | hangs 1, hangs 4, grids 13, driver 24 | [A closed Python host was started again without end](hangs-1-closed-host-starts-again.md) |
 | hangs 5 | [Three kills from outside failed a Python job](hangs-5-three-kills-fail-a-job.md) |
+| hangs 2, hangs 3, leader 6 | [A task that stuck just after a rollback was never restarted](hangs-2-stuck-after-a-rollback.md) |
+| hangs 6, leader 17 | [Tasks that stuck on two workers took five minutes](hangs-6-stuck-on-several-workers.md) |
+| hangs 7, leader 16 | [A task that stuck in its first launch waited for an operator](hangs-7-stuck-in-a-first-launch.md) |
+| engine 6 | [A counted loop over a subset locked up the other workers](engine-6-loop-holds-the-lock.md) |
+| engine 8 | [A fused task was killed as stuck](engine-8-fused-task-killed.md) |
+| engine 9 | [A crash in a fused task was miscounted and misplaced](engine-9-crash-in-a-fused-task.md) |
 | leader 4 | [Placement gave workers more than their memory](leader-4-placement-ignores-memory.md) |
 | leader 5 | [A pause of one machine failed a queued job](leader-5-pause-fails-a-queued-job.md) |
 | leader 9 | [After a failover, a rollback overfilled the workers that were left](leader-9-rollback-overfills-workers.md) |

@@ -32,6 +32,7 @@ pub struct GrainTuning {
     pub fusion_review_iterations: u64,
     /// A kernel is not fused if one of its tasks has taken this many milliseconds. A stuck task is
     /// judged by the history of its first kernel, which must not be blamed for a slow later one.
+    /// For the same reason, a chain ends before its launches add up to this time.
     pub fused_task_ms_max: u64,
 }
 

@@ -74,7 +74,7 @@ pub struct ProbeReply {
     pub wait: Option<Wait>,
     /// The job's tasks that its cores are in, from earlier attempts too.
     pub running: Vec<RunningTask>,
-    /// The kernels that it has run in this attempt, and those of the earlier attempts' tasks.
+    /// The kernels that it has run in this job.
     pub kernels: Vec<KernelHistory>,
 }
 
@@ -85,6 +85,8 @@ pub struct RunningTask {
     pub place: Place,
     /// Its kernel again, since names need not be unique.
     pub kernel: KernelId,
+    /// The attempt in which it began.
+    pub attempt: Attempt,
     /// Its step, which tells it from other tasks in that place.
     pub tick: Tick,
     /// Whether the worker ran two earlier launches of the kernel in the task's attempt.
@@ -98,6 +100,8 @@ pub struct KernelHistory {
     pub id: KernelId,
     /// The iteration of its second launch, once a task of that has ended.
     pub second_launch: Option<Iteration>,
+    /// The latest launch of which a task has ended.
+    pub latest: (Attempt, Tick),
     /// The time that the longest took.
     pub longest_ms: u64,
 }

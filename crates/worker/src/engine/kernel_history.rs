@@ -1,10 +1,11 @@
 //! The history of each kernel's tasks, by which the leader judges whether one is stuck.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stencil_model::{Iteration, KernelId};
 use stencil_protocol::worker::{KernelHistory, RunningTask};
-use stencil_protocol::{Assignment, Tick};
+use stencil_protocol::{Assignment, Attempt, JobId, Tick};
 
 use super::Core;
 
@@ -17,6 +18,7 @@ struct Times {
     /// The earliest two launches of which a task has ended.
     first: (Tick, Iteration),
     second: Option<(Tick, Iteration)>,
+    latest: Tick,
     longest: Duration,
 }
 
@@ -26,9 +28,9 @@ impl KernelHistories {
             self.0.resize(kernel.index() + 1, None);
         }
         let launch = (tick, iteration);
-        let new = Times { first: launch, second: None, longest: elapsed };
+        let new = Times { first: launch, second: None, latest: tick, longest: elapsed };
         let times = self.0[kernel.index()].get_or_insert(new);
-        times.longest = times.longest.max(elapsed);
+        (times.latest, times.longest) = (times.latest.max(tick), times.longest.max(elapsed));
         if launch != times.first && times.second.is_none_or(|second| launch < second) {
             (times.first, times.second) = (launch.min(times.first), Some(launch.max(times.first)));
         }
@@ -46,45 +48,62 @@ impl KernelHistories {
         Some(self.0.get(kernel.index()).copied()??.longest)
     }
 
-    pub fn history(&self) -> Vec<KernelHistory> {
+    pub fn history(&self, attempt: Attempt) -> Vec<KernelHistory> {
         let history = (0..).map(KernelId).zip(&self.0).filter_map(|(id, times)| {
-            let Times { second, longest, .. } = (*times)?;
+            let Times { second, latest, longest, .. } = (*times)?;
             let second_launch = second.map(|(_, iteration)| iteration);
-            Some(KernelHistory { id, second_launch, longest_ms: longest.as_millis() as u64 })
+            let (latest, longest_ms) = ((attempt, latest), longest.as_millis() as u64);
+            Some(KernelHistory { id, second_launch, latest, longest_ms })
         });
         history.collect()
     }
 }
 
-/// Tasks that were running at a rollback, and still are. One that is stuck keeps its core from the
-/// next attempt, so the leader must go on hearing of it.
+/// What the leader must go on hearing of attempts that are over.
 #[derive(Default)]
-pub struct Abandoned(Vec<(Assignment, RunningTask, KernelHistory)>);
+pub struct EarlierAttempts {
+    /// Tasks that were running at a rollback, and still are. One that is stuck keeps its core from
+    /// the next attempt.
+    abandoned: Vec<(Assignment, RunningTask)>,
+    /// The latest job, and its kernels' histories. Nobody else may know of them, since the leader
+    /// does not probe a job that advances.
+    job: Option<JobId>,
+    kernels: BTreeMap<KernelId, KernelHistory>,
+}
 
-impl Abandoned {
+impl EarlierAttempts {
     pub fn add(
         &mut self,
         assignment: Assignment,
         tasks: Vec<RunningTask>,
-        kernels: &[KernelHistory],
+        kernels: Vec<KernelHistory>,
     ) {
-        self.0.extend(tasks.into_iter().filter_map(|task| {
-            let history = kernels.iter().find(|kernel| kernel.id == task.kernel)?;
-            Some((assignment, task, history.clone()))
-        }));
+        self.abandoned.extend(tasks.into_iter().map(|task| (assignment, task)));
+        if self.job.replace(assignment.job) != Some(assignment.job) {
+            self.kernels.clear();
+        }
+        for mut kernel in kernels {
+            if let Some(before) = self.kernels.get(&kernel.id) {
+                kernel.second_launch =
+                    before.second_launch.into_iter().chain(kernel.second_launch).min();
+                kernel.longest_ms = kernel.longest_ms.max(before.longest_ms);
+            }
+            self.kernels.insert(kernel.id, kernel);
+        }
     }
 
     pub fn on_ended(&mut self, core: &Core) {
         let ended = (core.assignment(), Some(core.partition_id()));
-        self.0.retain(|(assignment, task, _)| (Some(*assignment), task.place.partition) != ended);
+        self.abandoned
+            .retain(|(assignment, task)| (Some(*assignment), task.place.partition) != ended);
     }
 
-    /// Those of the job that `assignment` is in, each with its kernel's history.
-    pub fn of_job(
-        &self,
-        assignment: Assignment,
-    ) -> impl Iterator<Item = (RunningTask, KernelHistory)> {
-        let same_job = self.0.iter().filter(move |(earlier, ..)| earlier.job == assignment.job);
-        same_job.map(|(_, task, history)| (task.clone(), history.clone()))
+    pub fn tasks(&self, job: JobId) -> impl Iterator<Item = RunningTask> {
+        let same_job = self.abandoned.iter().filter(move |(earlier, _)| earlier.job == job);
+        same_job.map(|(_, task)| task.clone())
+    }
+
+    pub fn kernels(&self, job: JobId) -> impl Iterator<Item = KernelHistory> {
+        self.kernels.values().filter(move |_| self.job == Some(job)).cloned()
     }
 }

@@ -32,7 +32,7 @@ use stencil_protocol::{Assignment, CheckpointId, JobId, PackId, Term};
 
 pub use self::core::Core;
 use self::frame::Payload;
-use self::kernel_history::Abandoned;
+use self::kernel_history::EarlierAttempts;
 pub use self::run::Affinity;
 use self::run::Run;
 pub use self::task_kind::TaskKind;
@@ -66,6 +66,8 @@ pub enum Action {
     },
     /// Read these packs, then call [`Engine::on_restored`].
     Restore(Assignment, Vec<PackRead>),
+    /// Let other events in, then call [`Engine::on_turn`].
+    Yield(Assignment),
     /// The assignment is gone: close every link, and stop restoring.
     Vacate {
         /// Whether the job may still want the shards being written. If not, stop that too.
@@ -95,7 +97,7 @@ pub struct Engine {
     wiring: u64,
     /// The number of tasks that have ended plus frames that have come, by which a probe sees progress.
     deeds: u64,
-    abandoned: Abandoned,
+    earlier: EarlierAttempts,
     waiting_room: WaitingRoom,
     actions: VecDeque<Action>,
 }
@@ -113,7 +115,7 @@ impl Engine {
             dedicated_to: None,
             wiring: 0,
             deeds: 0,
-            abandoned: Abandoned::default(),
+            earlier: EarlierAttempts::default(),
             waiting_room: WaitingRoom::default(),
             actions: VecDeque::new(),
         }
@@ -191,6 +193,11 @@ impl Engine {
         self.in_assignment(assignment, |run| run.on_restored(read));
     }
 
+    /// Goes on after an [`Action::Yield`].
+    pub fn on_turn(&mut self, assignment: Assignment) {
+        self.in_assignment(assignment, Run::on_turn);
+    }
+
     /// Learns that an [`Action::Save`] failed.
     pub fn on_not_saved(&mut self, assignment: Assignment, checkpoint: CheckpointId, why: String) {
         let fault = WorkerFault::NotSaved(checkpoint, why);
@@ -214,7 +221,7 @@ impl Engine {
         match self.find_run(|run| run.has_started(core)) {
             Some(run) => run.finish(core, elapsed),
             // The task began before a rollback. All that it wrote is in the core, and is dropped.
-            None => self.abandoned.on_ended(&std::mem::take(core)),
+            None => self.earlier.on_ended(&std::mem::take(core)),
         }
     }
 
@@ -270,10 +277,10 @@ impl Engine {
         let is_busy = self.run.as_deref().is_some_and(Run::is_busy);
         let own = self.run.as_deref().filter(|run| run.assignment() == assignment);
         let waits = own.map(Run::waits).unwrap_or_default();
-        let mut tasks =
+        let (mut running, mut kernels) =
             own.map(|run| (run.running_tasks(), run.kernel_history())).unwrap_or_default();
-        tasks.extend(self.abandoned.of_job(assignment));
-        let (running, kernels) = tasks;
+        running.extend(self.earlier.tasks(assignment.job));
+        kernels.extend(self.earlier.kernels(assignment.job));
         let (deeds, wait) = (self.deeds, waits.into_iter().next());
         let probe_reply =
             Box::new(ProbeReply { is_busy, deeds, unsent_bytes: 0, wait, running, kernels });
@@ -317,7 +324,7 @@ impl Engine {
 
     fn vacate(&mut self) {
         let Some(mut run) = self.run.take() else { return };
-        self.abandoned.add(run.assignment(), run.running_tasks(), &run.kernel_history());
+        self.earlier.add(run.assignment(), run.running_tasks(), run.kernel_history());
         self.actions.extend(std::iter::from_fn(|| run.poll()));
         self.actions.push_back(Action::Vacate { keep_saving: run.has_left() });
     }

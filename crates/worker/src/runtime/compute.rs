@@ -170,8 +170,14 @@ impl<'a> Thread<'a> {
             self.observer.begin(self.index, assignment.job, kernel, partition, iteration);
             self.shared.tracer.begin(self.index, assignment.job, kernel, partition, iteration);
         }
+        let task = assignment.zip(core.place().map(|(_, partition, _)| partition));
+        let on_band = |kernel: &str, iteration| {
+            if let Some((assignment, partition)) = task {
+                self.observer.begin(self.index, assignment.job, kernel, partition, iteration);
+            }
+        };
         let began = Instant::now();
-        core.execute(|address, header, payload| {
+        core.execute_observed(on_band, |address, header, payload| {
             if let Some(link) =
                 self.links.entry(address).or_insert_with(|| self.shared.link(assignment, address))
             {

@@ -64,7 +64,7 @@ pub struct Config {
 
 /// Watches kernels run. It is called on the core's own thread, and must be quick.
 pub trait TaskObserver: Send + Sync {
-    /// This core is about to run a kernel.
+    /// This core is about to run a kernel. A fused task says so again for each band.
     fn begin(
         &self,
         core: usize,

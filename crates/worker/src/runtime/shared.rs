@@ -137,6 +137,12 @@ impl Shared {
                         shared.with(|state| state.engine.on_restored(assignment, read))
                     })
                 }
+                Action::Yield(assignment) => {
+                    let shared = self.clone();
+                    state
+                        .transfers
+                        .soon(move || shared.with(|state| state.engine.on_turn(assignment)))
+                }
                 Action::Vacate { keep_saving } => {
                     state.links.close_all(&self.mesh);
                     state.transfers.cancel(keep_saving);

@@ -62,6 +62,11 @@ impl Transfers {
         self.restore = Some(self.restoring.spawn(restore).abort_handle());
     }
 
+    /// Runs `then` on a thread that no task holds up.
+    pub fn soon(&self, then: impl FnOnce() + Send + 'static) {
+        self.restoring.spawn(async move { then() });
+    }
+
     pub fn cancel(&mut self, keep_saving: bool) {
         self.restore.take().iter().for_each(AbortHandle::abort);
         if let Some(save) = self.save.take().filter(|_| !keep_saving) {

@@ -176,6 +176,7 @@ impl Worker {
             WorkerInfo { name, incarnation: Incarnation(0), address, cores: 1, memory_bytes: 0 };
         let mut kernels = Registry::default();
         kernels.add("add", add_halos);
+        kernels.add("sweep", crate::fusion::Sweep);
         let mut engine = Engine::new(info, Arc::new(kernels));
         engine.hello();
         engine.on_leader(ToWorker::Welcome(Term(2)));

@@ -1,6 +1,7 @@
 //! The engine's own guarantees. Whole programs are checked against the reference by the simulator.
 
 mod batches;
+mod fusion;
 mod harness;
 mod subsets;
 

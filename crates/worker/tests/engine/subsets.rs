@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stencil_model::*;
 use stencil_protocol::worker::{FromWorker, Order};
+use stencil_worker::Action;
 
 use crate::harness::{FIELD, Harness};
 use crate::{once, ring};
@@ -50,4 +51,25 @@ fn a_worker_beyond_their_reach_neither_sends_nor_waits() {
     };
     assert_eq!((0..4).filter(|&worker| finishes_alone(worker)).count(), 2);
     assert_eq!(harness.fetch()[..2], [10, 0]);
+}
+
+#[test]
+fn a_long_loop_with_no_task_here_yields_the_engine_and_goes_on() {
+    let mut harness = ring(2, 2);
+    harness.declare_subset(&[0]);
+    let launch = Launch { over: Some(SetId(0)), writes: vec![FIELD], ..Launch::default() };
+    let until = Until { done: Operand::Constant(0.0.into()), rounds_max: 100_000 };
+    let body = Body { ops: vec![Op::Begin, Op::Launch(launch), Op::End(until)], registers: 0 };
+    harness.grant(vec![Order::Instantiate(once(&body))]);
+    let mut workers = harness.workers.iter_mut();
+    let engine = &mut workers.find(|worker| worker.engine.ready() == 0).unwrap().engine;
+    let (mut turns, mut has_ended) = (0, false);
+    while let Some(action) = engine.poll() {
+        has_ended |= matches!(action, Action::Tell(FromWorker::WorkerFault(..)));
+        if let Action::Yield(assignment) = action {
+            engine.on_turn(assignment);
+            turns += 1;
+        }
+    }
+    assert!(turns > 1 && has_ended, "{turns}");
 }

@@ -246,6 +246,9 @@ impl Driver {
                 }
             }
             ToDriver::Notice(text) => {
+                if text.contains("no history") {
+                    world.count("a driver hears of a long first launch");
+                }
                 self.is_told_of_loss |= text.contains("part of the job's record")
             }
             ToDriver::Record(..) => (self.awaited_offset, self.is_told_of_loss) = (None, false),

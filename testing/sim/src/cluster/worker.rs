@@ -299,6 +299,9 @@ impl World {
             }
             Action::HangUp => self.hang_up(pid, REDIAL),
             Action::Send(address, frame) => self.send_frame(pid, address, frame),
+            Action::Yield(assignment) => self.later(pid, 10, move |world| {
+                world.tell_worker(pid, |engine| engine.on_turn(assignment))
+            }),
             Action::Redial(address) => {
                 self.worker(pid)
                     .links

@@ -13,6 +13,7 @@ mod restarts;
 mod scenarios;
 mod seeds;
 mod stragglers;
+mod stuck_tasks;
 
 use stencil_client::job_spec;
 use stencil_model::Iteration;

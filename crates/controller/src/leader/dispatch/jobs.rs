@@ -216,6 +216,9 @@ impl Leader {
         let JobCoordinator { recovery, slow_eviction, ranks, notices, driver, .. } = led;
         let (inventory, fetch) = (&self.inventory, driver.fetching().and_then(|it| it.awaited()));
         recovery.probe_if_stalled(job, ranks, fetch, inventory, now, out);
+        if !recovery.has_long_task() {
+            notices.set(Topic::FirstLaunch, None);
+        }
         if let Some(machine) =
             slow_eviction.review(state, job, ranks, &self.health, unsaved_ms, now)
             && inventory.can_restore(&job.checkpoints.manifest)

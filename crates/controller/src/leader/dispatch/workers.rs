@@ -75,7 +75,14 @@ impl Leader {
                 }
             }
             FromWorker::ProbeReply(_, reply) => {
-                let kill = led.recovery.on_probe_reply(job, rank, *reply, &self.inventory, now);
+                let kill = led.recovery.on_probe_reply(
+                    job,
+                    rank,
+                    *reply,
+                    &mut led.notices,
+                    &self.inventory,
+                    now,
+                );
                 self.registry.tell_nodes(out, kill);
             }
             FromWorker::WorkerFault(_, WorkerFault::NotSaved(id, why)) => {

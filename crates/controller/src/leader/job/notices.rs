@@ -17,6 +17,7 @@ pub enum Topic {
     InputFiles,
     Record,
     Setbacks,
+    FirstLaunch,
 }
 
 /// The text of each condition that holds, and whether the driver has heard it.

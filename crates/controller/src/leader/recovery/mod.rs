@@ -155,16 +155,21 @@ impl Recovery {
         job: &Job,
         rank: RankId,
         reply: ProbeReply,
+        notices: &mut Notices,
         inventory: &Inventory,
         now: Clock,
     ) -> Option<(MachineName, ToNode)> {
         self.overruns.on_probe_reply(rank, &reply, now.ms);
         self.watchdog.on_reply(rank, reply);
+        let tolerances = Tolerances::new(now.timeouts);
+        if let Some(text) = self.overruns.take_notice(rank, tolerances) {
+            notices.set(Topic::FirstLaunch, Some(&text));
+        }
         let may_restart = || {
             self.is_thwarted = !inventory.can_restore(&job.checkpoints.manifest);
             !self.is_thwarted
         };
-        let reason = self.overruns.judge(rank, Tolerances::new(now.timeouts), may_restart)?;
+        let reason = self.overruns.judge(rank, tolerances, may_restart)?;
         let WorkerInfo { name, incarnation, .. } = job.allocation.get(rank)?.info.clone();
         self.restarted.insert(rank);
         Some((name.machine, ToNode::KillWorker { incarnation, reason }))
@@ -205,6 +210,11 @@ impl Recovery {
     /// Whether the job should say which machines it needs, although its workers are left to run.
     pub fn is_thwarted(&self) -> bool {
         self.is_thwarted
+    }
+
+    /// Whether a probe has found a task running since the job last advanced.
+    pub fn has_long_task(&self) -> bool {
+        self.overruns.has_long_task()
     }
 
     /// Whether a rank is lost or has failed, so that only a rollback can help.

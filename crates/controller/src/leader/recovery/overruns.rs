@@ -4,11 +4,11 @@
 //! much longer whenever there is a sign that it is just long, and above all after each restart.
 //! Every task that ends therefore gets the time to do so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::{Iteration, KernelId, Place};
 use stencil_protocol::worker::ProbeReply;
-use stencil_protocol::{RankId, Tick};
+use stencil_protocol::{Attempt, RankId, Tick};
 
 use crate::leader::tolerances::Tolerances;
 
@@ -16,6 +16,10 @@ use crate::leader::tolerances::Tolerances;
 const LONGEST_FACTOR: u64 = 4;
 /// Its limit is multiplied by this for each sign that it may simply be long.
 const LENIENCY: u64 = 20;
+/// A task in its kernel's first two launches gets this many times the least limit.
+const FIRST_LAUNCH_FACTOR: u64 = 40;
+/// The user hears of such a task after this many times the least limit.
+const NOTICE_FACTOR: u64 = 2;
 
 /// What the probes of one job have found. It outlasts rollbacks.
 #[derive(Default)]
@@ -24,16 +28,20 @@ pub struct Overruns {
     longest_ms: BTreeMap<KernelId, u64>,
     /// The iteration by which each kernel had been launched twice. Until then it has no history.
     known_after: BTreeMap<KernelId, Iteration>,
-    /// How often a task of a kernel has been restarted in an iteration.
-    restarts: BTreeMap<(KernelId, Iteration), u32>,
+    /// The attempts in which a task of a kernel has been restarted in an iteration.
+    restarts: BTreeMap<(KernelId, Iteration), BTreeSet<Attempt>>,
     running: BTreeMap<RankId, Vec<Running>>,
+    /// For each kernel that is found running, the latest launch of which each rank has ended a task.
+    latest: BTreeMap<KernelId, BTreeMap<RankId, (Attempt, Tick)>>,
+    /// Whether the user has been told of a long first launch.
+    has_told: bool,
 }
 
 /// A task that one or more probes in a row have found running.
 struct Running {
     place: Place,
     kernel: KernelId,
-    tick: Tick,
+    launch: (Attempt, Tick),
     first_seen_ms: u64,
     last_seen_ms: u64,
     /// Whether its kernel is new to its worker, which may have to load or compile it.
@@ -44,10 +52,22 @@ impl Overruns {
     /// The job has advanced or rolled back, so the tasks that were found have ended.
     pub fn on_progress(&mut self) {
         self.running.clear();
+        self.latest.clear();
+    }
+
+    pub fn has_long_task(&self) -> bool {
+        !self.latest.is_empty()
     }
 
     pub fn on_probe_reply(&mut self, rank: RankId, probe_reply: &ProbeReply, now_ms: u64) {
+        for task in &probe_reply.running {
+            self.latest.entry(task.kernel).or_default();
+        }
         for kernel in &probe_reply.kernels {
+            if let Some(ranks) = self.latest.get_mut(&kernel.id) {
+                let latest = ranks.entry(rank).or_insert(kernel.latest);
+                *latest = kernel.latest.max(*latest);
+            }
             let longest_ms = self.longest_ms.entry(kernel.id).or_default();
             *longest_ms = kernel.longest_ms.max(*longest_ms);
             if let Some(iteration) = kernel.second_launch {
@@ -59,11 +79,12 @@ impl Overruns {
         // A task also waits for room on a slow link, and a restart would not help with that.
         let tasks =
             probe_reply.running.iter().filter(|_| probe_reply.unsent_bytes == 0).map(|task| {
-                let same = before.iter().find(|it| it.place == task.place && it.tick == task.tick);
+                let launch = (task.attempt, task.tick);
+                let same = before.iter().find(|it| it.place == task.place && it.launch == launch);
                 Running {
                     place: task.place.clone(),
                     kernel: task.kernel,
-                    tick: task.tick,
+                    launch,
                     first_seen_ms: same.map_or(now_ms, |same| same.first_seen_ms),
                     last_seen_ms: now_ms,
                     is_cold: !task.has_history,
@@ -87,34 +108,75 @@ impl Overruns {
         };
         let task = self.running.get(&rank)?.iter().find(is_overdue).filter(|_| may_restart())?;
         let (place, kernel, seconds) = (task.place.clone(), task.kernel, task.age_ms() / 1000);
-        let longest_ms = self.longest_ms[&kernel];
+        let history = match self.longest_ms.get(&kernel) {
+            Some(longest_ms) => format!("the longest such task before it took {longest_ms} ms"),
+            None => "no such task had ended before it".into(),
+        };
+        self.restarts.entry((kernel, place.iteration)).or_default().insert(task.launch.0);
         self.running.remove(&rank);
-        *self.restarts.entry((kernel, place.iteration)).or_default() += 1;
+        Some(format!("restarted, since {place} had run for over {seconds} s, and {history}"))
+    }
+
+    /// What to tell the user of a long task on this rank that is too new to be judged soon. It is
+    /// said once, since a job may have many.
+    pub fn take_notice(&mut self, rank: RankId, tolerances: Tolerances) -> Option<String> {
+        let is_long = |task: &&Running| {
+            task.age_ms() >= NOTICE_FACTOR * tolerances.task_min_ms && self.is_new(task)
+        };
+        let task = self.running.get(&rank).filter(|_| !self.has_told)?.iter().find(is_long)?;
+        self.has_told = true;
         Some(format!(
-            "restarted, since {place} had run for over {seconds} s, and the longest such task \
-             before it took {longest_ms} ms"
+            "{} has run for over {} s. Its kernel has no history to judge that by, so it is given \
+             at least {} s. If it is stuck, kill the worker that `stencil why` names",
+            task.place,
+            task.age_ms() / 1000,
+            FIRST_LAUNCH_FACTOR * tolerances.task_min_ms / 1000
         ))
     }
 
-    /// `None` if the kernel has no history, or the task is too young for the limit to matter.
+    /// Whether the task is in one of its kernel's first two launches, as far as anyone remembers.
+    fn is_new(&self, task: &Running) -> bool {
+        let known_after = self.known_after.get(&task.kernel);
+        task.is_cold && known_after.is_none_or(|&known| task.place.iteration <= known)
+    }
+
+    /// `None` if the task is too young for the limit to matter.
     fn limit_ms(&self, task: &Running, age_ms: u64, tolerances: Tolerances) -> Option<u64> {
-        let (kernel, iteration) = (&task.kernel, &task.place.iteration);
-        if task.is_cold && iteration <= self.known_after.get(kernel)? {
+        let usual = |longest_ms: Option<&u64>| {
+            longest_ms.unwrap_or(&0).saturating_mul(LONGEST_FACTOR).max(tolerances.task_min_ms)
+        };
+        // A kernel that was restarted and then proved to be long shows that this job has long tasks.
+        let kernels = self.restarts.keys().map(|(other, _)| other).chain([&task.kernel]);
+        let mut limit = usual(kernels.filter_map(|kernel| self.longest_ms.get(kernel)).max());
+        if self.is_new(task) {
+            limit = limit.max(FIRST_LAUNCH_FACTOR * tolerances.task_min_ms);
+        } else if task.is_cold && age_ms >= limit {
+            // The time to start a process and load the job's code was paid by whichever kernel came first.
+            limit = usual(self.longest_ms.values().max()).min(limit.saturating_mul(LENIENCY));
+        }
+        if age_ms < limit {
             return None;
         }
-        // A kernel that was restarted and then proved to be long shows that this job has long tasks.
-        let restarted = self.restarts.keys().filter_map(|(other, _)| self.longest_ms.get(other));
-        let longest_ms = restarted.fold(self.longest_ms.get(kernel)?, Ord::max);
-        let usual = longest_ms.saturating_mul(LONGEST_FACTOR);
-        let limit = Some(usual.max(tolerances.task_min_ms)).filter(|&limit| age_ms >= limit)?;
-        let has_company = self.running.values().flatten().any(|other| {
-            other.kernel == *kernel
-                && other.place.partition != task.place.partition
-                && other.age_ms() > 0
-        });
-        let restarts = self.restarts.get(&(*kernel, *iteration)).copied().unwrap_or(0);
-        let signs = restarts + u32::from(has_company || task.is_cold);
+        // Only a task that began after a restart shows that the restart did not help.
+        let restarts = self.restarts.get(&(task.kernel, task.place.iteration));
+        let restarts = restarts.map_or(0, |attempts| attempts.range(..task.launch.0).count());
+        let signs = restarts as u32 + u32::from(self.has_company(task));
         Some(limit.saturating_mul(LENIENCY.saturating_pow(signs)))
+    }
+
+    /// Whether the kernel is long in other partitions too, and on most of the workers that have
+    /// begun the task's launch.
+    fn has_company(&self, task: &Running) -> bool {
+        let is_long = |other: &Running| other.kernel == task.kernel && other.age_ms() > 0;
+        let is_another =
+            |other: &Running| is_long(other) && other.place.partition != task.place.partition;
+        let has_long = |tasks: &Vec<Running>| tasks.iter().any(is_long);
+        let latest = self.latest.get(&task.kernel).into_iter().flatten();
+        let quick = latest.filter(|&(rank, &latest)| {
+            latest >= task.launch && !self.running.get(rank).is_some_and(has_long)
+        });
+        self.running.values().flatten().any(is_another)
+            && self.running.values().filter(|tasks| has_long(tasks)).nth(quick.count()).is_some()
     }
 }
 

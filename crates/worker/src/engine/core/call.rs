@@ -4,8 +4,8 @@ use std::mem::take;
 use std::sync::Arc;
 
 use stencil_model::{
-    Accumulator, Buffer, Halo, Kernel, KernelError, Launch, Part, Rectangle, RectangleChecks, Task,
-    messages,
+    Accumulator, Buffer, Halo, Iteration, Kernel, KernelError, Launch, Part, Rectangle,
+    RectangleChecks, Task, messages,
 };
 use stencil_protocol::worker::WorkerFault;
 
@@ -75,13 +75,14 @@ impl KernelCall {
         context: &Context,
         partition: &mut Partition,
         launches: &[Bound],
+        mut on_band: impl FnMut(&str, Iteration),
     ) -> Result<(), WorkerFault> {
         let each = launches.iter().map(|bound| &*bound.launch);
         each.clone().for_each(|launch| partition.checks.count(launch.kernel));
         fusion::visit_bands(context, partition.id, each, |index, band| {
-            self.lend(context, partition, &launches[index], Some(band), |task, kernel, _| {
-                task.run(kernel)
-            })
+            let bound = &launches[index];
+            on_band(&context.schema.kernel(bound.launch.kernel).name, bound.iteration);
+            self.lend(context, partition, bound, Some(band), |task, kernel, _| task.run(kernel))
         })
     }
 

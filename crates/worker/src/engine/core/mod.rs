@@ -137,7 +137,17 @@ impl Core {
 
     /// Runs the task that [`Engine::start`](crate::Engine::start) gave. `send` takes frames for
     /// other workers, each as a header and a payload. It may swap the payload for a spare buffer.
-    pub fn execute(&mut self, mut send: impl FnMut(SocketAddr, &[u8], &mut Buffer)) {
+    pub fn execute(&mut self, send: impl FnMut(SocketAddr, &[u8], &mut Buffer)) {
+        self.execute_observed(|_, _| {}, send)
+    }
+
+    /// Like [`Self::execute`]. A fused task tells `on_band` each kernel that it is about to call,
+    /// and its iteration, since its own [place](Self::place) depends on timing.
+    pub fn execute_observed(
+        &mut self,
+        on_band: impl FnMut(&str, Iteration),
+        mut send: impl FnMut(SocketAddr, &[u8], &mut Buffer),
+    ) {
         let (Some(context), Some(partition)) = (self.context.take(), self.partition.take()) else {
             panic!("a core was told to execute without a task");
         };
@@ -154,7 +164,7 @@ impl Core {
             });
         } else {
             let mut partition = partition;
-            self.fault = self.compute(&context, &mut partition, post).err();
+            self.fault = self.compute(&context, &mut partition, on_band, post).err();
             self.partition = Some(partition);
         }
         (self.header, self.context) = (header, Some(context));
@@ -164,6 +174,7 @@ impl Core {
         &mut self,
         context: &Context,
         partition: &mut Partition,
+        on_band: impl FnMut(&str, Iteration),
         post: impl FnMut(RankId, Stamp, Content, &mut Buffer),
     ) -> Result<(), WorkerFault> {
         let Self { call, sends, launches, .. } = self;
@@ -172,7 +183,7 @@ impl Core {
             TaskKind::Launch | TaskKind::Trial => {
                 call.run_tile(context, partition, &launches[0])?
             }
-            TaskKind::Fused { .. } => call.run_fused(context, partition, launches)?,
+            TaskKind::Fused { .. } => call.run_fused(context, partition, launches, on_band)?,
             TaskKind::Edges => {
                 if call.run_edges(context, partition, &launches[0], sends)? {
                     return sends.post_edges(context, partition, post);

@@ -47,7 +47,7 @@ impl Run {
     /// Whether the run can make progress without another message.
     pub fn is_busy(&self) -> bool {
         let has_task = |slot: &Slot| matches!(slot.state, State::Running(_) | State::Ready(_));
-        self.restored.is_none() || self.slots.values().any(has_task)
+        self.restored.is_none() || self.has_yielded || self.slots.values().any(has_task)
     }
 
     /// The tasks that are in a kernel.
@@ -59,13 +59,13 @@ impl Run {
             let (kernel, iteration, tick) = (launch.kernel, step.iteration, step.stamp.tick);
             let place = self.context.place(kernel, Some(id), iteration);
             let has_history = self.kernel_histories.has_history(kernel, tick);
-            Some(RunningTask { place, kernel, tick, has_history })
+            Some(RunningTask { place, kernel, attempt: step.stamp.attempt, tick, has_history })
         });
         tasks.collect()
     }
 
     pub fn kernel_history(&self) -> Vec<KernelHistory> {
-        self.kernel_histories.history()
+        self.kernel_histories.history(self.assignment().attempt)
     }
 
     /// What the partitions wait for, beginning with those that are furthest behind.

@@ -45,6 +45,10 @@ use super::tape::{Mark, Stamp, Tape, TapeStep, Work};
 use super::values::Values;
 use super::{Action, Core, Restored};
 
+/// How often the tape may be refilled in one call. A loop with no task here needs no core, so
+/// nothing else would let a cancellation in.
+const REFILLS_MAX: u32 = 32;
+
 pub struct Run {
     context: Arc<Context>,
     unroller: Unroller,
@@ -70,6 +74,8 @@ pub struct Run {
     restored: Option<BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>>,
     /// The addresses to which a link has broken.
     broken: BTreeSet<SocketAddr>,
+    /// Whether an [`Action::Yield`] has yet to be answered.
+    has_yielded: bool,
     outbox: Outbox,
 }
 
@@ -100,6 +106,7 @@ impl Run {
             fetches: Fetches::default(),
             restored,
             broken: BTreeSet::new(),
+            has_yielded: false,
             outbox,
         }
     }
@@ -201,6 +208,11 @@ impl Run {
         }
     }
 
+    pub fn on_turn(&mut self) {
+        self.has_yielded = false;
+        self.advance();
+    }
+
     pub fn on_pull(&mut self, position: Position) {
         self.fetches.on_pull(position, &self.context.schema, &mut self.outbox);
     }
@@ -212,8 +224,9 @@ impl Run {
         self.outbox.repeat_faults();
     }
 
-    /// Does all that can be done without a core or a message.
+    /// Does all that can be done without a core or a message, or yields.
     fn advance(&mut self) {
+        let mut refills = 0;
         while !self.outbox.is_halted() {
             if self.reductions.take_has_finished() {
                 self.values.settle();
@@ -224,9 +237,15 @@ impl Run {
                 continue;
             }
             self.retire();
-            if !self.unroll() {
+            if refills == REFILLS_MAX {
+                if !std::mem::replace(&mut self.has_yielded, true) {
+                    self.outbox.push(Action::Yield(self.assignment()));
+                }
+                return;
+            } else if !self.unroll() {
                 return;
             }
+            refills += 1;
         }
     }
 

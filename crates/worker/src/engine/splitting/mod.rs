@@ -66,6 +66,7 @@ impl Planner<'_> {
         times: &mut PartitionTimes,
     ) -> Option<TaskKind> {
         let is_brief = |time: Duration| time < Duration::from_millis(TUNING.fused_task_ms_max);
+        let mut alone = Duration::ZERO;
         let kernels = self.tape.from(partition.cursor).map_while(|step| {
             let Work::Launch(launch, params) = &step.work else { return None };
             // The first launches are trials, so iteration 2 is the first that shows the usual times.
@@ -74,14 +75,18 @@ impl Planner<'_> {
                 && params.iter().all(|cell| cell.get().is_some())
                 && self.kernel_histories.longest(launch.kernel).is_some_and(is_brief)
                 && !partition.checks.is_due(&self.context.schema, launch.kernel, partition.id);
-            can_fuse.then_some(launch.kernel)
+            if !can_fuse {
+                return None;
+            }
+            let with_it = alone + times.latest(launch.kernel, TaskKind::Launch)?;
+            alone = Some(with_it).filter(|&time| is_brief(time))?;
+            Some(launch.kernel)
         });
         let kernels: SmallVec<[_; 8]> = kernels.collect();
         let (fused, [first, _, ..]) = (TaskKind::Fused { launches: kernels.len() }, &kernels[..])
         else {
             return None;
         };
-        let alone = times.time_alone(kernels.iter().copied())?;
         times.is_affordable(*first, fused, alone).then_some(fused)
     }
 

@@ -1,0 +1,88 @@
+//! Tasks that stick where their worker knows little of their kernel, or on several workers.
+
+use stencil_sim::{Micros, Mishap};
+
+use crate::*;
+
+/// Five workers with four partitions each.
+fn started(seed: u64) -> World {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(seed, 5) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(3_000), ..spec(NAME) };
+    world.add_job(spec, ring(20, 150), false);
+    world
+}
+
+/// The tasks of the first few partitions stick, if they begin before the next call.
+fn stick(world: &mut World, partitions: u32, every: u64) {
+    let (every, time) = (Iteration(every), 1_000_000 * SECOND);
+    world.afflict_tasks(Mishap::Long { partitions, every, time });
+}
+
+fn rollbacks(world: &World) -> usize {
+    world.events(JOB).iter().filter(|event| is_resumed(&event.kind)).count()
+}
+
+fn commits_within(world: &mut World, time: Micros) -> bool {
+    let before = world.status().jobs[0].iteration;
+    world.run_calmly(time);
+    world.status().jobs[0].iteration > before
+}
+
+/// Each worker is the victim in turn, so the task also sticks in a fresh process.
+#[test]
+fn a_task_that_sticks_just_after_a_rollback_is_restarted_even_after_another() {
+    for (victim, is_twice) in (0..5).flat_map(|victim| [(victim, false), (victim, true)]) {
+        let mut world = started(0);
+        wait_for_task(&mut world, 30);
+        let workers = world.pids(Role::Worker);
+        world.kill(workers[victim]);
+        wait_for_event(&mut world, is_resumed);
+        stick(&mut world, 1, 1);
+        world.run_for(3 * SECOND);
+        stick(&mut world, 0, 1);
+        if is_twice {
+            world.kill(workers[(victim + 1) % 5]);
+        }
+        assert!(commits_within(&mut world, 35 * SECOND), "{victim}, {is_twice}");
+        conclude(world);
+    }
+}
+
+#[test]
+fn tasks_that_stick_on_two_workers_cost_one_rollback() {
+    let mut world = started(0);
+    wait_for_task(&mut world, 30);
+    stick(&mut world, 5, 50);
+    wait_for_task(&mut world, 50);
+    world.run_for(4 * SECOND);
+    stick(&mut world, 0, 1);
+    assert!(commits_within(&mut world, 35 * SECOND));
+    assert_eq!(rollbacks(&world), 1);
+    conclude(world);
+}
+
+#[test]
+fn a_task_that_sticks_in_its_first_launch_is_restarted_after_ten_minutes() {
+    let mut world = started(0);
+    stick(&mut world, 1, 1);
+    wait_for_task(&mut world, 0);
+    world.run_for(4 * SECOND);
+    stick(&mut world, 0, 1);
+    world.run_calmly(40 * SECOND);
+    assert_eq!(world.counts["a driver hears of a long first launch"], 1);
+    assert!(!commits_within(&mut world, 510 * SECOND));
+    assert!(commits_within(&mut world, 80 * SECOND));
+    assert_eq!(rollbacks(&world), 1);
+}
+
+#[test]
+fn a_first_launch_of_an_hour_costs_one_rollback_and_none_if_all_partitions_take_it() {
+    for (partitions, expected) in [(1, 1), (20, 0)] {
+        let mut world = started(0);
+        let (every, time) = (Iteration(1000), 3600 * SECOND);
+        world.afflict_tasks(Mishap::Long { partitions, every, time });
+        world.run_calmly(4300 * SECOND);
+        assert_eq!(rollbacks(&world), expected);
+    }
+}
