@@ -8,6 +8,7 @@ import sys
 
 CAUSES = {
     "a link comes and goes": [51020574, 74992727, 170025933, 172997339],
+    "a machine is cut off for 2 s of every 5 s (found later)": [182994324],
     "a machine with a slow network stays in": [77996476, 173986619, 172999900, 172997825, 172998791],
     "a commit follows the acknowledgement that brings a cap back": [76906134],
     # For the rest, the check or the simulator is thought to be wrong.
