@@ -10,6 +10,6 @@ Nodes follow such a leader, and it deletes a job's later packs once it begins a 
 **Fix.** A recovered group's id names the group that it came from. A witness that has recorded the new one shows that record to the old one, whose controllers then wait like any on old copies, and name the remedies.
 The recovered log is never called the earlier one.
 
-**Cost.** To go back to the logs that were given up, recover from one of them. Only the group that a log belonged to is shut out: if two recoveries start from the same group, neither shuts out the other.
+**Cost.** To go back to the logs that were given up, recover from one of them. [A later fix](new-second-recovery-undone.md) shuts out other groups too.
 
 **Test.** `the_logs_that_a_recovery_gave_up_do_not_lead_again`, in `consensus/src/tests/old_majorities.rs`.

@@ -150,10 +150,12 @@ impl PeerReports {
     }
 
     /// Whether most of the listed controllers share a history that is not ours, nor given up for it.
+    /// If they have no leader, the witnesses may know that it was.
     pub fn outnumbered(&self) -> bool {
         let group_ids = || self.others.values().filter_map(|report| report.group_id);
         let Some(ours) = self.own.group_id else { return false };
-        group_ids().any(|theirs| {
+        let leaders = self.others.values().filter(|report| report.leading);
+        leaders.filter_map(|report| report.group_id).any(|theirs| {
             let count = group_ids().filter(|group_id| *group_id == theirs).count();
             theirs != ours && !ours.succeeds(theirs) && 2 * count > self.own.listed.len()
         })

@@ -211,6 +211,49 @@ async fn the_logs_that_a_recovery_gave_up_do_not_lead_again() {
     recover_from(&mut cluster, 1).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_recovery_from_the_same_cluster_gives_up_the_first() {
+    let mut cluster = witnessed(3, 3).await;
+    cluster.stop_all().await;
+    let copy_all =
+        |cluster: &mut Cluster| Vec::from_iter((0..3).map(|i| cluster.copy_folder_of(i)));
+    let mut logs = vec![copy_all(&mut cluster)];
+    let mut last = None;
+    // The first goes further, so that its logs do not look old.
+    for (survivor, commits) in [(0, 30), (1, 1)] {
+        restore(&mut cluster, &[survivor], &logs[0]).await;
+        let config = &cluster.slots[survivor].config;
+        let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
+        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        for i in cluster.others(survivor) {
+            cluster.wipe(i).await;
+        }
+        *cluster.history.lock() = Default::default();
+        cluster.start_all().await;
+        cluster.add_witnesses(1).await;
+        cluster.converge().await;
+        last = Some(cluster.commit(commits, 0).await);
+        cluster.stop_all().await;
+        logs.push(copy_all(&mut cluster));
+    }
+
+    let history = std::mem::take(&mut *cluster.history.lock());
+    restore(&mut cluster, &[1, 2], &logs[1]).await;
+    (1..3).for_each(|i| cluster.slots[i].config.timing.failure = Duration::from_secs(60));
+    cluster.start_all().await;
+    let objects = |it: &_| matches!(it, Waiting::Contradicted(_) | Waiting::ForLostEntries(_));
+    wait_for_reason(&cluster, &[1, 2], objects).await;
+    cluster.assert_no_leader_among(&[1, 2]).await;
+    assert_eq!(cluster.slots[0].owner.lock().failure, None);
+
+    restore(&mut cluster, &[1, 2], &logs[2]).await;
+    *cluster.history.lock() = history;
+    (1..3).for_each(|i| cluster.slots[i].config.timing = cluster.slots[0].config.timing);
+    cluster.start_all().await;
+    cluster.converge().await;
+    assert!(cluster.has(1, last.unwrap()));
+}
+
 /// Old logs go on with this many `others` for witnesses, and then the witness that knows better returns.
 /// Also returns copies of the intact folders.
 async fn go_on_with_other_witnesses(size: usize, others: usize) -> (Cluster, Vec<PathBuf>) {

@@ -150,7 +150,20 @@ impl Records {
     }
 
     fn committed(&self) -> Vec<(GroupId, Position)> {
-        self.stored.marks.iter().filter_map(|(of, record)| Some((*of, record.committed?))).collect()
+        let committed = |of, record: WitnessRecord| self.successor(of).unwrap_or(record).committed;
+        self.stored.marks.iter().filter_map(|&(of, it)| Some((of, committed(of, it)?))).collect()
+    }
+
+    /// The record of the last recovery that has given up this group's logs: one that began from them,
+    /// or from any others since they were last recorded here.
+    fn successor(&self, group_id: GroupId) -> Option<WitnessRecord> {
+        let marks = &self.stored.marks;
+        let later = marks.iter().skip_while(|(of, _)| *of != group_id).skip(1);
+        let recovered = later.filter(|(it, record)| {
+            record.committed.is_some() && marks.iter().any(|(of, _)| it.succeeds(*of))
+        });
+        let last = recovered.last().or_else(|| marks.iter().rfind(|(it, _)| it.succeeds(group_id)));
+        last.map(|(_, record)| *record)
     }
 
     fn raise(
@@ -160,9 +173,9 @@ impl Records {
         history: &History,
     ) -> io::Result<WitnessRecord> {
         // Logs that a recovery has given up lack what has been committed since, like any old copies.
-        let successor = self.stored.marks.iter().rfind(|(of, _)| of.succeeds(group_id));
-        let known = successor.or_else(|| self.stored.marks.iter().find(|(of, _)| *of == group_id));
-        let known = known.map_or_else(WitnessRecord::default, |(_, record)| *record);
+        let successor = self.successor(group_id);
+        let known = self.stored.marks.iter().find(|(of, _)| *of == group_id);
+        let known = successor.or(known.map(|(_, record)| *record)).unwrap_or_default();
         // Even its mark would do harm: the right log would seem old when it is put back.
         if successor.is_some() || known.committed.is_some_and(|it| history.lacks(it)) {
             return Ok(known);
