@@ -185,8 +185,10 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
 | new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
 | new | [An export that had lost its description was passed over](new-lost-description-passed-over.md) |
+| new | [A long history could leave a saved job to depend on one machine](new-long-history-rested-on-one-machine.md) |
 | new | [Faces that were numbered like their cells were refused](new-numbered-faces-refused.md) |
 | new | [The logs that a recovery had given up could lead again](new-old-logs-lead-after-a-recovery.md) |
+| new | [The logs of a first recovery could undo a second](new-second-recovery-undone.md) |
 | new | [An earlier release's export lent one output's record or sums to another](new-old-outputs-swapped.md) |
 | new | [Disks that paused together multiplied the copies of pages and constant fields](new-paused-disks-multiplied-copies.md) |
 | new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |

@@ -6,7 +6,7 @@ Reports: saved 28.
 
 **Cause.** Only a checkpoint shortens the history, and a job with a saved one took no provisional one for that.
 
-**Fix.** Once the driver is held back and nothing can be saved, the job takes a provisional checkpoint. The saved one stays as [the fallback](new-unproved-checkpoints-for-input-files.md), with its packs and pages.
+**Fix.** Once the driver is held back and nothing can be saved, the job takes a provisional checkpoint, [on two machines](new-long-history-rested-on-one-machine.md). The saved one stays as [the fallback](new-unproved-checkpoints-for-input-files.md), with its packs and pages.
 
 **Cost.** The statements between the two are gone. So if the provisional one is then out of reach, the job does not roll back to the saved one by itself: `stencil export` writes that, and a resume goes on from it.
 Up to 1 GiB nothing changes. The disks hold one more checkpoint.

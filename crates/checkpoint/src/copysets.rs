@@ -58,6 +58,11 @@ impl Copysets {
         self.ring.len() >= COPIES
     }
 
+    /// Whether they have only one machine.
+    pub fn are_lone(&self) -> bool {
+        self.ring.len() == 1
+    }
+
     /// Reorders the ring so that any three neighbours hold about as much state as any other three.
     /// A save lasts as long as the busiest machine needs, and neighbours fill each other's disks.
     pub fn balance(&mut self, state_bytes: impl Fn(&MachineName) -> u64) {

@@ -204,7 +204,12 @@ impl Inventory {
         self.safety_with(manifest, willing.count().clamp(1, COPIES))
     }
 
-    /// The same for a checkpoint that was meant for three machines, if it lacks only third copies.
+    /// Whether the pending checkpoint would outlive the loss of any one machine. It costs O(packs).
+    pub fn has_second_copies(&self, manifest: &Manifest) -> bool {
+        self.safety_with(manifest, 2).is_some()
+    }
+
+    /// The evidence for a checkpoint that was meant for three machines, if it lacks only third copies.
     pub fn safety_but_for_one(&self, manifest: &Manifest) -> Option<Safety> {
         let safety = self.safety_with(manifest, self.machines.len().clamp(1, COPIES - 1))?;
         ((safety.machines_min as usize) < COPIES && self.safety(manifest).is_none())

@@ -7,6 +7,7 @@ use stencil_protocol::client::{Exporting, Request, RetryKey};
 use stencil_protocol::status::EventKind;
 
 use super::confirmation::with_pages;
+use super::machine::Machine;
 use super::*;
 
 /// Whether the job saves work that it has yet to do, within this time.
@@ -262,5 +263,41 @@ fn a_driver_that_uploads_much_goes_on_without_a_third_disk_and_keeps_its_saved_c
         world.add_machine();
         assert!(saves_within(&mut world, &mut driver, 60), "{index}");
         driver.finish(&mut world);
+    }
+}
+
+#[test]
+fn a_long_history_never_leaves_a_job_that_has_saved_to_depend_on_one_machine() {
+    let faults: [fn(&mut Machine); 3] =
+        [|it| it.is_up = false, |it| it.is_full = true, |it| it.is_hung = true];
+    let slice = Slice { partition: PartitionId(0), offset: 0, bytes: vec![0; 1 << 19].into() };
+    let upload = |world: &mut World, driver: &mut Driver| {
+        driver.issue(world, vec![Statement::Upload(FieldId(0), vec![slice.clone()]); 40]);
+        driver.iterate(world, 1);
+        world.run(200_000);
+        driver.listen(world);
+    };
+    for (index, fault) in faults.into_iter().enumerate() {
+        for is_provisional in [false, true] {
+            let (mut world, mut driver) = running(3, |_| ());
+            world.run(3000);
+            world.machines[2].is_up = false;
+            if is_provisional {
+                upload(&mut world, &mut driver);
+                assert!(!driver.progress.is_full);
+            }
+            fault(&mut world.machines[1]);
+            upload(&mut world, &mut driver);
+            assert!(driver.progress.is_full, "{index} {is_provisional}");
+
+            // The last sound machine is lost, and the others return.
+            world.machines[0].is_up = false;
+            for machine in &mut world.machines[1..] {
+                (machine.is_up, machine.is_full, machine.is_hung) = (true, false, false);
+            }
+            world.add_machine();
+            assert!(saves_within(&mut world, &mut driver, 200), "{index} {is_provisional}");
+            driver.finish(&mut world);
+        }
     }
 }

@@ -16,7 +16,7 @@ pub(super) mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::{COPIES, Demand, Inventory, Load, Safety, Schedule, span};
+use stencil_checkpoint::{COPIES, Copysets, Demand, Inventory, Load, Safety, Schedule, span};
 use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, PackId, Position};
 
 use self::proof::Proof;
@@ -132,7 +132,7 @@ impl Checkpointer {
     pub fn is_history_full(&self, job: &Job) -> bool {
         let is_hopeless = self.has_too_few_machines && self.is_failing();
         job.history.bytes() > HISTORY_BYTES_MAX
-            && (job.checkpoints.replicated().is_some() || !is_hopeless)
+            && (job.checkpoints.has_replicated() || !is_hopeless)
     }
 
     /// Whether the driver waits for that, and only a provisional checkpoint can be expected.
@@ -274,6 +274,14 @@ impl Checkpointer {
         Ok(safety)
     }
 
+    /// Whether the pending checkpoint could become a provisional one, but for its second copies.
+    pub fn lacks_second_copies(&self, job: &Job, demand: Demand, inventory: &Inventory) -> bool {
+        let is_provisional = job.checkpoints.pending.as_ref().is_some_and(|it| it.is_provisional);
+        (is_provisional || self.is_stuck_on_history(job))
+            && !may_rest_on_one_machine(job, demand)
+            && !inventory.has_second_copies(&job.checkpoints.manifest)
+    }
+
     /// The evidence on which the pending checkpoint becomes a provisional one, for a job whose driver
     /// waits for it. That is once its third copies are late, and no other machine will take them.
     pub fn settle_for_fewer(
@@ -413,11 +421,13 @@ impl Checkpointer {
             || (job.checkpoints.replicated().is_none()
                 && (demand.history_bytes > HISTORY_BYTES_PROVISIONAL || demand.is_saved_lost));
         inventory.forgive(schedule.misses(), now.ms);
-        let provisional = || inventory.ring().filter(|_| wants_provisional);
+        let is_enough = |it: &Copysets| !it.are_lone() || may_rest_on_one_machine(job, demand);
+        let provisional = || inventory.ring().filter(|it| wants_provisional && is_enough(it));
         // A driver does not wait for room on a third disk.
         let is_short_of_room = (demand.is_for_files && schedule.is_failing()) || is_stuck;
         let with_room = is_short_of_room.then(|| inventory.willing_ring(now.ms)).flatten();
-        let copysets = with_room.or_else(|| inventory.copysets(now.ms)).or_else(provisional);
+        let copysets =
+            with_room.filter(is_enough).or_else(|| inventory.copysets(now.ms)).or_else(provisional);
         if let Some(mut copysets) = copysets {
             let bytes = bytes_by_machine(job, ranks);
             copysets.balance(|machine| bytes.get(machine).copied().unwrap_or(0));
@@ -466,6 +476,14 @@ impl Checkpointer {
             }
         }
     }
+}
+
+/// Whether a provisional checkpoint may have a single copy. It ends the history, so the loss of that
+/// machine strands the job. One that could still roll back to something safer waits instead.
+fn may_rest_on_one_machine(job: &Job, demand: Demand) -> bool {
+    demand.is_for_files
+        || !job.checkpoints.has_replicated()
+        || (demand.is_saved_lost && job.checkpoints.is_provisional())
 }
 
 /// The size of the job's state on each of its machines, as their workers last reported it.

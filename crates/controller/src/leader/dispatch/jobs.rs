@@ -145,16 +145,14 @@ impl Leader {
         if checkpoints.is_proposing(out) {
             return;
         }
+        let demand = Demand {
+            is_saved_lost: now.has_heard_all() && inventory.lacks_saved(&job.checkpoints.manifest),
+            is_suspending: led.driver.absence().wants_checkpoint(job),
+            is_exporting: job.is_export_checkpoint_due(led.driver.conn().is_some(), now.wall_ms),
+            is_for_files: led.driver.wants_checkpoint_for_files(job, now),
+            history_bytes: job.history.bytes(),
+        };
         let Some(pending) = &job.checkpoints.pending else {
-            let demand = Demand {
-                is_saved_lost: now.has_heard_all()
-                    && inventory.lacks_saved(&job.checkpoints.manifest),
-                is_suspending: led.driver.absence().wants_checkpoint(job),
-                is_exporting: job
-                    .is_export_checkpoint_due(led.driver.conn().is_some(), now.wall_ms),
-                is_for_files: led.driver.wants_checkpoint_for_files(job, now),
-                history_bytes: job.history.bytes(),
-            };
             if ranks.is_sound() && !checkpoints.is_leaving_cut_off(state, job) {
                 checkpoints.begin_if_due(job, ranks, demand, inventory, now, out);
             }
@@ -170,10 +168,10 @@ impl Leader {
         let expects_answers = led.record.why_late().is_none()
             && (led.driver.conn().is_some() || !job.export_needs_checkpoint());
         let may_save = checkpoints.is_reached(job, ranks, expects_answers, now.ms)
-            && !led.record.is_in_doubt(job, out);
+            && !led.record.is_in_doubt(job, out)
+            && !checkpoints.lacks_second_copies(job, demand, inventory);
         let mut evidence = checkpoints.poll(job, may_save, inventory, registry, now, out);
-        let is_awaited =
-            led.driver.wants_checkpoint_for_files(job, now) || checkpoints.is_stuck_on_history(job);
+        let is_awaited = demand.is_for_files || checkpoints.is_stuck_on_history(job);
         if may_save && evidence == Ok(None) && is_awaited {
             evidence = Ok(checkpoints.settle_for_fewer(job, inventory, now));
         }

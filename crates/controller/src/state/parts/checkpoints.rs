@@ -71,6 +71,11 @@ impl Checkpoints {
         self.saved.as_ref().is_some_and(|saved| saved.is_provisional)
     }
 
+    /// Whether any checkpoint of the job is on three machines, be it only the fallback.
+    pub fn has_replicated(&self) -> bool {
+        self.replicated().is_some() || self.fallback.is_some()
+    }
+
     /// The checkpoint that counts as saved: it is on three machines, and a driver can continue from it.
     pub fn reported(&self) -> Option<&CheckpointPosition> {
         let fallback = self.fallback.as_ref().map(|it| &it.position);
