@@ -42,6 +42,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 14 | [Declared state came back incomplete](driver-14-state-restored-in-part.md) |
 | driver 15 | [`repeat` accepted blocks that carry a Python value](driver-15-repeat-accepts-carried-values.md) |
 | driver 16 | [In a notebook, a branch always made its assignments](driver-16-branch-in-a-notebook.md) |
+| new | [Sound loops were said to carry a value](new-false-alarms-about-carried-values.md) |
 | driver 20 | [A cached load between two launches made a resume repeat one](driver-20-resume-repeats-a-launch.md) |
 | driver 23 | [`--check` missed kernels that share scratch inside a block](driver-23-check-misses-scratch-in-a-block.md) |
 | driver 32 | [A rerun with a wrong argument failed the job](driver-32-wrong-argument-fails-the-job.md) |

@@ -8,6 +8,8 @@ Reports: driver 16.
 
 **Fix.** Counting every global as read later would refuse real temporaries. So a name that a branch of a cell has changed, and that this statement does not read again, is replaced by a value that refuses every use, and names the remedy. One that held `None` is refused at once, since `is None` cannot be caught.
 
+**What remains.** That refuses a real temporary too, if its name held `None`. Only a later cell tells the two apart, and accepting both would give a wrong answer.
+
 **Cost.** The error comes at the later use, and the name's old value is gone.
 
 **Test.** `test_a_later_cell_cannot_read_what_a_branch_assigned` in `python/tests/test_branches.py`.

@@ -6,10 +6,10 @@ Reports: driver 23.
 
 **Cause.** Even the serial run gave each kernel in a block its own snapshot.
 
-**Fix.** The serial run runs a block when the driver leaves it, and calls each kernel on the driver's objects, with its variables put back as they were at its launch. Its fingerprint confirms that nothing else has changed.
+**Fix.** The serial run runs a block when the driver leaves it, and calls each kernel on the driver's objects, with its variables, and the containers, arrays and plain objects that they hold, put back as they were at its launch. Its fingerprint confirms that nothing else has changed.
 
-**What remains.** Putting variables back does not undo a change to an object in place, so a kernel that has captured such an object still runs from its snapshot. Prints are not compared, by design.
+**What remains.** Putting objects back was built, and works for those kinds. There is no general way to undo a change to another object, such as an `array.array` or a DataFrame, and the attributes of modules and classes are not put back. A kernel that has captured such a change still runs from its snapshot. Prints are not compared, by design.
 
-**Cost.** None.
+**Cost.** The serial run copies the arrays that a launch in a block can reach.
 
-**Test.** `test_scratch_that_two_kernels_share_within_a_repeat_loop` in `python/tests/test_check.py`.
+**Test.** `test_scratch_that_two_kernels_share_within_a_repeat_loop` and the next in `python/tests/test_check.py`.

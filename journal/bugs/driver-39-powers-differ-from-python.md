@@ -8,7 +8,13 @@ Reports: driver 39.
 
 **Fix.** A driver that reads such a power computes it from its base, as Python does. That waits no longer, and leaves the record as it was.
 
-**What remains.** A power that is launched or computed with, unread, has the workers' bits. Three ways were weighed, and none was built. Workers cannot call `pow`, since each computes every value and its bits differ among machines. Waiting is impossible inside `repeat`, and elsewhere would end blocks where earlier exports do not. A launch that computes it would need Python on the workers, add a reduction to each round of a solver, and fail the job on a NaN.
+**What remains.** A power that is launched or computed with, unread, has the workers' bits. Waiting is impossible inside `repeat`. Three other ways were built, and tried with 40 numbers whose roots differ, on two machines like the driver's and then with a third whose C library used no fused multiply-adds.
+
+- *The workers call `pow`.* All 40 were right on like machines. On the third machine's tiles 11 were wrong, so the answer depended on placement, which is worse. The two kinds of `pow` differed for 771 roots and 728 squares in a million. Leaving such machines out would stop jobs that use only exact operations, and that run anywhere today.
+- *A launch of a Python kernel computes it,* since machines are compared for those. All 40 were right on both clusters. But the power of a NaN failed the job, and a round of a small solver took 0.32 ms instead of 0.12.
+- *That launch gives only the correction,* which is zero for a NaN. Each power then makes more values, so an earlier export of an unchanged script was refused.
+
+Both launches also need Python on the workers of a job that has only native kernels. None was kept.
 
 **Cost.** The number that is read can differ in its last bit from the one that a kernel is given.
 

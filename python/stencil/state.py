@@ -335,7 +335,7 @@ class _Codec:
             "loose": self._saved_loose(),
             "generators": None if generators == self._generators else generators,
             "files": sorted(files.in_use(self._job._native)),
-            "cuts early": files.cuts_early(self._job._native),
+            "early cuts": files.cuts_early(self._job._native),
             "read": files.readers(self._job._native),
             "prepared": files.save_prepared(self._job._native),
             "outputs": {output._id: output._counts for output in self._job._outputs},
@@ -408,7 +408,7 @@ class _Codec:
         files.restore_prepared(native, saved.get("prepared", {}))
         if saved.get("files"):
             files.note(native, frozenset(saved["files"]))
-        files.cut_early(native, saved.get("cuts early", ()))
+        files.cut_early(native, *saved.get("early cuts", [()]))
         if saved.get("read") is not None:
             files.note_reader(native, saved["read"])
         for output in self._job._outputs:

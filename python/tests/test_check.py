@@ -205,6 +205,30 @@ def test_scratch_that_two_kernels_share_within_a_repeat_loop(breach):
     breach(script, run="isolated", kernel="advance", partition=0, variables=["`flux`"])
 
 
+@pytest.mark.parametrize("held", ["[1.0]", "{0: 1.0}", "np.ones(1)"])
+def test_even_if_the_block_then_changes_an_object_that_one_has_captured(breach, held):
+    script = f"""
+        from types import SimpleNamespace
+        flux = stencil.scratch({{}})
+
+        def find(task, u):
+            flux[task.partition] = stage.shares[0] * stage.weight
+
+        def advance(task, u):
+            u += flux.get(task.partition, 0.0)
+
+        with stencil.Job() as job:
+            u = field(job)
+            with job.repeat(1) as loop:
+                stage = SimpleNamespace(shares={held}, weight=1.0)
+                job.launch(find, stencil.TASK, u)
+                stage.shares[0] = stage.weight = stage.added = 0.0
+                job.launch(advance, stencil.TASK, write(u))
+                loop.until(job.variable(True))
+    """
+    breach(script, run="isolated", kernel="advance", partition=0, variables=["`flux`"])
+
+
 def test_a_block_may_change_what_its_kernels_capture_and_they_may_fill_scratch(check):
     script = """
         import threading

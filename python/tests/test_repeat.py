@@ -123,6 +123,14 @@ BODIES = {
     "job.launch(add, write(a), len(next(lines)))": "`lines`",
     "job.launch(add, write(a), nested.get('rho', 0.0)); nested['rho'] = a.max()": "`nested`",
     "model.previous = (a.max(), 1) if model.previous is None else None": "`model.previous`",
+    "d = nested; job.launch(add, write(a), d.get('r' + 'o' * n, 0)); d['r'] = a.max()": "`nested`",
+    "sums['r'] += a.max()": "`sums`",
+    "job.launch(add, write(a), rounds.get() + sums.default_factory()); nested['r'] = a.max()": None,
+    "for key in 'ab': job.launch(add, write(a), sums.get(key, 1)); nested[key] = a.max()": None,
+    "job.launch(add, write(a), len(os.environ.get('N', ''))); nested['r'] = a.max()": None,
+    "job.launch(add, write(a), getattr(options, 't', 1.0)); old.t = a.max()": None,
+    "job.launch(add, write(a), other.previous is None); model.previous = (a.max(), 1)": None,
+    "lines.seek(0); job.launch(add, write(a), len(lines.read()))": None,
     "if first: k = 2\n    if first: k += 1": None,
     "for n in range(3):\n        if n == 0: k = 1\n        k *= 2": None,
     "for p in ps: p.rho = 1.0\n    for p in ps: p.rho *= 2": None,
@@ -152,7 +160,8 @@ foreign, compiled = logging.Logger("of a library"), numba.njit(lambda: STEPS)
 chance, counter, rates = np.random.default_rng(0), itertools.count(), iter([1, 2])
 seen, large, series = set(), np.zeros(300_000), pandas.Series([0.0])
 turns, mapped = itertools.cycle([1, 2]), map(float, [1, 2])
-import csv, random
+import collections, csv, random
+sums, other = collections.defaultdict(float), Model(job, a, b)
 old, new, n, lines = Solver(), Solver(), 0, stack.enter_context(open(os.__file__))
 normal = np.random.default_rng(0).normal
 ps, rows, _ = [old, new], csv.reader("12"), next(lines)
@@ -195,6 +204,23 @@ def test_a_traced_block_puts_a_debuggers_trace_back():
             assert sys.gettrace() is debugger
         finally:
             sys.settrace(before)
+
+
+def test_and_tells_it_of_each_call_that_it_will_see_return():
+    """As `coverage` needs, whose tracer hears every return."""
+    called, before = [], sys.gettrace()
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        k = 0
+        sys.settrace(lambda frame, *_: called.append(frame.f_code.co_qualname))
+        try:
+            with job.repeat(1) as loop:
+                if job:
+                    k = 1
+                loop.until(job.variable(k) == 1)
+        finally:
+            sys.settrace(before)
+    assert called.count("_Scope.__exit__") == 1
 
 
 def test_through_a_wrapper_too():

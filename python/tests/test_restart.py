@@ -6,14 +6,16 @@ import hashlib
 import io
 import itertools
 import json
+import lzma
 import os
 import shutil
 import signal
 import sys
 import threading
 import warnings
+import zlib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, redirect_stderr, suppress
+from contextlib import contextmanager, nullcontext, redirect_stderr, suppress
 from time import sleep
 from types import SimpleNamespace
 
@@ -480,6 +482,9 @@ def enumerates(job):
         (advances(lambda: np.random.default_rng(0).normal, lambda it: it()), "`thing`"),
         (advances(hashlib.sha256, lambda it: it.update(b"1")), "`thing`"),
         (advances(hashlib.shake_128, lambda it: it.update(b"1")), "`thing`"),
+        (advances(zlib.compressobj, lambda it: it.compress(b"1")), "`thing`"),
+        (advances(zlib.decompressobj, lambda it: it.decompress(b"")), "`thing`"),
+        (advances(lzma.LZMACompressor, lambda it: it.compress(b"1")), "`thing`"),
         (enumerates, "another iterator"),
     ],
 )
@@ -506,6 +511,41 @@ def test_nor_do_those_of_a_with_block_or_things_that_stay_as_they_are():
                 rate = step + len(idle)
             with suppress(KeyError):
                 print({}[rate])
+
+
+@contextmanager
+def announcing():
+    try:
+        yield
+    except KeyError:
+        print("it failed")
+        raise
+
+
+class Delegating:
+    def __enter__(self):
+        self.inner = nullcontext()
+
+    def __exit__(self, *error):
+        return self.inner.__exit__(*error)
+
+
+def test_nor_do_those_of_a_block_that_passes_errors_on():
+    with stencil.Job(reference=True) as job, warnings.catch_warnings(action="error"):
+        with suppress(KeyboardInterrupt), Delegating():
+            for step in job.steps(3, stencil.State()):
+                with announcing():
+                    rate = step / 2
+                peak = rate
+        assert peak == 1
+
+
+def test_an_opened_archive_may_be_read(tmp_path):
+    np.savez_compressed(tmp_path / "winds.npz", east=np.ones(3))
+    with stencil.Job(reference=True) as job, warnings.catch_warnings(action="error"):
+        winds, idle = np.load(tmp_path / "winds.npz"), zlib.compressobj()
+        for step in job.steps(3, stencil.State()):
+            assert winds["east"][step] and idle
 
 
 @pytest.mark.parametrize(
@@ -717,6 +757,45 @@ def test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches(
         return job, u
 
     np.save(tmp_path / "wind.npy", 2.0)
+    abandon(job := drive(4)[0])
+    job._launcher.close()
+    job, u = drive(6)
+    assert u.fetch()[0] == 24
+    job.finish()
+
+
+BLOW = """#include <stdio.h>
+#include "stencil.h"
+int blow(stencil_task *task) {
+  double wind, *u = stencil_write(task, 0, STENCIL_F64, 1).data;
+  FILE *file = fopen("%s", "r");
+  if (fscanf(file, "%%lf", &wind) == 1) u[0] += wind;
+  fclose(file);
+  return STENCIL_OK;
+}
+"""
+
+
+@pytest.mark.parametrize("is_filled_first", [False, True])
+def test_or_after_the_launch_of_a_library_that_names_the_file(
+    cluster, tmp_path, every_step_is_saved, is_filled_first
+):
+    def drive(steps):
+        rate = functools.cache(lambda: float(path.read_text()))
+        job = stencil.Job(f"library {is_filled_first}", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for step in job.steps(steps, stencil.State()):
+            if is_filled_first and step == 0:
+                rate()
+            job.launch(blow, write(u))
+            job.launch(add, write(u), rate())
+            job.wait()
+        job.wait()
+        return job, u
+
+    (path := tmp_path / "wind.txt").write_text("2")
+    (tmp_path / "blow.c").write_text(BLOW % path)
+    blow = stencil.build(tmp_path / "blow.c").blow
     abandon(job := drive(4)[0])
     job._launcher.close()
     job, u = drive(6)

@@ -6,8 +6,9 @@ import json
 import os
 import signal
 import sys
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+import weakref
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from numbers import Number
 from pathlib import Path
@@ -16,8 +17,9 @@ from typing import Any
 
 import numpy as np
 
-from stencil import _native
-from stencil._capture import code_names, introspect
+from stencil import _native, state
+from stencil._capture import code_names, introspect, scratch
+from stencil._capture.guards import are_equal
 from stencil._capture.origin import is_users_file
 from stencil._check import trace, without_first
 from stencil._driver import run, venue
@@ -29,10 +31,13 @@ from stencil.errors import BadInput
 from stencil.fields import Adapted, TiledField
 from stencil.launches import Kernel, Launcher, _kind, _users_function, name_of
 from stencil.library import NativeKernel
+from stencil.values import Value
 
 Pieces = list[tuple[int, bytes]]
 Variables = Sequence[tuple[Any, str, Any]]
 """Each as its module's dictionary or its cell, its name, and a value."""
+Objects = Sequence[tuple[Any, Any]]
+"""Each with contents that it can be filled with."""
 
 
 @dataclass(frozen=True)
@@ -162,14 +167,25 @@ class _Call:
     """What the launcher knew of the kernel, if it was shipped."""
     is_in_driver: bool = True
     variables: Variables = ()
+    objects: Objects = ()
+
+    @contextmanager
+    def as_at_launch(self) -> Iterator[None]:
+        variables, objects = _assign(self.variables), _fill(self.objects)
+        try:
+            yield
+        finally:
+            _assign(variables)
+            _fill(objects)
 
 
 class SerialLauncher(Launcher):
     """Calls each Python kernel as it is launched, on the driver's own objects.
 
     The launches of a loop or a branch run when the driver leaves its block, which may have changed
-    what they capture. Variables are put back for each task. In case an object has changed, such
-    launches are shipped as well, and then run in another process.
+    what they capture. Variables, containers, arrays and plain objects are put back for each task.
+    In case something else has changed, such launches are shipped as well, and then run in another
+    process.
     """
 
     active = None
@@ -199,6 +215,7 @@ class SerialLauncher(Launcher):
                 shipped = Adapted(without_first, kernel)
                 values = super().launch(shipped, (number, *arguments), *options)
                 call.known, call.variables = self._latest, _variables(kernel)
+                call.objects = _objects([kernel, *(it[2] for it in call.variables)])
                 return values
         arguments = tuple(0 if _is_number(each) else each for each in arguments)
         return super().launch(_InDriver(name_of(kernel), b""), (number, *arguments), *options)
@@ -213,15 +230,14 @@ class SerialLauncher(Launcher):
         for call in self._calls:
             if call.known:
                 # Whatever else has changed shows in the fingerprint.
-                now = _assign(call.variables)
                 call.variables = [
-                    it for it, was in zip(call.variables, now, strict=True) if it[2] is not was[2]
+                    it for it in call.variables if it[2] is not introspect.read(*it[:2])
                 ]
-                with suppress(BadInput):
+                call.objects = [it for it in call.objects if _can_be_put_back(*it)]
+                with call.as_at_launch(), suppress(BadInput):
                     call.is_in_driver = False
                     marks = self._snapshot(call.known.kernel).snapshot.image.fingerprint
                     call.is_in_driver = marks == call.known.snapshot.image.fingerprint
-                _assign(now)
         files.forget_writers(self._job)
         try:
             self._job.wait()
@@ -233,9 +249,8 @@ class SerialLauncher(Launcher):
         self._host = self._host or _native.Host(mailbox, host.map_arena(arena))
         task = self._host.next()
         if (call := self._calls[task[2][0]]).is_in_driver:
-            now = _assign(call.variables)
-            host.answer(self._host, task, self, host.Labelled())  # type: ignore[arg-type]
-            _assign(now)
+            with call.as_at_launch():
+                host.answer(self._host, task, self, host.Labelled())  # type: ignore[arg-type]
         else:
             self._host.outdated()
 
@@ -280,6 +295,38 @@ def _assign(variables: Variables) -> Variables:
             owner[name] = value
         else:
             owner.cell_contents = value
+    return before
+
+
+def _objects(values: list[Any]) -> Objects:
+    """All that these hold, other than scratch, and that can be restored in place."""
+    values += (it.__self__ for it in [*values] if type(it) is MethodType)
+    avoided = [it() if type(it) is weakref.ref else it for it in [*scratch.objects.values()]]
+    found = (it for _, it in state._objects((("", it) for it in values), avoided))
+    return [
+        (it, _copy(it))
+        for it in found
+        if not isinstance(it, Value) and state._contents(it) is not NotImplemented
+    ]
+
+
+def _copy(holder: Any) -> Any:
+    return holder.copy() if type(holder) is np.ndarray else state._contents(holder)
+
+
+def _can_be_put_back(holder: Any, contents: Any) -> bool:
+    """Whether it needs to be, too."""
+    fits = type(holder) is not np.ndarray or holder.shape == contents.shape
+    return fits and not are_equal(contents, state._contents(holder))
+
+
+def _fill(objects: Objects) -> Objects:
+    """Returns them as they were."""
+    before = [(holder, _copy(holder)) for holder, _ in objects]
+    for holder, contents in objects:
+        if state._is_plain_object(holder):
+            contents = contents, [*vars(holder).keys() - contents.keys()]
+        state._refill("", holder, contents)
     return before
 
 

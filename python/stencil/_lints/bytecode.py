@@ -6,8 +6,8 @@ import bisect
 import dis
 import itertools
 import re
-from collections.abc import Iterable
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 from functools import lru_cache, partial
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
@@ -20,6 +20,16 @@ _NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)
 _LAUNCHES = (".launch", ".map_overlap")
 
 
+class Lookup(NamedTuple):
+    """A read of an attribute, or a call of `get` or `setdefault`."""
+
+    name: str
+    owner: str | None
+    """The variable or attribute that holds its object, if code outside the function has that."""
+    key: Any = ABSENT
+    """The key of such a call, if it is a constant."""
+
+
 @dataclass
 class Names:
     """Names that code uses. Those of attributes begin with a dot."""
@@ -30,6 +40,7 @@ class Names:
     assigned_after_launch: set[str] = field(default_factory=set)
     probed: set[str] = field(default_factory=set)
     """The attributes that it reads first by `getattr` or `hasattr`, and that so may be absent."""
+    lookups: set[Lookup] = field(default_factory=set)
 
     def note(self, name: str, is_assigned: bool) -> None:
         if is_assigned:
@@ -44,8 +55,11 @@ class Names:
 def of_function(code: CodeType) -> Names:
     """What a function uses from outside itself."""
     names, own = _scan(code, code_names.instructions(code)), code_names.own_variables(code)
-    return Names(
-        names.assigned - own, names.read_first - own, names.assigned_after_launch, names.probed
+    return replace(
+        names,
+        assigned=names.assigned - own,
+        read_first=names.read_first - own,
+        lookups={it._replace(owner=None) if it.owner in own else it for it in names.lookups},
     )
 
 
@@ -187,21 +201,35 @@ def attribute_verb(step: dis.Instruction) -> str:
     return match[1] if match else ""
 
 
-def _scan(code: CodeType, instructions: Iterable[dis.Instruction]) -> Names:
+def _key(following: Sequence[dis.Instruction]) -> Any:
+    """The first argument of a call that has only constants, or None if it has none; or `ABSENT`."""
+    for at, step in enumerate(following):
+        if step.opname != "LOAD_CONST":
+            is_call = step.opname in ("PRECALL", "CALL") and step.arg == at
+            return ABSENT if not is_call else following[0].argval if at else None
+    return ABSENT
+
+
+def _scan(code: CodeType, instructions: Sequence[dis.Instruction]) -> Names:
     names, variables = Names(), code_names.variables(code)
-    is_probing = False
-    for step in instructions:
+    is_probing, top = False, None
+    for at, step in enumerate(instructions):
+        owner, top = None if step.is_jump_target else top, None
         if is_probing and step.opname == "LOAD_CONST" and isinstance(step.argval, str):
             names.note(f".{step.argval}", False)
             names.probed |= {f".{step.argval}"} - names.assigned
+            names.lookups.add(Lookup(f".{step.argval}", owner))
         is_probing = step.argval in ("getattr", "hasattr") or (
             is_probing and not step.opname.startswith(("LOAD_CONST", "CALL"))
         )
         if isinstance(step.argval, CodeType):
             for name in of_function(step.argval).read_first:
                 names.note(name, False)
+            names.lookups |= of_function(step.argval).lookups
         elif verb := attribute_verb(step):
-            names.note(f".{step.argval}", verb == "STORE")
+            names.note(top := f".{step.argval}", verb == "STORE")
+            if verb == "LOAD":
+                names.lookups.add(Lookup(top, owner, _key(instructions[at + 1 : at + 4])))
         for is_read, name in variables.get(step.offset, ()):
-            names.note(name, not is_read)
+            names.note(top := name, not is_read)
     return names

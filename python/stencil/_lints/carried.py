@@ -35,6 +35,7 @@ from functools import cache
 from operator import itemgetter
 from types import CodeType, FrameType
 from typing import Any
+from zipfile import ZipFile
 
 import numpy as np
 
@@ -60,6 +61,7 @@ _WRAPPERS = (
     "dict_items",
 )
 """Types that cannot be pickled, and that change only if something that they refer to does."""
+_COMPRESSORS = ("zlib", "_bz2", "_lzma", "compression.zstd")
 
 
 def _uses(code: CodeType, instruction: dis.Instruction) -> list[tuple[bool, str]]:
@@ -271,7 +273,8 @@ class _Hasher(pickle.Pickler):
             return inspect.getgeneratorstate(item) if is_idle else os.urandom(8)
         if isinstance(item, io.IOBase):
             return _position(item)
-        if isinstance(item, np.memmap) and item.mode == "r":
+        is_read_only = isinstance(item, np.memmap | ZipFile) and item.mode == "r"
+        if is_read_only or isinstance(item, np.lib.npyio.NpzFile):
             return id(item)
         if type(item) is introspect.CACHED_FUNCTION and self._reads_what_changes(item.__wrapped__):
             # What it returns then depends on when it was first called.
@@ -350,14 +353,19 @@ def _opaque_state(item: Any) -> Any:
         return item.tobytes()
     if kind is mmap.mmap and not (item.closed or memoryview(item).readonly):
         return item.tell(), hashlib.sha256(item).digest()
+    if (kind.__module__, kind.__name__) == ("zlib", "Compress"):
+        with suppress(ValueError):
+            return item.copy().flush()
+        return None  # It has been finished.
     if kind is ContextVar:
         return item.get(None)
     if kind is queue.SimpleQueue:
         return item.qsize()
     if kind.__name__ == "Cursor" and getattr(item, "description", ()) is None:
         return None  # It has selected no rows.
-    # Nothing shows how far such an iterator has come, so it counts as changed.
-    return os.urandom(8) if isinstance(item, Iterator) or kind.__name__ == "SRE_Scanner" else None
+    # Nothing shows how far such an iterator or stream has come, so it counts as changed.
+    is_stream = kind.__module__ in _COMPRESSORS or kind.__name__ == "SRE_Scanner"
+    return os.urandom(8) if is_stream or isinstance(item, Iterator) else None
 
 
 def _position(file: io.IOBase) -> Any:

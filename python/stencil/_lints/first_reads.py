@@ -8,8 +8,10 @@ all would refuse sound blocks, so a block that has any is traced as it runs.
 from __future__ import annotations
 
 import sys
+import traceback
 from collections.abc import Callable
 from functools import lru_cache
+from itertools import takewhile
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
@@ -118,7 +120,7 @@ class Trace:
         self._assigned: dict[tuple[str, int], Any] = {}
         """Each name with the id of its owner, and that owner. `ABSENT` stands for any."""
         self._read_first: dict[tuple[str, int], Any] = {}
-        self._outer = sys.gettrace()
+        self._outer: Any = sys.gettrace()
         self._before = [(it, it.f_trace, it.f_trace_opcodes) for it in blocks]
         for frame in blocks:
             frame.f_trace, frame.f_trace_opcodes = self, True
@@ -127,6 +129,10 @@ class Trace:
     def stop(self) -> None:
         """Puts back the trace of an outer block or a debugger, unless one has begun meanwhile."""
         if sys.gettrace() is self:
+            # It will see these functions return, and `coverage` needs to have seen them begin.
+            callers = (it for it, _ in traceback.walk_stack(sys._getframe()))
+            for frame in reversed([*takewhile(lambda it: it not in self._blocks, callers)]):
+                frame.f_trace = self._outer and self._outer(frame, "call", None)
             sys.settrace(self._outer)
         for frame, trace, has_opcodes in self._before:
             if frame.f_trace is self:

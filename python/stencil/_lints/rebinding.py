@@ -56,7 +56,7 @@ class _Place(NamedTuple):
     frame: FrameType | None = None
     """For a variable that the `with` block itself names, the frame that runs the block."""
     owner: Any = ABSENT
-    """For an attribute, the object that has it."""
+    """For an attribute, the object that has it; and for contents, that whose they are."""
 
 
 class Bindings:
@@ -94,14 +94,18 @@ class Bindings:
             self._visit(*self._pending.pop())
         for label, block in [it for it in self._foreign if fortran.is_fortran(it[1])]:
             self._add_fortran(label, block)
-        for name, (label, space) in itertools.product(self._names.probed, self._namespaces):
-            if name[1:] not in space:
-                self._add_place(label + name, name, partial(space.get, name[1:], ABSENT))
+        for name, (label, owner) in itertools.product(self._names.probed, self._namespaces):
+            if name[1:] not in (space := getattr(owner, "__dict__", {})):
+                read = partial(space.get, name[1:], ABSENT)
+                self._add_place(label + name, name, read, owner=owner)
         for name in self._names.assigned:
             for label, owner in self._foreign if name[0] == "." else ():
                 if name[1:] in vars(owner):
                     read = partial(vars(owner).get, name[1:], ABSENT)
                     self._add_place(label + name, name, read, owner=owner)
+        if ".seek" in self._names.read_first:
+            # Each round may choose its own place in a file.
+            self._places = [it for it in self._places if not isinstance(it.owner, io.IOBase)]
 
     def start(self) -> None:
         """Call this just before the body of a loop runs, and `stop` just after."""
@@ -170,15 +174,36 @@ class Bindings:
         if before is ABSENT and place.name in self._names.probed:
             # A number that is made when it is first needed may be a constant.
             is_constant = isinstance(now, Number) and "getattr" not in self._names.read_first
-            return self._is_result(now) and not is_constant
+            return self._is_result(now) and not is_constant and self._is_looked_up(place, now)
         if before is ABSENT:
             # A new entry is a cache or a result, unless it is a count.
             has_default = not self._names.read_first.isdisjoint((".get", ".setdefault"))
-            is_count = type(now) is int or (has_default and self._is_result(now))
-            return place.name is None and is_count
+            is_count = type(now) is int or (has_default and isinstance(now, Number))
+            return place.name is None and (
+                is_count or (self._is_result(now) and self._is_looked_up(place, now))
+            )
         if before is None:
-            return isinstance(now, self._field_class) or self._is_result(now)
+            return isinstance(now, Number | self._field_class | self._value_class) or (
+                self._is_result(now) and self._is_looked_up(place, now)
+            )
         return True
+
+    def _is_looked_up(self, place: _Place, now: Any) -> bool:
+        """Whether the block may read this very attribute, or this entry with a default."""
+        owner, lookups = place.owner, self._names.lookups
+        if owner is ABSENT or isinstance(owner, defaultdict | Counter):
+            return True
+        if place.name:
+            holders = {it.owner for it in lookups if it.name == place.name}
+        else:
+            calls = (it for it in lookups if it.name in (".get", ".setdefault"))
+            holders = {it.owner for it in calls if it.key is ABSENT or owner.get(it.key) is now}
+        for name in holders:
+            held = [it.before for it in self._places if name and it.name == name]
+            is_known = held and name not in self._names.assigned
+            if not is_known or any(owner is it for one in held for it in (one, *type(one).__mro__)):
+                return True
+        return False
 
     def _is_result(self, thing: Any) -> bool:
         """Whether it is a number, a value, or a row with a value."""
@@ -216,6 +241,7 @@ class Bindings:
         self._names.assigned_after_launch |= names.assigned_after_launch
         self._names.read_first |= names.read_first
         self._names.probed |= names.probed
+        self._names.lookups |= names.lookups
         for name in (names.read_first | doubtful) & self._unnamed.keys():
             self._pending += self._unnamed.pop(name)
 
@@ -239,7 +265,7 @@ class Bindings:
 
     def _add_attributes(self, label: str, owner: Any) -> None:
         namespace = getattr(owner, "__dict__", {})
-        self._namespaces.append((label, namespace))
+        self._namespaces.append((label, owner))
         for name in list(namespace):
             read = partial(namespace.get, name, ABSENT)
             self._add_place(f"{label}.{name}", f".{name}", read, owner=owner)
@@ -307,11 +333,11 @@ class Bindings:
         if isinstance(thing, np.ndarray):
             self._add_array(label, thing)
         elif _state(thing) is not None:
-            self._add_place(label, None, partial(_state, thing))
+            self._add_place(label, None, partial(_state, thing), owner=thing)
         elif _has_inline_position(thing):
             guards = Guards()
             guards.inline_state(thing)
-            self._add_place(label, None, guards.hold)
+            self._add_place(label, None, guards.hold, owner=thing)
             self._pending += [(label, part) for part in gc.get_referents(thing)]
         elif f"{type(thing).__module__}.{type(thing).__name__}".startswith(_HOLD_ARRAYS):
             parts = introspect.parts([thing]).values()

@@ -18,6 +18,8 @@ def handlers(frame: FrameType) -> frozenset[int]:
         handler
         for handler, paths in _managers(frame.f_code).items()
         if any(_may_swallow(_named(frame, path)) or path[-1] == "suppress" for path in paths)
+        # Where that interrupts a script is chance anyway.
+        and [path[-1] for path in paths] != ["suppress", "KeyboardInterrupt"]
     )
 
 
@@ -54,23 +56,30 @@ def _may_swallow(manager: Any) -> bool:
     """`manager` may also be what makes one. Of libraries' managers, only `suppress` does."""
     if isinstance(manager, FunctionType):
         generator: Any = vars(manager).get("__wrapped__")
-        return inspect.isgeneratorfunction(generator) and _has_except(generator.__code__)
+        return inspect.isgeneratorfunction(generator) and _goes_on_after_error(generator.__code__)
     kind = manager if isinstance(manager, type) else type(manager)
     leave = inspect.getattr_static(kind, "__exit__", None)
     if not (isinstance(leave, FunctionType) and is_users_file(leave.__code__.co_filename)):
         return issubclass(kind, contextlib.suppress)
+    # One that leaves another manager may return what that does.
+    harmless = ("CALL", "CALL_FUNCTION_EX") if "__exit__" in leave.__code__.co_names else ()
     steps = code_names.instructions(leave.__code__)
     returned = (
         step if step.opname == "RETURN_CONST" else before
         for before, step in itertools.pairwise(steps)
         if step.opname.startswith("RETURN")
     )
-    return any("CONST" not in it.opname or it.argval for it in returned)
+    return any(it.argval if "CONST" in it.opname else it.opname not in harmless for it in returned)
 
 
-def _has_except(code: CodeType) -> bool:
-    """Whether the user's `code` has an `except`, with or without a class."""
-    pairs = itertools.pairwise(it.opname for it in code_names.instructions(code))
-    return is_users_file(code.co_filename) and any(
-        pair[0] == "CHECK_EXC_MATCH" or pair == ("PUSH_EXC_INFO", "POP_TOP") for pair in pairs
-    )
+def _goes_on_after_error(code: CodeType) -> bool:
+    """Whether the user's `code` has an `except` or a `finally` that need not raise again."""
+    verbs = [it.opname for it in code_names.instructions(code)]
+    reached = [
+        at
+        for at, verb in enumerate(verbs)
+        if verb == "PUSH_EXC_INFO" and verbs[at + 1] != "WITH_EXCEPT_START"
+    ]
+    for at in reached:
+        reached += {*bytecode.successors(code)[at][0]}.difference(reached)
+    return is_users_file(code.co_filename) and any("RETURN" in verbs[at] for at in reached)

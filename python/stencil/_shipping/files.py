@@ -34,6 +34,7 @@ _COMMANDS = {"subprocess.Popen": 1, "os.system": 0}
 """The audit events that start a program, and which of their details is its command."""
 _LISTINGS = {"os.listdir", "os.scandir"}
 _LOOKS = {"glob.glob", silent_looks.EVENT}
+_READ_MAX = 1000
 _FOLDER_IN_LIBRARY = re.compile(rb"(?<![\w.+/-])[\w.+/-]{2,200}/")
 _WRITERS_MAX = 64
 _may_name = lru_cache(4096)(file_names.may_name)
@@ -77,6 +78,8 @@ class _Uses:
     cuts_early: set[str] = field(default_factory=set)
     """The kinds of kernel after which a block ends if they use files: `python`, `native`."""
     is_cut_due: bool = False
+    read_in_loop: frozenset[str] = frozenset()
+    """The names, with 0 for each number, of the files that such a loop may have put in a cache."""
 
     @property
     def all_prepared(self) -> list[PreparedFiles]:
@@ -131,20 +134,22 @@ def note(job: _native.Job, names: frozenset[str]) -> None:
     uses.is_cut_due |= "python" in uses.cuts_early
 
 
-def cut_early(job: _native.Job, kinds: Iterable[str]) -> None:
+def cut_early(job: _native.Job, kinds: Iterable[str], read: Iterable[str] = ()) -> None:
     """From now on, ends the block after each launch of these kinds that the driver may wait for.
 
     Its waits then leave no mark in the record. A driver that has skipped steps lacks what the
     caches of its predecessor held, so it opens files at other places. Every kernel of a library
-    counts if one opens files, so libraries are added only once the driver has waited for one.
+    counts if one opens files, so libraries are added only once one may name a file that the driver
+    has `read` in its loop, or waits for.
     """
     uses = _uses(job)
     uses.cuts_early, uses.is_cut_due = {*kinds}, False
+    uses.read_in_loop = frozenset(read)
 
 
-def cuts_early(job: _native.Job) -> list[str]:
+def cuts_early(job: _native.Job) -> tuple[list[str], list[str]]:
     """What to give `cut_early` in a driver that skips the launches so far."""
-    return sorted(_uses(job).cuts_early)
+    return sorted((uses := _uses(job)).cuts_early), sorted(uses.read_in_loop)
 
 
 def after_launches(job: _native.Job) -> None:
@@ -172,7 +177,14 @@ def note_writer(job: _native.Job, known: Vocabulary) -> None:
     uses.writers[known] = job.iteration()
     if len(uses.all_writers) < _WRITERS_MAX:
         uses.all_writers.add(known)
+    if isinstance(known, bytes) and uses.read_in_loop and _may_name_any(known, uses.read_in_loop):
+        uses.cuts_early.add("native")
     uses.is_cut_due |= _kind(known) in uses.cuts_early
+
+
+@lru_cache(maxsize=16)
+def _may_name_any(library: bytes, names: frozenset[str]) -> bool:
+    return any(file_names.may_name(library, it) for it in names)
 
 
 def note_set_up(job: _native.Job, library: bytes, calls: int) -> None:
@@ -390,6 +402,10 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
             _wait_without_cut(job, uses) if uses.cuts_early else wait(job)
         if uses.writers:
             _wait_for_writers(job, uses, event, [*opened, *changed, *looked_at])
+        if uses.cuts_early == {"python"} and not changed and len(uses.read_in_loop) < _READ_MAX:
+            looks = (it for it in looked_at if event in _LOOKS and not file_names.is_bare(it))
+            own = filter(file_names.is_scripts_file, [*opened, *looks])
+            uses.read_in_loop |= {re.sub(r"\d+", "0", os.path.basename(it)) for it in own}
         if replaced and uses.all_prepared:
             with uses.unheard():
                 for each in filter(file_names.is_scripts_file, replaced):

@@ -1,8 +1,9 @@
-"""Two kernels share scratch in a block that goes on to change an object that one has captured."""
+"""Two kernels share scratch in a block that goes on to change an opaque object that one has captured."""
 
 from _kit import STENCIL, is_wrong, main
 
 SCRIPT = """
+import array
 import stencil
 
 flux = stencil.scratch({})
@@ -16,7 +17,7 @@ def advance(task, u):
 with stencil.Job() as job:
     u = job.grid((8, 8), tiles=(2, 2)).field("u", 8.0)
     with job.repeat() as loop:
-        share = [0.5]
+        share = array.array("d", [0.5])
         job.launch(find_flux, stencil.TASK, u)
         job.launch(advance, stencil.TASK, stencil.write(u))
         share[0] = 0.0
