@@ -10,7 +10,7 @@ Reports: driver 17.
 Imports, and listings that packages make, do not count, since a rerun makes those at other steps. Only a launch of the present iteration ends a block, so a driver that has skipped steps ends the same ones.
 Python announces neither `os.stat` nor what `netCDF4`, `h5py` and `zarr` open, so one function of each is wrapped (`_shipping/silent_looks.py`). Folders that exist do not count, nor does a bare word such as `STOP` in a library.
 
-**Cost.** More waits, and a second `stat` for each that the driver makes while a kernel may be writing. The first version had [two faults](new-waits-for-files-changed-the-record.md).
+**Cost.** More waits, and a second `stat` for each that the driver makes while a kernel may be writing. A kernel that waits for what the driver does after its launch may now hang, as it does in plain Python. The first version had [two faults](new-waits-for-files-changed-the-record.md).
 
 **What remains.** Another thread cannot wait, since it would end a block at whatever launch the driver has reached. Other compiled readers pass nothing that could be wrapped for all of them.
 Waiting after every launch that can write would end running ahead for every library that has a log.
