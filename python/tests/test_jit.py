@@ -55,9 +55,9 @@ def test_a_change_to_what_is_frozen_is_refused(launch, kind, first):
     if (kind, first) == ("jax", "call"):
         with pytest.raises(stencil.JobFailed, match=r"`shift`.*pass it as an argument"):
             alone(kernel)
-        return
-    with pytest.raises(stencil.BadInput, match=r"`shift`.*pass it as an argument"):
-        launch(kernel)
+    else:
+        with pytest.raises(stencil.BadInput, match=r"`shift`.*pass it as an argument"):
+            launch(kernel)
     table[1] = 1
     assert launch(kernel) == 2
 
@@ -167,6 +167,19 @@ def test_jax_reads_afresh_for_other_shapes(launch):
     assert launch(kernel) == kernel() == 15
     with pytest.raises(stencil.JobFailed, match="has changed since it was compiled"):
         alone(lambda: float(mixed(np.ones(3))))
+
+
+def test_to_take_a_change_back_mends_only_what_jax_had_traced_before_it(launch):
+    rate = 2.0
+    scaled = jax.jit(lambda x: x.sum() * rate)
+    scaled(np.ones(2))
+    rate = 5.0
+    assert launch(lambda: float(scaled(np.ones(3)))) == 15
+    rate = 2.0
+    assert launch(lambda: float(scaled(np.ones(2)))) == 4
+    scaled(np.ones(3))
+    with pytest.raises(stencil.JobFailed, match="has changed since it was compiled"):
+        alone(lambda: float(scaled(np.ones(3))))
 
 
 def test_numba_does_not_freeze_what_a_large_array_holds(launch):

@@ -13,12 +13,14 @@ class Stale(NamedTuple):
     """None stands for any."""
     static: Any = None
     """An object that has changed, and is among its static arguments."""
+    spared: tuple[str, ...] = ()
+    """The signatures for which it is up to date all the same."""
 
     def check(self, body: Any, signature: str, statics: list[Any]) -> None:
         """Takes a function that JAX has traced, and what for."""
         has_static = self.static is None or any(it is self.static for it in statics)
         is_such = has_static and self.signature in (None, signature)
-        if is_such and body is self.function.__getstate__()["fun"]:
+        if is_such and signature not in self.spared and body is self.function.__getstate__()["fun"]:
             raise refusal(body)
 
 

@@ -47,6 +47,8 @@ _digests: weakref.WeakKeyDictionary[Any, dict[str, bytes]] = weakref.WeakKeyDict
 """What each function has frozen, by its dispatcher. JAX goes by the Python function instead."""
 _traces: weakref.WeakKeyDictionary[Any, dict[str, dict[str, bytes]]] = weakref.WeakKeyDictionary()
 """The same for each signature for which JAX has traced a function in the driver."""
+_warmed: weakref.WeakKeyDictionary[Any, list[str]] = weakref.WeakKeyDictionary()
+"""Those signatures that came before the function's first launch, which no launch freezes anew."""
 _statics: weakref.WeakKeyDictionary[Any, dict[Any, bytes]] = weakref.WeakKeyDictionary()
 """What JAX may have frozen of an object as a static argument, by Python function and signature."""
 _checked: weakref.WeakKeyDictionary[Any, Any] = weakref.WeakKeyDictionary()
@@ -120,6 +122,8 @@ def check(
         changed += [] if changed or stale or not _has_other_constants(function) else [_OWN]
         traces = _traces.get(_key(function), {})
         calls = [Stale(function, it) for it in traces if _changed(traces[it], now)]
+        warmed = _warmed.setdefault(_key(function), [*traces])
+        spared = tuple(it for it in warmed if not _changed(traces[it], now))
         calls += (statics := [*_stale_statics(function, pickler.trace)])
         if (changed or calls) and not stale:
             words = set().union(*(code_names.names(code).words for code in driver))
@@ -131,6 +135,9 @@ def check(
             )
             # A task could not tell a function that lies within an installed package's object.
             is_known = key in digests or is_importable(function)
+            if changed and spared and is_known and not is_excused:
+                # It is again as the driver froze it, and not as an earlier launch would have.
+                calls, changed, now = [*calls, Stale(function, None, spared=spared)], [], {}
             stale = [] if is_excused else changed or ([] if is_known else [_OWN])
             for_tasks += () if is_excused else calls
         if stale:
