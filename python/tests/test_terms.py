@@ -358,6 +358,21 @@ def test_one_kernels_moved_axes_say_nothing_of_its_other_calls(job):
         assert float(job.launch(either, field, moves, reduce="sum")) == wanted
 
 
+def test_a_kernel_may_move_its_axes_in_some_steps_or_tiles():
+    def by_step(task, h):
+        return h.copy() if task.iteration % 2 else h.T.copy()
+
+    def by_tile(task, h):
+        return h.copy() if task.partition % 2 else h.T.copy()
+
+    # A process sees this only if its first call is one that moves them.
+    with stencil.Job(reference=True) as job:
+        h = job.grid(SEA.shape, (2, 2), mask=SEA).field("h", DATA["h"])
+        for _ in job.steps(3):
+            for kernel in by_step, by_tile:
+                assert float(job.launch(kernel, TASK, h, reduce="sum")) == DATA["h"][SEA].sum()
+
+
 def test_the_trial_of_moved_axes_cannot_act_through_compiled_code(job, tmp_path):
     def marks(h):
         ctypes.CDLL(None).mkdir(bytes(tmp_path / str(is_a_true_tile(h))), 0o700)

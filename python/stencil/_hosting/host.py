@@ -79,7 +79,8 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
         returned = terms(result, bins)
         kernel: Any = loaded.function if isinstance(loaded, Loaded) else loaded
         if bins and (signs := moved_axes.signs(code := getattr(kernel, "__code__", None), result)):
-            call = moved_axes.Call(lambda *it: terms(kernel(*it), bins), arguments, own, began)
+            facts = arguments, own, began, code.co_names if code else ()
+            call = moved_axes.Call(lambda *it: terms(kernel(*it), bins), *facts)
             moved_axes.label(returned, call, host, (key, printer.place[0], code, signs))
         host.done(returned, any(uses_of_sea) if uses_of_sea else None, outputs)
     except UnlikeMachine as unlike:
