@@ -10,6 +10,6 @@ Reports: grids 9.
 
 A grid with `star=True` or no halo has no diagonal links, so a tile could not tell whether a corner was left to it. If such a job has faces on two axes and lacks a tile, the driver declares the tiles once more with diagonal links, over which nothing is sent.
 
-**Cost.** A field's description gains `has_all_faces`. Faces that earlier exports left out cannot be recovered. A tile beside a removed one looks at each of its points in every reduction. Those further links take memory, and a graph that is declared after them has another number than in earlier exports.
+**Cost.** A field's description gains `has_all_faces`. Faces that earlier exports left out cannot be recovered. A tile beside a removed one looks at each of its points in every reduction. Those further links take memory, and a graph that is declared after them has another number than in [earlier exports](new-earlier-graph-after-an-edit.md).
 
 **Test.** `test_an_export_has_the_faces_beside_a_removed_tile`, `test_the_loops_edits_outlast_an_edited_mask_and_bind_the_tiles` and `test_a_corner_between_removed_tiles_counts_on_a_star_grid` in `python/tests/test_edited_resumes.py`. `test_a_face_beside_a_removed_tile_counts_once` in `python/tests/test_terms.py`.

@@ -225,8 +225,9 @@ def test_coordinates_may_be_mended_but_not_reversed_or_rolled(runs, is_declared)
         resumed(labelled("uploaded", lat=LAT[::-1], lon=LON))
     with pytest.raises(stencil.BadInput, match="seam near -180"):
         resumed(labelled("uploaded", lat=LAT, lon=LON - 180))
-    with pytest.raises(stencil.BadInput, match="seam near 180"):
-        resumed(labelled("uploaded", lat=LAT, lon=np.roll(LON, 4)))
+    for cells, seam in (4, 180), (1, 315), (-2, 90):
+        with pytest.raises(stencil.BadInput, match=f"seam near {seam}"):
+            resumed(labelled("uploaded", lat=LAT, lon=np.roll(LON, cells)))
     for mended in ({"latitude": LAT + 1, "lon": LON + 22.5}, {"row": LAT[::-1], "lon": LON / 57}):
         np.testing.assert_array_equal(resumed(labelled("declared", **mended)), VALUES)
 

@@ -394,6 +394,11 @@ def test_the_slurm_script_keeps_the_stores_without_a_leader_although_the_driver_
     assert call_in_slurm_trap("export_work", "3", 0).returncode == 1
 
 
+def test_an_earlier_releases_graph_may_follow_an_edit_of_a_star_grid(cluster, name):
+    shutil.copytree(HERE / "exports/format-1-edited", ".", dirs_exist_ok=True)
+    assert cluster.run("run", "model.py", "--name", name, *RESUME)[0] == "6.0\n"
+
+
 def test_an_earlier_releases_export_of_an_unnamed_job_is_not_given_to_one_of_several(cluster, name):
     shutil.copytree(HERE / "exports/format-1-sweep", ".", dirs_exist_ok=True)
     line, sweep = ("run", "model.py", "--name", name, *RESUME), Path("model.py").read_text()
@@ -496,6 +501,7 @@ def test_a_submitted_script_that_keeps_being_killed_after_its_job_fails(cluster,
     [
         "shutil.rmtree(out, ignore_errors=True)",
         "os.system(f'rm -rf {out}')",
+        "os.popen(f'rm -rf {out}').close()",
         "os.path.exists(out) and os.rename(out, f'{out}.old')",
         "open(log, 'w').close()",
     ],

@@ -17,6 +17,8 @@ from stencil.errors import Refused
 
 _CHANGES = {"open", "os.mkdir", "os.remove", "os.rename", "os.truncate", "shutil.rmtree"}
 _COMMANDS = {"os.exec", "os.posix_spawn", "os.system", "subprocess.Popen"}
+_STARTERS = {subprocess.__file__, os.popen.__code__.co_filename}
+"""The files through which a script starts a program itself."""
 _made: set[Path] = set()
 """The files and folders that this run has made itself."""
 
@@ -32,7 +34,7 @@ def protect(name: str) -> None:
         if any(it.startswith((PACKAGE_FOLDER, "<frozen import")) for it in callers):
             return
         if event in _COMMANDS:
-            harm = "start another program" if callers <= {subprocess.__file__} else None
+            harm = "start another program" if callers <= _STARTERS else None
         else:
             harm = _harm(event, details)
         if harm:

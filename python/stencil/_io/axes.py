@@ -222,7 +222,7 @@ class Axes:
         if not values.size or values[0] == values[-1]:
             return ""
         order = "ascending" if _ascends(values) else "descending"
-        is_global = is_longitude and np.ptp(values) >= 270
+        is_global = is_longitude and np.isfinite(known[0][0]) and np.ptp(values) >= 270
         return f"{order} with its seam near {values[0]:.0f} degrees" if is_global else order
 
     def conflict(self, other: Axes) -> str | None:

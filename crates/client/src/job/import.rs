@@ -167,7 +167,14 @@ impl Import {
     /// The edit that takes the script's set-up to the export's restart point, which had this graph.
     /// The script's mask decides which tiles are in the job, but for those that the loop has edited.
     fn edit_to(&self, graph: &GraphDescription, structure: &Structure) -> Result<Edit, Misuse> {
-        let (mut edit, schema) = (graph.edit_from(structure), structure.schema());
+        let (mut graph, schema) = (graph.clone(), structure.schema());
+        if !self.origin.contents.description.fields.iter().any(|it| it.has_all_faces) {
+            // The versions that left out faces also declared no topologies for corners.
+            for added in added_for_corners(schema) {
+                graph.edges.iter_mut().for_each(|edge| edge[0] += u32::from(edge[0] >= added));
+            }
+        }
+        let mut edit = graph.edit_from(structure);
         let follows_mask = |id: &mut PartitionId| {
             let has_it = |it: &Topology| matches!(it, Topology::Grid(grid) if grid.contains(*id));
             self.edited().is_some() && !self.has_edited(id) && schema.topologies.iter().any(has_it)
@@ -209,12 +216,24 @@ pub(super) fn is_land(schema: &Schema, tile: PartitionId) -> bool {
     })
 }
 
+/// The topologies that only give an earlier grid its diagonal links.
+fn added_for_corners(schema: &Schema) -> BTreeSet<u32> {
+    let twins = (0..).zip(&schema.topologies).filter_map(|(at, topology)| match topology {
+        Topology::Grid(grid) => schema.with_corners(grid).filter(|twin| twin.0 > at),
+        _ => None,
+    });
+    let tiled = || (0..schema.fields.len() as u32).filter_map(|it| schema.tiled(FieldId(it)));
+    twins.filter(|&twin| tiled().all(|(it, _)| it.grid != twin)).map(|twin| twin.0).collect()
+}
+
 /// Fields are loaded by position, so no label may show that an index now means another place.
 fn check_labels(ours: &FieldDescription, theirs: &FieldDescription) -> Result<(), String> {
     let field = &ours.name;
     for (axis, (name, exported)) in ours.dims.iter().zip(&theirs.dims).enumerate() {
         let orders = ours.orders.get(axis).zip(theirs.orders.get(axis));
-        let why = match (are_alike(name, exported), orders.filter(|(a, b)| contradict(a, b))) {
+        let cells = ours.shape.get(axis).copied().unwrap_or(1);
+        let orders = orders.filter(|(a, b)| contradict(a, b, cells));
+        let why = match (are_alike(name, exported), orders) {
             (false, _) if theirs.dims.iter().any(|other| are_alike(name, other)) => {
                 let [ours, theirs] = [ours, theirs].map(|it| it.dims.join(", "));
                 format!("`{field}` now has the axes ({ours}), and was exported with ({theirs})")
@@ -233,12 +252,13 @@ fn check_labels(ours: &FieldDescription, theirs: &FieldDescription) -> Result<()
 }
 
 /// Whether two [orders](AxisLabel::order) run in opposite directions, or have seams that lie more
-/// than a quarter of a turn apart.
-fn contradict(first: &str, second: &str) -> bool {
+/// than half of one of so many `cells` apart. Seams are rounded, so two more degrees are allowed.
+fn contradict(first: &str, second: &str, cells: u64) -> bool {
+    let near = (180 / cells.max(2)) as i16 + 2;
     let orders = [first, second];
     let ways = orders.map(|it| it.split_whitespace().next());
     let seams = orders.map(|it| it.split_whitespace().find_map(|word| word.parse::<i16>().ok()));
-    let is_far = |a: i16, b: i16| (91..270).contains(&a.wrapping_sub(b).rem_euclid(360));
+    let is_far = |a: i16, b: i16| (near + 1..360 - near).contains(&a.wrapping_sub(b).rem_euclid(360));
     matches!(ways, [Some(a), Some(b)] if a != b)
         || matches!(seams, [Some(a), Some(b)] if is_far(a, b))
 }
