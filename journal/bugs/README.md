@@ -219,6 +219,11 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
 | new | [A script that was run again after its job deleted that job's output](new-rerun-clears-a-finished-output.md) |
 | new | [An unknown first bound was shown as the date of the units](new-unknown-bound-shown-as-a-date.md) |
+| new | [An item that was added to a package's list under another name stayed behind](new-list-by-another-name.md) |
+| new | [An earlier export was refused if its graph followed an edit of a star grid](new-earlier-graph-after-an-edit.md) |
+| new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |
+| new | [A JAX function was refused after a change had been taken back](new-change-taken-back-is-refused.md) |
+| new | [A script that was run again deleted its output through `os.popen`](new-rerun-clears-through-popen.md) |
 | new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
 | new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |
 | new | [A script that started a manager first ignored `--resume-from`](new-resume-ignored-after-a-manager.md) |

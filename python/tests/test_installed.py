@@ -215,6 +215,32 @@ def test_an_item_that_cannot_travel_is_refused_in_an_inherited_list_too(lab):
     assert "job.setup" in lab(script(lines), code=1, ocean=model)
 
 
+PIPELINE = f"""{PRESETS}
+class Model:
+    def __init__(self): self.pipeline = STAGES
+def stages(): return STAGES
+"""
+
+
+@pytest.mark.parametrize(
+    "alias", ["ocean.Model().pipeline", "ocean.stages()", "(lambda it: it)(ocean.STAGES)"]
+)
+def test_and_in_a_list_that_goes_by_another_name(lab, alias):
+    lines = [f"{alias}.append(ocean.Locked())"]
+    assert "job.setup" in lab(script(lines), code=1, ocean=PIPELINE)
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "ocean.stages(); ocean.body = ocean.mars",
+        "job.setup(lambda: ocean.STAGES[1:] or ocean.Model().pipeline.append(ocean.Locked()))",
+    ],
+)
+def test_such_a_list_may_be_read_or_filled_by_each_process(lab, line):
+    lab(script([line]), ocean=f"{PIPELINE}STAGES.append(Locked())")
+
+
 @pytest.mark.parametrize(
     "own",
     ["STAGES = []; STAGES.append(1)", "self = lambda: 0; self.STAGES = []; self.STAGES.append(1)"],

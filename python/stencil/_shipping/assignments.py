@@ -64,7 +64,9 @@ class Assignments(NamedTuple):
     """What a host must be replaced for, if it changes."""
 
 
-def assignments(pickler: Pickler, words: set[str], driver: Iterable[CodeType]) -> Assignments:
+def assignments(
+    pickler: Pickler, words: set[str], driver: Iterable[CodeType], setups: Iterable[Any]
+) -> Assignments:
     """The variables of installed packages for the kernel that `pickler` has just pickled.
 
     Adds to `words` the environment variables that those packages may read.
@@ -81,7 +83,9 @@ def assignments(pickler: Pickler, words: set[str], driver: Iterable[CodeType]) -
             near |= names.words | names.assigned
             if names.words & {"environ", "getenv"}:
                 words |= {ANY_VARIABLE} if names.reads_any_variable else names.words
-    chooser = _Chooser(pickler, packages, script, kernel, near)
+    chooser = _Chooser(
+        pickler, packages, script, kernel, near, Calls(setups if is_installed else (), ())
+    )
     for module in unknown:
         words |= _variables_in(vars(module).get("__file__") or "") & os.environ.keys()
     if words & _RUNS_OTHER_CODE:
@@ -120,11 +124,12 @@ class _Chooser:
         script: list[code_names.Names],
         kernel: Calls,
         near: set[str],
+        setups: Calls,
     ) -> None:
         self.meant: list[Assignment] = []
         self.spare: list[Assignment] = []
         self._pickler, self._guards, self._kernel = pickler, pickler.guards, kernel
-        self._packages, self._near = packages, near
+        self._packages, self._near, self._setups = packages, near, setups
         self._entered: set[int] = set()
         self._assigned = set().union(*(names.assigned for names in script))
         self._said = self._assigned.union(*(names.words for names in script))
@@ -342,9 +347,7 @@ class _Chooser:
             self._send_or_bar(at, value)
         elif self._is_worth_a_copy(at, value):
             self._send(at, value, False)
-        elif (at.is_added and type(value) is FunctionType) or (
-            at.is_readable and type(value) is list and self._is_filled(value, at.path[-1])
-        ):
+        elif (at.is_added and type(value) is FunctionType) or self._may_have_grown(at, value):
             self._send_or_bar(at, value)
         else:
             if at.is_added:
@@ -352,6 +355,17 @@ class _Chooser:
                 self.spare.append((at.module, at.path, sent or _unsent(at, value)))
             if len(at.path) < _ATTRIBUTE_DEPTH:
                 self._add_parts(at, value, named)
+
+    def _may_have_grown(self, at: _Place, value: Any) -> bool:
+        """Whether it is a list that the kernel reads, and that the driver may have added to."""
+        if type(value) is not list or not at.is_readable:
+            return False
+        # What names a list can hand it on, so that items are added under another name.
+        is_named = at.path[-1] in self._prepared and at.path[-1] not in self._filled_in_tasks
+        # A set-up function may add the same items in each process.
+        is_named &= (at.module, at.path[0]) not in self._setups.variables
+        is_wanted = not (_package(at.module) in KNOWN_PACKAGES or settings.is_standard(at.module))
+        return self._is_filled(value, at.path[-1]) or (is_named and is_wanted)
 
     def _is_meant(self, at: _Place, data: Any) -> bool:
         """Far from the script, only public numbers count. Packages keep times and ids there too."""

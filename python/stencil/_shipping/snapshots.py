@@ -169,7 +169,7 @@ class Shipper:
         found = fortran_settings.call_setup(function)
         opened = introspect.opened_since(before)
         ship = functools.partial(self._ship_array, name, set())
-        pickler = _pickle(name, function, Reach(), ship).pickler
+        pickler = _pickle(name, (None, (function,)), Reach(), ship).pickler
         addresses = mapped.addresses(pickler.trace, opened)
         self.setups.append(Setup(function, pickler.digest(function)[0], addresses, found))
 
@@ -369,7 +369,8 @@ def _pickle_for_libraries(name: str, roots: Any, reach: Reach, ship: Ship) -> _P
 
 
 def _pickle(name: str, roots: Any, reach: Reach, ship: Ship) -> _Pickled:
-    """Pickles `roots` and the variables of installed packages, until `reach` stops growing."""
+    """Pickles `roots`, which are a kernel and its set-up functions, and the variables of installed
+    packages, until `reach` stops growing."""
     while True:
         pickler = Pickler(reach, ship)
         try:
@@ -377,7 +378,7 @@ def _pickle(name: str, roots: Any, reach: Reach, ship: Ship) -> _Pickled:
             if not pickler.is_final():
                 continue
             driver, words = driver_code(pickler.globals), set(reach.words)
-            sent = assignments(pickler, words, driver)
+            sent = assignments(pickler, words, driver, roots[1])
             pickler.dump(sent.meant)
             fingerprinted = len(pickler.trace)
             pickler.dump(sent.spare)

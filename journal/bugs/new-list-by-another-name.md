@@ -1,0 +1,13 @@
+# An item that was added to a package's list under another name stayed behind
+
+Reports: list by another name.
+
+**How it showed.** After `ocean.Model().pipeline.append(stage)`, where `pipeline` is `ocean.STAGES` and the stage cannot be pickled, kernels silently ran without it.
+
+**Cause.** A list that cannot be pickled was compared with the host's only if some code was seen to change it by its own name.
+
+**Fix.** It is enough that the script, or something that it calls, names the list, that no task changes it, and that no set-up function reaches it. If the host's list then has items of other classes, its use is refused, and the message names `job.setup`.
+
+**Cost.** Only the items' classes are compared, as before, so one that replaces another of its class is not noticed. Nor is one that the script adds under another name to a list that a set-up function also reaches.
+
+**Test.** `test_and_in_a_list_that_goes_by_another_name` and the one after it in `python/tests/test_installed.py`.
