@@ -258,7 +258,8 @@ fn contradict(first: &str, second: &str, cells: u64) -> bool {
     let orders = [first, second];
     let ways = orders.map(|it| it.split_whitespace().next());
     let seams = orders.map(|it| it.split_whitespace().find_map(|word| word.parse::<i16>().ok()));
-    let is_far = |a: i16, b: i16| (near + 1..360 - near).contains(&a.wrapping_sub(b).rem_euclid(360));
+    let is_far =
+        |a: i16, b: i16| (near + 1..360 - near).contains(&a.wrapping_sub(b).rem_euclid(360));
     matches!(ways, [Some(a), Some(b)] if a != b)
         || matches!(seams, [Some(a), Some(b)] if is_far(a, b))
 }
