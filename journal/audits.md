@@ -4,6 +4,33 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The tenth audit
+
+It repeats the ninth with new seeds, after further [fixes](bugs/README.md), on one host of 32 CPUs with a load average of up to 400.
+
+| Commit | Run | Result |
+|---|---|---|
+| c8e51e4 | Seeds 30001 to 30005, with 977 faults | Six stalls |
+| 53668bf | Seeds 30006 to 30010, with storms only and 899 faults | Every check held |
+| c8e51e4 | 18,000 new simulator seeds: 15,000 from 90,000,000, and 1,000 each from 90,990,000, 91,990,000 and 190,990,000 | Four failed |
+| c8e51e4 | 69 cases that first showed the bugs which had been fixed since 656aea5 | 66 held |
+
+**No answer was wrong, no checkpoint was lost, and no commit was undone.** In all, 108 finished jobs, 55,739 values and 620 exports were NumPy's, and 3,818 checkpoints were on three disks.
+
+- **One bug was new,** and came from [the fix of saved 20](bugs/saved-20-third-disk-holds-a-job.md). For two minutes after one disk of three had been full or late, it was sent no pages, which got their third copies only by repair, 5 s later.
+  Seeds 90012158 and 91990892 showed it, and so did real processes.
+- Four stalls were known issues, and broke promises 44, 45, 48 and 50: three times a controller was lost with four witnesses, and once tasks stuck on two workers.
+  So were the other two seeds, which fail on 656aea5 too. In 90006174 a job of two partitions is still committing when time runs out, and in 91990970 a machine with a delay of 234 ms stays in.
+- Two stalls of one job, of 61 and 63 s, were false alarms. It was repeating 90 and 97 iterations, at about the speed of its first pass. Promise 45 allows for that time, and the check does not. It was left as it is.
+- Of the three cases that did not hold, one wants `--check` to compare prints, which the contract rules out, and one replaces a lone controller [without `--join`](bugs/log-16-lone-replacement-founds-a-cluster.md).
+  The third had no verdict, since its job of 4 s ended before it could be exported. It held when it was run again. One more was left out, since it needs 28 GB of disk.
+- The job that stayed queued in the ninth audit now has [a script](../testing/known_issues/leader/long_probation_keeps_a_job_queued.py).
+
+**The change to the Slurm test in 662cd06 is as strict.** The driver is killed at the same point, and the same is asserted. The old order hung because its kernel waited for what a later command
+brought about, and such a command now [waits for the kernel](bugs/driver-17-files-read-too-early.md). A script like that finished on 656aea5, but it hangs in plain Python too. The contract now says so.
+
+Promises 12, 42, 43, 55 to 58, 61, 63 to 66, 69 and 70 were not checked. The runs were too short to meet every lasting fault, and later commits were not audited.
+
 ## The ninth audit
 
 It used [the black-box audit](../testing/audit/README.md) on all five shapes of cluster, on one busy host, after [the first fixes](bugs/README.md) of the bugs in c052d20.
