@@ -232,3 +232,5 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | leader 8 | [A job that had shrunk could not be woken or retried](leader-8-shrunk-job-cannot-be-woken.md) |
 | leader 13 | [Two jobs that each lacked a worker waited for each other](leader-13-jobs-wait-for-each-other.md) |
 | leader 14 | [A job that waited for workers lifted every quarantine](leader-14-waiting-job-lifts-quarantines.md) |
+| new | [Of two jobs that lacked workers, the wrong one made way](new-wrong-job-made-way.md) |
+| new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |

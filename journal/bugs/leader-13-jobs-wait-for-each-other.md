@@ -6,8 +6,8 @@ Reports: leader 13.
 
 **Cause.** A job that waits for workers kept those that it had.
 
-**Fix.** If several running jobs lack workers, they return to the queue, which runs them in turn. Their checkpoints are in reach, and they had to roll back anyway.
+**Fix.** A running job that lacks workers returns to the queue if another that lacks them [could then go on](new-wrong-job-made-way.md). Its checkpoint is in reach, and it had to roll back anyway.
 
-**Cost.** Their events show a suspension, and they give up their workers even if the lost ones soon return.
+**Cost.** Its events show a suspension, and it gives up its workers even if the lost ones soon return. A queued job may take them first.
 
 **Test.** `of_two_jobs_that_each_lack_a_worker_one_runs_and_then_the_other`.

@@ -23,6 +23,8 @@ pub struct Machine {
     pub is_full: bool,
     /// How many packs its disk has room for.
     pub room: usize,
+    /// The size that it reports for each pack.
+    pub pack_bytes: u64,
     /// If so, its store answers nothing, although its node lives.
     pub is_hung: bool,
     /// If so, it and the other machines' stores refuse each other's connections.
@@ -76,6 +78,7 @@ impl Machine {
             is_up: true,
             is_full: false,
             room: usize::MAX,
+            pack_bytes: 1,
             is_hung: false,
             is_walled_off: false,
             unsynced,
@@ -123,7 +126,7 @@ impl World {
         if machine.conn.is_none() {
             let mut hello =
                 fixtures::node(index as u32, vec![fixtures::process(&machine.worker.logic.info)]);
-            hello.packs = machine.packs.iter().map(|&pack| (pack, 1)).collect();
+            hello.packs = machine.packs.iter().map(|&pack| (pack, machine.pack_bytes)).collect();
             hello.marks = machine.marks.clone();
             hello.drivers = machine.drivers.iter().copied().collect();
             self.controller
@@ -180,7 +183,8 @@ impl World {
             self.node_says(index, FromNode::NotStored(pack, "the disk is full".into()));
         } else if machine.is_up && !machine.is_hung {
             machine.packs.insert(pack);
-            self.node_says(index, FromNode::Stored(pack, 1));
+            let stored = FromNode::Stored(pack, machine.pack_bytes);
+            self.node_says(index, stored);
         }
     }
 

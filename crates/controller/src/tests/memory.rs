@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use stencil_model::{Change, Declaration, Dtype, Edit, Field, Layout, PartitionId, Statement};
 use stencil_protocol::client::{FromDriver, Outcome};
+use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::{FromWorker, Loads, PartitionLoad, ToWorker};
 
 use super::faults::{break_links, excluded};
@@ -246,4 +247,97 @@ fn a_job_whose_partitions_have_become_fewer_but_too_large_is_refused() {
     world.run(10_000);
     driver.listen(&mut world);
     assert!(matches!(driver.outcome, Some(Outcome::Failed(_))));
+}
+
+fn was_suspended(world: &mut World, name: &str) -> bool {
+    world.events(name).iter().any(|it| matches!(it.kind, EventKind::Suspended { .. }))
+}
+
+#[test]
+fn of_two_jobs_that_lack_workers_the_one_that_cannot_fit_makes_way() {
+    for losses in [[0, 4, 5], [4, 5, 0]] {
+        let mut world = cluster(&[13.0; 6]);
+        let mut small = start(&mut world, "small", Some(2));
+        let mut large = start(&mut world, "large", Some(4));
+        declare(&mut world, &mut large, "more");
+        large.run(&mut world, 1500);
+        world.run(5000);
+        for machine in losses {
+            world.lose_worker(machine);
+            world.run(5000 + crate::TICK_MS);
+        }
+        small.finish(&mut world);
+    }
+}
+
+#[test]
+fn jobs_that_lack_workers_keep_their_place_if_neither_could_use_the_others() {
+    let mut world = cluster(&[9.0; 6]);
+    let mut drivers = ["a", "b"].map(|name| start(&mut world, name, Some(3)));
+    let _later = Driver::open(&mut world, spec("later"), 6);
+    [0, 1, 3, 4].into_iter().for_each(|machine| world.lose_worker(machine));
+    world.run(15_000);
+    assert!(!was_suspended(&mut world, "a") && !was_suspended(&mut world, "b"));
+    add_machines(&mut world, &[9.0; 4]);
+    drivers.iter_mut().for_each(|driver| driver.finish(&mut world));
+}
+
+#[test]
+fn a_job_that_has_run_does_without_the_spares_that_the_cluster_has_lost() {
+    let mut world = cluster(&[9.0; 4]);
+    let spec = JobSpec { spares: 1, checkpoint_every_ms: Some(1000), ..spec("job") };
+    let mut driver = Driver::open(&mut world, spec.clone(), 6);
+    declare(&mut world, &mut driver, "large");
+    driver.run(&mut world, 1500);
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+    world.lose_worker(3);
+    world.order(|key| Request::Retry(key, "job".into())).unwrap();
+    let _driver = Driver::open(&mut world, spec, 6);
+    world.run(10_000);
+    assert_eq!(world.job("job").workers.len(), 3);
+}
+
+/// Four workers of 7 MiB, and a job with a list whose checkpoint takes so many.
+fn with_lists(mib: u64) -> (World, Driver) {
+    let mut world = cluster(&[7.0; 4]);
+    let spec = JobSpec { checkpoint_every_ms: Some(1000), balance: false, ..spec("job") };
+    let mut driver = Driver::open(&mut world, spec, 6);
+    let field = Field::new("list", Layout::List(Dtype::U8));
+    driver.issue(&mut world, vec![Statement::Change(Change::Declare(Declaration::Field(field)))]);
+    driver.run(&mut world, 3000);
+    let packs = world.events("job").iter().rev().find_map(|event| match event.kind {
+        EventKind::CheckpointSaved { bytes, .. } => Some(bytes),
+        _ => None,
+    });
+    world.machines.iter_mut().for_each(|it| it.pack_bytes = mib * MIB / packs.unwrap());
+    world.fail_over();
+    driver.run(&mut world, 10_000);
+    (world, driver)
+}
+
+#[test]
+fn a_new_leader_waits_for_workers_that_can_hold_the_saved_lists() {
+    for (mib, waits) in [(20, false), (24, true)] {
+        let (mut world, mut driver) = with_lists(mib);
+        world.machines[3].is_up = false;
+        world.fail_over();
+        driver.run(&mut world, 10_000);
+        assert_eq!(world.rollbacks("job").is_empty(), waits);
+        add_machines(&mut world, &[7.0]);
+        driver.finish(&mut world);
+    }
+}
+
+#[test]
+fn a_job_that_takes_all_workers_starts_again_only_on_enough_for_its_lists() {
+    let (mut world, mut driver) = with_lists(24);
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+    world.lose_worker(3);
+    world.order(|key| Request::Retry(key, "job".into())).unwrap();
+    let _driver = Driver::open(&mut world, spec("job"), 6);
+    for expected in [0, 4] {
+        world.run(10_000);
+        assert_eq!(world.job("job").workers.len(), expected);
+        add_machines(&mut world, &[7.0]);
+    }
 }

@@ -142,14 +142,9 @@ impl Review<'_> {
         if job.allocation.strength == 0 || !now.has_heard_all() {
             return (workers, spares);
         }
-        let all = registry.undrained(state);
-        // Only the checkpoint shows how large the lists are.
-        let memory = all.iter().map(|it| it.memory_bytes).fold(0, u64::saturating_add);
-        if all.is_empty() || memory < job.checkpoints.saved_bytes {
-            return (workers, spares);
-        }
-        let workers = workers.map(|n| n.min(all.len()));
-        (workers, spares.min(all.len() - workers.unwrap_or(1)))
+        let total = registry.undrained(state).len();
+        let spares = spares.min(total.saturating_sub(job.allocation.strength));
+        (workers.map(|n| n.min(total.max(1))), spares)
     }
 
     fn reallocate(&mut self, jobs: &mut Jobs, expand: bool, out: &mut Output) -> Option<Proposal> {

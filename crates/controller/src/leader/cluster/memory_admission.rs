@@ -81,13 +81,18 @@ impl MemoryAdmission {
 /// `idle` in an order in which the first `wanted` can hold `job`, if there is one.
 pub fn arrange(job: &Job, idle: &[WorkerInfo], wanted: usize) -> Option<Vec<WorkerInfo>> {
     let declared = Footprint::of(&job.history.head_structure);
-    if declared.fits(memories(idle.get(..wanted)?)) {
+    // As in a rollback, lists hold up only a job that would have fewer workers than before.
+    let fits = |workers: &[WorkerInfo]| {
+        declared.fits(memories(workers))
+            && (wanted >= job.allocation.strength || job.would_hold_lists(workers.iter(), 0))
+    };
+    if fits(idle.get(..wanted)?) {
         return Some(idle.to_vec());
     }
     let mut sorted = roomiest(idle.to_vec(), idle.len());
     // In order of name, so that one machine's workers get neighbouring partitions.
     sorted[..wanted].sort_by(|a, b| a.name.cmp(&b.name));
-    declared.fits(memories(&sorted[..wanted])).then_some(sorted)
+    fits(&sorted[..wanted]).then_some(sorted)
 }
 
 /// Chooses among `candidates` the workers for so many `vacancies` beside those that are `kept`.

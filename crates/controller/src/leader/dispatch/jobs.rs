@@ -9,7 +9,7 @@ use stencil_protocol::{CheckpointId, MachineName, RankId};
 use crate::State;
 use crate::leader::health::MachineActions;
 use crate::leader::job::{Topic, balance};
-use crate::leader::recovery::{Need, plan_rollback, wait_for_workers};
+use crate::leader::recovery::{Need, could_go_on, plan_rollback, wait_for_workers};
 use crate::leader::{JobCoordinator, Leader};
 use crate::state::{Applying, AttemptOp, Effect, Job, JobOp};
 
@@ -252,11 +252,22 @@ impl Leader {
         }
     }
 
-    fn roll_back(&mut self, state: &State, job: &Job, lost: &BTreeMap<RankId, String>) {
-        let lacks_workers = |other: &&Job| {
-            other.is_running() && self.jobs.get(other.id).is_some_and(|it| it.needs().lacks_workers)
+    /// Whether `job` lacks workers, and so does another that could go on with those of all such jobs.
+    fn should_make_way(&self, state: &State, job: &Job) -> bool {
+        let needs = |id| self.jobs.get(id).map(JobCoordinator::needs).unwrap_or_default();
+        let is_stalled =
+            |it: &&Job| it.is_running() && it.waiting.is_empty() && needs(it.id).lacks_workers;
+        let stalled = || state.live.values().filter(is_stalled);
+        let ids = Vec::from_iter(stalled().map(|it| it.id));
+        let would_gain = |other: &Job| {
+            other.id != job.id
+                && could_go_on(state, other, needs(other.id).state_bytes, &self.registry, &ids)
         };
-        let stalled = Vec::from_iter(state.live.values().filter(lacks_workers).map(|it| it.id));
+        ids.contains(&job.id) && stalled().any(would_gain)
+    }
+
+    fn roll_back(&mut self, state: &State, job: &Job, lost: &BTreeMap<RankId, String>) {
+        let should_make_way = self.should_make_way(state, job);
         let JobCoordinator { recovery, ranks, notices, .. } = self.jobs.touch(job.id);
         let (registry, now, out) = (&self.registry, self.now, &mut self.out);
         let incident = recovery.incident(job, lost, now.ms);
@@ -266,13 +277,13 @@ impl Leader {
             Some((plan_rollback(state, job, ranks, registry, lost, &actions.unfit)?, actions))
         });
         let Some((rollback, actions)) = planned else {
-            // Jobs must not wait for each other's workers, so the queue decides between them.
-            if stalled.len() > 1 && stalled.contains(&job.id) {
+            if should_make_way {
                 let reason = "it and another job each had too few workers left".into();
                 return ranks.await_change(out.propose_for_job(job, JobOp::Suspend { reason }));
             }
             return wait_for_workers(job, ranks, registry, notices, now, out);
         };
+        notices.set(Topic::Workers, None);
         self.health.record(incident, actions, state, now, out);
         ranks.await_change(out.propose_for_attempt(job, AttemptOp::Rollback(rollback.into())));
     }

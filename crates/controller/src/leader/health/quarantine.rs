@@ -6,6 +6,7 @@ use stencil_protocol::{JobId, MachineName};
 use super::Health;
 use super::machine::STUTTER_WINDOWS;
 use crate::State;
+use crate::leader::recovery::could_go_on;
 use crate::leader::{Clock, Output, Registry};
 use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
 
@@ -89,8 +90,9 @@ impl Health {
         // A queued job counts only if none is running, since it may just be waiting its turn.
         let any_runs = state.live.values().any(|job| job.is_running());
         let is_short = |job: &Job| {
-            needs(job.id).lacks_workers
-                && if job.is_running() { could_go_on(job, review) } else { !any_runs }
+            let JobNeeds { state_bytes, lacks_workers } = needs(job.id);
+            let would_help = || could_go_on(state, job, state_bytes, registry, &[]);
+            lacks_workers && if job.is_running() { would_help() } else { !any_runs }
         };
         let is_needed =
             registry.all_usable().all(|it| state.excluded.contains_key(&it.name.machine))
@@ -164,19 +166,6 @@ impl Health {
         shares.iter_mut().for_each(|(_, share)| *share -= median);
         shares
     }
-}
-
-/// Whether a job that lacks workers might have enough if no machine were quarantined.
-fn could_go_on(job: &Job, review: Review) -> bool {
-    let Review { state, registry, needs, .. } = review;
-    let is_available = |it: &&WorkerInfo| {
-        job.allocation.holds(&it.name)
-            || (state.holder(&it.name).is_none() && !state.is_drained(&it.name.machine))
-    };
-    let workers = Vec::from_iter(registry.all_usable().filter(is_available));
-    let memory = workers.iter().map(|it| it.memory_bytes).fold(0, u64::saturating_add);
-    (workers.len() >= job.allocation.staying().count() || memory >= needs(job.id).state_bytes)
-        && job.would_fit(workers.into_iter())
 }
 
 /// The share of its speed that a job would lose with a machine's cores, after replacements. It is

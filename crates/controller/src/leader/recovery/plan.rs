@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_protocol::words::list;
 use stencil_protocol::worker::WorkerInfo;
-use stencil_protocol::{MachineName, RankId};
+use stencil_protocol::{JobId, MachineName, RankId};
 
 use crate::State;
 use crate::leader::cluster::memory_admission::{fill_vacancies, largest_share};
@@ -50,11 +50,9 @@ pub fn plan_rollback(
     let vacancies = successors.iter().filter(|it| it.is_none()).count();
     let share = largest_share(job, ranks, &gone);
     let others = fill_vacancies(job, &kept, others, vacancies, share)?;
-    let memories = kept.iter().copied().chain(&others).map(|worker| worker.memory_bytes);
     let has_ranks = !kept.is_empty() || !others.is_empty();
-    // Only workers know how large the lists are.
-    let fits =
-        others.len() >= vacancies || memories.fold(0, u64::saturating_add) >= ranks.state_bytes();
+    let fits = others.len() >= vacancies
+        || job.would_hold_lists(kept.iter().copied().chain(&others), ranks.state_bytes());
     let mut others = others.into_iter();
     let successors = successors.into_iter().filter_map(|own| own.or_else(|| others.next()));
     let mut new_workers = Vec::from_iter(successors);
@@ -66,6 +64,26 @@ pub fn plan_rollback(
         reason += &format!("; {machine} is quarantined, since {why}");
     }
     (has_ranks && fits).then_some(Rollback { lost: gone, new_workers, reason })
+}
+
+/// Whether a job that lacks workers might have enough if no machine were quarantined, and the
+/// `yielding` jobs gave theirs up. Its ranks have `reported` so many bytes.
+pub fn could_go_on(
+    state: &State,
+    job: &Job,
+    reported: u64,
+    registry: &Registry,
+    yielding: &[JobId],
+) -> bool {
+    let is_available = |it: &&WorkerInfo| {
+        job.allocation.holds(&it.name)
+            || (state.holder(&it.name).is_none_or(|holder| yielding.contains(&holder.id))
+                && !state.is_drained(&it.name.machine))
+    };
+    let workers = Vec::from_iter(registry.all_usable().filter(is_available));
+    (workers.len() >= job.allocation.staying().count()
+        || job.would_hold_lists(workers.iter().copied(), reported))
+        && job.would_fit(workers.into_iter())
 }
 
 /// Tells the driver that the job lacks workers, or fails the job if no machine suits its kernels.

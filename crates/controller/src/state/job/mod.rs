@@ -10,7 +10,7 @@ mod statements;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Debugging, Failure};
+use stencil_model::{Debugging, Failure, Layout};
 use stencil_placement::{Footprint, Placement};
 use stencil_protocol::client::{InputFiles, JobSpec, Outcome, Receipt};
 use stencil_protocol::status::{EventKind, JobState, JobStatus, ScriptState, Traffic};
@@ -128,6 +128,21 @@ impl Job {
     pub fn would_fit<'a>(&self, workers: impl Iterator<Item = &'a WorkerInfo>) -> bool {
         self.admitted.fits(workers.map(|worker| worker.memory_bytes))
             || !self.admitted.fits(self.allocation.staying().map(|(_, it)| it.memory_bytes))
+    }
+
+    /// Whether these workers have room for its lists too, which are not declared. Its ranks have
+    /// `reported` so many bytes, and the checkpoint speaks for those that have not.
+    pub fn would_hold_lists<'a>(
+        &self,
+        workers: impl Iterator<Item = &'a WorkerInfo>,
+        reported: u64,
+    ) -> bool {
+        let mut fields = self.history.base_structure.schema().fields.iter();
+        let has_lists = fields.any(|it| matches!(it.layout, Layout::List(_) | Layout::Messages));
+        let bytes = reported.max(if has_lists { self.checkpoints.saved_bytes } else { 0 });
+        // As in placement, zero means no limit.
+        let memories = workers.map(|it| if it.memory_bytes == 0 { bytes } else { it.memory_bytes });
+        memories.fold(0, u64::saturating_add) >= bytes
     }
 
     /// What to tell the user, if the job is rolled back again and again, and gets nowhere.
