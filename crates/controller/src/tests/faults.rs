@@ -248,6 +248,20 @@ fn a_quarantined_machine_that_has_died_leaves_room_for_another() {
 }
 
 #[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_queued_job_gets_a_quarantined_machine_that_has_been_healthy_for_long() {
+    let (mut world, mut driver) = running(4, |spec| spec.workers = Some(2));
+    for _ in 0..3 {
+        world.kill_worker(0, Vec::new());
+        driver.run(&mut world, 1000);
+    }
+    assert_eq!(excluded(&mut world), ["m0"]);
+    let _later = Driver::open(&mut world, JobSpec { workers: Some(2), ..spec("later") }, 6);
+    driver.run(&mut world, 55_000);
+    assert!(!world.job("later").workers.is_empty(), "the job is still queued");
+}
+
+#[test]
 fn what_a_worker_says_of_an_old_attempt_is_ignored() {
     let (mut world, mut driver) = running(3, |_| ());
     let old = world.machines[0].worker.logic.assignment.unwrap();
