@@ -255,15 +255,16 @@ fn was_suspended(world: &mut World, name: &str) -> bool {
 
 #[test]
 fn of_two_jobs_that_lack_workers_the_one_that_cannot_fit_makes_way() {
-    for losses in [[0, 4, 5], [4, 5, 0]] {
+    // In the last case, the small job has made way before the large one loses too many.
+    for losses in [[&[0][..], &[4, 5], &[]], [&[4, 5], &[0], &[]], [&[0], &[4], &[5]]] {
         let mut world = cluster(&[13.0; 6]);
         let mut small = start(&mut world, "small", Some(2));
         let mut large = start(&mut world, "large", Some(4));
         declare(&mut world, &mut large, "more");
         large.run(&mut world, 1500);
         world.run(5000);
-        for machine in losses {
-            world.lose_worker(machine);
+        for machines in losses {
+            machines.iter().for_each(|&machine| world.lose_worker(machine));
             world.run(5000 + crate::TICK_MS);
         }
         small.finish(&mut world);

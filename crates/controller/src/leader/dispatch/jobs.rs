@@ -11,7 +11,7 @@ use crate::leader::health::MachineActions;
 use crate::leader::job::{Topic, balance};
 use crate::leader::recovery::{Need, could_go_on, plan_rollback, wait_for_workers};
 use crate::leader::{JobCoordinator, Leader};
-use crate::state::{Applying, AttemptOp, Effect, Job, JobOp};
+use crate::state::{Applying, AttemptOp, Effect, Job, JobOp, Phase};
 
 impl Leader {
     pub fn on_applied(&mut self, state: &State, applied: Applying) {
@@ -252,18 +252,22 @@ impl Leader {
         }
     }
 
-    /// Whether `job` lacks workers, and so does another that could go on with those of all such jobs.
+    /// Whether `job` is stalled for lack of workers, and another that has run could go on with those
+    /// of all stalled jobs.
     fn should_make_way(&self, state: &State, job: &Job) -> bool {
         let needs = |id| self.jobs.get(id).map(JobCoordinator::needs).unwrap_or_default();
-        let is_stalled =
-            |it: &&Job| it.is_running() && it.waiting.is_empty() && needs(it.id).lacks_workers;
-        let stalled = || state.live.values().filter(is_stalled);
-        let ids = Vec::from_iter(stalled().map(|it| it.id));
-        let would_gain = |other: &Job| {
-            other.id != job.id
-                && could_go_on(state, other, needs(other.id).state_bytes, &self.registry, &ids)
+        let lacks_workers = |it: &&Job| it.waiting.is_empty() && needs(it.id).lacks_workers;
+        let short = || state.live.values().filter(lacks_workers);
+        let stalled = Vec::from_iter(short().filter(|it| it.is_running()).map(|it| it.id));
+        // The queue would start `job` again on the machines that do not suit it, and so for ever.
+        let counts = |other: &Job| match other.phase {
+            Phase::Queued => other.allocation.strength > 0 && job.unlike.is_empty(),
+            _ => other.is_running() && other.id != job.id,
         };
-        ids.contains(&job.id) && stalled().any(would_gain)
+        let would_gain = |other: &Job| {
+            could_go_on(state, other, needs(other.id).state_bytes, &self.registry, &stalled)
+        };
+        stalled.contains(&job.id) && short().any(|other| counts(other) && would_gain(other))
     }
 
     fn roll_back(&mut self, state: &State, job: &Job, lost: &BTreeMap<RankId, String>) {

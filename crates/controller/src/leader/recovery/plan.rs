@@ -7,7 +7,7 @@ use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{JobId, MachineName, RankId};
 
 use crate::State;
-use crate::leader::cluster::memory_admission::{fill_vacancies, largest_share};
+use crate::leader::cluster::memory_admission::{arrange, fill_vacancies, largest_share};
 use crate::leader::job::{Notices, Ranks, Topic};
 use crate::leader::{Clock, Output, Registry};
 use crate::state::{Job, JobOp, Rollback};
@@ -81,6 +81,11 @@ pub fn could_go_on(
                 && !state.is_drained(&it.name.machine))
     };
     let workers = Vec::from_iter(registry.all_usable().filter(is_available));
+    if !job.is_running() {
+        let total = registry.undrained(state).len();
+        let wanted = job.spec.workers.map_or(workers.len(), |n| total.min(n as usize));
+        return arrange(job, &Vec::from_iter(workers.into_iter().cloned()), wanted).is_some();
+    }
     (workers.len() >= job.allocation.staying().count()
         || job.would_hold_lists(workers.iter().copied(), reported))
         && job.would_fit(workers.into_iter())
