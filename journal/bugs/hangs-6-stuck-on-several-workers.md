@@ -12,4 +12,4 @@ Reports: hangs 6, leader 17.
 
 **Still open.** Tasks that stick on most workers look just like a step that writes output, which must be left alone. They take five minutes.
 
-**Test.** `tasks_that_stick_on_two_workers_cost_one_rollback`.
+**Test.** `tasks_that_stick_on_two_workers_cost_one_rollback`, `a_step_that_is_long_on_some_workers_is_restarted_once_whatever_fails_afterwards`.

@@ -86,3 +86,22 @@ fn a_first_launch_of_an_hour_costs_one_rollback_and_none_if_all_partitions_take_
         assert_eq!(rollbacks(&world), expected);
     }
 }
+
+/// As a step that writes output is, if the other workers hold only land.
+#[test]
+fn a_step_that_is_long_on_some_workers_is_restarted_once_whatever_fails_afterwards() {
+    let mut world = started(0);
+    wait_for_task(&mut world, 10);
+    world.afflict_tasks(Mishap::Long { partitions: 8, every: Iteration(25), time: 60 * SECOND });
+    for (victim, iteration) in [40, 65, 90, 115].into_iter().enumerate() {
+        while world.status().jobs[0].iteration < Iteration(iteration) {
+            assert!(world.now < 2000 * SECOND);
+            world.run_for(SECOND);
+        }
+        world.kill(world.pids(Role::Worker)[victim]);
+        world.power_cycle(leader_host(&world), 5 * SECOND);
+    }
+    assert!(world.run_until(10_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+    let counts = conclude(world);
+    assert_eq!((counts["a rollback for a stuck task"], counts["a job finishes"]), (1, 1));
+}
