@@ -9,6 +9,6 @@ Reports: none; found in the review of killed script.
 **Fix.** The node tells such a script that its job has finished. Until it has come to the job's end again, an audit hook refuses to remove, rename or replace a file that this run has not made, and to start a program. A whole command, which no hook can watch, is not run again.
 A run's processes also share a random word now, not a process id, so that an earlier run's mark of the job's end cannot pass for this one's.
 
-**Cost.** Those scripts fail as they did before, with their files whole (*rest of killed script*). To skip the removal would hide it from a script that then makes the folder anew. The hook does not hear compiled code or a spawned process. The wire has one more field.
+**Cost.** Those scripts fail as they did before, with their files whole (*rest of killed script*). To skip the removal would hide it from a script that then makes the folder anew. The hook does not hear compiled code or a spawned process (*deleted output*). The wire has one more field.
 
 **Test.** `test_a_script_that_is_run_again_after_its_job_*` and `test_a_whole_command_is_not_run_again_after_its_job`.

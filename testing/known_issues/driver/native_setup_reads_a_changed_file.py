@@ -1,4 +1,7 @@
-"""A native set-up call has read a file through another program. It is changed after `job.wait()`. A new worker repeats the call."""
+"""A native set-up call has read a file through another program. It is changed after `job.wait()`. A new worker repeats the call.
+
+With the option `harmless`, the call reads the first line of a large file itself, and only the rest is rewritten.
+"""
 
 import json, os, signal, subprocess, sys, tempfile, time
 from contextlib import contextmanager
@@ -71,7 +74,11 @@ with stencil.Job() as job:
     print(u.fetch()[0])
 '''
 
+if is_harmless := "harmless" in sys.argv:
+    SCRIPT = SCRIPT.replace('popen("cat ', 'fopen("').replace("pclose", "fclose")
+    SCRIPT = SCRIPT.replace("[1])", "[1] * 200_000)").replace("[100])", "[1] + [100] * 199_999)")
+
 with cluster(SCRIPT):
     done = stencil("run", "model.py")
 said = done.stdout.strip() or done.stderr
-verdict(said == "2.0" or "rate.txt" in done.stderr and done.returncode, f"it gave {said}, and plain C 2.0")
+verdict(said == "2.0" or "rate.txt" in done.stderr and done.returncode and not is_harmless, f"it gave {said}, and plain C 2.0")

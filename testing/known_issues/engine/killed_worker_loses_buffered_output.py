@@ -1,4 +1,7 @@
-"""A C kernel keeps a file open that it has emptied. Its worker is killed after a checkpoint, and the next empties it again."""
+"""A C kernel keeps a file open that it has emptied. Its worker is killed after a checkpoint, and the next empties it again.
+
+With the option `fortran`, a Fortran kernel does so. With `heap`, a C++ stream on the heap appends, and loses its buffer.
+"""
 
 import json, os, signal, subprocess, sys, tempfile, time
 from contextlib import contextmanager
@@ -44,16 +47,7 @@ def kill_workers(job):
     while "resumed" not in ask("events", job.name):
         time.sleep(0.1)
 
-with open("k.c", "w") as file:
-    file.write("""#include <stdio.h>
-#include <stencil.h>
-int report(stencil_task *task) {
-  static FILE *series;
-  if (!series) series = fopen("series.txt", "w");
-  fprintf(series, "%ld ", (long)task->iteration);
-  return STENCIL_OK;
-}""")
-report = stencil.build("k.c").report
+report = stencil.build(sys.argv[1]).report
 
 with stencil.Job() as job:
     u = job.grid((4,), (1,)).field("u")
@@ -64,8 +58,41 @@ with stencil.Job() as job:
             kill_workers(job)
 '''
 
+SOURCES = {
+    "c": ("k.c", """#include <stdio.h>
+#include <stencil.h>
+int report(stencil_task *task) {
+  static FILE *series;
+  if (!series) series = fopen("series.txt", "w");
+  fprintf(series, "%ld ", (long)task->iteration);
+  return STENCIL_OK;
+}"""),
+    "fortran": ("k.f90", """integer(c_int) function report(task) bind(c)
+  use, intrinsic :: iso_c_binding
+  use stencil
+  type(stencil_task) :: task
+  logical :: is_open
+  inquire (20, opened=is_open)
+  if (.not. is_open) open (20, file="series.txt", status="replace")
+  write (20, *) task%iteration
+  report = STENCIL_OK
+end function
+"""),
+    "heap": ("k.cpp", """#include <fstream>
+#include <stencil.h>
+extern "C" int report(stencil_task *task) {
+  static auto *series = new std::ofstream("series.txt", std::ios::app);
+  *series << task->iteration << " ";
+  return STENCIL_OK;
+}"""),
+}
+
 with cluster(SCRIPT):
-    done = stencil("run", "model.py", check=True)
+    name, source = SOURCES[sys.argv[1] if sys.argv[1:] else "c"]
+    with open(name, "w") as file:
+        file.write(source)
+    done = stencil("run", "model.py", "--", name)
+    assert done.returncode == 0, done.stderr
     time.sleep(2)
     try:
         with open("series.txt") as file:

@@ -1,0 +1,37 @@
+"""An export that commit c052d20 wrote is resumed. The option names its folder in `earlier`.
+
+`faces` lacks the face before a tile that was removed, and `roll` is resumed with rolled longitudes.
+`cache` loads a file between two launches, and `notice` has an unchanged kernel and no declared state.
+`outputs`, from the project's own tests, has two means that only their order tells apart.
+Each script made its export when it was given an argument. Never write these again.
+"""
+
+import shutil
+import sys
+from pathlib import Path
+
+from _kit import cluster, command, main
+
+OPTION, HERE = sys.argv[1], Path(__file__).resolve().parent
+OUTPUTS = HERE.parents[2] / "python/tests/exports/format-1-output-levels"
+
+
+def find_faults():
+    shutil.copytree(OUTPUTS if OPTION == "outputs" else HERE / "earlier" / OPTION, ".", dirs_exist_ok=True)
+    words = ["--", "01"] if OPTION == "outputs" else []
+    with cluster() as folder:
+        done = command("run", "model.py", "--cluster", folder, "--resume-from", "exports", *words)
+    said = " ".join(done.stderr.split())
+    print(said)
+    if done.returncode:
+        if not (OPTION == "roll" and "lon" in said):
+            yield f"the resume was refused: {said}"
+        return
+    if OPTION != "outputs" and done.stdout != (wanted := command("run", "model.py", "--reference").stdout):
+        assert wanted
+        yield f"the resume gave {done.stdout.strip()}, not {wanted.strip()}"
+    if OPTION == "notice" and "arguments differ" in said:
+        yield "its launches were said to differ"
+
+
+main(find_faults, "the resume was right")
