@@ -226,6 +226,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A script that was run again deleted its output through `os.popen`](new-rerun-clears-through-popen.md) |
 | new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
 | new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |
+| new | [A third disk that had recovered got no new pages](new-third-page-copy.md) |
 | new | [A script that started a manager first ignored `--resume-from`](new-resume-ignored-after-a-manager.md) |
 | leader 3 | [A machine that had been undrained was never quarantined again](leader-3-undrained-machine-stays-in.md) |
 | leader 7 | [A dead machine on probation kept others from being quarantined](leader-7-dead-machine-fills-quarantine.md) |

@@ -116,7 +116,7 @@ fn candidates(
     let mut names: Vec<_> = inventory.connected().filter(lacks).collect();
     let first = (pack.field.index() * COPIES) % names.len().max(1);
     names.rotate_left(first);
-    names.sort_by_key(|name| inventory.reluctance(name, now_ms));
+    names.sort_by_key(|name| inventory.page_rank(name, now_ms));
     names.into_iter()
 }
 

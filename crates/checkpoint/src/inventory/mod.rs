@@ -71,6 +71,8 @@ struct Machine {
     backlog: Backlog,
     /// When it was first late with a new pack, unless its store has answered since.
     silent_since_ms: Option<u64>,
+    /// When it last stored a pack in this session.
+    stored_at_ms: Option<u64>,
 }
 
 /// The evidence that a checkpoint may be acknowledged, if a [`ReplicaConfirmation`] bears it out.
@@ -100,9 +102,17 @@ impl Inventory {
         let packs = hello.packs.iter().map(|&(pack, _)| pack).collect();
         self.sessions += 1;
         let (session, store, answered) = (self.sessions, hello.store, ConfirmationId(0));
-        let (verifications, backlog, silent_since_ms) = Default::default();
-        let machine =
-            Machine { session, store, packs, answered, verifications, backlog, silent_since_ms };
+        let (verifications, backlog, silent_since_ms, stored_at_ms) = Default::default();
+        let machine = Machine {
+            session,
+            store,
+            packs,
+            answered,
+            verifications,
+            backlog,
+            silent_since_ms,
+            stored_at_ms,
+        };
         self.machines.insert(name.clone(), machine);
     }
 
@@ -127,6 +137,7 @@ impl Inventory {
         match *message {
             FromNode::Stored(pack, bytes) => {
                 machine.packs.insert(pack);
+                machine.stored_at_ms = Some(now_ms);
                 let was_repair = self.finish_repair(pack, name);
                 // The other copies may still be on their way.
                 let grace_ms =
@@ -291,10 +302,20 @@ impl Inventory {
         self.drained.contains(name).then_some(u64::MAX).or(self.last_failure(name, now_ms))
     }
 
-    /// How many connected machines have a disk that has not lately failed. It counts up to three.
+    /// How many connected machines have a sound disk. It counts up to three.
     pub fn sound_disks(&self, now_ms: u64) -> usize {
-        let sound = self.connected().filter(|name| self.last_failure(name, now_ms).is_none());
-        sound.take(COPIES).count()
+        self.connected().filter(|name| self.is_sound(name, now_ms)).take(COPIES).count()
+    }
+
+    /// Orders the machines for a new page, the best first.
+    pub(crate) fn page_rank(&self, name: &MachineName, now_ms: u64) -> impl Ord + use<> {
+        (self.drained.contains(name), !self.is_sound(name, now_ms), self.reluctance(name, now_ms))
+    }
+
+    /// Whether this machine's disk has not lately failed, or has stored a pack since.
+    fn is_sound(&self, name: &MachineName, now_ms: u64) -> bool {
+        let stored_at_ms = self.machines.get(name).and_then(|machine| machine.stored_at_ms);
+        self.last_failure(name, now_ms).is_none_or(|at_ms| Some(at_ms) < stored_at_ms)
     }
 
     /// When this machine's disk last failed or was late, if that was lately.

@@ -242,6 +242,34 @@ fn a_driver_that_fetches_much_goes_on_without_a_third_disk() {
 }
 
 #[test]
+fn a_third_disk_gets_new_pages_at_once_when_it_recovers_and_is_given_up_when_it_fails_again() {
+    let fetch = |world: &mut World, driver: &mut Driver, seconds: u64| {
+        let stored = |world: &World| {
+            world.controller.snapshot().named("job").unwrap().history.record.stored_pages()
+        };
+        let before = stored(world);
+        let answer = Answer::Included(vec![0; 1 << 20].into());
+        driver.issue(world, vec![Statement::Fetched(answer); 20]);
+        for _ in 0..seconds * 10 {
+            world.run(100);
+            world.run_store_requests();
+        }
+        stored(world) - before
+    };
+    for (index, fault) in THIRD_DISK_FAULTS.into_iter().enumerate() {
+        let (mut world, mut driver) = running(3, |_| ());
+        world.machines[2].is_full = true;
+        driver.run(&mut world, 3000);
+        world.machines[2].is_full = false;
+        assert!(saves_within(&mut world, &mut driver, 60));
+        assert_eq!(fetch(&mut world, &mut driver, 2), 20);
+
+        fault(&mut world);
+        assert!(fetch(&mut world, &mut driver, 30) > 0, "{index}");
+    }
+}
+
+#[test]
 fn a_driver_that_uploads_much_goes_on_without_a_third_disk_and_keeps_its_saved_checkpoint() {
     for (index, fault) in THIRD_DISK_FAULTS.into_iter().enumerate() {
         let (mut world, mut driver) = running(3, |_| ());
