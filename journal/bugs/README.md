@@ -224,6 +224,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |
 | new | [A JAX function was refused after a change had been taken back](new-change-taken-back-is-refused.md) |
 | new | [A script that was run again deleted its output through `os.popen`](new-rerun-clears-through-popen.md) |
+| new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
+| new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
+| new | [A row of results in the place of `None` crashed a block, or was not carried](new-row-of-results-in-a-block.md) |
 | new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
 | new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |
 | new | [A third disk that had recovered got no new pages](new-third-page-copy.md) |

@@ -8,6 +8,6 @@ Reports: list by another name.
 
 **Fix.** It is enough that the script, or something that it calls, names the list, that no task changes it, and that no set-up function reaches it. If the host's list then has items of other classes, its use is refused, and the message names `job.setup`.
 
-**Cost.** Only the items' classes are compared, as before, so one that replaces another of its class is not noticed. Nor is one that the script adds under another name to a list that a set-up function also reaches: hosts compare before they set up, so to include those refused the remedy itself (*rest of list by another name*).
+**Cost.** Only the items' classes are compared, as before, so one that replaces another of its class is not noticed. Nor is one that the script adds under another name to a list that a set-up function also reaches: hosts compare before they set up, so to include those refused the remedy itself (*rest of list by another name*). A kernel that goes through a list of log files which the driver has opened is refused even if it writes nothing (*list of log files*). At c052d20 it saw an empty list, and any lines that it wrote were silently lost; to pass over such files would lose them again.
 
 **Test.** `test_and_in_a_list_that_goes_by_another_name` and the one after it in `python/tests/test_installed.py`.

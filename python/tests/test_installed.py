@@ -302,6 +302,19 @@ def test_a_package_may_clear_a_cache_of_the_one_behind_it(lab):
     lab(f"it = iter([2.0, 4.0]){text}", ocean=USES_MEMO, tools=MEMO)
 
 
+HANDLES = """
+import os
+_known = {}
+def forget(): _known.clear()
+def work(x): return x * gain * (_known.setdefault("handle", os.getpid()) == os.getpid())
+gain = 1.0
+"""
+
+
+def test_but_its_handles_stay_in_their_process(lab):
+    lab(script(["ocean.retune(2.0); kernel()"]), ocean=USES_MEMO, tools=HANDLES)
+
+
 LAZY = """
 import threading
 order, _lock = 2, None
@@ -339,6 +352,25 @@ with stencil.Job() as job:
 @pytest.mark.parametrize("name", ["other", "monitor"])
 def test_a_host_keeps_what_a_class_makes_with_its_first_instance(lab, name):
     lab(BARS.format(name))
+
+
+SINGLETON = """
+class Config:
+    _instance = path = None
+    scale = 1.0
+    def __new__(cls, scale=None):
+        if cls._instance is None:
+            cls._instance = super().__new__(cls)
+            cls._instance.gain, cls._instance.path = 1.0, None
+        cls.scale = scale or cls.scale
+        return cls._instance
+def step(t): return t * Config().gain * Config.scale
+"""
+
+
+@pytest.mark.parametrize("line", ["ocean.Config().gain = 3.0", "ocean.Config(3.0)"])
+def test_but_not_what_the_drivers_first_instance_has_made(lab, line):
+    lab(script([line]), ocean=SINGLETON)
 
 
 FINGERPRINT = """

@@ -131,6 +131,9 @@ BODIES = {
     "job.launch(add, write(a), getattr(options, 't', 1.0)); old.t = a.max()": None,
     "job.launch(add, write(a), other.previous is None); model.previous = (a.max(), 1)": None,
     "lines.seek(0); job.launch(add, write(a), len(lines.read()))": None,
+    "last[0] = (a.max(), nested.get('r', 1))": None,
+    "last[0] = (a.max(), 1); job.launch(add, write(a), last[0][0])": None,
+    "job.launch(add, write(a), last[0][0] if last[0] else 0); last[0] = (a.max(), 1)": "`last`",
     "if first: k = 2\n    if first: k += 1": None,
     "for n in range(3):\n        if n == 0: k = 1\n        k *= 2": None,
     "for p in ps: p.rho = 1.0\n    for p in ps: p.rho *= 2": None,
@@ -161,7 +164,7 @@ chance, counter, rates = np.random.default_rng(0), itertools.count(), iter([1, 2
 seen, large, series = set(), np.zeros(300_000), pandas.Series([0.0])
 turns, mapped = itertools.cycle([1, 2]), map(float, [1, 2])
 import collections, csv, random
-sums, other = collections.defaultdict(float), Model(job, a, b)
+sums, other, last = collections.defaultdict(float), Model(job, a, b), [None]
 old, new, n, lines = Solver(), Solver(), 0, stack.enter_context(open(os.__file__))
 normal = np.random.default_rng(0).normal
 ps, rows, _ = [old, new], csv.reader("12"), next(lines)

@@ -32,7 +32,7 @@ class Lookup(NamedTuple):
 
 @dataclass
 class Names:
-    """Names that code uses. Those of attributes begin with a dot."""
+    """Names that code uses. Those of attributes begin with a dot; those of items end in `[]`."""
 
     assigned: set[str] = field(default_factory=set)
     read_first: set[str] = field(default_factory=set)
@@ -212,9 +212,11 @@ def _key(following: Sequence[dis.Instruction]) -> Any:
 
 def _scan(code: CodeType, instructions: Sequence[dis.Instruction]) -> Names:
     names, variables = Names(), code_names.variables(code)
-    is_probing, top = False, None
+    is_probing, owner, top = False, None, None
     for at, step in enumerate(instructions):
-        owner, top = None if step.is_jump_target else top, None
+        indexed, owner, top = owner, None if step.is_jump_target else top, None
+        if indexed and step.opname.endswith("_SUBSCR"):
+            names.note(f"{indexed}[]", step.opname == "STORE_SUBSCR")
         if is_probing and step.opname == "LOAD_CONST" and isinstance(step.argval, str):
             names.note(f".{step.argval}", False)
             names.probed |= {f".{step.argval}"} - names.assigned

@@ -183,8 +183,10 @@ class Bindings:
                 is_count or (self._is_result(now) and self._is_looked_up(place, now))
             )
         if before is None:
+            items = (f"{it.name}[]" for it in self._places if it.before is place.owner)
+            is_read = not (place.name or self._names.read_first.isdisjoint(items))
             return isinstance(now, Number | self._field_class | self._value_class) or (
-                self._is_result(now) and self._is_looked_up(place, now)
+                self._is_result(now) and (is_read or self._is_looked_up(place, now))
             )
         return True
 
@@ -195,6 +197,8 @@ class Bindings:
             return True
         if place.name:
             holders = {it.owner for it in lookups if it.name == place.name}
+        elif not isinstance(owner, dict):
+            return False
         else:
             calls = (it for it in lookups if it.name in (".get", ".setdefault"))
             holders = {it.owner for it in calls if it.key is ABSENT or owner.get(it.key) is now}

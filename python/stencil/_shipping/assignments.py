@@ -184,9 +184,11 @@ class _Chooser:
         self._written |= names.assigned | names.rebound
         if function.__name__ != "__new__":
             self._chosen_attributes |= names.assigned
-        if function.__name__ in self._said or "clear" in names.read:
-            self._edited.update((scope["__name__"], name) for name in names.globals_read)
         read = {name: scope.get(name) for name in names.globals_read}
+        for name, value in read.items():
+            is_cleared = "clear" in names.read and not _may_hold_handles(value)
+            if is_cleared or function.__name__ in self._said:
+                self._edited.add((scope["__name__"], name))
         modules = {name: it.__name__ for name, it in read.items() if type(it) is ModuleType}
         targets = [(scope["__name__"], name) for name in names.rebound]
         targets += [(modules[owner], name) for owner, name in names.stores if owner in modules]
@@ -445,8 +447,13 @@ def _yet_to_be_made(scope: dict[str, Any]) -> frozenset[str]:
     """What a class will make with its first instance, as `tqdm` makes a thread."""
     if type(new := getattr(scope.get("__new__"), "__func__", None)) is not FunctionType:
         return frozenset()
-    made = code_names.names(new.__code__).assigned
-    return made if any(scope.get(name, 0) is None for name in made) else frozenset()
+    names = code_names.names(new.__code__)
+    return frozenset(it for it in names.assigned & names.read if scope.get(it, 0) is None)
+
+
+def _may_hold_handles(value: Any) -> bool:
+    """Whether it is a dictionary of whole numbers, such as addresses or the ids of open files."""
+    return type(value) is dict and int in map(type, value.values())
 
 
 def _can_be_shared(value: Any) -> bool:
