@@ -10,6 +10,6 @@ Report: leader 9.
 Lists are not declared, so a job that has any must also have room for its saved checkpoint, whose size is in the log. That is what the rollback restores.
 
 **Cost.** Such a job now waits for a machine, as it did with no failover. A checkpoint is a little larger than its state, so lists that would just fit wait too.
-What a lost rank's lists have gained since the checkpoint is still unknown to a new leader.
+What a lost rank's lists have gained since the checkpoint is still unknown to a new leader (*rest of leader 9*).
 
 **Test.** `a_new_leader_waits_for_workers_that_can_hold_the_job` and `a_new_leader_waits_for_workers_that_can_hold_the_saved_lists`, in `controller/src/tests/memory.rs`.

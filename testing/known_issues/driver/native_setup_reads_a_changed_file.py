@@ -1,6 +1,7 @@
 """A native set-up call has read a file through another program. It is changed after `job.wait()`. A new worker repeats the call.
 
 With the option `harmless`, the call reads the first line of a large file itself, and only the rest is rewritten.
+With `absent`, it falls back on a default, and the file is made later.
 """
 
 import json, os, signal, subprocess, sys, tempfile, time
@@ -77,6 +78,9 @@ with stencil.Job() as job:
 if is_harmless := "harmless" in sys.argv:
     SCRIPT = SCRIPT.replace('popen("cat ', 'fopen("').replace("pclose", "fclose")
     SCRIPT = SCRIPT.replace("[1])", "[1] * 200_000)").replace("[100])", "[1] + [100] * 199_999)")
+if "absent" in sys.argv:
+    SCRIPT = SCRIPT.replace('popen("cat rate.txt", "r");', 'fopen("rate.txt", "r"); if (!pipe) return rate = 1, STENCIL_OK;')
+    SCRIPT = SCRIPT.replace("pclose", "fclose").replace('np.savetxt("rate.txt", [1])', "")
 
 with cluster(SCRIPT):
     done = stencil("run", "model.py")
