@@ -137,3 +137,7 @@ The last 550,500 new seeds found three bugs in the system, after about one in 10
 Seeds 55000580 and 56000373 fail with "never came to rest". In each, a job with two partitions has about 2,000 core-seconds of tasks, and
 is still committing when the fixed time for coming to rest runs out. No stall breaks promise 9. The limit should probably grow with a
 job's work, but we have not changed it.
+
+Seed 182994324 commits nothing new for 153 s, because the simulator turns every patch of such a seed into a new start. The job has two machines, so it has saved nothing.
+At iteration 65 the balancer asks for two moves that would stall it for 0.3 s. The job instead repeats 44 s of work, and at iteration 65 the balancer asks again, four times in all.
+A real leader starts a job again only if that is quicker than the moves. The machine that keeps being cut off is not the cause: it is drained, and has no work after 10 s. We have not changed the simulator.

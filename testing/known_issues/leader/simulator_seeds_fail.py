@@ -8,13 +8,14 @@ import sys
 
 CAUSES = {
     "a link comes and goes": [51020574, 74992727, 170025933, 172997339],
-    "a machine is cut off for 2 s of every 5 s (found later)": [182994324],
     "a machine with a slow network stays in": [77996476, 173986619, 172999900, 172997825, 172998791],
     "a commit follows the acknowledgement that brings a cap back": [76906134],
     # For the rest, the check or the simulator is thought to be wrong.
     "the only machine has a slow network": [51981434],
     "the only workers stutter": [74992710, 72916187],
     "a tiny job stays on slow machines": [55000580, 56000373, 73987638, 77998618, 77999358],
+    # Found later, and explained in journal/simulator.md.
+    "the balancer's patches are turned into new starts": [182994324],
     "a join is turned into a new start": [
         170021708, 170025955, 171000643, 171001857, 173988369, 173990747, 173988710,
     ],
