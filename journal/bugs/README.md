@@ -238,3 +238,5 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | leader 14 | [A job that waited for workers lifted every quarantine](leader-14-waiting-job-lifts-quarantines.md) |
 | new | [Of two jobs that lacked workers, the wrong one made way](new-wrong-job-made-way.md) |
 | new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |
+| new | [A suspended job kept a spare, and no job ran](new-suspended-job-kept-a-spare.md) |
+| new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use stencil_model::{Change, Declaration, Dtype, Edit, Field, Layout, PartitionId, Statement};
+use stencil_model::{
+    Change, Declaration, Dtype, Edit, Failure, Field, Iteration, Layout, PartitionId, Place,
+    Statement,
+};
 use stencil_protocol::client::{FromDriver, Outcome};
 use stencil_protocol::status::EventKind;
-use stencil_protocol::worker::{FromWorker, Loads, PartitionLoad, ToWorker};
+use stencil_protocol::worker::{FromWorker, Loads, PartitionLoad, ToWorker, WorkerFault};
 
 use super::faults::{break_links, excluded};
 use super::*;
@@ -251,6 +254,49 @@ fn a_job_whose_partitions_have_become_fewer_but_too_large_is_refused() {
 
 fn was_suspended(world: &mut World, name: &str) -> bool {
     world.events(name).iter().any(|it| matches!(it.kind, EventKind::Suspended { .. }))
+}
+
+#[test]
+fn a_job_on_unlike_machines_does_not_keep_making_way_for_one_that_cannot_use_them() {
+    // They do not suit the other job either, or it would need more of them than it may have.
+    for (memories, workers, unlike) in
+        [(&[30.0; 3][..], 1, 2), (&[9.0, 9.0, 9.0, 30.0, 30.0], 3, 3)]
+    {
+        let mut world = cluster(memories);
+        let jobs = [("a", workers), ("b", 1), ("c", 1)];
+        let _drivers = jobs.map(|(name, workers)| start(&mut world, name, Some(workers)));
+        if workers == 3 {
+            world.lose_worker(3);
+        }
+        for machine in (0..unlike).cycle().take(30) {
+            let place = Place { kernel: "step".into(), partition: None, iteration: Iteration(0) };
+            let failure = Failure::UnlikeMachines { place, difference: "its processor".into() };
+            if let Some(it) = world.machines[machine].worker.logic.assignment {
+                let fault = FromWorker::WorkerFault(it, WorkerFault::Failed(failure));
+                world.worker_says(machine, fault);
+            }
+            world.run(1000);
+        }
+        let events = world.events("a");
+        let stops = events.iter().filter(|it| matches!(it.kind, EventKind::Suspended { .. }));
+        assert!(stops.count() <= 2, "{workers}");
+    }
+}
+
+#[test]
+fn a_job_that_makes_way_does_not_take_a_spare_as_it_goes() {
+    let mut world = cluster(&[13.0; 5]);
+    let mut a = start(&mut world, "a", Some(2));
+    let spec = JobSpec { workers: Some(2), spares: 1, ..spec("b") };
+    let mut b = Driver::open(&mut world, spec, 6);
+    declare(&mut world, &mut b, "large");
+    b.run(&mut world, 1500);
+    for (machine, ms) in [(4, 9000), (0, 200), (2, 20_000)] {
+        world.lose_worker(machine);
+        world.run(ms);
+    }
+    a.finish(&mut world);
+    b.finish(&mut world);
 }
 
 #[test]

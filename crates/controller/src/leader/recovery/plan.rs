@@ -1,5 +1,6 @@
 //! Chooses the workers of a job's next attempt.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_protocol::words::list;
@@ -80,12 +81,16 @@ pub fn could_go_on(
             || (state.holder(&it.name).is_none_or(|holder| yielding.contains(&holder.id))
                 && !state.is_drained(&it.name.machine))
     };
-    let workers = Vec::from_iter(registry.all_usable().filter(is_available));
+    let suits = |it: &&WorkerInfo| !job.unlike.contains_key(&it.name.machine);
+    let mut workers = Vec::from_iter(registry.all_usable().filter(is_available).filter(suits));
     if !job.is_running() {
         let total = registry.undrained(state).len();
         let wanted = job.spec.workers.map_or(workers.len(), |n| total.min(n as usize));
         return arrange(job, &Vec::from_iter(workers.into_iter().cloned()), wanted).is_some();
     }
+    // A rollback keeps the ranks that are left, and adds no more than the job may have.
+    workers.sort_by_key(|it| (job.allocation.id_of(&it.name).is_none(), Reverse(it.memory_bytes)));
+    workers.truncate(job.spec.workers.map_or(usize::MAX, |n| n as usize));
     (workers.len() >= job.allocation.staying().count()
         || job.would_hold_lists(workers.iter().copied(), reported))
         && job.would_fit(workers.into_iter())

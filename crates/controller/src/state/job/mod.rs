@@ -199,7 +199,8 @@ impl Job {
             JobOp::Start { workers, spares, round_trip_us } => {
                 self.start(workers, spares, round_trip_us, cx)
             }
-            JobOp::Reserve(spares) => self.allocation.reserve(spares),
+            JobOp::Reserve(spares) if self.is_running() => self.allocation.reserve(spares),
+            JobOp::Reserve(_) => {}
             JobOp::Suspend { reason } => self.suspend(reason, cx),
             JobOp::Wake if self.phase == Phase::Suspended => self.phase = Phase::Queued,
             JobOp::Wake => {}
