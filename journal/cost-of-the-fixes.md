@@ -7,11 +7,16 @@
 | The ocean with three checkpoints (7fead7f) | 19.21, 18.94, 18.86 | 18.91, 18.85, 18.86 | 1.00 |
 | A value read in each of 3,000 steps, with three controllers (4e71216) | 17.95, 17.11, 17.85 | 22.88, 25.91, 23.69 | 1.33 |
 | The same with one controller | 12.39, 13.51, 12.39 | 18.27, 19.23, 18.42 | 1.49 |
+| The ocean with three checkpoints, later (b4638e9) | 19.72, 19.62, 19.40 | 20.09, 19.51, 19.53 | 1.00 |
+| A value read in each step, with three controllers, later (b4638e9) | 20.58, 20.23, 19.61 | 29.02, 24.53, 26.41 | 1.31 |
+| Two tiny Python kernels on 16 tiles, with a sum read in each of 2,000 steps (892d665) | 13.14, 16.06, 13.79 | 18.82, 21.51, 20.13 | 1.46 |
+| The same for 10,000 steps, with only the last sum read | 9.82, 15.05, 11.47 | 15.73, 15.48, 15.91 | 1.37 |
 
     stencil bench ocean --grid 16x12 --steps 400 --state-mib 4 --checkpoint-every 5 --machines 3 --cores 8
     stencil bench ocean --grid 4x3 --steps 3000 --task-us 50 --read --lag 1 --machines 3 --cores 2 --controllers 3
 
-A driver that waits for every step pays about 2 ms more for each, since [every commit is now witnessed](bugs/log-20-last-commits-lost.md). One that runs ahead pays nothing that we could measure.
+A driver that waits for every step pays about 2 ms more for each, since [every commit is now witnessed](bugs/log-20-last-commits-lost.md). One with native kernels that runs ahead pays nothing that we could measure.
+The Python loop, a five-point mean of 256 by 256 cells on a cluster of its own, pays about 0.4 ms a step even so. Its runs at c052d20 vary widely, and we did not find which fix costs that.
 Slow disks under the witnesses slow every commit: with syncs of 1.2 s, a job that read a value in every fifth step fell from about 100 steps a second to one.
 
 That ocean's state is under 1 GiB, so it says little about [reading every copy again](bugs/audit-1-copies-never-sound-at-once.md) before a large checkpoint counts as saved. That was not timed.
