@@ -740,3 +740,12 @@ def test_a_reset_input_is_named_although_its_name_has_a_number(cluster, tmp_path
     np.save(tmp_path / "forcing_1.npy", 1.0)
     (tmp_path / "go").touch()
     assert "forcing_1.npy` has its first" in cluster.run("wait", tmp_path.name, code=1)[1]
+
+
+def test_stat_does_not_become_a_method_while_kernels_write(job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    job.graph(1)
+    job.launch(lambda: np.save("whole.npy", 1))
+    disk = type("Disk", (), {"stat": (stat := os.stat)})()
+    size = disk.stat("whole.npy").st_size
+    assert int(job.launch(lambda: stat("whole.npy").st_size, reduce="sum")) == size

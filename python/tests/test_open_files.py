@@ -10,6 +10,7 @@ import signal
 import tarfile
 
 import netCDF4
+import numpy as np
 import pytest
 from support import Cluster, run, wait_for
 
@@ -176,12 +177,16 @@ def test_an_audit_does_not_change_a_large_file(tmp_path, monkeypatch, source):
     (tmp_path / "log").unlink()
 
 
-def test_a_file_that_stays_open_is_emptied_once_in_each_job(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
+def skip_without_attributes():
     try:
         os.setxattr(".", "user.test", b"")
     except OSError:
         pytest.skip("this file system has no extended attributes")
+
+
+def test_a_file_that_stays_open_is_emptied_once_in_each_job(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
 
     @functools.cache
     def files():
@@ -226,3 +231,47 @@ with stencil.Job() as job:
     run("run", "model.py", "--reference", cwd=tmp_path)
     with tarfile.open(tmp_path / "all.tar.gz", "r|gz") as archive:
         assert archive.getnames() == [*"012"]
+
+
+@pytest.mark.parametrize("ends_iterations", [True, False])
+def test_a_file_is_emptied_again_only_by_the_task_that_emptied_it(
+    tmp_path, monkeypatch, ends_iterations
+):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    series = functools.cache(lambda: open("series.txt", "w"))  # noqa: SIM115
+
+    def report(u, step):
+        print(step, file=series())
+
+    # One machine takes no checkpoint for a fetch, so the first three tasks run again.
+    with (
+        Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster,
+        stencil.Job(cluster=cluster.folder) as job,
+    ):
+        u = job.grid((1,), (1,)).field("u")
+        for step in job.steps(4) if ends_iterations else range(4):
+            if step == 3:
+                u.fetch()
+                os.kill(cluster.pids("worker")[0], signal.SIGKILL)
+                wait_for(lambda: cluster.events(job.name, "resumed"))
+            job.launch(report, stencil.write(u), step)
+    # Without iterations, a new process cannot tell the first task from a later one.
+    wanted = "0123" if ends_iterations else "0120123"
+    assert (tmp_path / "series.txt").read_text().split() == [*wanted]
+
+
+def test_a_file_stays_open_when_the_driver_changes_an_input(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    series = functools.cache(lambda: open("series.txt", "w"))  # noqa: SIM115
+    np.save("forcing.npy", 0)
+
+    def report():
+        print(np.load("forcing.npy"), file=series())
+
+    with stencil.Job(cluster=cluster.folder, workers=1) as job:
+        job.graph(1)
+        for step in job.steps(4):
+            job.launch(report)
+            np.save("forcing.npy", (step + 1) % 3)
+    assert (tmp_path / "series.txt").read_text().split() == [*"0120"]

@@ -1,6 +1,7 @@
 """Rebuilds the snapshots that `_shipping` sends, switches between them, and calls their kernels."""
 
 import functools
+import hashlib
 import io
 import linecache
 import os
@@ -42,6 +43,8 @@ class Loaded:
     tokens: list[int]
     """For each of `package_caches`, a number that changes when the driver clears it."""
     replaced_inputs: Sequence[Replaced] = ()
+    digest: bytes
+    """That of its whole image but for `replaced_inputs`."""
 
     def __init__(self, folder: str, settings: Settings, unpickler: Unpickler) -> None:
         self.folder, self.settings = folder, settings
@@ -208,8 +211,16 @@ class Kernels:
             manifest, words = Manifest(*pickle.loads(self._fetch(words[:4].tobytes()))), words[4:]
         image = np.frombuffer(self._fetch(manifest.pieces), np.int64).copy()
         image[list(manifest.offsets)] = words
-        folder, header, body, *for_files = pickle.loads(image.tobytes())
+        folder, header, body, *for_files = pickle.load(stream := io.BytesIO(image.tobytes()))
         keeps_files, *replaced = for_files or [False]
+        tokens = image[-(-stream.tell() // 8) :].tobytes()
+        digest = hashlib.sha256(pickle.dumps((folder, header, body, tokens))).digest()
+        for earlier, loaded in self._loaded.items():
+            if loaded.digest == digest:
+                # A changed input must not cost the kernel its caches, and the files in them.
+                loaded.replaced_inputs = replaced
+                self._loaded[identity] = self._loaded.pop(earlier)
+                return loaded
         if keeps_files:
             open_files.serve_job(int(image[-1]))
             image = image[:-1]
@@ -218,7 +229,7 @@ class Kernels:
         self._process.adopt(settings := self._settings(header))
         loaded = Loaded(folder, settings, Unpickler(body, self._fetch, declared.arrays))
         loaded.tokens = image[len(image) - len(loaded.package_caches) :].tolist()
-        loaded.replaced_inputs = replaced
+        loaded.replaced_inputs, loaded.digest = replaced, digest
         # Loading imports packages, which may change settings and draw random numbers.
         self._process.restore()
         self._activate(loaded, is_new=True)

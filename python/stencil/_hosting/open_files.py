@@ -5,7 +5,8 @@ own files are flushed after each task, compressed ones end a stream there, and N
 are synced. Any others are whole only once closed.
 
 Plain Python would open such a file once, and here each process does. So a file that was emptied
-and is kept open bears its job's mark, and the job's next process goes on at its end.
+and is kept open bears its job's mark, and the job's next process goes on at its end, unless it
+repeats the very task that emptied the file.
 """
 
 import atexit
@@ -24,6 +25,7 @@ import struct
 import sys
 import weakref
 import zlib
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -41,10 +43,11 @@ _searched: set[tuple[int, int]] = set()
 """The files, by device and inode, that were open for writing when those were last looked for."""
 _MARK = "user.stencil.kept-open-by"
 _job = b""
-_emptied: set[str] = set()
-"""The paths that this process has opened with mode `w`."""
-_marks: list[tuple[str, weakref.ref[Any], bool]] = []
-"""Those that were open after the last task, or were opened since, and whether each is marked."""
+_Place = tuple[str, int, int]
+"""A task's kernel, partition and iteration."""
+_marks: dict[str, tuple[weakref.ref[Any], bool, _Place | None]] = {}
+"""The files with mode `w` that were open after the last task, or were opened since, whether each is
+marked, and the task that emptied it, if the mark may yet name that."""
 
 
 class _Streams:
@@ -98,43 +101,49 @@ def _emptied_path(file: Any = None, mode: str = "r", *more: Any, **options: Any)
     return None
 
 
-def _open_once(path: str, flags: int) -> int:
-    """Empties a file, unless another of this job's processes has done so and has not closed it."""
-    is_kept = False
+def _is_kept(path: str, place: _Place) -> bool:
+    """Whether another of this job's tasks has emptied a file, and has not closed it."""
     with suppress(OSError):
-        is_kept = os.getxattr(path, _MARK) == _job
-    file = os.open(path, flags & ~os.O_TRUNC if is_kept else flags, 0o666)
-    if is_kept:
-        os.lseek(file, 0, os.SEEK_END)
+        job, _, emptier = os.getxattr(path, _MARK).partition(b" ")
+        return job == _job and emptier != b"%a" % (place,)
+    return False
+
+
+def _open_at_end(path: str, flags: int) -> int:
+    file = os.open(path, flags & ~os.O_TRUNC, 0o666)
+    os.lseek(file, 0, os.SEEK_END)
     return file
 
 
-def _update_marks() -> None:
+def _update_marks(place: _Place) -> None:
     """Marks the files that have stayed open, where the file system has extended attributes."""
-    kept = []
-    for path, reference, is_marked in _marks:
+    for path, (reference, is_marked, emptier) in [*_marks.items()]:
         with suppress(OSError):
-            if (file := reference()) is not None and file in _written:
-                kept.append((path, reference, True))
-                if not is_marked:
-                    os.setxattr(path, _MARK, _job)
-            elif is_marked:
-                os.removexattr(path, _MARK)
-    _marks[:] = kept
+            if (file := reference()) is None or file not in _written:
+                del _marks[path]
+                if is_marked:
+                    os.removexattr(path, _MARK)
+            elif not is_marked:
+                _marks[path] = reference, True, emptier
+                os.setxattr(path, _MARK, _job)
+            elif emptier and (place == emptier or place[2] > emptier[2]):
+                _marks[path] = reference, True, None
+                # Only now is it known whether that place stands for just one task.
+                if place != emptier:
+                    os.setxattr(path, _MARK, b"%s %a" % (_job, emptier))
 
 
-def watch() -> None:
+def watch(place: Callable[[], _Place]) -> None:
     """Notes each file that is opened for writing from now on."""
     plain = io.open
 
     def noting(*arguments: Any, **options: Any) -> Any:
         path = _emptied_path(*arguments, **options)
-        if is_first := path is not None and path not in _emptied:
-            options["opener"] = _open_once
+        if is_kept := path is not None and path not in _marks and _is_kept(path, place()):
+            options["opener"] = _open_at_end
         file = plain(*arguments, **options)
-        if path and is_first:
-            _emptied.add(path)
-            _marks.append((path, weakref.ref(file), False))
+        if path and path not in _marks:
+            _marks[path] = weakref.ref(file), is_kept, None if is_kept else place()
         if file.writable():
             _written.add(file)
         return file
@@ -144,7 +153,7 @@ def watch() -> None:
     bz2._builtin_open = io.open  # type: ignore[attr-defined]
 
 
-def flush() -> None:
+def flush(place: _Place) -> None:
     """Writes out what tasks have left in the buffers of those files."""
     has_binary = _written and any(type(it) is not io.TextIOWrapper for it in _written)
     if has_binary or "netCDF4" in sys.modules or "h5py" in sys.modules:
@@ -158,7 +167,7 @@ def flush() -> None:
             # It has been closed, or detached from its buffer.
             _written.discard(file)
     if _marks:
-        _update_marks()
+        _update_marks(place)
 
 
 def _find_outer_layers() -> None:

@@ -34,7 +34,7 @@ def leave_stat_alone() -> None:
         os.stat = _plain_stat
 
 
-def stat(path: Any, **options: Any) -> os.stat_result:
+def _stat(path: Any, **options: Any) -> os.stat_result:
     """`os.stat`, on which `os.path.exists` and the like rest. Folders that exist are left out."""
     if not options.get("dir_fd") and isinstance(path, str | bytes | os.PathLike):
         try:
@@ -44,6 +44,10 @@ def stat(path: Any, **options: Any) -> os.stat_result:
             pass
         sys.audit(EVENT, path)
     return _plain_stat(path, **options)
+
+
+# Like the built-in function, this does not become a method in a class.
+stat = functools.partial(_stat)
 
 
 def _announcing(plain: Callable[..., Any], is_zarr: bool) -> Callable[..., Any]:

@@ -1,0 +1,17 @@
+# A file that stayed open was emptied by a changed input, or doubled by a rollback
+
+Reports: new, from the review of the rest of driver 2 and of engine 3.
+
+**How it showed.** A kernel wrote to a file that a cached function had opened with `"w"`. When the driver rewrote one of the kernel's inputs, the earlier lines were lost. After a rollback to before the file was opened, they were there twice.
+Also, a class that had `os.stat` as an attribute could not call it while kernels were writing.
+
+**Cause.** The list of replaced inputs is part of a snapshot, and a new snapshot begins with empty caches. The file's mark did not say which task had emptied it. The wrapper of `os.stat` was a plain function.
+
+**Fix.** A host goes on with a snapshot that differs only in that list. The mark names the task, which empties the file again if it is repeated. The wrapper is a `partial`. A host also no longer remembers every path that it has opened.
+
+**Cost.** A digest for each snapshot that a host loads.
+
+**What remains.** A task is known only by its kernel, partition and iteration. So the mark names it only from the next iteration on, and not if its iteration had two such tasks; repeated lines are then appended.
+A kernel whose captured values change, or a second kernel, still empties the file again, as it always did (`testing/known_issues/engine/changed_kernel_empties_its_file.py`). No fix was tried: a host cannot tell that from a script that means to empty it.
+
+**Test.** `test_a_file_stays_open_when_the_driver_changes_an_input` and `test_a_file_is_emptied_again_only_by_the_task_that_emptied_it`, in `python/tests/test_open_files.py`, and `test_stat_does_not_become_a_method_while_kernels_write`, in `python/tests/test_input_files.py`.
