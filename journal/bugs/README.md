@@ -183,6 +183,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Waits for files refused exports and reruns, and slowed other scripts](new-waits-for-files-changed-the-record.md) |
 | new | [Sound jobs failed over a log, or over an input that a kernel had restored](new-false-failures-over-input-files.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
+| new | [A new object keeps the cached property of an equal, earlier one (open)](new-stale-cached-property.md) |
 | new | [A package's flag reached hosts without what it stands for](new-first-use-flag-of-a-package.md) |
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
 | new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |

@@ -749,3 +749,10 @@ def test_stat_does_not_become_a_method_while_kernels_write(job, tmp_path, monkey
     disk = type("Disk", (), {"stat": (stat := os.stat)})()
     size = disk.stat("whole.npy").st_size
     assert int(job.launch(lambda: stat("whole.npy").st_size, reduce="sum")) == size
+
+
+def test_stat_keeps_its_name_while_kernels_write(job, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    job.graph(1)
+    job.launch(lambda: np.save("whole.npy", 1))
+    assert os.stat.__name__ == "stat"

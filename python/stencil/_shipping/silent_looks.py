@@ -47,7 +47,7 @@ def _stat(path: Any, **options: Any) -> os.stat_result:
 
 
 # Like the built-in function, this does not become a method in a class.
-stat = functools.partial(_stat)
+stat = functools.update_wrapper(functools.partial(_stat), _plain_stat)
 
 
 def _announcing(plain: Callable[..., Any], is_zarr: bool) -> Callable[..., Any]:
