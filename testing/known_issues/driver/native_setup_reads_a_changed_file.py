@@ -2,6 +2,8 @@
 
 With the option `harmless`, the call reads the first line of a large file itself, and only the rest is rewritten.
 With `absent`, it falls back on a default, and the file is made later.
+With `folder`, it reads a file in a folder whose name it takes from another file.
+With `between`, it reads a large file, which changes only between the pages of its checksum.
 """
 
 import json, os, signal, subprocess, sys, tempfile, time
@@ -81,6 +83,13 @@ if is_harmless := "harmless" in sys.argv:
 if "absent" in sys.argv:
     SCRIPT = SCRIPT.replace('popen("cat rate.txt", "r");', 'fopen("rate.txt", "r"); if (!pipe) return rate = 1, STENCIL_OK;')
     SCRIPT = SCRIPT.replace("pclose", "fclose").replace('np.savetxt("rate.txt", [1])', "")
+if "folder" in sys.argv:
+    SCRIPT = SCRIPT.replace('popen("cat rate.txt", "r");', 'fopen("where.txt", "r"); char path[99]; fscanf(pipe, "%98s", path); fclose(pipe); pipe = fopen(path, "r");')
+    SCRIPT = SCRIPT.replace("pclose", "fclose").replace('savetxt("rate.txt"', 'savetxt("inputs/rate.txt"')
+    SCRIPT = SCRIPT.replace("library =", 'os.mkdir("inputs")\nnp.savetxt("where.txt", ["inputs/rate.txt"], "%s")\nlibrary =')
+if "between" in sys.argv:
+    SCRIPT = SCRIPT.replace('popen("cat rate.txt", "r");', 'fopen("rate.txt", "r"); for (int i = 0; i < 1000; i++) fscanf(pipe, "%lf", &rate);')
+    SCRIPT = SCRIPT.replace("pclose", "fclose").replace("[1])", "[1] * 200_000)").replace("[100])", "[1] * 1000 + [100] + [1] * 198_999)")
 
 with cluster(SCRIPT):
     done = stencil("run", "model.py")

@@ -1,4 +1,8 @@
-"""A rerun's set-up rewrites a large input that kernels read through another program, and it then skips the step that changed that file."""
+"""A rerun's set-up rewrites a large input that kernels read through another program, and it then skips the step that changed that file.
+
+With the option `outside`, a small input is outside the working directory, and another program changes it.
+Add `control` to keep that file inside.
+"""
 
 import json, os, signal, subprocess, sys, tempfile, time
 from contextlib import contextmanager
@@ -51,6 +55,12 @@ with stencil.Job() as job:
             os._exit(9)
     print(u.fetch()[0])
 '''
+
+if "outside" in sys.argv:
+    path = "forcing.txt" if "control" in sys.argv else "../forcing.txt"
+    SCRIPT = SCRIPT.replace('float(os.popen("head -n 1 forcing.*").read())', f'np.loadtxt("{path}")')
+    SCRIPT = SCRIPT.replace('np.savetxt("forcing.txt", np.ones(100_000))', f'os.makedirs("run", exist_ok=True)\nos.chdir("run")\nnp.savetxt("{path}", [1])')
+    SCRIPT = SCRIPT.replace('np.savetxt("forcing.txt", np.full(100_000, 100.0))', f'os.system("echo 100 > {path}")')
 
 with cluster(SCRIPT):
     stencil("run", "model.py", "--name", "job", "--", "die")

@@ -1,10 +1,14 @@
 """A C kernel keeps a file open that it has emptied. Its worker is killed after a checkpoint, and the next empties it again.
 
 With the option `fortran`, a Fortran kernel does so. With `heap`, a C++ stream on the heap appends, and loses its buffer.
+With `netcdf`, a C kernel writes through the NetCDF library, which loses its own.
+With `ramfs`, a Python kernel empties a file on a file system without extended attributes. That needs root.
+Add `control` to either of those to sync in each task, or to mount nothing.
 """
 
 import json, os, signal, subprocess, sys, tempfile, time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 
 def stencil(*words, **options):
@@ -85,15 +89,51 @@ extern "C" int report(stencil_task *task) {
   *series << task->iteration << " ";
   return STENCIL_OK;
 }"""),
+    "netcdf": ("k.c", """#include <stddef.h>
+#include <stencil.h>
+int nc_open(const char *, int, int *), nc_put_var1_int(int, int, const size_t *, const int *), nc_sync(int);
+int report(stencil_task *task) {
+  static int series;
+  if (!series && nc_open("series.nc", 1, &series)) return 1;
+  size_t at = task->iteration;
+  int step = at;
+  return nc_put_var1_int(series, 0, &at, &step) || (step >= %d && nc_sync(series)) ? 1 : STENCIL_OK;
+}""" % (0 if "control" in sys.argv else 5)),
+    "ramfs": ("k.py", """import functools
+series = functools.cache(lambda: open("ram/series.txt", "w"))
+def report(u, task):
+    print(task.iteration, file=series())
+"""),
 }
 
-with cluster(SCRIPT):
+if "netcdf" in sys.argv:
+    import netCDF4
+
+    [library] = Path(netCDF4.__file__).parents[1].glob("net*4.libs/libnetcdf*")
+    SCRIPT = SCRIPT.replace("argv[1])", f"argv[1], flags=['-Wl,--no-as-needed,-rpath,{library.parent}', '{library}'])")
+if "ramfs" in sys.argv:
+    SCRIPT = SCRIPT.replace("report = stencil.build(sys.argv[1]).report", "from k import report")
+    SCRIPT = SCRIPT.replace("(report, u)", "(report, u, stencil.TASK)")
+
+with cluster(SCRIPT), ExitStack() as cleanup:
+    if "netcdf" in sys.argv:
+        with netCDF4.Dataset("series.nc", "w", format="NETCDF3_CLASSIC") as series:
+            series.createVariable("step", "i4", series.createDimension("time", 6))
+    if "ramfs" in sys.argv:
+        os.mkdir("ram")
+        os.symlink("ram/series.txt", "series.txt")
+        if "control" not in sys.argv:
+            subprocess.run(["mount", "-t", "ramfs", "none", "ram"], check=True)
+            cleanup.callback(subprocess.run, ["umount", "--lazy", "ram"])
     name, source = SOURCES[sys.argv[1] if sys.argv[1:] else "c"]
     with open(name, "w") as file:
         file.write(source)
     done = stencil("run", "model.py", "--", name)
     assert done.returncode == 0, done.stderr
     time.sleep(2)
+    if "netcdf" in sys.argv:
+        with netCDF4.Dataset("series.nc") as series:
+            Path("series.txt").write_text(" ".join(map(str, series["step"][:].compressed())))
     try:
         with open("series.txt") as file:
             found = sorted({*file.read().split()})
