@@ -229,6 +229,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
 | new | [A row of results in the place of `None` crashed a block, or was not carried](new-row-of-results-in-a-block.md) |
+| new | [A host's singleton outlived what was made with it](new-singleton-outlived-its-table.md) |
+| new | [A block that kept a row of results beside a setting was refused](new-row-beside-a-setting.md) |
 | new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
 | new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |
 | new | [A third disk that had recovered got no new pages](new-third-page-copy.md) |

@@ -6,6 +6,6 @@ Reports: new, from the [fix for progress bars](new-thread-of-a-progress-bar.md).
 
 **Cause.** One such attribute left all that `__new__` assigns to the hosts, including the instance.
 
-**Fix.** Only those are left that are `None` themselves, and that `__new__` also reads.
+**Fix.** [Only the thread of `tqdm`](new-singleton-outlived-its-table.md) is left to them.
 
 **Test.** `test_but_not_what_the_drivers_first_instance_has_made` in `python/tests/test_installed.py`.

@@ -6,6 +6,6 @@ Reports: found in the review of driver 6.
 
 **Cause.** The class keeps its thread in the attribute `monitor`, which was `None` in the driver. That was sent like a setting, and put back at each change of kernels.
 
-**Fix.** While an attribute that a class's `__new__` reads and assigns is `None` in the driver, hosts keep their own, unless the script or something that it calls assigns it too.
+**Fix.** While that attribute is `None` in the driver, hosts keep their own, unless the script or something that it calls assigns it too.
 
 **Test.** `test_a_host_keeps_what_a_class_makes_with_its_first_instance` in `python/tests/test_installed.py`.

@@ -373,6 +373,33 @@ def test_but_not_what_the_drivers_first_instance_has_made(lab, line):
     lab(script([line]), ocean=SINGLETON)
 
 
+FILLED_ONCE = """
+class Water:
+    _instance, _density = None, 1.0
+    def __new__(cls):
+        if cls._instance is None:
+            cls._instance = super().__new__(cls)
+            {}
+        return cls._instance
+    @classmethod
+    def _load(cls): cls._density = 3.0
+def step(t): return t * Water()._density
+"""
+TAKES_TURNS = """
+import ocean, stencil
+with stencil.Job() as job:
+    job.graph(1)
+    for _ in range(2):
+        assert job.launch(lambda: ocean.step(1.0), reduce="max") == 3.0
+        assert job.launch(lambda: ocean.step(2.0), reduce="max") == 6.0
+"""
+
+
+@pytest.mark.parametrize("line", ["cls._density = 3.0", "cls._density *= 3.0", "cls._load()"])
+def test_a_hosts_singleton_does_not_outlive_what_was_made_with_it(lab, line):
+    lab(TAKES_TURNS, ocean=FILLED_ONCE.format(line))
+
+
 FINGERPRINT = """
 import ocean, tools
 from stencil._shipping.pickler import Reach

@@ -134,6 +134,8 @@ BODIES = {
     "last[0] = (a.max(), nested.get('r', 1))": None,
     "last[0] = (a.max(), 1); job.launch(add, write(a), last[0][0])": None,
     "job.launch(add, write(a), last[0][0] if last[0] else 0); last[0] = (a.max(), 1)": "`last`",
+    "job.launch(add, write(a), nested['k']); nested['row'] = (a.max(), 1)": None,
+    "job.launch(add, write(a), nested['row'] is None); nested['row'] = (a.max(), 1)": "`nested`",
     "if first: k = 2\n    if first: k += 1": None,
     "for n in range(3):\n        if n == 0: k = 1\n        k *= 2": None,
     "for p in ps: p.rho = 1.0\n    for p in ps: p.rho *= 2": None,
@@ -158,7 +160,7 @@ grid = job.grid((2,), (2,))
 a, b, rounds = grid.field("a"), grid.field("b"), job.variable(0)
 k, first, total, model, options = 0, True, a.sum(), Model(job, a, b), SimpleNamespace(rate=1.0)
 pair, history, weights = [a, b], [], np.ones(2)
-nested = {"fields": [a, b], "k": 0, "error": a.sum()}
+nested = {"fields": [a, b], "k": 0, "error": a.sum(), "row": None}
 foreign, compiled = logging.Logger("of a library"), numba.njit(lambda: STEPS)
 chance, counter, rates = np.random.default_rng(0), itertools.count(), iter([1, 2])
 seen, large, series = set(), np.zeros(300_000), pandas.Series([0.0])

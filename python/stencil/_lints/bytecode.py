@@ -21,13 +21,13 @@ _LAUNCHES = (".launch", ".map_overlap")
 
 
 class Lookup(NamedTuple):
-    """A read of an attribute, or a call of `get` or `setdefault`."""
+    """A read of an attribute or an item, or a call of `get` or `setdefault`."""
 
     name: str
     owner: str | None
     """The variable or attribute that holds its object, if code outside the function has that."""
     key: Any = ABSENT
-    """The key of such a call, if it is a constant."""
+    """The key of such an item or call, if it is a constant."""
 
 
 @dataclass
@@ -217,6 +217,10 @@ def _scan(code: CodeType, instructions: Sequence[dis.Instruction]) -> Names:
         indexed, owner, top = owner, None if step.is_jump_target else top, None
         if indexed and step.opname.endswith("_SUBSCR"):
             names.note(f"{indexed}[]", step.opname == "STORE_SUBSCR")
+            if step.opname != "STORE_SUBSCR":
+                last = instructions[at - 1]
+                key = last.argval if last.opname == "LOAD_CONST" else ABSENT
+                names.lookups.add(Lookup("[]", indexed, key))
         if is_probing and step.opname == "LOAD_CONST" and isinstance(step.argval, str):
             names.note(f".{step.argval}", False)
             names.probed |= {f".{step.argval}"} - names.assigned

@@ -183,12 +183,21 @@ class Bindings:
                 is_count or (self._is_result(now) and self._is_looked_up(place, now))
             )
         if before is None:
-            items = (f"{it.name}[]" for it in self._places if it.before is place.owner)
-            is_read = not (place.name or self._names.read_first.isdisjoint(items))
             return isinstance(now, Number | self._field_class | self._value_class) or (
-                self._is_result(now) and (is_read or self._is_looked_up(place, now))
+                self._is_result(now)
+                and (self._is_indexed(place, now) or self._is_looked_up(place, now))
             )
         return True
+
+    def _is_indexed(self, place: _Place, now: Any) -> bool:
+        """Whether the block may read this item by a subscript before it has stored one."""
+        owner, names = place.owner, self._names
+        holders = {it.name for it in self._places if it.before is owner}
+        holders = {it for it in holders if not place.name and f"{it}[]" in names.read_first}
+        keys = (it.key for it in names.lookups if it.name == "[]" and it.owner in holders)
+        return any(
+            it is ABSENT or not isinstance(owner, dict) or owner.get(it) is now for it in keys
+        )
 
     def _is_looked_up(self, place: _Place, now: Any) -> bool:
         """Whether the block may read this very attribute, or this entry with a default."""

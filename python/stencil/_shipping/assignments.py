@@ -444,11 +444,12 @@ class _Chooser:
 
 
 def _yet_to_be_made(scope: dict[str, Any]) -> frozenset[str]:
-    """What a class will make with its first instance, as `tqdm` makes a thread."""
-    if type(new := getattr(scope.get("__new__"), "__func__", None)) is not FunctionType:
-        return frozenset()
-    names = code_names.names(new.__code__)
-    return frozenset(it for it in names.assigned & names.read if scope.get(it, 0) is None)
+    """The thread that `tqdm` will make with its first bar.
+
+    Another class may make several things at once, and a host must then keep all of them or none.
+    """
+    is_bar = scope.get("__module__") == "tqdm.std"
+    return frozenset({"monitor"} if is_bar and scope.get("monitor", 0) is None else ())
 
 
 def _may_hold_handles(value: Any) -> bool:
