@@ -8,6 +8,6 @@ Reports: new, from the [fix of driver 9](driver-9-cleared-cache.md).
 
 **Fix.** Not while it holds a whole number, unless the script itself names the function.
 
-**Cost.** Hosts keep such a cache of whole numbers if the driver clears it through another package and fills it again before its next launch, as at c052d20. Nothing tells those numbers from handles.
+**Cost.** Hosts keep such a cache of whole numbers if the driver clears it through another package and fills it again before its next launch, as at c052d20. Nothing tells those numbers from handles (*cache of whole numbers*). Handles inside tuples are still sent, which c052d20 did not do (*handles in tuples*).
 
 **Test.** `test_but_its_handles_stay_in_their_process` in `python/tests/test_installed.py`.
