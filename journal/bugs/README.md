@@ -9,31 +9,31 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | compiled 1, compiled 11 | [With an installed Numba kernel, a lost worker changed the answer](compiled-1-frozen-package-variable.md) |
 | compiled 2 | [From Python 3.12, a comprehension hid a carried variable](compiled-2-comprehension-hides-a-variable.md) |
 | compiled 3 | [A rebuilt f2py module was ignored, or mixed with the old one](compiled-3-rebuilt-module-is-ignored.md) |
-| compiled 13 | [A `NewType` or a `type` alias in an annotation failed the job](compiled-13-own-types.md) |
 | compiled 4 | [Fortran variables that a helper module set stayed behind](compiled-4-fortran-settings-stay-behind.md) |
 | compiled 5 | [A name for a Fortran module's array arrived as a copy](compiled-5-fortran-array-copied.md) |
 | compiled 6 | [Most changes to what Numba or JAX had frozen were not refused](compiled-6-frozen-values-change.md) |
 | compiled 7 | [Numba's object mode read the host's globals](compiled-7-object-mode-globals.md) |
 | compiled 8 | [`repeat` accepted a change to an f2py variable](compiled-8-fortran-change-in-repeat.md) |
 | compiled 9 | [OpenMP was not held to one thread](compiled-9-openmp-teams.md) |
-| compiled 15 | [`--debug` was ignored on a running job](compiled-15-debug-ignored.md) |
 | compiled 10 | [An unchanged Numba script was refused when it was run again](compiled-10-numba-rerun-refused.md) |
 | compiled 12 | [A jitclass failed the job](compiled-12-jitclass-fails.md) |
+| compiled 13 | [A `NewType` or a `type` alias in an annotation failed the job](compiled-13-own-types.md) |
 | compiled 14 | [Ordinary `@vectorize` functions were refused for false reasons](compiled-14-vectorize-refused.md) |
+| compiled 15 | [`--debug` was ignored on a running job](compiled-15-debug-ignored.md) |
 | compiled 16 | [The documents made false or stale statements](compiled-16-false-statements.md) |
 | driver 1 | [Forked drivers shared one job, and their answers mixed](driver-1-forked-drivers.md) |
-| subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
-| driver 2, leader 1 | [Input files were read again after they had changed](driver-2-input-files-read-again.md) |
 | rest of driver 2 | [A repeated set-up call read a file that had changed](driver-2-set-up-reads-a-changed-file.md) |
-| rest of driver 2 | [A rerun reset an input, and skipped the step that had changed it](driver-2-skipped-step-changed-a-file.md) |
 | rest of driver 2 | [A rerun reset an input before it opened its job](driver-2-rerun-resets-an-input.md) |
+| rest of driver 2 | [A rerun reset an input, and skipped the step that had changed it](driver-2-skipped-step-changed-a-file.md) |
+| driver 2, leader 1 | [Input files were read again after they had changed](driver-2-input-files-read-again.md) |
 | driver 3 | [What only a declared model's methods reached was lost at a restart](driver-3-methods-of-a-declared-model.md) |
 | driver 4 | [A resumed job ran the old library](driver-4-resume-runs-the-old-library.md) |
 | driver 5 | [A set-up call reset what the kernel had captured](driver-5-set-up-resets-captured-state.md) |
-| driver 6 | [Variables that a script set in an installed package did not travel](driver-6-package-variables-stay-behind.md) |
 | rest of driver 6 | [Some choices in an installed package did not reach the workers](driver-6-choices-and-registries.md) |
-| driver 7 | [A rerun with another forcing file was accepted, and mixed two runs](driver-7-rerun-mixes-two-forcings.md) |
+| driver 6 | [Variables that a script set in an installed package did not travel](driver-6-package-variables-stay-behind.md) |
 | rest of driver 7 | [A rerun missed a small change to large forcing, or to one of many cached calls](driver-7-large-and-many-inputs.md) |
+| driver 7 | [A rerun with another forcing file was accepted, and mixed two runs](driver-7-rerun-mixes-two-forcings.md) |
+| rest of driver 8 | [An earlier release's export of an unnamed later job went to the first](driver-8-old-unnamed-sweep.md) |
 | driver 8 | [The export of a script's second job went to its first](driver-8-sweep-resumes-wrong-job.md) |
 | driver 9 | [A cache that the driver cleared stayed filled on the workers](driver-9-cleared-cache.md) |
 | driver 10 | [Workers went on reading a file that was replaced](driver-10-replaced-file-not-seen.md) |
@@ -42,37 +42,37 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 14 | [Declared state came back incomplete](driver-14-state-restored-in-part.md) |
 | driver 15 | [`repeat` accepted blocks that carry a Python value](driver-15-repeat-accepts-carried-values.md) |
 | driver 16 | [In a notebook, a branch always made its assignments](driver-16-branch-in-a-notebook.md) |
-| new | [Sound loops were said to carry a value](new-false-alarms-about-carried-values.md) |
-| driver 20 | [A cached load between two launches made a resume repeat one](driver-20-resume-repeats-a-launch.md) |
-| driver 23 | [`--check` missed kernels that share scratch inside a block](driver-23-check-misses-scratch-in-a-block.md) |
-| driver 32 | [A rerun with a wrong argument failed the job](driver-32-wrong-argument-fails-the-job.md) |
-| driver 39 | [`value ** 0.5` and `value ** 2` differed from Python's in the last bit](driver-39-powers-differ-from-python.md) |
-| driver 18 | [Some views of a work array arrived as copies](driver-18-views-of-scratch.md) |
-| driver 22 | [Some captured objects changed on the way](driver-22-objects-change-on-the-way.md) |
-| driver 21 | [`stencil.build` ran old code from its cache](driver-21-stale-objects.md) |
-| driver 29 | [A library differed from build to build, so its job refused the next driver](driver-29-library-differs-by-build.md) |
-| rest of driver 8 | [An earlier release's export of an unnamed later job went to the first](driver-8-old-unnamed-sweep.md) |
-| driver 10 | [Workers went on reading a file that was replaced](driver-10-replaced-file-not-seen.md) |
-| driver 12 | [A script that exited with an error finished its job, and lost its checkpoint](driver-12-exit-finishes-the-job.md) |
-| driver 25 | [A process pool made the end of a job hang](driver-25-pool-hangs-the-end.md) |
 | driver 17 | [The driver read files that its kernels had not yet written](driver-17-files-read-too-early.md) |
+| driver 18 | [Some views of a work array arrived as copies](driver-18-views-of-scratch.md) |
+| driver 20 | [A cached load between two launches made a resume repeat one](driver-20-resume-repeats-a-launch.md) |
+| driver 21 | [`stencil.build` ran old code from its cache](driver-21-stale-objects.md) |
+| driver 22 | [Some captured objects changed on the way](driver-22-objects-change-on-the-way.md) |
+| driver 23 | [`--check` missed kernels that share scratch inside a block](driver-23-check-misses-scratch-in-a-block.md) |
+| driver 25 | [A process pool made the end of a job hang](driver-25-pool-hangs-the-end.md) |
+| driver 29 | [A library differed from build to build, so its job refused the next driver](driver-29-library-differs-by-build.md) |
+| driver 32 | [A rerun with a wrong argument failed the job](driver-32-wrong-argument-fails-the-job.md) |
 | driver 34 | [A forked child that used its parent's job hung](driver-34-forked-child-hangs.md) |
-| driver 37 | [An interrupted upload was half applied](driver-37-interrupted-upload.md) |
 | driver 35 | [Two open jobs of one script waited for each other](driver-35-two-open-jobs.md) |
 | driver 36 | [Resizing a captured array crashed the driver](driver-36-resized-array.md) |
+| driver 37 | [An interrupted upload was half applied](driver-37-interrupted-upload.md) |
+| driver 39 | [`value ** 0.5` and `value ** 2` differed from Python's in the last bit](driver-39-powers-differ-from-python.md) |
 | engine 1 | [A fused task showed land through `halo` on a grid with one axis](engine-1-land-across-bands.md) |
 | engine 2, engine 5 | [A worker with output, or with lists that move, grew to many times its state](engine-2-memory-of-messages.md) |
-| engine 3 | [What kernels wrote to files that they kept open was lost](engine-3-open-files-not-flushed.md) |
 | rest of engine 3 | [A killed worker lost what libraries had buffered](engine-3-buffers-of-libraries.md) |
-| engine 7 | [A fused task did not find NaN in `padded` margins](engine-7-padded-margins-in-bands.md) |
-| engine 12 | [An audit repeated its writes to a large file](engine-12-audit-writes-to-large-files.md) |
+| engine 3 | [What kernels wrote to files that they kept open was lost](engine-3-open-files-not-flushed.md) |
 | engine 4 | [Audits leaked a library's allocations twice for each kernel](engine-4-audits-leak-tables.md) |
+| engine 6 | [A counted loop over a subset locked up the other workers](engine-6-loop-holds-the-lock.md) |
+| engine 7 | [A fused task did not find NaN in `padded` margins](engine-7-padded-margins-in-bands.md) |
+| engine 8 | [A fused task was killed as stuck](engine-8-fused-task-killed.md) |
+| engine 9 | [A crash in a fused task was miscounted and misplaced](engine-9-crash-in-a-fused-task.md) |
 | engine 10 | [A set-up call that set only thread-local variables was repeated](engine-10-set-up-with-thread-locals.md) |
+| engine 12 | [An audit repeated its writes to a large file](engine-12-audit-writes-to-large-files.md) |
+| first mean | [The first mean after a resume claimed a longer time than it covered](saved-2-first-mean.md) |
 | grids 1, grids 2 | [Reductions guessed from the shape of their terms where land and shared faces lie](grids-1-terms-guessed-from-shape.md) |
 | rest of grids 2 | [Transposed terms were masked like the cells of a square tile](grids-2-transposed-terms.md) |
 | grids 3, grids 4 | [Labelled arrays were loaded upside down, or half a world out of place](grids-3-flipped-and-shifted-input.md) |
-| grids 6 | [`--check` passed kernels whose minimum came from land](grids-6-check-misses-land.md) |
 | rest of grids 6 | [`--check` missed land in the minimum of a field with halos or faces](grids-6-land-with-halos.md) |
+| grids 6 | [`--check` passed kernels whose minimum came from land](grids-6-check-misses-land.md) |
 | grids 7 | [A resume on the same tiles undid an edited mask](grids-7-resume-with-edited-mask.md) |
 | grids 9 | [Data was lost around tiles that were added or removed](grids-9-edited-tiles-lose-data.md) |
 | grids 11 | [`noise` gave a periodic face two values](grids-11-noise-on-periodic-face.md) |
@@ -85,18 +85,21 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | grids 19 | [A field that was never written kept the set-up's values on a resume](grids-19-set-up-outlives-zeros.md) |
 | grids 20 | [An empty last axis panicked on a fold](grids-20-empty-axis-on-fold.md) |
 | hangs 1, hangs 4, grids 13, driver 24 | [A closed Python host was started again without end](hangs-1-closed-host-starts-again.md) |
-| hangs 5 | [Three kills from outside failed a Python job](hangs-5-three-kills-fail-a-job.md) |
 | hangs 2, hangs 3, leader 6 | [A task that stuck just after a rollback was never restarted](hangs-2-stuck-after-a-rollback.md) |
+| hangs 5 | [Three kills from outside failed a Python job](hangs-5-three-kills-fail-a-job.md) |
 | hangs 6, leader 17 | [Tasks that stuck on two workers took five minutes](hangs-6-stuck-on-several-workers.md) |
 | hangs 7, leader 16 | [A task that stuck in its first launch waited for an operator](hangs-7-stuck-in-a-first-launch.md) |
-| engine 6 | [A counted loop over a subset locked up the other workers](engine-6-loop-holds-the-lock.md) |
-| engine 8 | [A fused task was killed as stuck](engine-8-fused-task-killed.md) |
-| engine 9 | [A crash in a fused task was miscounted and misplaced](engine-9-crash-in-a-fused-task.md) |
+| killed script | [A submitted script that was killed after its job never wrote its results](log-10-script-killed-after-its-job.md) |
+| leader 3 | [A machine that had been undrained was never quarantined again](leader-3-undrained-machine-stays-in.md) |
 | leader 4 | [Placement gave workers more than their memory](leader-4-placement-ignores-memory.md) |
 | leader 5 | [A pause of one machine failed a queued job](leader-5-pause-fails-a-queued-job.md) |
+| leader 7 | [A dead machine on probation kept others from being quarantined](leader-7-dead-machine-fills-quarantine.md) |
+| leader 8 | [A job that had shrunk could not be woken or retried](leader-8-shrunk-job-cannot-be-woken.md) |
 | leader 9 | [After a failover, a rollback overfilled the workers that were left](leader-9-rollback-overfills-workers.md) |
 | leader 11 | [A machine that was drained and removed could stop checkpoints for good](leader-11-removed-machine-blocks-quarantine.md) |
 | leader 12 | [A store behind a firewall that rejects could stop checkpoints](leader-12-rejecting-firewall.md) |
+| leader 13 | [Two jobs that each lacked a worker waited for each other](leader-13-jobs-wait-for-each-other.md) |
+| leader 14 | [A job that waited for workers lifted every quarantine](leader-14-waiting-job-lifts-quarantines.md) |
 | log 1, saved 14, driver 19 | [A resume from another export was accepted and ignored](log-1-named-export-ignored.md) |
 | log 2, driver 11 | [Ctrl-C in a replaced driver cancelled its successor's job](log-2-replaced-driver-cancels.md) |
 | log 3 | [Old logs went on without asking the witnesses](log-3-old-logs-go-on.md) |
@@ -106,7 +109,6 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 8 | [An intact controller followed a cluster that had gone on from old copies](log-8-two-histories-mixed.md) |
 | log 9 | [A lone controller started silently on a damaged log](log-9-lone-log-damaged.md) |
 | log 10 | [A finished job was forgotten, and its script was killed while it wrote its results](log-10-forgotten-job-loses-its-script.md) |
-| killed script | [A submitted script that was killed after its job never wrote its results](log-10-script-killed-after-its-job.md) |
 | log 11, its first case | [A majority did not come back if the nodes had stopped before the controllers](log-11-nodes-stop-first.md) |
 | log 13, and the rest of scale 1 | [Running nodes refused a log whose terms were lower than they had seen](log-13-nodes-refuse-a-lower-term.md) |
 | log 14 | [A controller that was killed at its first start kept the cluster from forming](log-14-killed-at-first-start.md) |
@@ -127,9 +129,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | safety 9 | [A temporary cluster's folder was open to the group](safety-9-temporary-cluster.md) |
 | safety 12 | [Three odd values ended in a panic or an abort](safety-12-odd-values.md) |
 | saved 1 | [An output under another path was erased](saved-1-moved-output.md) |
-| saved 2, grids 5 | [Dropping or adding an output gave its record or its sums to another](saved-2-outputs-by-position.md) |
 | rest of saved 2 | [Two outputs of an earlier release's export could still be swapped](saved-2-old-outputs-that-agree.md) |
-| first mean | [The first mean after a resume claimed a longer time than it covered](saved-2-first-mean.md) |
+| saved 2, grids 5 | [Dropping or adding an output gave its record or its sums to another](saved-2-outputs-by-position.md) |
 | saved 3 | [`open_checkpoint` read missing chunks as NaN or zero](saved-3-missing-chunk-read-as-fill.md) |
 | saved 4 | [The newest export could be another run's](saved-4-another-runs-export.md) |
 | saved 5 | [A new job passed for an old one, and kept its records](saved-5-new-job-passes-for-an-old-one.md) |
@@ -159,8 +160,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | saved 30 | [`export` reported another request's success](saved-30-anothers-success.md) |
 | saved 32, safety 4 | [`overwrite=True` deleted exports and the user's folders](saved-32-overwrite-deletes-users-folders.md) |
 | saved 33, grids 10 | [Some outputs were written to the end, and xarray could not open them](saved-33-output-that-xarray-cannot-open.md) |
-| saved 34, for exports | [The folders above a new export were not synced](saved-34-export-parents-not-synced.md) |
 | saved 34 (its half about output) | [New folders above an output were not synced](saved-34-folders-above-an-output.md) |
+| saved 34, for exports | [The folders above a new export were not synced](saved-34-export-parents-not-synced.md) |
 | scale 1 | [Recovery with a slow clock gave a wrong answer](scale-1-recovery-with-a-slow-clock.md) |
 | scale 2 | [Once the disks had been full, no checkpoint was saved again](scale-2-crowded-checkpoints.md) |
 | scale 3 | [One slow export filled disks of the advised size](scale-3-slow-export-fills-disks.md) |
@@ -168,41 +169,29 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | scale 5 | [After a change of clock, a resume took the older export](scale-5-older-export-after-clock-change.md) |
 | scale 6 | [Periodic exports stopped under a leader whose clock was behind](scale-6-periodic-exports-stop.md) |
 | scale 7 | [Exports and resumes took several times a partition in memory](scale-7-memory-of-exports.md) |
-| new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |
-| new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |
+| subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
+| new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
+| new | [A Fortran flag travelled without its private tables](new-fortran-flag-without-its-tables.md) |
+| new | [A JAX function was refused after a change had been taken back](new-change-taken-back-is-refused.md) |
+| new | [A change after a trial call was refused although plain Python would see it](new-change-after-a-trial-call.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
-| new | [A resume refused longitudes that were only mended](new-mended-longitudes-are-refused.md) |
-| new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |
-| new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
-| new | [Hosts got the driver's descriptor for a file that a set-up call opened](new-descriptor-of-a-set-up-call.md) |
-| new | [A submitted driver ran in the folder of an earlier job with the same id](new-driver-folder-of-another-job.md) |
-| new | [An export with no declared state could not be resumed once its output was lost](new-export-needs-its-output.md) |
-| new | [A resumed script that failed by `raise SystemExit(1)` dropped the earlier run's later records](new-failing-exit-drops-records.md) |
 | new | [A failed job's fallback did not outrank its earlier exports](new-fallback-export-had-no-descent.md) |
-| new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |
-| new | [Waits for files refused exports and reruns, and slowed other scripts](new-waits-for-files-changed-the-record.md) |
-| new | [Sound jobs failed over a log, or over an input that a kernel had restored](new-false-failures-over-input-files.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
+| new | [A function under `register_jitable` was unknown to workers](new-overloads-stay-behind.md) |
+| new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
+| new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |
+| new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |
+| new | [A kernel that used SymPy took minutes to launch](new-walk-through-sympy.md) |
+| new | [A kernel was refused for a package's constant that cannot be pickled](new-unpicklable-constant-of-a-package.md) |
+| new | [A kernel with a progress bar leaked threads, or was refused](new-thread-of-a-progress-bar.md) |
+| new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
+| new | [A long history could leave a saved job to depend on one machine](new-long-history-rested-on-one-machine.md) |
 | new | [A new object keeps the cached property of an equal, earlier one (open)](new-stale-cached-property.md) |
 | new | [A package's flag reached hosts without what it stands for](new-first-use-flag-of-a-package.md) |
-| new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
-| new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
-| new | [An export that had lost its description was passed over](new-lost-description-passed-over.md) |
-| new | [A long history could leave a saved job to depend on one machine](new-long-history-rested-on-one-machine.md) |
-| new | [Faces that were numbered like their cells were refused](new-numbered-faces-refused.md) |
-| new | [The logs that a recovery had given up could lead again](new-old-logs-lead-after-a-recovery.md) |
-| new | [The logs of a first recovery could undo a second](new-second-recovery-undone.md) |
-| new | [An earlier release's export lent one output's record or sums to another](new-old-outputs-swapped.md) |
-| new | [Disks that paused together multiplied the copies of pages and constant fields](new-paused-disks-multiplied-copies.md) |
-| new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |
-| new | [Choosing one of a package's presets, or adding a hook, gave a wrong answer](new-presets-and-hooks-of-a-package.md) |
-| new | [A rerun did not notice another `bytearray`](new-bytearray-not-compared.md) |
-| new | [Some subclasses and members of enumerations arrived incomplete](new-subclasses-and-enumerations.md) |
-| new | [A kernel with a progress bar leaked threads, or was refused](new-thread-of-a-progress-bar.md) |
-| new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |
-| new | [After `stencil recover`, an output kept the records of the undone history](new-recovered-job-keeps-undone-records.md) |
 | new | [A replaced driver could fail its successor's job](new-replaced-driver-fails-the-job.md) |
+| new | [A rerun did not notice another `bytearray`](new-bytearray-not-compared.md) |
 | new | [A rerun was refused for a handle or a work array beside cached input](new-rerun-refused-for-a-cached-handle.md) |
+| new | [A resume refused longitudes that were only mended](new-mended-longitudes-are-refused.md) |
 | new | [A resumed job that ended before its script opened it was begun anew](new-resumed-job-begun-anew.md) |
 | new | [A set-up function that reached an unchanged data array was refused](new-set-up-call-refused-for-a-data-array.md) |
 | new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
@@ -232,15 +221,50 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A host's singleton outlived what was made with it](new-singleton-outlived-its-table.md) |
 | new | [A block that kept a row of results beside a setting was refused](new-row-beside-a-setting.md) |
 | new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
+| new | [A resumed script that failed by `raise SystemExit(1)` dropped the earlier run's later records](new-failing-exit-drops-records.md) |
 | new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |
-| new | [A third disk that had recovered got no new pages](new-third-page-copy.md) |
+| new | [A row of results in the place of `None` crashed a block, or was not carried](new-row-of-results-in-a-block.md) |
 | new | [A script that started a manager first ignored `--resume-from`](new-resume-ignored-after-a-manager.md) |
-| leader 3 | [A machine that had been undrained was never quarantined again](leader-3-undrained-machine-stays-in.md) |
-| leader 7 | [A dead machine on probation kept others from being quarantined](leader-7-dead-machine-fills-quarantine.md) |
-| leader 8 | [A job that had shrunk could not be woken or retried](leader-8-shrunk-job-cannot-be-woken.md) |
-| leader 13 | [Two jobs that each lacked a worker waited for each other](leader-13-jobs-wait-for-each-other.md) |
-| leader 14 | [A job that waited for workers lifted every quarantine](leader-14-waiting-job-lifts-quarantines.md) |
-| new | [Of two jobs that lacked workers, the wrong one made way](new-wrong-job-made-way.md) |
-| new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |
+| new | [A script that was run again after its job deleted that job's output](new-rerun-clears-a-finished-output.md) |
+| new | [A script that was run again deleted its output through `os.popen`](new-rerun-clears-through-popen.md) |
+| new | [A script's own list was taken for a package's of the same name](new-own-list-taken-for-a-packages.md) |
+| new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
+| new | [A set-up call found the Fortran variables of the launch](new-set-up-call-finds-later-fortran-variables.md) |
+| new | [A set-up function that reached an unchanged data array was refused](new-set-up-call-refused-for-a-data-array.md) |
+| new | [A submitted driver ran in the folder of an earlier job with the same id](new-driver-folder-of-another-job.md) |
 | new | [A suspended job kept a spare, and no job ran](new-suspended-job-kept-a-spare.md) |
-| new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
+| new | [A third disk that had recovered got no new pages](new-third-page-copy.md) |
+| new | [A wait for input files could replace a saved checkpoint with a weaker one](new-unproved-checkpoints-for-input-files.md) |
+| new | [After `stencil recover`, an output kept the records of the undone history](new-recovered-job-keeps-undone-records.md) |
+| new | [An earlier export was refused if its graph followed an edit of a star grid](new-earlier-graph-after-an-edit.md) |
+| new | [An earlier release's export lent one output's record or sums to another](new-old-outputs-swapped.md) |
+| new | [An export that had lost its description was passed over](new-lost-description-passed-over.md) |
+| new | [An export with no declared state could not be resumed once its output was lost](new-export-needs-its-output.md) |
+| new | [An item that was added to a package's list under another name stayed behind](new-list-by-another-name.md) |
+| new | [An unknown first bound was shown as the date of the units](new-unknown-bound-shown-as-a-date.md) |
+| new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |
+| new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |
+| new | [Choosing one of a package's presets, or adding a hook, gave a wrong answer](new-presets-and-hooks-of-a-package.md) |
+| new | [Disks that paused together multiplied the copies of pages and constant fields](new-paused-disks-multiplied-copies.md) |
+| new | [Faces that were numbered like their cells were refused](new-numbered-faces-refused.md) |
+| new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |
+| new | [Hosts got the driver's descriptor for a file that a set-up call opened](new-descriptor-of-a-set-up-call.md) |
+| new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
+| new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
+| new | [Of two jobs that lacked workers, the wrong one made way](new-wrong-job-made-way.md) |
+| new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |
+| new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
+| new | [Some subclasses and members of enumerations arrived incomplete](new-subclasses-and-enumerations.md) |
+| new | [Sound jobs failed over a log, or over an input that a kernel had restored](new-false-failures-over-input-files.md) |
+| new | [Sound loops were said to carry a value](new-false-alarms-about-carried-values.md) |
+| new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |
+| new | [The Slurm script could delete the stores without having asked what they held](new-slurm-return-in-a-trap.md) |
+| new | [The logs of a first recovery could undo a second](new-second-recovery-undone.md) |
+| new | [The logs that a recovery had given up could lead again](new-old-logs-lead-after-a-recovery.md) |
+| new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
+| new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
+| new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
+| new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |
+| new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
+| new | [Waits for files refused exports and reruns, and slowed other scripts](new-waits-for-files-changed-the-record.md) |
+| new | [With one thread, OpenMP code that counted on its team went wrong](new-openmp-team-was-counted-on.md) |

@@ -303,18 +303,18 @@ def test_the_library_depends_neither_on_its_folder_nor_on_a_cache(compiled, tmp_
     assert compiled(model(tmp_path / "far/away")) == first
 
 
-@pytest.mark.parametrize("flags", [[], ["-flto"], ["-g", "-flto=2"], ["-I{}/../shared"]], ids=str)
+@pytest.mark.parametrize("flags", [[], ["-flto"], ["-g", "-flto=2"], ["-I{}/../common"]], ids=str)
 def test_nor_on_the_paths_in_assertions_or_on_chance(tmp_path, monkeypatch, flags):
     codes = set()
     for root, cache in (tmp_path / "here", "a"), (tmp_path / "far/away", "b"), (tmp_path, "b"):
         (tmp_path / cache).mkdir(exist_ok=True)
         monkeypatch.setattr(compiling, "_cache", lambda cache=cache: tmp_path / cache)
         folder = model(root / "model")
-        (root / "shared").mkdir()
+        (root / "common").mkdir()
         tens = "#include <assert.h>\nstatic inline int tens(void) { assert(t()); return 10; }"
-        (root / "shared/tens.h").write_text(tens)
-        shared = "#include <tens.h>" if "-I" in str(flags) else tens
-        (folder / "deep/tens.h").write_text(f"int t(void);\n{shared}")
+        (root / "common/tens.h").write_text(tens)
+        common = "#include <tens.h>" if "-I" in str(flags) else tens
+        (folder / "deep/tens.h").write_text(f"int t(void);\n{common}")
         (folder / "say.F90").write_text('subroutine say\n#include "deep/say.h"\nend\n')
         (folder / "deep/say.h").write_text("print *, 1\n")
         sources = (folder / it for it in ("constants.f90", "term.f90", "say.F90", "kernel.c"))
