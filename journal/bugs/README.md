@@ -171,18 +171,12 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | scale 7 | [Exports and resumes took several times a partition in memory](scale-7-memory-of-exports.md) |
 | subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
-| new | [A Fortran flag travelled without its private tables](new-fortran-flag-without-its-tables.md) |
-| new | [A JAX function was refused after a change had been taken back](new-change-taken-back-is-refused.md) |
-| new | [A change after a trial call was refused although plain Python would see it](new-change-after-a-trial-call.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
 | new | [A failed job's fallback did not outrank its earlier exports](new-fallback-export-had-no-descent.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
-| new | [A function under `register_jitable` was unknown to workers](new-overloads-stay-behind.md) |
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
 | new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |
 | new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |
-| new | [A kernel that used SymPy took minutes to launch](new-walk-through-sympy.md) |
-| new | [A kernel was refused for a package's constant that cannot be pickled](new-unpicklable-constant-of-a-package.md) |
 | new | [A kernel with a progress bar leaked threads, or was refused](new-thread-of-a-progress-bar.md) |
 | new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
 | new | [A long history could leave a saved job to depend on one machine](new-long-history-rested-on-one-machine.md) |
@@ -193,34 +187,14 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A rerun was refused for a handle or a work array beside cached input](new-rerun-refused-for-a-cached-handle.md) |
 | new | [A resume refused longitudes that were only mended](new-mended-longitudes-are-refused.md) |
 | new | [A resumed job that ended before its script opened it was begun anew](new-resumed-job-begun-anew.md) |
-| new | [A set-up function that reached an unchanged data array was refused](new-set-up-call-refused-for-a-data-array.md) |
-| new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
-| new | [The Slurm script could delete the stores without having asked what they held](new-slurm-return-in-a-trap.md) |
-| new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
-| new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
 | new | [A kernel was refused for a package's constant that cannot be pickled](new-unpicklable-constant-of-a-package.md) |
-| new | [A wait for input files could replace a saved checkpoint with a weaker one](new-unproved-checkpoints-for-input-files.md) |
 | new | [A kernel that used SymPy took minutes to launch](new-walk-through-sympy.md) |
-| new | [A script's own list was taken for a package's of the same name](new-own-list-taken-for-a-packages.md) |
-| new | [With one thread, OpenMP code that counted on its team went wrong](new-openmp-team-was-counted-on.md) |
 | new | [A change after a trial call was refused although plain Python would see it](new-change-after-a-trial-call.md) |
 | new | [A Fortran flag travelled without its private tables](new-fortran-flag-without-its-tables.md) |
 | new | [A function under `register_jitable` was unknown to workers](new-overloads-stay-behind.md) |
-| new | [A set-up call found the Fortran variables of the launch](new-set-up-call-finds-later-fortran-variables.md) |
-| new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
-| new | [A script that was run again after its job deleted that job's output](new-rerun-clears-a-finished-output.md) |
-| new | [An unknown first bound was shown as the date of the units](new-unknown-bound-shown-as-a-date.md) |
-| new | [An item that was added to a package's list under another name stayed behind](new-list-by-another-name.md) |
-| new | [An earlier export was refused if its graph followed an edit of a star grid](new-earlier-graph-after-an-edit.md) |
-| new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |
 | new | [A JAX function was refused after a change had been taken back](new-change-taken-back-is-refused.md) |
-| new | [A script that was run again deleted its output through `os.popen`](new-rerun-clears-through-popen.md) |
-| new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
-| new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
-| new | [A row of results in the place of `None` crashed a block, or was not carried](new-row-of-results-in-a-block.md) |
 | new | [A host's singleton outlived what was made with it](new-singleton-outlived-its-table.md) |
 | new | [A block that kept a row of results beside a setting was refused](new-row-beside-a-setting.md) |
-| new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
 | new | [A resumed script that failed by `raise SystemExit(1)` dropped the earlier run's later records](new-failing-exit-drops-records.md) |
 | new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |
 | new | [A row of results in the place of `None` crashed a block, or was not carried](new-row-of-results-in-a-block.md) |
@@ -250,6 +224,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |
 | new | [Hosts got the driver's descriptor for a file that a set-up call opened](new-descriptor-of-a-set-up-call.md) |
 | new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
+| new | [Hosts were sent the driver's handles within tuples](new-handles-in-tuples.md) |
 | new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
 | new | [Of two jobs that lacked workers, the wrong one made way](new-wrong-job-made-way.md) |
 | new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |

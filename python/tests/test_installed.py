@@ -315,6 +315,23 @@ def test_but_its_handles_stay_in_their_process(lab):
     lab(script(["ocean.retune(2.0); kernel()"]), ocean=USES_MEMO, tools=HANDLES)
 
 
+WRAPPED_HANDLES = """
+import collections, os, types
+_known, gain, File = dict(), 1.0, collections.namedtuple("File", "fd")
+def forget(): _known.clear()
+def wrap(fd): return {}
+def work(x): return x * gain * (_known.setdefault("it", wrap(os.getpid())) == wrap(os.getpid()))
+"""
+
+
+@pytest.mark.parametrize(
+    "entry", ["fd, 'r'", "{'open': [fd]}", "File(fd)", "types.SimpleNamespace(fd=fd)"]
+)
+def test_also_those_within_its_entries(lab, entry):
+    tools = WRAPPED_HANDLES.format(entry)
+    lab(script(["ocean.retune(2.0); kernel()"]), ocean=USES_MEMO, tools=tools)
+
+
 LAZY = """
 import threading
 order, _lock = 2, None

@@ -453,8 +453,22 @@ def _yet_to_be_made(scope: dict[str, Any]) -> frozenset[str]:
 
 
 def _may_hold_handles(value: Any) -> bool:
-    """Whether it is a dictionary of whole numbers, such as addresses or the ids of open files."""
-    return type(value) is dict and int in map(type, value.values())
+    """Whether it is a dictionary with whole numbers in its entries, such as ids of open files."""
+    pending: list[Any] = [value] if type(value) is dict else []
+    seen: set[int] = set()
+    while pending:
+        if type(part := pending.pop()) is int:
+            return True
+        if type(part) in (float, str) or id(part) in seen:
+            continue
+        seen.add(id(part))
+        if issubclass(type(part), dict):
+            pending += dict.values(part)
+        elif issubclass(type(part), (*_CONTAINERS, collections.deque)):
+            pending += part
+        elif settings.is_record(part):
+            pending += attributes(part).values()
+    return False
 
 
 def _can_be_shared(value: Any) -> bool:
