@@ -213,13 +213,16 @@ def _key(following: Sequence[dis.Instruction]) -> Any:
 def _scan(code: CodeType, instructions: Sequence[dis.Instruction]) -> Names:
     names, variables = Names(), code_names.variables(code)
     is_probing, owner, top = False, None, None
+    stored: set[tuple[str, Any]] = set()
     for at, step in enumerate(instructions):
         indexed, owner, top = owner, None if step.is_jump_target else top, None
         if indexed and step.opname.endswith("_SUBSCR"):
             names.note(f"{indexed}[]", step.opname == "STORE_SUBSCR")
-            if step.opname != "STORE_SUBSCR":
-                last = instructions[at - 1]
-                key = last.argval if last.opname == "LOAD_CONST" else ABSENT
+            last = instructions[at - 1]
+            key = last.argval if last.opname == "LOAD_CONST" else ABSENT
+            if step.opname == "STORE_SUBSCR":
+                stored.add((indexed, key))
+            elif key is ABSENT or (indexed, key) not in stored:
                 names.lookups.add(Lookup("[]", indexed, key))
         if is_probing and step.opname == "LOAD_CONST" and isinstance(step.argval, str):
             names.note(f".{step.argval}", False)
