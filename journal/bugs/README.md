@@ -90,6 +90,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | hangs 6, leader 17 | [Tasks that stuck on two workers took five minutes](hangs-6-stuck-on-several-workers.md) |
 | hangs 7, leader 16 | [A task that stuck in its first launch waited for an operator](hangs-7-stuck-in-a-first-launch.md) |
 | killed script | [A submitted script that was killed after its job never wrote its results](log-10-script-killed-after-its-job.md) |
+| leader 2 | [A join to a job of many unlinked partitions stalled the cluster](leader-2-join-stalls-the-cluster.md) |
 | leader 3 | [A machine that had been undrained was never quarantined again](leader-3-undrained-machine-stays-in.md) |
 | leader 4 | [Placement gave workers more than their memory](leader-4-placement-ignores-memory.md) |
 | leader 5 | [A pause of one machine failed a queued job](leader-5-pause-fails-a-queued-job.md) |

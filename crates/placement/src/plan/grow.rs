@@ -1,6 +1,6 @@
 //! Gives new ranks a fair share.
 
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, btree_set};
 
 use stencil_model::PartitionId;
 
@@ -8,6 +8,13 @@ use super::adopt::Frontier;
 use super::{Draft, Planned};
 use crate::graph::neighbours;
 use crate::{Move, Planner, RankId, Ranks};
+
+/// A rank gives the loosest of this many partitions: its first that have not moved.
+const CANDIDATES: usize = 32;
+
+/// For each rank that has been asked to give, its candidates and the partitions that follow them.
+/// They are kept, so that no partition that has moved is passed over twice.
+type Candidates<'a> = BTreeMap<RankId, (Vec<PartitionId>, btree_set::Iter<'a, PartitionId>)>;
 
 /// Who gives up partitions.
 struct Levy {
@@ -29,10 +36,10 @@ impl Planner<'_> {
             shares.push((rank, self.placement.fair_share(cores_before, cores) - before));
         }
         let mut levy = self.levy(shares.iter().map(|&(_, share)| share).sum());
-        let mut draft = Draft::new(self);
+        let (mut draft, mut candidates) = (Draft::new(self), Candidates::new());
         for (rank, share) in shares {
             draft.join(rank, joining[&rank]);
-            draft.gather(rank, share, &mut levy, cores);
+            draft.gather(rank, share, &mut levy, &mut candidates, cores);
         }
         Ok(draft.finish())
     }
@@ -63,9 +70,16 @@ impl Planner<'_> {
     }
 }
 
-impl Draft<'_> {
+impl<'a> Draft<'a> {
     /// Grows a share of `count` partitions for `to`, one of `joining` new cores.
-    fn gather(&mut self, to: RankId, count: u64, levy: &mut Levy, joining: u64) {
+    fn gather(
+        &mut self,
+        to: RankId,
+        count: u64,
+        levy: &mut Levy,
+        candidates: &mut Candidates<'a>,
+        joining: u64,
+    ) {
         let Planner { placement, structure, .. } = self.planner;
         let mut frontier = Frontier::default();
         for _ in 0..count {
@@ -81,7 +95,7 @@ impl Draft<'_> {
             let partition = claim.map(|claim| claim.partition).or_else(|| {
                 let fullest = placement.by_level.iter().rev().map(|&(_, rank)| rank);
                 let mut givers = levy.dues.keys().copied().chain(fullest.filter(|&m| can_spare(m)));
-                givers.find_map(|from| self.loosest(from))
+                givers.find_map(|from| self.loosest(from, candidates))
             });
             let Some(partition) = partition.filter(|&partition| self.fits(Move { partition, to }))
             else {
@@ -99,12 +113,16 @@ impl Draft<'_> {
     }
 
     /// A partition of `rank` that has few links to its others, from among its first few.
-    fn loosest(&self, rank: RankId) -> Option<PartitionId> {
-        let staying = self.planner.placement.partitions(rank).iter().copied();
+    fn loosest(&self, rank: RankId, candidates: &mut Candidates<'a>) -> Option<PartitionId> {
+        let share = self.planner.placement.partitions(rank);
+        let (first, rest) = candidates.entry(rank).or_insert_with(|| (Vec::new(), share.iter()));
+        let is_staying = |&partition: &PartitionId| !self.is_moved(partition);
+        first.retain(is_staying);
+        first.extend(rest.copied().filter(is_staying).take(CANDIDATES - first.len()));
         let ties = |&partition: &PartitionId| {
             let ties = self.ties(partition);
             (ties.get(&rank).copied(), std::cmp::Reverse(ties.len()))
         };
-        staying.filter(|&partition| !self.is_moved(partition)).take(32).min_by_key(ties)
+        first.iter().copied().min_by_key(ties)
     }
 }

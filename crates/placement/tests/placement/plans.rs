@@ -126,3 +126,15 @@ fn patches_do_not_grow_with_the_job() {
     let (small, large) = (costs(&[80, 75], 300), costs(&[240, 250], 3000));
     assert!(small.iter().zip(&large).all(|(s, l)| l * 2 < s * 3), "{small:?} became {large:?}");
 }
+
+/// A search from the start of the share for each move would take 45 billion steps here. So would one
+/// from the first partition that has not moved, since the linked pair stays to the end.
+#[test]
+fn a_rank_joins_a_job_of_very_many_unlinked_partitions() {
+    let pair = Edge { topology: TopologyId(0), from: PartitionId(0), to: PartitionId(1) };
+    let add = (0..600_000).map(PartitionId).collect();
+    let edit = Edit { add, add_edges: vec![pair], ..Edit::default() };
+    let job = Job::new(&ranks(0..1), Some(Topology::Graph), edit);
+    let plan = job.planner().grow(&ranks(1..2)).unwrap();
+    assert!(plan.moves.iter().map(|it| it.partition.0).eq(2..300_002));
+}
