@@ -97,6 +97,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | leader 7 | [A dead machine on probation kept others from being quarantined](leader-7-dead-machine-fills-quarantine.md) |
 | leader 8 | [A job that had shrunk could not be woken or retried](leader-8-shrunk-job-cannot-be-woken.md) |
 | leader 9 | [After a failover, a rollback overfilled the workers that were left](leader-9-rollback-overfills-workers.md) |
+| leader 10 | [The balancer's planners were quadratic, and piled up](leader-10-planners-pile-up.md) |
 | leader 11 | [A machine that was drained and removed could stop checkpoints for good](leader-11-removed-machine-blocks-quarantine.md) |
 | leader 12 | [A store behind a firewall that rejects could stop checkpoints](leader-12-rejecting-firewall.md) |
 | leader 13 | [Two jobs that each lacked a worker waited for each other](leader-13-jobs-wait-for-each-other.md) |

@@ -19,6 +19,7 @@ mod model;
 mod plan;
 mod policy;
 mod refine;
+mod shares;
 mod situation;
 mod speed;
 mod trial;

@@ -167,7 +167,7 @@ impl Model {
     }
 
     /// The time that a tile would take on a rank of typical speed.
-    fn cost_ms(&self, tile: &Tile) -> f64 {
+    pub fn cost_ms(&self, tile: &Tile) -> f64 {
         tile.time_ms / self.slowness[tile.home]
     }
 

@@ -30,6 +30,8 @@ pub struct Planner {
     /// Whether an earlier patch has been made, and so has not lasted.
     pub(crate) is_patched: bool,
     pub(crate) results: Sender<Vec<Plan>>,
+    /// Shows its balancer that it has not ended.
+    pub(crate) _alive: Arc<()>,
 }
 
 /// Some moves, and what they are expected to do.
@@ -98,7 +100,7 @@ impl Planner {
         let mut patch = Rearrangement { measured: true, scatters, ..Rearrangement::default() };
         let mut reversal = Rearrangement { scatters: Some(self.is_scattered), ..patch.clone() };
         let mut sent_and_received = vec![[0.0; 2]; model.ranks.len()];
-        for (tile, &to) in model.tiles.iter().zip(&draft.owners).filter(|it| it.0.home != *it.1) {
+        for (tile, &to) in model.tiles.iter().zip(draft.owners()).filter(|it| it.0.home != *it.1) {
             patch.moves.push(Move { partition: tile.id, to: model.ranks[to].0 });
             reversal.moves.push(Move { partition: tile.id, to: model.ranks[tile.home].0 });
             sent_and_received[tile.home][0] += tile.bytes;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Weak};
 
 use stencil_placement::Rearrangement;
 use stencil_protocol::worker::{Loads, Report};
@@ -85,6 +86,9 @@ pub struct Balancer {
     /// The share that the last patch to be undone lost. Its links had costs that nothing reports, so
     /// later patches must promise at least half as much.
     harm: f64,
+    /// The last planner. One whose plans are no longer wanted still runs to its end, and no sample is
+    /// taken until then.
+    planner: Weak<()>,
 }
 
 /// What has been learnt under one placement. It is discarded when partitions move.
@@ -164,8 +168,9 @@ impl Balancer {
                 return Some(undoing);
             }
         }
+        let is_idle = self.placed.inquiry.is_none() && self.planner.strong_count() == 0;
         // The longest span is the least noisy.
-        let spans = spans.into_iter().filter(|_| self.placed.inquiry.is_none());
+        let spans = spans.into_iter().filter(|_| is_idle);
         let span = spans.rev().find(|span| self.is_worth_a_sample(span, now))?;
         let highest_ms = self.placed.sampled.unwrap_or_default().1.max(span.peak_ms());
         self.placed.sampled = Some((span.whole.level, highest_ms));
@@ -219,6 +224,8 @@ impl Balancer {
         let (answers, window) = (std::mem::take(answers), span.recent.clone());
         let (results, receiver) = mpsc::channel();
         *plans = Some(receiver);
+        let alive = Arc::new(());
+        self.planner = Arc::downgrade(&alive);
         Some(Advice::Plan(Planner {
             structure: now.structure.clone(),
             sample: Sample { ranks, answers, window, round_trip_ms: now.round_trip_ms },
@@ -226,6 +233,7 @@ impl Balancer {
             may_change_style: now.is_style_free && !self.has_scattered,
             is_patched: self.patches > 0,
             results,
+            _alive: alive,
         }))
     }
 

@@ -3,9 +3,8 @@
 //!
 //! This moves little more than the excess itself. No partition moves twice, which bounds the work.
 
-use std::collections::BTreeSet;
-
 use crate::model::{Load, Model};
+use crate::shares::Shares;
 
 /// A rank may stay above the ideal time by this share.
 const TOLERANCE: f64 = 0.015;
@@ -15,29 +14,37 @@ const DISTANT_RECEIVERS: usize = 4;
 const NEIGHBOUR_PREFERENCE: f64 = 2.0;
 /// A swap is chosen from this many partitions on each side.
 const SWAP_CANDIDATES: usize = 48;
+/// Each move is chosen from all of the giver's tiles until this many have been scored, which takes
+/// about a second. Later ones come from a shortlist, or the work would be quadratic in a share.
+const SCORINGS_MAX: usize = 1 << 23;
 
 /// A placement in the making.
 pub(crate) struct Draft<'a> {
     model: &'a Model,
-    /// The rank of each tile.
-    pub owners: Vec<usize>,
+    shares: Shares,
     loads: Vec<Load>,
-    /// Each rank's tiles that have not moved.
-    staying: Vec<Vec<usize>>,
+    /// What is left of [`SCORINGS_MAX`].
+    scorings_left: usize,
 }
 
 impl<'a> Draft<'a> {
     /// The placement in which each tile is on the rank that `owners` gives.
     pub fn new(model: &'a Model, owners: impl Iterator<Item = usize>) -> Self {
-        let ranks = model.ranks.len();
-        let (loads, staying) = (vec![Load::default(); ranks], vec![Vec::new(); ranks]);
-        let mut draft = Self { model, owners: vec![usize::MAX; model.tiles.len()], loads, staying };
-        for (tile, rank) in owners.enumerate() {
-            draft.loads[rank] = draft.changed(rank, &[(tile, 1.0)]);
-            draft.owners[tile] = rank;
-            draft.staying[rank].push(tile);
+        let (owners, mut loads) =
+            (Vec::from_iter(owners), vec![Load::default(); model.ranks.len()]);
+        for (tile, &rank) in owners.iter().enumerate() {
+            // A link within a rank counts as cut until its second end has been added.
+            let cut =
+                |&other: &usize| if other < tile && owners[other] == rank { -1.0 } else { 1.0 };
+            let cut_links = model.tiles[tile].links.iter().map(cut).sum();
+            model.add(&mut loads[rank], rank, tile, cut_links, 1.0);
         }
-        draft
+        Self { model, shares: Shares::new(model, owners), loads, scorings_left: SCORINGS_MAX }
+    }
+
+    /// The rank of each tile.
+    pub fn owners(&self) -> &[usize] {
+        self.shares.owners()
     }
 
     /// The busiest rank's time for an iteration.
@@ -71,23 +78,12 @@ impl<'a> Draft<'a> {
         best(self.ranks(), |&rank| self.time_ms(rank)).unwrap_or(0)
     }
 
-    /// The rank at the other end of each of a tile's links.
-    fn peers(&self, tile: usize) -> impl Iterator<Item = usize> {
-        self.model.tiles[tile].links.iter().map(|&other| self.owners[other])
-    }
-
-    /// A tile's links to the rank `to`, less those to its own.
-    fn pull(&self, tile: usize, to: usize) -> f64 {
-        let pull = |peer| f64::from(peer == to) - f64::from(peer == self.owners[tile]);
-        self.peers(tile).map(pull).sum()
-    }
-
     /// The load of `rank` after some `changes`: tiles, each with 1 if it comes or -1 if it goes.
     fn changed(&self, rank: usize, changes: &[(usize, f64)]) -> Load {
         let mut load = self.loads[rank];
         for &(tile, sign) in changes {
-            let cut_links =
-                self.peers(tile).map(|peer| if peer == rank { -1.0 } else { 1.0 }).sum();
+            let links = self.model.tiles[tile].links.len() as f64;
+            let cut_links = links - 2.0 * self.shares.ties(tile, rank);
             self.model.add(&mut load, rank, tile, cut_links, sign);
         }
         load
@@ -114,38 +110,42 @@ impl<'a> Draft<'a> {
 
     /// The ranks that `from` might give to, the best first.
     fn receivers(&self, from: usize, target_ms: f64) -> Vec<usize> {
-        let peers = BTreeSet::from_iter(self.staying[from].iter().flat_map(|&it| self.peers(it)));
+        let is_peer = |&rank: &usize| self.shares.borders(from, rank);
         let room = |rank: usize| (target_ms - self.time_ms(rank)) * self.model.power(rank);
         let merit = |rank: &usize| {
             // Room beyond what `from` has to give only breaks ties.
             let useful = room(*rank).min(room(from).abs()) + room(*rank) / 100.0;
-            if peers.contains(rank) { useful.max(useful * NEIGHBOUR_PREFERENCE) } else { useful }
+            if is_peer(rank) { useful.max(useful * NEIGHBOUR_PREFERENCE) } else { useful }
         };
         let mut ranks = Vec::from_iter(self.ranks().filter(|&rank| rank != from));
         ranks.sort_by_cached_key(|rank| (-1e6 * merit(rank)) as i64);
         let mut distant = 0..DISTANT_RECEIVERS;
-        ranks.retain(|rank| peers.contains(rank) || distant.next().is_some());
+        ranks.retain(|rank| is_peer(rank) || distant.next().is_some());
         ranks
     }
 
     /// Moves one tile, if one leaves the receiver within `limit_ms`. It prefers those that keep both
     /// shares compact, and then costly ones, which relieve most for their bytes.
     fn give(&mut self, from: usize, to: usize, limit_ms: f64) -> bool {
-        let (tiles, time_ms) = (&self.staying[from], self.time_ms(from));
+        let (tiles, time_ms) = (self.shares.staying(from), self.time_ms(from));
+        self.scorings_left = self.scorings_left.saturating_sub(tiles.len());
+        let shortlist = (self.scorings_left == 0).then(|| self.shares.shortlist(from, to));
         let after_ms = |tile| self.model.time_ms(from, &self.changed(from, &[(tile, -1.0)]));
         let relief = |tile| 1.0 - after_ms(tile) / time_ms;
         let helps = |&it: &usize| relief(it) > 0.0 && self.has_room(to, &[(it, 1.0)], limit_ms);
-        let merit = |&tile: &usize| self.pull(tile, to) + relief(tile) * tiles.len() as f64;
-        best(tiles.iter().copied().filter(helps), merit).map(|tile| self.shift(tile, to)).is_some()
+        let merit = |&tile: &usize| self.shares.pull(tile, to) + relief(tile) * tiles.len() as f64;
+        let candidates = shortlist.as_ref().unwrap_or(tiles).iter().copied();
+        best(candidates.filter(helps), merit).map(|tile| self.shift(tile, to)).is_some()
     }
 
     /// Exchanges two tiles, if that leaves both ranks within `limit_ms`.
     fn swap(&mut self, from: usize, to: usize, limit_ms: f64) -> bool {
-        let candidates = |rank: usize| self.staying[rank].iter().copied().take(SWAP_CANDIDATES);
+        let candidates = |rank| self.shares.staying(rank).iter().copied().take(SWAP_CANDIDATES);
         let pairs = candidates(from).flat_map(|out| candidates(to).map(move |back| (out, back)));
         let fits = |rank, new, old| self.has_room(rank, &[(new, 1.0), (old, -1.0)], limit_ms);
         let pairs = pairs.filter(|&(out, back)| fits(to, out, back) && fits(from, back, out));
-        let chosen = best(pairs, |&(out, back)| self.pull(out, to) + self.pull(back, from));
+        let pull = |tile, to| self.shares.pull(tile, to);
+        let chosen = best(pairs, |&(out, back)| pull(out, to) + pull(back, from));
         let Some((out, back)) = chosen else { return false };
         self.shift(out, to);
         self.shift(back, from);
@@ -153,11 +153,10 @@ impl<'a> Draft<'a> {
     }
 
     fn shift(&mut self, tile: usize, to: usize) {
-        let from = self.owners[tile];
+        let from = self.owners()[tile];
         self.loads[from] = self.changed(from, &[(tile, -1.0)]);
         self.loads[to] = self.changed(to, &[(tile, 1.0)]);
-        self.staying[from].retain(|&other| other != tile);
-        self.owners[tile] = to;
+        self.shares.shift(tile, to);
     }
 }
 

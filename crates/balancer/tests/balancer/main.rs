@@ -1,5 +1,6 @@
 //! The balancer, on a task-by-task model of a running job.
 
+mod planners;
 mod requirements;
 mod run;
 mod study;

@@ -50,7 +50,7 @@ pub fn chance(words: &[u64]) -> f64 {
     (words.iter().fold(1, mix) >> 11) as f64 / (1_u64 << 53) as f64
 }
 
-fn structure(topology: Topology, count: u32, edges: &BTreeSet<(u32, u32)>) -> Structure {
+pub fn structure(topology: Topology, count: u32, edges: &BTreeSet<(u32, u32)>) -> Structure {
     let edge = |&(a, b)| Edge { topology: TopologyId(0), from: PartitionId(a), to: PartitionId(b) };
     let (add, add_edges) =
         ((0..count).map(PartitionId).collect(), edges.iter().map(edge).collect());
