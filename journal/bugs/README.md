@@ -172,6 +172,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | scale 6 | [Periodic exports stopped under a leader whose clock was behind](scale-6-periodic-exports-stop.md) |
 | scale 7 | [Exports and resumes took several times a partition in memory](scale-7-memory-of-exports.md) |
 | subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
+| simulator seeds | [A new start could take another job's worker](simulator-new-start-takes-a-held-worker.md) |
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
 | new | [A failed job's fallback did not outrank its earlier exports](new-fallback-export-had-no-descent.md) |

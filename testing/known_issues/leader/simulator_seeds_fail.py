@@ -16,9 +16,7 @@ CAUSES = {
     "a tiny job stays on slow machines": [55000580, 56000373, 73987638, 77998618, 77999358],
     # Found later, and explained in journal/simulator.md.
     "the balancer's patches are turned into new starts": [182994324],
-    "a join is turned into a new start": [
-        170021708, 170025955, 171000643, 171001857, 173988369, 173990747, 173988710,
-    ],
+    "a join is turned into a new start": [173988710],
 }  # fmt: skip
 
 

@@ -114,7 +114,9 @@ impl State {
             }
             Op::Attempt { job: id, attempt, op } => {
                 let possible = match &op {
-                    AttemptOp::Patch(patch) => self.are_free(id, &patch.new_workers),
+                    AttemptOp::Patch(patch) | AttemptOp::StartAgain(patch) => {
+                        self.are_free(id, &patch.new_workers)
+                    }
                     AttemptOp::Rollback(rollback) => self.are_free(id, &rollback.new_workers),
                     _ => true,
                 };
