@@ -4,6 +4,18 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The eleventh audit
+
+It ran on 80c38b6, with storms only, on all five shapes (seeds 30021 to 30025), on one host of 32 CPUs with a load average of 130 to 360.
+**In 1,024 faults among 61 jobs, no answer was wrong, no checkpoint was lost, and no commit was undone.** 45 finished jobs, 23,829 values, 690 fetches and 314 exports were NumPy's,
+and 1,928 checkpoints were on three disks. The longest stall after a storm was 36 s. All of 13,600 new simulator seeds, from 93,000,000, passed.
+
+**Seed 30025 failed one check, and the check is wrong.** While one disk of three hung, a job took a provisional checkpoint of iteration 175. Once the disk was back, the next was saved at that iteration, and inherited every pack from it.
+Those were whole on three disks before the acknowledgement, and the packs of iteration 166 were deleted 0.14 s after it. But `History.saved` in `check.py` knows only announced checkpoints,
+so it took the old packs for the inherited ones, and reported six deletions. With the provisional packs in their place, the same record has no break. The audit did not change the check.
+
+Promises 12, 42, 43, 55 to 58, 61, 63 to 66, 69 and 70 were not checked. There were no lasting faults, so 44 to 50 were checked only after healing, and the known stalls were not tried.
+
 ## The tenth audit
 
 It repeats the ninth with new seeds, after further [fixes](bugs/README.md), on one host of 32 CPUs with a load average of up to 400.
