@@ -11,3 +11,4 @@ Reports: leader 2.
 **Cost.** None. Plans were the same as the old code's on 5,000 random jobs.
 
 **Test.** `a_rank_joins_a_job_of_very_many_unlinked_partitions`, which the old code does not finish.
+Waking a suspended job on more workers makes the same plan. With 60,000 partitions, from one worker to two, that took each controller 38 s of CPU in a debug build, and now takes under 1 s.
