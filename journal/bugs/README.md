@@ -67,6 +67,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | engine 9 | [A crash in a fused task was miscounted and misplaced](engine-9-crash-in-a-fused-task.md) |
 | engine 10 | [A set-up call that set only thread-local variables was repeated](engine-10-set-up-with-thread-locals.md) |
 | engine 12 | [An audit repeated its writes to a large file](engine-12-audit-writes-to-large-files.md) |
+| engine 13 | [Closing a link that was still opening lost the peer's frames](engine-13-closing-an-opening-link.md) |
 | first mean | [The first mean after a resume claimed a longer time than it covered](saved-2-first-mean.md) |
 | grids 1, grids 2 | [Reductions guessed from the shape of their terms where land and shared faces lie](grids-1-terms-guessed-from-shape.md) |
 | rest of grids 2 | [Transposed terms were masked like the cells of a square tile](grids-2-transposed-terms.md) |

@@ -117,10 +117,13 @@ impl MeshConnection {
     }
 
     /// Ends our direction. Returns whether the connection can be dropped.
+    ///
+    /// One that is still opening cannot, since the peer may be sending on it already. It must be
+    /// retired again once it is open.
     pub fn retire(&mut self) -> Result<bool, Error> {
         self.purpose = Purpose::Spent;
         if self.peer().is_none() {
-            return Ok(true);
+            return Ok(false);
         }
         let mut writer = self.wire.writer();
         writer.say_goodbye();

@@ -119,7 +119,8 @@ impl MeshConnections {
     ) -> bool {
         let opening = self.all.get(&token).filter(|connection| connection.peer().is_none());
         let Some(connection) = opening else { return false };
-        if Instant::now() < connection.open_by && (connection.link().is_some() || !is_crowded) {
+        let is_dialled = !matches!(connection.purpose, Purpose::Spare);
+        if Instant::now() < connection.open_by && (is_dialled || !is_crowded) {
             return true;
         }
         self.fail(token, &Error::TimedOut(self.timeouts.reconnect), deliver);
@@ -172,6 +173,7 @@ impl MeshConnections {
         connection.resume()?;
         match (connection.link().cloned(), opened) {
             (Some(link), Some(theirs)) => self.on_dial_opened(token, link, theirs)?,
+            (None, Some(_)) if matches!(connection.purpose, Purpose::Spent) => self.retire(token),
             (None, _) if connection.cursor.heard_goodbye => self.retire(token),
             _ => {}
         }
