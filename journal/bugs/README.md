@@ -66,6 +66,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | engine 8 | [A fused task was killed as stuck](engine-8-fused-task-killed.md) |
 | engine 9 | [A crash in a fused task was miscounted and misplaced](engine-9-crash-in-a-fused-task.md) |
 | engine 10 | [A set-up call that set only thread-local variables was repeated](engine-10-set-up-with-thread-locals.md) |
+| engine 11 | [Moving a partition with over 1 GiB of halos cost a rollback](engine-11-move-with-large-halos.md) |
 | engine 12 | [An audit repeated its writes to a large file](engine-12-audit-writes-to-large-files.md) |
 | engine 13 | [Closing a link that was still opening lost the peer's frames](engine-13-closing-an-opening-link.md) |
 | first mean | [The first mean after a resume claimed a longer time than it covered](saved-2-first-mean.md) |

@@ -34,16 +34,25 @@ pub enum Content {
     Partials(RankId, Vec<Accumulator>),
     /// Their results, from the parent.
     Totals(Vec<Scalar>),
-    /// The bytes from this offset on, which follow, of one field of a moving partition.
+    /// The bytes from this offset on, which follow, of one buffer of a moving partition.
     /// An empty piece may come first, whose offset is the length.
     Piece {
         /// The partition.
         partition: PartitionId,
-        /// The field.
-        field: FieldId,
-        /// Where in the field the bytes belong.
+        /// The buffer.
+        of: MovingBuffer,
+        /// Where in the buffer the bytes belong.
         offset: u64,
     },
     /// The rest of a moving partition, which follows. It comes after all the pieces.
     PartitionTransfer(PartitionId),
+}
+
+/// One of the buffers that a moving partition sends in pieces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum MovingBuffer {
+    /// A field.
+    Field(FieldId),
+    /// A halo that it holds, by its place among those of all channels.
+    Halo(u64),
 }

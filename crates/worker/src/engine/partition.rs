@@ -70,6 +70,10 @@ pub struct Held {
 }
 
 impl Held {
+    pub fn new(channel: Channel, stamp: Stamp, halos: Vec<Halo>) -> Self {
+        Self { channel, stamp, halos, preparation: Preparation::None, land: None }
+    }
+
     /// Frees messages that have been delivered or kept, which no task reads again. Their memory
     /// must not reach the [`Pool`], where each buffer in turn would grow to the size of a message.
     pub fn free_messages(&mut self) {
@@ -312,8 +316,7 @@ impl Partition {
         let channel = exchange.channel;
         let Some(held) = self.carried_state.held.iter_mut().find(|held| held.channel == channel)
         else {
-            let preparation = Preparation::None;
-            self.carried_state.held.push(Held { channel, stamp, halos, preparation, land: None });
+            self.carried_state.held.push(Held::new(channel, stamp, halos));
             return true;
         };
         held.preparation = Preparation::None;

@@ -165,8 +165,8 @@ impl Run {
             Content::Totals(totals) => {
                 self.reductions.on_totals(stamp, &totals, &self.context, &mut self.outbox)
             }
-            Content::Piece { partition: id, field, offset } => {
-                self.incoming_partition(id, stamp).add_piece(field, offset, &payload)
+            Content::Piece { partition: id, of, offset } => {
+                self.incoming_partition(id, stamp).add_piece(of, offset, &payload)
             }
             Content::PartitionTransfer(id) => self.on_partition_transfer(id, stamp, &payload),
         }

@@ -13,9 +13,7 @@ pub fn frames(mut input: &[u8]) {
         (frame, input) = rest.split_at(rest.len().min(length.into()));
         let Some((header, payload)) = frame::decode(frame) else { continue };
         match header.content {
-            Content::Piece { field, offset, .. } => {
-                incoming_partition.add_piece(field, offset, payload)
-            }
+            Content::Piece { of, offset, .. } => incoming_partition.add_piece(of, offset, payload),
             _ => drop(incoming_partition.close(payload)),
         }
     }
