@@ -7,7 +7,6 @@ import subprocess
 import sys
 
 CAUSES = {
-    "a link comes and goes": [51020574, 74992727, 170025933, 172997339],
     "a machine with a slow network stays in": [77996476, 173986619, 172999900, 172997825, 172998791],
     "a commit follows the acknowledgement that brings a cap back": [76906134],
     # For the rest, the check or the simulator is thought to be wrong.

@@ -36,6 +36,8 @@ pub(super) struct Tolerances {
     pub probation_first_ms: u64,
     /// The same for its second, which doubles with each further one: 30 s.
     pub probation_second_ms: u64,
+    /// How long its links must work, at least, while a job is making up lost work: 2 min.
+    pub probation_in_replay_ms: u64,
     /// The longest probation. Quarantines that are longer ago than twice this are forgotten: 16 min.
     pub probation_max_ms: u64,
 }
@@ -58,6 +60,7 @@ impl Tolerances {
             reconnection_ms: failure,
             probation_first_ms: 2 * failure / 3,
             probation_second_ms: 10 * failure,
+            probation_in_replay_ms: 40 * failure,
             probation_max_ms: 320 * failure,
         }
     }

@@ -337,6 +337,51 @@ fn a_link_that_is_mostly_down_counts_as_broken() {
     conclude(world);
 }
 
+/// Two machines save nothing, so a rollback replays the whole job. It has run for 20 s.
+fn unsaved(seed: u64, iterations: u64) -> (World, Vec<Host>) {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(seed, 2) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(4, iterations), false);
+    world.run_calmly(20 * SECOND);
+    let hosts = world.machine_hosts();
+    (world, hosts)
+}
+
+/// The link is up for long enough to pass a first probation.
+#[test]
+fn a_machine_whose_link_broke_returns_only_after_a_new_iteration() {
+    for seed in 0..6 {
+        let (mut world, hosts) = unsaved(seed, 1000);
+        world.flicker(hosts[0], vec![hosts[1]], [18 * SECOND, 4 * SECOND], FOR_EVER);
+        assert!(within(&mut world, 60 * SECOND, |world| !world.status().excluded.is_empty()));
+        let reached = world.status().jobs[0].iteration;
+        assert!(within(&mut world, 100 * SECOND, |world| world.status().excluded.is_empty()));
+        assert!(world.status().jobs[0].iteration > reached, "seed {seed}");
+        conclude(world);
+    }
+}
+
+#[test]
+fn a_replay_keeps_out_no_machine_that_is_needed_or_has_long_been_healthy() {
+    for is_needed in [true, false] {
+        let (mut world, hosts) = unsaved(0, 2000);
+        world.run_calmly(200 * SECOND);
+        world.cut(&hosts[..1], &hosts[1..], true, 30 * SECOND);
+        world.run_calmly(40 * SECOND);
+        let reached = world.status().jobs[0].iteration;
+        assert_eq!(world.status().excluded.len(), 1);
+        if is_needed {
+            let busy = hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+            world.power_cycle(*busy, 60 * SECOND);
+        }
+        let is_back = |world: &mut World| world.status().excluded.is_empty();
+        let is_in_time = within(&mut world, if is_needed { 10 } else { 120 } * SECOND, is_back);
+        assert!(is_in_time, "needed: {is_needed}, {:?}", world.status().excluded);
+        assert_eq!(world.status().jobs[0].iteration, reached);
+        conclude(world);
+    }
+}
+
 /// Drained machines keep their work when no others can take it. A network partition among them must
 /// still end with one side gone, and not with rollback after rollback.
 #[test]

@@ -89,14 +89,18 @@ impl Health {
         }
         // A queued job counts only if none is running, since it may just be waiting its turn.
         let any_runs = state.live.values().any(|job| job.is_running());
+        let would_help =
+            |job: &Job| could_go_on(state, job, needs(job.id).state_bytes, registry, &[]);
         let is_short = |job: &Job| {
-            let JobNeeds { state_bytes, lacks_workers } = needs(job.id);
-            let would_help = || could_go_on(state, job, state_bytes, registry, &[]);
-            lacks_workers && if job.is_running() { would_help() } else { !any_runs }
+            needs(job.id).lacks_workers
+                && if job.is_running() { would_help(job) } else { !any_runs }
         };
         let is_needed =
             registry.all_usable().all(|it| state.excluded.contains_key(&it.name.machine))
                 || state.live.values().any(is_short);
+        // If a link failed again during a replay, two stalls would add up with no commit between.
+        let is_too_soon = state.live.values().any(|job| job.is_making_up_lost_work())
+            && !state.live.values().any(|job| needs(job.id).lacks_workers && would_help(job));
         // An end that is too far off was set by a clock that was ahead of this one.
         let to_come = now.wall_ms + 1..now.wall_ms + 2 * self.tolerances.quarantine_ms;
         let mut unsteady = self.excess_losses(1, review);
@@ -111,7 +115,10 @@ impl Health {
                     let is_healthy = self.test_links(machine, peers, review, out)
                         && unsteady.iter().all(|(other, _)| *other != machine);
                     let so_far_ms = self.record_of(machine).observe_probation(is_healthy, now.ms);
-                    (so_far_ms >= *healthy_ms).then_some("it is healthy again")
+                    let must_wait = is_too_soon
+                        && !peers.is_empty()
+                        && so_far_ms < self.tolerances.probation_in_replay_ms;
+                    (so_far_ms >= *healthy_ms && !must_wait).then_some("it is healthy again")
                 }
             };
             if let Some(reason) =

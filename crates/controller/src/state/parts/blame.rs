@@ -43,6 +43,11 @@ impl Blame {
         places.iter().any(|place| self.crashes.contains_key(place))
     }
 
+    /// Whether this attempt, or one of the two before it, lost a worker for lack of memory.
+    pub fn lacked_memory(&self, attempt: Attempt) -> bool {
+        self.memory_kills.is_some_and(|kills| attempt <= kills.latest.next().next())
+    }
+
     /// The tasks in which workers have ended.
     pub fn suspects(&self) -> impl Iterator<Item = &Place> {
         self.crashes.keys()

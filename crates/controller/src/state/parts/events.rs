@@ -47,6 +47,13 @@ impl Events {
         })
     }
 
+    /// Whether the job has rolled back since it last committed a new iteration.
+    pub fn has_resumed_since_commit(&self) -> bool {
+        let kinds = self.kept.iter().rev().map(|event| &event.kind);
+        let mut since = kinds.take_while(|kind| **kind != EventKind::Committed);
+        since.any(|kind| matches!(kind, EventKind::Resumed { .. }))
+    }
+
     /// How often the job has hung since it last made progress.
     pub fn hangs_in_a_row(&self) -> usize {
         self.since_progress().filter(|kind| matches!(kind, EventKind::Hung { .. })).count()

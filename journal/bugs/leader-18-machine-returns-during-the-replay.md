@@ -1,0 +1,15 @@
+# A machine whose link was mostly down returned during the replay
+
+Reports: leader 18.
+
+**How it showed.** With a link down for 18 s of every 21 s, a job committed nothing for 79 s, of which its replay needed 16 s. Seeds 170025933 and 172997339 failed in the same way.
+
+**Cause.** The machine passed its first probation, of 2 s, between two outages, and joined the replay. The second stall and rollback then followed the first with no commit between.
+
+**Fix.** A probation for links does not end while a job that has rolled back has work left and has committed no new iteration. Waiting for a saved checkpoint would never end on fewer than three machines.
+The machine does not wait if a job that lacks workers could use it. Nor does it wait for a job that has just lacked memory, keeps rolling back, or waits for its checkpoint.
+Two minutes of unbroken health also end the wait, so that a long replay or iteration does not keep a sound machine idle.
+
+**Cost.** After a link has healed, a replay runs without its machine for up to two minutes. A link that works for longer than that at a time can still interrupt a longer replay.
+
+**Test.** `a_machine_whose_link_broke_returns_only_after_a_new_iteration`. `a_replay_keeps_out_no_machine_that_is_needed_or_has_long_been_healthy` holds the limits of the wait.
