@@ -79,7 +79,7 @@ would, on 12 CPUs of one busy host. **No answer was wrong, nothing saved was los
 | Three soaks with layouts, dead fields and branches | 360 | Passed |
 | The simulator, in six ranges from 50,000,000 | 9,000 new seeds | Passed |
 
-An earlier pass, half an hour's commits before, had some 450 faults and 15,000 other seeds. Its two failed seeds fail on f7a49e0 too, and [are listed](../docs/promises.md#9-jobs-progress-with-no-operator):
+An earlier pass, half an hour's commits before, had some 450 faults and 15,000 other seeds. Its two failed seeds fail on f7a49e0 too. The first [is fixed](bugs/leader-18-machine-returns-during-the-replay.md), and the second [is listed](../docs/promises.md#9-jobs-progress-with-no-operator):
 
 - *51020574:* a machine whose link is mostly down passes its first probation between two outages. Nothing is committed for 89 s.
 - *51981434:* the only machine left has a lasting delay of 232 ms, and nothing is saved. Replaying three iterations of loops on it keeps the job from committing for 89 s. The bound allows for computing, but not for round trips.

@@ -2,6 +2,7 @@
 
 use stencil_model::{Failure, Iteration, PartitionId, Place};
 use stencil_protocol::client::{Outcome, Reply, Request};
+use stencil_protocol::node::{FromNode, WorkerEnd};
 use stencil_protocol::status::{EventKind, JobState};
 use stencil_protocol::worker::{FromWorker, ToWorker, WorkerFault};
 use stencil_protocol::{JobId, RankId};
@@ -215,6 +216,30 @@ pub fn break_links(world: &mut World, from: usize, to: &[u32]) {
     for &to in to {
         let fault = WorkerFault::LinkBroken(RankId(to));
         world.worker_says(from, FromWorker::WorkerFault(assignment, fault));
+    }
+}
+
+#[test]
+fn a_machine_does_not_wait_for_the_replay_of_a_job_that_lacked_memory() {
+    for lacked_memory in [false, true] {
+        let (mut world, mut driver) = running(3, |_| ());
+        break_links(&mut world, 1, &[0, 2]);
+        driver.run(&mut world, 3000);
+        // Nothing is committed after the next rollback.
+        let worker = fixtures::process(&world.machines[0].worker.logic.info);
+        let end = WorkerEnd { how: "a signal".into(), suspects: Vec::new(), lacked_memory };
+        world.node_says(0, FromNode::WorkerEnded(worker, end));
+        world.kill_worker(0, Vec::new());
+        world.stall_worker(2);
+        for _ in 0..10 {
+            for (from, to) in [(0, 1), (1, 0), (1, 2), (2, 1)] {
+                let address = world.machines[to].worker.logic.info.address;
+                world.worker_says(from, FromWorker::LinkWorks { address });
+            }
+            driver.run(&mut world, 500);
+        }
+        assert_eq!(world.rollbacks("job").len(), 2);
+        assert_eq!(excluded(&mut world).is_empty(), lacked_memory);
     }
 }
 

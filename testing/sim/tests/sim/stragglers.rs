@@ -361,6 +361,32 @@ fn a_machine_whose_link_broke_returns_only_after_a_new_iteration() {
     }
 }
 
+/// A running job has the first call on the workers that it lost, unless it has replaced them.
+#[test]
+fn a_queued_job_ends_a_machines_wait_only_if_it_would_get_the_machine() {
+    for idle in [0, 1] {
+        let setup = Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2 + idle) };
+        let mut world = World::new(setup);
+        world.run_for(2 * SECOND);
+        let first = JobSpec { checkpoint_every_ms: Some(FOR_EVER / MS), ..spec(NAME) };
+        world.add_job(JobSpec { workers: Some(2), ..first }, ring(4, 1000), false);
+        world.run_calmly(60 * SECOND);
+        let mut hosts = world.machine_hosts();
+        hosts.retain(|&host| has_work(&mut world, host));
+        world.cut(&hosts[..1], &hosts[1..], true, 25 * SECOND);
+        world.run_calmly(25 * SECOND);
+        let reached = world.status().jobs[0].iteration;
+        assert_eq!(world.status().excluded.len(), 1);
+        world.add_job(JobSpec { workers: Some(1), ..spec("queued") }, ring(2, 1000), false);
+        assert!(within(&mut world, 120 * SECOND, |world| world.status().excluded.is_empty()));
+        let has_waited = world.status().jobs[0].iteration > reached;
+        world.run_calmly(5 * SECOND);
+        let has_started = !world.status().jobs[1].workers.is_empty();
+        assert_eq!((has_waited, has_started), (idle == 0, idle == 1));
+        conclude(world);
+    }
+}
+
 #[test]
 fn a_replay_keeps_out_no_machine_that_is_needed_or_has_long_been_healthy() {
     for is_needed in [true, false] {

@@ -99,8 +99,12 @@ impl Health {
             registry.all_usable().all(|it| state.excluded.contains_key(&it.name.machine))
                 || state.live.values().any(is_short);
         // If a link failed again during a replay, two stalls would add up with no commit between.
-        let is_too_soon = state.live.values().any(|job| job.is_making_up_lost_work())
-            && !state.live.values().any(|job| needs(job.id).lacks_workers && would_help(job));
+        // A job with a vacancy would take the machine before a queued one could.
+        let is_wanted =
+            state.live.values().any(|job| needs(job.id).lacks_workers && would_help(job));
+        let has_vacancy = |job: &Job| job.allocation.staying().count() < job.allocation.strength;
+        let is_too_soon = (state.live.values())
+            .any(|job| job.is_making_up_lost_work() && (has_vacancy(job) || !is_wanted));
         // An end that is too far off was set by a clock that was ahead of this one.
         let to_come = now.wall_ms + 1..now.wall_ms + 2 * self.tolerances.quarantine_ms;
         let mut unsteady = self.excess_losses(1, review);
