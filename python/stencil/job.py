@@ -116,6 +116,7 @@ class Job(JobCore):
         unfinished.add(self)
         stalls.begin_job()
         try:
+            self._native.discard_snapshots()
             self._native.secure_earlier_work()
             if self._cluster is not None:
                 files.begin_job(self._native)

@@ -241,6 +241,8 @@ class Launcher:
 
     def after_skipping(self) -> Launcher:
         """A launcher that assumes nothing about what the job holds, for use after skipped steps."""
+        # It ships again all that it uses, and would never discard the rest.
+        self._job.discard_snapshots()
         launcher = Launcher(self._job)
         launcher._setups, launcher._shipper.setups = self._setups, self._shipper.setups
         return launcher

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import warnings
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import netCDF4
@@ -16,6 +17,7 @@ import scipy.ndimage
 import xarray
 import zarr
 from support import Cluster, finish, start, wait_for
+from test_restart import abandon
 
 import stencil
 from stencil import write
@@ -402,6 +404,62 @@ def test_a_set_up_call_that_is_made_again_finds_its_files_as_they_were(
         roll_back(own_cluster, job.name)
         job.launch(library.step, write(u))
         assert u.fetch().tolist() == [12 + 1011] * 4
+
+
+def test_a_new_driver_leaves_the_files_of_a_set_up_call_in_the_job(
+    own_cluster, tmp_path, monkeypatch
+):
+    def drive(steps):
+        job = stencil.Job("kept", cluster=own_cluster.folder, workers=4)
+        u = job.grid((4,), (4,)).field("u")
+        job.launch(library.setup, 0)
+        for _ in job.steps(steps, stencil.State()):
+            job.launch(library.step, write(u))
+            job.wait()
+        return job, u
+
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "k.c").write_text(SETS_UP["k.c"])
+    library = stencil.build("k.c")
+    save_unheard("rate.txt", 1)
+    save_unheard("other.txt", "10" + " " * 100)
+    abandon(drive(1)[0])
+    os.remove("other.txt")
+    job, u = drive(1)
+    with job:
+        job.launch(library.step, write(u))
+        job.wait()
+        roll_back(own_cluster, job.name)
+        job.launch(library.step, write(u))
+        assert u.fetch().tolist() == [3 * 12] * 4
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_rollback_finds_its_arrays_before_and_after_a_new_driver_discards_some(
+    own_cluster, is_saved
+):
+    def force(table, u):
+        u += table[-1]
+
+    def drive(steps):
+        job = stencil.Job("tables", cluster=own_cluster.folder, workers=4, checkpoint_every=3600)
+        u = job.grid((4,), (4,)).field("u")
+        for step in job.steps(steps, stencil.State()):
+            for number in (step, 100):
+                job.launch(partial(force, np.full(2000, float(number))), write(u))
+        job.wait()
+        return job, u
+
+    abandon(drive(3)[0])
+    job, u = drive(5)
+    with job:
+        if is_saved:
+            job._native.note_reader()
+            job._native.wait_until_saved()
+        assert (own_cluster.job(job.name)["checkpoint"] == 5) == is_saved
+        roll_back(own_cluster, job.name)
+        job.launch(partial(force, np.full(2000, 100.0)), write(u))
+        assert u.fetch().tolist() == [10 + 600] * 4
 
 
 def test_a_file_of_a_set_up_call_that_was_not_kept_is_named(own_cluster, tmp_path, monkeypatch):

@@ -16,6 +16,7 @@ from test_restart import abandon
 import stencil
 from stencil import write
 from stencil._shipping import contents
+from stencil.launches import Launcher
 from stencil.state import _Pacer
 
 
@@ -158,6 +159,36 @@ def test_a_driver_that_skips_steps_is_refused_if_it_then_strays(cluster, tmp_pat
     with pytest.raises(stencil.Error, match="diverged"):
         drive(30, 2)
     assert drive(30, 1) == (30, 30)
+
+
+@pytest.mark.parametrize("is_declared", [True, False])
+def test_a_driver_discards_the_arrays_that_earlier_ones_left(cluster, monkeypatch, is_declared):
+    tables = [np.full(2000, float(at)) for at in range(9)]
+    held = []
+
+    def look(native):
+        held.append([at for at, it in enumerate(tables) if native.has_piece(it.tobytes())])
+        return Launcher(native)
+
+    def drive(steps, unissued):
+        job = stencil.Job(f"leftovers {is_declared}", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        job.launch(functools.partial(add_first, tables[8]), write(u))
+        for step in job.steps(steps, *[stencil.State()] * is_declared):
+            job.launch(functools.partial(add_first, tables[step]), write(u))
+            job.launch(functools.partial(add_first, tables[4]), write(u))
+        job.launch(functools.partial(add_first, tables[unissued]), write(u))
+        job._native.wait_for_issued()
+        return job, u
+
+    monkeypatch.setattr("stencil.job.Launcher", look)
+    monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
+    abandon(drive(2, 5)[0])
+    abandon(drive(3, 6)[0])
+    job, u = drive(4, 7)
+    with job:
+        assert u.fetch().tolist() == [8 + 0 + 1 + 2 + 3 + 4 * 4 + 7] * 4
+    assert held == [[], [0, 1, 4, 5, 8], [1, 2, 4, 6] if is_declared else [0, 1, 2, 4, 6, 8]]
 
 
 @functools.cache

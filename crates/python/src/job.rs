@@ -1,5 +1,6 @@
 //! The methods of the client's `Job`, for Python.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -10,8 +11,8 @@ use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
 use stencil_client::protocol::client::Claim;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
-use stencil_kernels::Loader;
 use stencil_kernels::debug::DebugLoader;
+use stencil_kernels::{KeptFiles, Loader};
 use stencil_model::{
     Axis, CHECKSUM_KERNEL, CodeHash, Debugging, Edit, Fold, Grid, Indices, Iteration, KernelLoader,
     KernelSource, KernelSpec, Land, Layout, Orientation, PartitionId, Reduce, Registry, Tiled,
@@ -23,6 +24,9 @@ use crate::process::{Unforked, exit_now, on_exit};
 
 type Object<'py> = Bound<'py, PyAny>;
 type Edges = Vec<(Topology, u32, u32)>;
+
+/// A piece of up to this size may be a mark, which a driver leaves for those that follow it.
+const MARK_BYTES_MAX: usize = 64;
 /// Whether each tile has sea; the grid's shape; and whether each cell is land, and is inland.
 type Mask<'py> = (Vec<bool>, Vec<u64>, Option<Bound<'py, PyBytes>>, Option<Bound<'py, PyBytes>>);
 /// A field's name, the names of its axes, and whether it is scratch.
@@ -334,6 +338,18 @@ impl Job {
 
     fn discard(&self, hashes: Vec<[u8; 32]>) -> PyResult<()> {
         self.call(|job| job.discard(hashes.into_iter().map(CodeHash).collect()))
+    }
+
+    /// Discards the pieces of all snapshots so far. Kernels' sources, kept files and marks stay.
+    fn discard_snapshots(&self) -> PyResult<()> {
+        self.call(|job| {
+            let schema = job.structure().schema();
+            let sources = schema.kernels.iter().filter_map(KernelSpec::code).copied();
+            let needed: BTreeSet<_> = sources.chain(KeptFiles::pieces(schema)).collect();
+            let large = schema.code.iter().filter(|(_, piece)| piece.len() > MARK_BYTES_MAX);
+            let gone = large.map(|(&hash, _)| hash).filter(|it| !needed.contains(it)).collect();
+            job.discard_inherited(gone)
+        })
     }
 
     /// Gives `launch` its kernel, which is shipped and declared unless it has been.

@@ -3,6 +3,7 @@
 Fingerprints leave caches out, since what those hold depends on the steps that a driver has skipped.
 But if two drivers both hold the result of one call, it must be the same. So the job keeps small
 marks: one for such a call, one for its result, and one if its result has changed during the run.
+A new driver spares them only because none has over 64 bytes.
 """
 
 import dataclasses

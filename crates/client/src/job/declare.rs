@@ -162,6 +162,20 @@ impl Job {
         self.declare(Declaration::Discard(hashes))
     }
 
+    /// Like [`Job::discard`], for what earlier drivers left. Call it where no block is open. While
+    /// this driver catches up nothing is sent, so the job keeps whatever it ships again meanwhile.
+    pub fn discard_inherited(&mut self, hashes: Vec<CodeHash>) -> Result<()> {
+        if hashes.is_empty() {
+            return Ok(());
+        } else if self.on_cluster.is_none() || !self.block.is_empty() {
+            return self.discard(hashes);
+        }
+        let change = Change::Declare(Declaration::Discard(hashes));
+        self.structure.check_change(&change)?;
+        self.structure.apply(&change);
+        Ok(())
+    }
+
     /// Declares a kernel from any source, unless the job has the same one. It may have it from an
     /// earlier driver.
     pub fn kernel(&mut self, spec: KernelSpec) -> Result<KernelRef> {

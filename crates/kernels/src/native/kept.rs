@@ -57,6 +57,16 @@ impl KeptFiles {
         let all = Self { library: CodeHash::of(library), calls, files };
         postcard::to_extend(&all, TAG.to_vec()).expect("paths in Unicode always encode")
     }
+
+    /// The pieces of `schema` that list kept files, or hold their contents.
+    pub fn pieces(schema: &Schema) -> impl Iterator<Item = CodeHash> {
+        let lists = schema.code.iter().filter_map(|(&hash, it)| Some((hash, Self::decode(it)?)));
+        lists.flat_map(|(hash, it)| it.files.into_iter().filter_map(|it| it.contents).chain([hash]))
+    }
+
+    fn decode(piece: &[u8]) -> Option<Self> {
+        postcard::from_bytes(piece.strip_prefix(TAG)?).ok()
+    }
 }
 
 fn len_of(path: &Path) -> Option<u64> {
@@ -181,8 +191,7 @@ impl Call {
         let (schema, library) = JOB.get().filter(|_| !self.emptied.iter().any(|it| it == path))?;
         // SAFETY: `within` borrows it for as long as it is set.
         let code = &unsafe { &*schema }.code;
-        let decode = |piece: &[u8]| postcard::from_bytes(piece.strip_prefix(TAG)?).ok();
-        let lists = code.values().filter_map(|piece| decode(piece));
+        let lists = code.values().filter_map(|piece| KeptFiles::decode(piece));
         let later = lists.filter(|it: &KeptFiles| it.library == library && it.calls >= self.number);
         let folder = |path: &Path| path.parent()?.canonicalize().ok();
         let is_it =
