@@ -1,5 +1,6 @@
 """What a driver that is run again must remember, what it may change, and what it is refused for."""
 
+import copy
 import functools
 import json
 import os
@@ -10,6 +11,7 @@ import pytest
 import xarray
 import xarray as xr
 import zarr
+from scipy.stats import norm
 from support import Cluster, finish, run, start, wait_for
 from test_restart import abandon
 
@@ -189,6 +191,42 @@ def test_a_driver_discards_the_arrays_that_earlier_ones_left(cluster, monkeypatc
     with job:
         assert u.fetch().tolist() == [8 + 0 + 1 + 2 + 3 + 4 * 4 + 7] * 4
     assert held == [[], [0, 1, 4, 5, 8], [1, 2, 4, 6] if is_declared else [0, 1, 2, 4, 6, 8]]
+
+
+@pytest.mark.parametrize("use", ["cdf", "own_draws", "copy", "state", "held"])
+def test_the_global_generator_counts_only_for_a_kernel_that_may_read_it(cluster, use):
+    held = [norm, np.random.get_bit_generator()]
+    kernel = {
+        "cdf": lambda u: add(u, norm.cdf(0)),
+        "own_draws": lambda u: add(u, norm.rvs(random_state=1)),
+        "copy": lambda u: add(u, copy.deepcopy(norm).rvs()),
+        "state": lambda u: add(u, norm.random_state.get_state()[1][0]),
+        "held": lambda u: add(u, held[1].state["state"]["key"][0]),
+    }[use]
+
+    def drive(seed):
+        np.random.seed(seed)
+        job = stencil.Job(f"generator {use}", cluster=cluster.folder)
+        try:
+            job.launch(kernel, write(u := job.grid((4,), (2,)).field("u")))
+            return u.fetch().tolist()
+        finally:
+            abandon(job)
+
+    first = drive(1)
+    kernel(wanted := np.zeros(4))
+    assert first == wanted.tolist() == drive(1)
+    if use in ("cdf", "own_draws"):
+        assert drive(2) == first
+    else:
+        with pytest.raises(stencil.Error, match="diverged"):
+            drive(2)
+
+
+def test_a_draw_from_a_distributions_global_generator_is_refused():
+    refusal = pytest.raises(stencil.Error, match=r"stencil\.scratch")
+    with refusal, stencil.Job(reference=True) as job:
+        job.launch(lambda u: add(u, norm.rvs()), write(job.grid((4,), (2,)).field("u")))
 
 
 @functools.cache
