@@ -52,6 +52,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 28 | [A kernel with `scipy.stats.norm` made every rerun diverge](driver-28-global-generator.md) |
 | driver 29 | [A library differed from build to build, so its job refused the next driver](driver-29-library-differs-by-build.md) |
 | driver 32 | [A rerun with a wrong argument failed the job](driver-32-wrong-argument-fails-the-job.md) |
+| driver 33 | [A rerun's refusal did not mention the login or the folder](driver-33-refusal-names-no-cause.md) |
 | driver 34 | [A forked child that used its parent's job hung](driver-34-forked-child-hangs.md) |
 | driver 35 | [Two open jobs of one script waited for each other](driver-35-two-open-jobs.md) |
 | driver 36 | [Resizing a captured array crashed the driver](driver-36-resized-array.md) |

@@ -229,6 +229,26 @@ def test_a_draw_from_a_distributions_global_generator_is_refused():
         job.launch(lambda u: add(u, norm.rvs()), write(job.grid((4,), (2,)).field("u")))
 
 
+def test_a_refusal_names_the_environment_as_a_cause(cluster, monkeypatch):
+    def option(name):
+        return float(os.environ.get(name, 1))
+
+    def drive(ticket):
+        monkeypatch.setenv("KRB5CCNAME", ticket)
+        job = stencil.Job("another login", cluster=cluster.folder)
+        try:
+            u = job.grid((4,), (2,)).field("u")
+            job.launch(lambda u: add(u, option("RATE")), write(u))
+            return u.fetch()[0]
+        finally:
+            abandon(job)
+
+    drive("first")
+    with pytest.raises(stencil.Error, match=r"Another folder .* environment variable"):
+        drive("second")
+    assert drive("first") == 1
+
+
 @functools.cache
 def daily(day):
     return np.full(3, day / 4)

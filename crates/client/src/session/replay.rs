@@ -201,7 +201,11 @@ impl Replay {
             };
             return Err(self.diverged(&how));
         } else if !is_same_code && !is_lenient && !self.has_skipped {
-            return Err(self.diverged("its kernels have other code or settings"));
+            return Err(self.diverged(
+                "its kernels have other code or settings. Another folder is enough if a library \
+                 opens files, and so is another value of an environment variable that a kernel may \
+                 read. One that computes their names may read those of your login",
+            ));
         } else if !is_same {
             self.lenient.first_other_launch.get_or_insert(self.iteration);
         }
