@@ -1,17 +1,15 @@
-# A kernel with `scipy.stats.norm` made every rerun diverge
+# A kernel with `scipy.stats.norm` makes a rerun diverge (still open)
 
 Reports: driver 28, in part.
 
-**How it showed.** An unchanged script was refused if its kernel called `norm.cdf`, and the script had not seeded NumPy.
+**How it shows.** An unchanged script is refused if its kernel calls `norm.cdf`, and the script has not seeded NumPy.
 
-**Cause.** Each distribution holds NumPy's global generator, whose state differs from process to process, and counted in the fingerprint.
+**Cause.** Each distribution holds NumPy's global generator, whose state differs from process to process, and counts in the fingerprint.
 
-**Fix.** The generator still travels by value, and a draw from it is still refused. Its state is left out of the fingerprint if only distributions hold it.
-It counts as before if the kernel holds it in another way, names a way to read or copy it, or has scratch and names `rvs`. Sending it by name would have given a kernel that copies it the worker's own state.
+**What was tried.** Its state was left out if only distributions held it, and the kernel named no known way to read or copy it. A rerun with another seed was then accepted, and mixed two runs,
+if the kernel drew from a copy that `dataclasses.asdict` had made, read the state through `__reduce_ex__`, or used a draw that the driver had cached. No list of names covers what a library may do with the generator.
+A refusal is better than a wrong answer, so the change was undone. Sending the generator by name would give a kernel that copies it the worker's own state.
 
-**Cost.** Such kernels have other fingerprints than before, so the resume of an earlier export can say that they differ. It goes on rightly.
-Another seed goes unnoticed if an installed library copies a distribution for the kernel, and draws from the copy.
+**What remains.** All of it, as a known issue. A script that calls `np.random.seed` first is not refused.
 
-**What remains.** The pointers of a `KDTree` and the contents of `np.empty` still count. They are a known issue.
-
-**Test.** `test_the_global_generator_counts_only_for_a_kernel_that_may_read_it` in `python/tests/test_reruns.py`.
+**Tests.** `testing/known_issues/driver/rerun_is_refused_for_accidents_of_a_process.py` shows the bug. `test_a_rerun_is_refused_for_another_seed_of_a_global_generator` in `python/tests/test_reruns.py` fails with that attempt.

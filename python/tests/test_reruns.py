@@ -1,6 +1,6 @@
 """What a driver that is run again must remember, what it may change, and what it is refused for."""
 
-import copy
+import dataclasses
 import functools
 import json
 import os
@@ -193,40 +193,45 @@ def test_a_driver_discards_the_arrays_that_earlier_ones_left(cluster, monkeypatc
     assert held == [[], [0, 1, 4, 5, 8], [1, 2, 4, 6] if is_declared else [0, 1, 2, 4, 6, 8]]
 
 
-@pytest.mark.parametrize("use", ["cdf", "own_draws", "copy", "state", "held"])
-def test_the_global_generator_counts_only_for_a_kernel_that_may_read_it(cluster, use):
-    held = [norm, np.random.get_bit_generator()]
-    kernel = {
-        "cdf": lambda u: add(u, norm.cdf(0)),
-        "own_draws": lambda u: add(u, norm.rvs(random_state=1)),
-        "copy": lambda u: add(u, copy.deepcopy(norm).rvs()),
-        "state": lambda u: add(u, norm.random_state.get_state()[1][0]),
-        "held": lambda u: add(u, held[1].state["state"]["key"][0]),
-    }[use]
+def in_a_copied_distribution():
+    @dataclasses.dataclass
+    class Settings:
+        noise: object
 
-    def drive(seed):
+    settings = Settings(norm(0, 1))
+    return lambda: dataclasses.asdict(settings)["noise"].rvs()
+
+
+def drawn_into_a_cache(draw):
+    (cached := functools.cache(draw))()
+    return cached
+
+
+DRAWS = {
+    "copied": in_a_copied_distribution,
+    "scipy": lambda: drawn_into_a_cache(lambda: norm.rvs()),
+}
+
+
+@pytest.mark.parametrize("kind", DRAWS)
+def test_a_rerun_is_refused_for_another_seed_of_a_global_generator(cluster, kind):
+    def drive(steps, seed):
         np.random.seed(seed)
-        job = stencil.Job(f"generator {use}", cluster=cluster.folder)
+        noise = DRAWS[kind]()
+        job = stencil.Job(f"seed {kind}", cluster=cluster.folder)
         try:
-            job.launch(kernel, write(u := job.grid((4,), (2,)).field("u")))
-            return u.fetch().tolist()
+            u = job.grid((4,), (2,)).field("u")
+            for _ in job.steps(steps):
+                job.launch(lambda u: add(u, noise()), write(u))
+            return u.fetch()[0] == 2 * noise() if steps == 2 else job.wait()
         finally:
+            job._launcher.close()
             abandon(job)
 
-    first = drive(1)
-    kernel(wanted := np.zeros(4))
-    assert first == wanted.tolist() == drive(1)
-    if use in ("cdf", "own_draws"):
-        assert drive(2) == first
-    else:
-        with pytest.raises(stencil.Error, match="diverged"):
-            drive(2)
-
-
-def test_a_draw_from_a_distributions_global_generator_is_refused():
-    refusal = pytest.raises(stencil.Error, match=r"stencil\.scratch")
-    with refusal, stencil.Job(reference=True) as job:
-        job.launch(lambda u: add(u, norm.rvs()), write(job.grid((4,), (2,)).field("u")))
+    drive(1, seed=1)
+    with pytest.raises(stencil.Error, match="diverged"):
+        drive(2, seed=2)
+    assert drive(2, seed=1)
 
 
 def test_a_refusal_names_the_environment_as_a_cause(cluster, monkeypatch):

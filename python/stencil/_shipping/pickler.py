@@ -50,7 +50,7 @@ from stencil._capture import (
 from stencil._capture.fortran import is_fortran
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import is_importable, is_users, is_users_class
-from stencil._shipping import buffers, contents, global_generator, identities, mapped, subclasses
+from stencil._shipping import buffers, contents, identities, mapped, subclasses
 from stencil._shipping.fingerprints import BEGIN, END
 from stencil._shipping.floats import Floats
 
@@ -313,8 +313,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if obj is os.environ:
             self.reach.words.add(restoring.ANY_VARIABLE)
             return restoring.installed, ("os", "environ")
-        if obj is global_generator.current():
-            return restoring.itself, (_no_data(_Call(self.guards.reduced(obj))),)
         if kind is introspect.CACHED_FUNCTION:
             return self._cached(obj)
         if is_fortran(obj) and (home := _fortran_home(obj)):

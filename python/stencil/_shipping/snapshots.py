@@ -33,7 +33,6 @@ from stencil._shipping import (
     file_names,
     fortran_settings,
     frozen,
-    global_generator,
     mapped,
     reading,
     resets,
@@ -275,8 +274,6 @@ def image_of(
     if pickler.has_caches:
         # What a cache holds depends on the steps that the driver has skipped.
         trace = _pickle_for_libraries(name, roots, Reach(sends_caches=False), ship)[0].trace
-    may_draw = "rvs" in words and bool(pickler.scratch_roots())
-    trace += global_generator.counted(trace, words, pickler.packages, may_draw)
     frozen_variables, stale = frozen.check(pickler, sent, driver)
     may_use_files = pickler.packages - _ARITHMETIC or any(map(_FILE_WORDS.fullmatch, words))
     files = pickler.file_names() if may_use_files else frozenset()
