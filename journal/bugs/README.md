@@ -194,6 +194,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A replaced driver could fail its successor's job](new-replaced-driver-fails-the-job.md) |
 | new | [A rerun did not notice another `bytearray`](new-bytearray-not-compared.md) |
 | new | [A rerun was refused for a handle or a work array beside cached input](new-rerun-refused-for-a-cached-handle.md) |
+| new | [A rerun with another seed was accepted if the driver had cached the draws](new-seed-of-a-cached-draw.md) |
 | new | [A resume refused longitudes that were only mended](new-mended-longitudes-are-refused.md) |
 | new | [A resumed job that ended before its script opened it was begun anew](new-resumed-job-begun-anew.md) |
 | new | [A kernel was refused for a package's constant that cannot be pickled](new-unpicklable-constant-of-a-package.md) |

@@ -4,6 +4,7 @@ import dataclasses
 import functools
 import json
 import os
+import random
 from time import sleep
 
 import numpy as np
@@ -210,6 +211,8 @@ def drawn_into_a_cache(draw):
 DRAWS = {
     "copied": in_a_copied_distribution,
     "scipy": lambda: drawn_into_a_cache(lambda: norm.rvs()),
+    "numpy": lambda: drawn_into_a_cache(lambda: np.random.rand()),
+    "python": lambda: drawn_into_a_cache(lambda: random.gauss(0, 1)),
 }
 
 
@@ -217,6 +220,7 @@ DRAWS = {
 def test_a_rerun_is_refused_for_another_seed_of_a_global_generator(cluster, kind):
     def drive(steps, seed):
         np.random.seed(seed)
+        random.seed(seed)
         noise = DRAWS[kind]()
         job = stencil.Job(f"seed {kind}", cluster=cluster.folder)
         try:

@@ -26,8 +26,9 @@ _CALLS_MAX = 100_000
 _DEPTH_MAX = 4
 _ADDRESS_MIN = 1 << 46
 """A whole number this large is taken for a handle of compiled code, or for a time."""
-_READS = re.compile(r"_?(open|load|read).*|.*file|.*txt|memmap|Dataset|File")
-"""Other functions compute their results from what the fingerprint has, or keep work arrays."""
+_READS = re.compile(r"_?(open|load|read).*|.*file|.*txt|memmap|Dataset|File|rand.*|rvs")
+"""A global generator is an input as a file is. Other functions compute their results from what the
+fingerprint has, or keep work arrays."""
 
 
 class CachedInputs:
@@ -54,13 +55,13 @@ class CachedInputs:
 
 def _entries(functions: Iterable[Any]) -> Iterator[tuple[bytes, Any]]:
     for function in functions:
-        if _reads_files(body := function.__wrapped__, _DEPTH_MAX):
+        if _has_inputs(body := function.__wrapped__, _DEPTH_MAX):
             for *call, result in caches.entries(function)[1][-_CALLS_MAX:]:
                 text = repr((body.__module__, body.__qualname__, call))
                 yield hashlib.sha256(text.encode()).digest(), result
 
 
-def _reads_files(function: Any, depth: int) -> bool:
+def _has_inputs(function: Any, depth: int) -> bool:
     if isinstance(function, type):
         function = vars(function).get("__init__")
     if type(function) is not FunctionType or not is_users_file(function.__code__.co_filename):
@@ -69,7 +70,7 @@ def _reads_files(function: Any, depth: int) -> bool:
     outer = [*map(function.__globals__.get, names.globals)]
     called = (*outer, *map(introspect.read, function.__closure__ or ())) if depth else ()
     return any(map(_READS.fullmatch, names.words)) or any(
-        _reads_files(getattr(it, "__wrapped__", it), depth - 1) for it in called if callable(it)
+        _has_inputs(getattr(it, "__wrapped__", it), depth - 1) for it in called if callable(it)
     )
 
 

@@ -1,0 +1,13 @@
+# A rerun with another seed was accepted if the driver had cached the draws
+
+**How it showed.** A function under `functools.cache` returned `np.random.rand()`. The driver called it, and a kernel used the result. A rerun with another seed ended with code 0, and its answer belonged to neither seed.
+
+**Cause.** Fingerprints leave caches out, and `np.random` travels by name. The job kept marks only for cached functions that read files.
+
+**Fix.** It also keeps them for one that names `rvs`, or anything that begins with `rand`.
+
+**Cost.** Some 200 bytes for each such call. A rerun is refused if such a function also returns an `np.empty` buffer that is not declared as scratch.
+
+**What remains.** A draw that is made by another name, or inside an installed package, as by `sample` of pandas. It is a known issue. Marks for every cached function would refuse each script that keeps an unset work array in a cache.
+
+**Test.** `test_a_rerun_is_refused_for_another_seed_of_a_global_generator` in `python/tests/test_reruns.py`.
