@@ -12,7 +12,10 @@ and 1,928 checkpoints were on three disks. The longest stall after a storm was 3
 
 **Seed 30025 failed one check, and the check is wrong.** While one disk of three hung, a job took a provisional checkpoint of iteration 175. Once the disk was back, the next was saved at that iteration, and inherited every pack from it.
 Those were whole on three disks before the acknowledgement, and the packs of iteration 166 were deleted 0.14 s after it. But `History.saved` in `check.py` knows only announced checkpoints,
-so it took the old packs for the inherited ones, and reported six deletions. With the provisional packs in their place, the same record has no break. The audit did not change the check.
+so it took the old packs for the inherited ones, and reported six deletions. With the provisional packs in their place, the same record has no break. Two more readers found the same in the record.
+
+The check stays as it was, so this false alarm can recur. We tried three versions that follow provisional checkpoints. Two were weaker, since they also trusted packs of a checkpoint that had failed or been rolled back,
+and the third missed one of its own doctored records. A sound one needs events that announce provisional checkpoints by number.
 
 Promises 12, 42, 43, 55 to 58, 61, 63 to 66, 69 and 70 were not checked. There were no lasting faults, so 44 to 50 were checked only after healing, and the known stalls were not tried.
 
