@@ -18,6 +18,7 @@ from stencil._capture.introspect import ABSENT
 _NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
 
 _LAUNCHES = (".launch", ".map_overlap")
+_STORING_METHODS = ("update", "setdefault", "append", "appendleft", "insert", "__setitem__")
 
 
 class Lookup(NamedTuple):
@@ -41,6 +42,8 @@ class Names:
     probed: set[str] = field(default_factory=set)
     """The attributes that it reads first by `getattr` or `hasattr`, and that so may be absent."""
     lookups: set[Lookup] = field(default_factory=set)
+    stores_items: bool = False
+    """Whether it may fill an entry of a dictionary or a list."""
 
     def note(self, name: str, is_assigned: bool) -> None:
         if is_assigned:
@@ -210,6 +213,16 @@ def _key(following: Sequence[dis.Instruction]) -> Any:
     return ABSENT
 
 
+def _may_store_item(steps: Sequence[dis.Instruction], at: int) -> bool:
+    """The stores that are usual in kernels do not: `u[...] =`, `u[1:, 1:] =` and `u[i] +=`."""
+    step, before = steps[at], [it.opname for it in steps[max(0, at - 2) : at]]
+    if step.opname == "STORE_SUBSCR":
+        is_of_array = before == ["BUILD_SLICE", "BUILD_TUPLE"] or steps[at - 1].argval is ...
+        return not (is_of_array or before[-1:] == ["SWAP"])
+    is_method = attribute_verb(step) == "LOAD" and step.argval in _STORING_METHODS
+    return is_method or step.opname == "STORE_SLICE" or step.argrepr == "|="
+
+
 def _scan(code: CodeType, instructions: Sequence[dis.Instruction]) -> Names:
     names, variables = Names(), code_names.variables(code)
     is_probing, owner, top = False, None, None
@@ -224,6 +237,7 @@ def _scan(code: CodeType, instructions: Sequence[dis.Instruction]) -> Names:
                 stored.add((indexed, key))
             elif key is ABSENT or (indexed, key) not in stored:
                 names.lookups.add(Lookup("[]", indexed, key))
+        names.stores_items |= _may_store_item(instructions, at)
         if is_probing and step.opname == "LOAD_CONST" and isinstance(step.argval, str):
             names.note(f".{step.argval}", False)
             names.probed |= {f".{step.argval}"} - names.assigned
@@ -235,6 +249,7 @@ def _scan(code: CodeType, instructions: Sequence[dis.Instruction]) -> Names:
             for name in of_function(step.argval).read_first:
                 names.note(name, False)
             names.lookups |= of_function(step.argval).lookups
+            names.stores_items |= of_function(step.argval).stores_items
         elif verb := attribute_verb(step):
             names.note(top := f".{step.argval}", verb == "STORE")
             if verb == "LOAD":

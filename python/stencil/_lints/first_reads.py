@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 from stencil._capture import code_names
 from stencil._capture.introspect import ABSENT
 from stencil._lints import bytecode
+from stencil._lints.empty_entries import Watch
 
 Path = tuple[Any, ...]
 """A variable's name, and then attributes as `.name` and keys as `(is_variable, key)`."""
@@ -114,8 +115,13 @@ class Trace:
     """Follows the script's reads and assignments of some names, from now until `stop`."""
 
     def __init__(
-        self, names: set[str], blocks: list[FrameType], is_own: Callable[[FrameType], bool]
+        self,
+        names: set[str],
+        blocks: list[FrameType],
+        is_own: Callable[[FrameType], bool],
+        entries: Watch | None,
     ) -> None:
+        self._entries = entries
         self._names, self._blocks, self._is_own = names, blocks, is_own
         self._assigned: dict[tuple[str, int], Any] = {}
         """Each name with the id of its owner, and that owner. `ABSENT` stands for any."""
@@ -142,17 +148,20 @@ class Trace:
         """Whether this variable, or this attribute of `owner`, was read before it was assigned."""
         return not self._read_first.keys().isdisjoint({(name, id(owner)), (name, id(ABSENT))})
 
-    def __call__(self, frame: FrameType, event: str, _: Any) -> Trace | None:
-        if event == "call":
-            if not self._is_own(frame):
-                return None
-            frame.f_trace, frame.f_trace_opcodes = self, True
-        elif event == "opcode":
-            trace: Any = self
-            while isinstance(trace, Trace):
+    def __call__(self, frame: FrameType, event: str, argument: Any) -> Trace | None:
+        is_own = event != "call" or self._is_own(frame)
+        trace: Any = self
+        while isinstance(trace, Trace):
+            if event == "opcode" and trace._names:
                 trace._note(frame)
-                trace = trace._outer
-        return self
+            if trace._entries and is_own:
+                trace._entries.note(frame, event, argument)
+            elif trace._entries:
+                trace._entries.note_call(frame)
+            trace = trace._outer
+        if is_own and event == "call":
+            frame.f_trace, frame.f_trace_opcodes = self, True
+        return self if is_own else None
 
     def _note(self, frame: FrameType) -> None:
         code = frame.f_code
