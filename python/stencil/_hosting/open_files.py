@@ -29,7 +29,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-from stencil._capture.introspect import CACHED_FUNCTION
+from stencil._capture.introspect import CACHED_FUNCTION, parts
 
 _INNER_LAYERS = (io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _COMPRESSED = (gzip.GzipFile, bz2.BZ2File, lzma.LZMAFile)
@@ -168,6 +168,13 @@ def flush(place: _Place) -> None:
             _written.discard(file)
     if _marks:
         _update_marks(place)
+
+
+def holds_one(thing: Any) -> bool:
+    """Whether `thing` is, or leads to, a file that tasks have left open for writing."""
+    datasets = (it() for it in _outer_layers)
+    files = [*_written, *(it for it in datasets if not isinstance(it, io.IOBase | None))]
+    return bool(files) and not parts([thing]).keys().isdisjoint(map(id, files))
 
 
 def _find_outer_layers() -> None:

@@ -291,10 +291,12 @@ def image_of(
     marks = fingerprint(trace, header.out.getvalue())
     stamps = surroundings.stamps(words, pickler.packages) | frozen_variables | sent.stamps
     header.dump(tuple(sorted(stamps.items())))
+    properties = resets.empty_properties(pickler)
     _add_facts(pickler, words, setups, sent)
     pickler.dump(tuple(map(tuple, stale)))
+    pickler.dump(properties)
     replaced = _replaced(files, parts, pickler.guards) if reads_files and files else []
-    keeps_files = bool(vocabulary and (pickler.cached or setups or pickler.scratch))
+    keeps_files = bool(vocabulary and (pickler.cached or setups or pickler.scratch or properties))
     for_files = (keeps_files, *replaced) if keeps_files or replaced else ()
     data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue(), *for_files
     code = zlib.crc32(b"".join([name.encode(), *sorted(it.co_code for it in pickler.codes)]))
@@ -307,7 +309,8 @@ def image_of(
     whole = pickle.dumps(data, 5)
     folders = pickler.folders() if reads_files and files else frozenset()
     about_files = files, reads_files, folders, vocabulary
-    tokens = nonce + resets.tokens(pickler, sent)
+    owners = resets.property_tokens(properties, pickler.guards)
+    tokens = owners + nonce + resets.tokens(pickler, sent)
     rest = pickler.guards.hold, floats, tokens, keeps_files
     return Image(whole, marks, code, *about_files, *rest), pickler
 
