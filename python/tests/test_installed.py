@@ -332,6 +332,27 @@ def test_also_those_within_its_entries(lab, entry):
     lab(script(["ocean.retune(2.0); kernel()"]), ocean=USES_MEMO, tools=tools)
 
 
+SECTIONS = """
+import os, types
+_known = dict(solver=dict(order=2, gain=1.0), ice=types.SimpleNamespace(gain=1.0))
+_files = dict(kept=dict())
+def forget():
+    {}
+    _files["kept"].pop("other", 0)
+def work(x):
+    assert _files["kept"].setdefault("it", os.getpid()) == os.getpid()
+    return x * _known["solver"]["gain"] * _known["ice"].gain
+"""
+
+
+@pytest.mark.parametrize(
+    "change", ["['solver']['gain'] = gain", "['solver'].update(gain=gain)", "['ice'].gain *= gain"]
+)
+def test_but_the_settings_within_its_entries_travel(lab, change):
+    tools = SECTIONS.format(f"_known{change}")
+    lab(script(["ocean.retune(2.0)"]), ocean=USES_MEMO, tools=tools)
+
+
 LAZY = """
 import threading
 order, _lock = 2, None
