@@ -318,6 +318,26 @@ fn of_two_jobs_that_lack_workers_the_one_that_cannot_fit_makes_way() {
 }
 
 #[test]
+fn a_stalled_job_makes_way_for_a_queued_one_that_must_do_without_an_unlike_machine() {
+    let mut world = cluster(&[13.0; 7]);
+    let mut small = start(&mut world, "small", Some(3));
+    let mut large = start(&mut world, "large", Some(4));
+    declare(&mut world, &mut large, "more");
+    large.run(&mut world, 1500);
+    let place = Place { kernel: "step".into(), partition: None, iteration: Iteration(0) };
+    let failure = Failure::UnlikeMachines { place, difference: "its processor".into() };
+    let assignment = world.machines[0].worker.logic.assignment.unwrap();
+    world.worker_says(0, FromWorker::WorkerFault(assignment, WorkerFault::Failed(failure)));
+    for machine in [1, 6, 5, 4] {
+        world.run(5000 + crate::TICK_MS);
+        world.lose_worker(machine);
+    }
+    world.run(10_000);
+    assert!(was_suspended(&mut world, "small") && was_suspended(&mut world, "large"));
+    small.finish(&mut world);
+}
+
+#[test]
 fn jobs_that_lack_workers_keep_their_place_if_neither_could_use_the_others() {
     let mut world = cluster(&[9.0; 6]);
     let mut drivers = ["a", "b"].map(|name| start(&mut world, name, Some(3)));

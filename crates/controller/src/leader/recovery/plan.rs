@@ -82,11 +82,16 @@ pub fn could_go_on(
                 && !state.is_drained(&it.name.machine))
     };
     let suits = |it: &&WorkerInfo| !job.unlike.contains_key(&it.name.machine);
-    let mut workers = Vec::from_iter(registry.all_usable().filter(is_available).filter(suits));
+    let available = || registry.all_usable().filter(is_available);
+    let mut workers = Vec::from_iter(available().filter(suits));
     if !job.is_running() {
         let total = registry.undrained(state).len();
-        let wanted = job.spec.workers.map_or(workers.len(), |n| total.min(n as usize));
-        return arrange(job, &Vec::from_iter(workers.into_iter().cloned()), wanted).is_some();
+        let all = Vec::from_iter(available().cloned());
+        let wanted = job.spec.workers.map_or(all.len(), |n| total.min(n as usize));
+        // The queue may start it on unlike machines too, and it then does without those.
+        let kept = wanted.min(workers.len()).max(1);
+        return arrange(job, &all, wanted).is_some()
+            && arrange(job, &Vec::from_iter(workers.into_iter().cloned()), kept).is_some();
     }
     // A rollback keeps the ranks that are left, and adds no more than the job may have.
     workers.sort_by_key(|it| (job.allocation.id_of(&it.name).is_none(), Reverse(it.memory_bytes)));
