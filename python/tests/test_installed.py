@@ -334,7 +334,7 @@ def test_also_those_within_its_entries(lab, entry):
 
 SECTIONS = """
 import os, types
-_known = dict(solver=dict(order=2, gain=1.0), ice=types.SimpleNamespace(gain=1.0))
+_known = dict(solver=dict(scheme="upwind", gain=1.0), ice=types.SimpleNamespace(gain=1.0))
 _files = dict(kept=dict())
 def forget():
     {}
@@ -351,6 +351,22 @@ def work(x):
 def test_but_the_settings_within_its_entries_travel(lab, change):
     tools = SECTIONS.format(f"_known{change}")
     lab(script(["ocean.retune(2.0)"]), ocean=USES_MEMO, tools=tools)
+
+
+PLANS = """
+import os
+_known, gain = dict(plans=dict()), 1.0
+def forget(): {}
+def work(x):
+    plans = _known["plans"]
+    return x * gain * (plans.setdefault("it", os.getpid()) == os.getpid())
+"""
+
+
+@pytest.mark.parametrize("change", ["pop('it', 0)", "update(other=os.getpgrp())"])
+def test_and_the_handles_within_them_do_not(lab, change):
+    tools = PLANS.format(f"_known['plans'].{change}")
+    lab(script(["ocean.retune(2.0); kernel()"]), ocean=USES_MEMO, tools=tools)
 
 
 LAZY = """

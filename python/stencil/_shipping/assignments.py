@@ -201,6 +201,7 @@ class _Chooser:
             self._filled |= _containers_changed(function.__code__)
             if not names.words & _OF_THE_PROCESS:
                 within = code_names.changed_within(function.__code__) - self._changed_in_tasks
+                within = frozenset(it for it in within if not _may_hold_handles(scope.get(it)))
                 edited = ((scope["__name__"], it) for it in within)
                 self._edited.update(it for it in edited if it not in self._setups.variables)
             is_setter = function.__code__.co_argcount or not names.globals_read

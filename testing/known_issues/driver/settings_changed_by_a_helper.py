@@ -1,6 +1,7 @@
 """Kernels miss a change to a package's private settings that the driver makes through another.
 
-A helper of that package changes them. With `named`, the script itself calls the package.
+A helper of that package changes them. With `direct` there is no helper, and a whole number among
+the settings keeps them back. With `named`, the script itself calls the package.
 """
 
 import sys
@@ -28,7 +29,8 @@ with stencil.Job() as job:
 
 
 def find(case):
-    case.write("site-packages/tools.py", TOOLS)
+    direct = TOOLS.replace("_put(_options, gain)", '_options["solver"]["gain"] = gain')
+    case.write("site-packages/tools.py", direct if "direct" in sys.argv else TOOLS)
     case.write("site-packages/ocean.py", OCEAN)
     change = "import tools; tools.configure(3.0)" if "named" in sys.argv else "ocean.retune(3.0)"
     script = case.write("model.py", SCRIPT.replace("CHANGE", change))
