@@ -4,9 +4,11 @@ import collections
 import csv
 import functools
 import gzip
+import os
 
 import numpy as np
 import pytest
+from support import Cluster
 from test_restart import abandon
 
 import stencil
@@ -158,3 +160,47 @@ def test_but_a_file_that_it_keeps_open_is_not_emptied(tmp_path, kind):
             job.launch(functools.partial(lambda log, at: log.write(f"{at}") and None, Log()), step)
     with opener(tmp_path / "log", "rt") as file:
         assert "".join(file.read().split()) == "0123456"
+
+
+@pytest.mark.filterwarnings("ignore:the loop changes")
+def test_nor_by_a_rerun_however_it_is_kept(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
+
+    class Log:
+        @functools.cached_property
+        def write(self):
+            file = open("text", "w")  # noqa: SIM115
+            return lambda step: file.write(f"{step}")
+
+        @functools.cached_property
+        def raw(self):
+            return os.open("raw", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+
+        @functools.cached_property
+        def mapped(self):
+            return np.asarray(np.memmap("mapped", "u1", "w+", shape=6))
+
+    class Forcing:
+        @functools.cached_property
+        def value(self):
+            return np.load("forcing.npy")
+
+    def report(u, step):
+        log.write(int(forcing.value))
+        os.write(log.raw, b"%d" % step)
+        log.mapped[step] = ord(f"{step}")
+
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        for steps in 3, 6:
+            job, log = stencil.Job("logs", cluster=cluster.folder), Log()
+            u = job.grid((1,), (1,)).field("u")
+            for step in job.steps(steps, stencil.State()):
+                np.save("forcing.npy", step)
+                forcing = Forcing()
+                job.launch(report, stencil.write(u), step)
+                job.wait()
+            job.wait()
+            job._launcher.close()
+            abandon(job)
+    assert [(tmp_path / it).read_text() for it in ("text", "raw", "mapped")] == ["012345"] * 3

@@ -41,6 +41,8 @@ _outer_layers: list[weakref.ref[Any]] = []
 """The objects that have buffers of their own above those files or descriptors, outermost first."""
 _searched: set[tuple[int, int]] = set()
 """The files, by device and inode, that were open for writing when those were last looked for."""
+_of_the_host: set[tuple[int, int]] = set()
+"""Those that were so before any task."""
 _MARK = "user.stencil.kept-open-by"
 _job = b""
 _Place = tuple[str, int, int]
@@ -136,6 +138,7 @@ def _update_marks(place: _Place) -> None:
 def watch(place: Callable[[], _Place]) -> None:
     """Notes each file that is opened for writing from now on."""
     plain = io.open
+    _of_the_host.update(_open_for_writing())
 
     def noting(*arguments: Any, **options: Any) -> Any:
         path = _emptied_path(*arguments, **options)
@@ -177,8 +180,12 @@ def holds_one(thing: Any) -> bool:
     return bool(files) and not parts([thing]).keys().isdisjoint(map(id, files))
 
 
-def _find_outer_layers() -> None:
-    """Searches the heap, but only after a task that has left another file open for writing."""
+def has_any() -> bool:
+    """Whether tasks have left any file open for writing, by any means."""
+    return not _open_for_writing() <= _of_the_host
+
+
+def _open_for_writing() -> set[tuple[int, int]]:
     found = set()
     for name in os.listdir("/proc/self/fd"):
         with suppress(OSError):
@@ -186,6 +193,12 @@ def _find_outer_layers() -> None:
                 status = os.fstat(int(name))
                 if stat.S_ISREG(status.st_mode) and status.st_nlink:
                     found.add((status.st_dev, status.st_ino))
+    return found
+
+
+def _find_outer_layers() -> None:
+    """Searches the heap, but only after a task that has left another file open for writing."""
+    found = _open_for_writing()
     if not found <= _searched:
         libraries = ("netCDF4", "Dataset"), ("h5py", "File")
         datasets = [getattr(sys.modules[it], kind) for it, kind in libraries if it in sys.modules]

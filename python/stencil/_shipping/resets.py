@@ -78,10 +78,13 @@ def empty_properties(pickler: Pickler) -> Properties:
     return tuple(tuple(found[at::_GROUPS_MAX]) for at in range(min(len(found), _GROUPS_MAX)))
 
 
-def property_tokens(groups: Properties, guards: Guards) -> bytes:
-    """A word for each group, which changes if one of its objects is replaced."""
+def property_tokens(groups: Properties, guards: Guards, run: bytes) -> bytes:
+    """A word for each group, which changes if one of its objects is replaced.
+
+    Each begins with the three bytes of `run`, which tell one driver of a job from the next.
+    """
     each = (b"".join(_token(owner, guards) for owner, _ in group) for group in groups)
-    return b"".join(hashlib.blake2b(it, digest_size=8).digest() for it in each)
+    return b"".join(run + hashlib.blake2b(it, digest_size=5).digest() for it in each)
 
 
 def installed_caches(sent: Assignments) -> tuple[Any, ...]:

@@ -128,7 +128,7 @@ class Shipper:
     """Takes the snapshots of one job, and keeps their pieces with it."""
 
     def __init__(self, job: _native.Job) -> None:
-        self._job = job
+        self._job, self._run = job, os.urandom(3)
         self._families: dict[tuple[int, int], _Family] = {}
         self._manifests: defaultdict[int, set[Manifest]] = defaultdict(set)
         self.setups: list[Setup] = []
@@ -148,10 +148,11 @@ class Shipper:
         words, codes = self._reached.get(code, (Reach().words, None))
         used: set[bytes] = set()
         ship = functools.partial(self._ship_array, name, used)
-        image, pickler = image_of(name, kernel, reach := Reach(set(words)), ship, self.setups)
+        rest = ship, self.setups, self._run
+        image, pickler = image_of(name, kernel, reach := Reach(set(words)), *rest)
         if codes not in (None, pickler.codes):
             # What is sent must not depend on code that only an earlier snapshot reached.
-            image, pickler = image_of(name, kernel, reach := Reach(), ship, self.setups)
+            image, pickler = image_of(name, kernel, reach := Reach(), *rest)
         if code is not None:
             self._reached[code] = reach.words, pickler.codes
         if self._cached_inputs.differ(pickler.cached):
@@ -265,7 +266,12 @@ class Shipper:
 
 
 def image_of(
-    name: str, kernel: Callable[..., Any], reach: Reach, ship: Ship, setups: Sequence[Setup] = ()
+    name: str,
+    kernel: Callable[..., Any],
+    reach: Reach,
+    ship: Ship,
+    setups: Sequence[Setup] = (),
+    run: bytes = bytes(3),
 ) -> tuple[Image, Pickler]:
     """Pickles the working directory, the settings, and the kernel with what its host must know."""
     roots = kernel, tuple(setup.function for setup in setups)
@@ -309,7 +315,7 @@ def image_of(
     whole = pickle.dumps(data, 5)
     folders = pickler.folders() if reads_files and files else frozenset()
     about_files = files, reads_files, folders, vocabulary
-    owners = resets.property_tokens(properties, pickler.guards)
+    owners = resets.property_tokens(properties, pickler.guards, run)
     tokens = owners + nonce + resets.tokens(pickler, sent)
     rest = pickler.guards.hold, floats, tokens, keeps_files
     return Image(whole, marks, code, *about_files, *rest), pickler
