@@ -61,6 +61,16 @@ def test_a_file_that_stays_open_has_every_finished_task(tmp_path, monkeypatch):
             assert {*(tmp_path / f"{name}.txt").read_text().split()} == {*"01234"}, name
 
 
+def test_also_if_open_has_another_name(tmp_path):
+    path, opener = tmp_path / "series.txt", open
+    series = functools.cache(lambda: opener(path, "w"))
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        job.launch(lambda: print("done", file=series()))
+        job.wait()
+        assert path.read_text() == "done\n"
+
+
 CLOSED_AT_THE_END = """
 import functools, gzip, netCDF4, stencil
 

@@ -154,6 +154,8 @@ def watch(place: Callable[[], _Place]) -> None:
     # Like the built-in function, this does not become a method in a class.
     builtins.open = io.open = functools.update_wrapper(functools.partial(noting), plain)
     bz2._builtin_open = io.open  # type: ignore[attr-defined]
+    # From Python 3.12, a captured `open` is pickled under this name.
+    vars(sys.modules["_io"])["open"] = io.open
 
 
 def flush(place: _Place) -> None:
