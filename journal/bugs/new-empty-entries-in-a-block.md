@@ -6,11 +6,13 @@ Reports: new, as *result found with in* and *row read indirectly*, which the [fi
 
 **Cause.** Reads were guessed from the code, as a name followed by a subscript. But any expression can give the container and the key, and only a run tells whether the read comes first.
 
-**Fix.** A block that may store an item, and can reach a dictionary or a list with `None`, is traced. `_lints/operands.py` keeps a copy of Python's stack, so `_lints/empty_entries.py` sees the real container and key of each look, and whether that entry is still empty. The rule for plain subscripts stays, since the trace gives up at an error of its own, and is not used beyond Python 3.13.
+**Fix.** A block that may store an item, and can reach a dictionary or a list with `None`, is traced. `_lints/operands.py` keeps a copy of Python's stack, so `_lints/empty_entries.py` sees the real container and key of each look, and whether that entry is still empty. The rule for plain subscripts stays, since the trace gives up at an error of its own or after 20,000 instructions, and is not used under a debugger or `coverage`, or beyond Python 3.13. That rule trusts a store on an earlier line only if the trace was whole.
 A cache is spared: a branch that is taken because the entry is empty, and fills it from fields that the block never writes.
 
-**Cost.** More blocks are traced. On a busy machine a small one cost the driver 0.9 ms instead of 0.3, and a loop of the script's own arithmetic in one ran about 300 times more slowly. That is paid once for each block, not each round. Also, a debugger's breakpoints in them are passed over. A key that only a library could compute is taken to be any key, and copying a container to be a read of all of it, so a sound block that does either before it fills an entry is refused.
+**What was tried.** At first the trace had no limit, and took an unknown key for any key, and a copy for a look at every key. A loop of 100,000 rounds in a block then took 9 to 17 s, and 13 of 47 sound blocks were newly refused, such as `step(**settings); settings["cfl"] = u.max()`. It also passed over a debugger's breakpoints. Where it gave up, a store under an `if` hid a later read, which gave a wrong answer.
 
-**What remains.** An entry that is filled with a Python number or flag cannot be told from a cache, of which there are too many forms. Nor can a result that never varies, if the other branch only chooses it. A look by a library's code is not seen (*number found with in*).
+**Cost.** More blocks are traced. On a busy machine a small one cost the driver 0.9 ms instead of 0.3, and one with a long loop of its own about 0.3 s more. That is paid once for each block, not each round. Three of those 47 blocks are still newly refused (*sound look at an entry*).
+
+**What remains.** An entry that is filled with a Python number or flag cannot be told from a cache, of which there are too many forms. Nor can a result that never varies, if the other branch only chooses it (*number found with in*). A look is not seen in a copy, in a library's code, by an unknown key, or where there is no trace (*look that is not traced*).
 
 **Test.** `python/tests/test_repeat_entries.py`, which also compares sound blocks with plain loops.

@@ -1,11 +1,14 @@
 """A `repeat` block may fill an empty entry with a result, unless it has looked at that first."""
 
+import sys
+
 import pytest
 
 import stencil
+from stencil._lints import operands
 
 SCRIPT = """
-import contextlib, types
+import contextlib, sys, types
 
 def add(u, x):
     u += x
@@ -93,6 +96,8 @@ CARRIED = [
     "use(top(model.rows[0])); keep(model.rows)",
     "use(last[0].top if last[0] else 1.0); last[0] = types.SimpleNamespace(top=u.max())",
     "with job.when(rounds >= 0): use(previous(last))\nkeep(last)",
+    "use(seen['top'] if 'top' in seen else 1.0); [it for it in range(10**4)]\n"
+    "seen['top'] = u.max()",
 ]
 SOUND = [
     "use(run['dt'] if 'dt' in run else 1.0); run['top'] = u.max()",
@@ -129,7 +134,17 @@ SOUND = [
     "for rows in (last, table[0]): use(1.0); keep(rows)",
     "for field, rows in zip((u,), table): use(1.0); keep(rows)",
     "use(1.0); keep(last)\nfor row in last: use(top(row))",
+    "use(dict(run, nu=1.0)['dt'] + run.copy()['dt'] + {**run}['dt']); run['top'] = u.max()",
+    "use((lambda dt, **rest: dt)(**run)); run['top'] = u.max()",
+    "for key in 'ab': use(1.0); seen.setdefault(key, {})['top'] = u.max()",
+    "if id(area) not in seen: seen[id(area)] = area.sum()\nuse(seen[id(area)])",
+    "for at in '01': use(1.0); keep(both, int(at)); use(previous(both, int(at)))",
+    "if 'a' not in seen: seen['a'] = area.sum() + sum(it for it in range(10**4))\nuse(seen['a'])",
 ]
+SKIPPED_STORE = (
+    "x = run['dt']\nif not n: run['row'] = (u.max(), '')\n"
+    "use(run['row'][0] if run['row'] else x); run['row'] = (u.max(), '')"
+)
 
 
 @pytest.fixture(scope="module")
@@ -159,3 +174,27 @@ def test_a_result_that_the_next_round_would_find_is_refused(answer, body, in_fun
 @pytest.mark.parametrize("body", SOUND)
 def test_any_other_block_gives_what_a_python_loop_does(answer, body, in_function):
     assert answer(body, False, in_function) == answer(body, True, in_function)
+
+
+@pytest.mark.parametrize("why", ["error", "newer Python", "long loop", "debugger", "breakpoint"])
+def test_a_block_that_is_not_traced_to_its_end_is_judged_by_its_code(answer, monkeypatch, why):
+    first = {
+        "long loop": "[it for it in range(10**4)]; assert not sys.gettrace()\n",
+        "debugger": "assert sys.gettrace().__name__ == '<lambda>'\n",
+        "breakpoint": "sys.settrace(lambda *_: None)\n",
+    }.get(why, "")
+    if why == "error":
+        monkeypatch.setattr(operands.Stack, "step", lambda *_: 1 / 0)
+    monkeypatch.setattr(operands, "ARE_KNOWN", why != "newer Python")
+    outer = sys.gettrace()
+
+    def run(body):
+        sys.settrace((lambda *_: None) if why == "debugger" else None)
+        try:
+            return answer(first + body, False, True)
+        finally:
+            sys.settrace(outer)
+
+    assert run("use(run['dt']); run['row'] = (u.max(), '')") == [6.0]
+    with pytest.raises(stencil.BadInput, match="`run` changes inside a repeat loop"):
+        run(SKIPPED_STORE)

@@ -235,8 +235,9 @@ def _scan(code: CodeType, instructions: Sequence[dis.Instruction]) -> Names:
             key = last.argval if last.opname == "LOAD_CONST" else ABSENT
             if step.opname == "STORE_SUBSCR":
                 stored.add((indexed, key))
-            elif key is ABSENT or (indexed, key) not in stored:
-                names.lookups.add(Lookup("[]", indexed, key))
+            else:
+                is_stored = key is not ABSENT and (indexed, key) in stored
+                names.lookups.add(Lookup("[] again" if is_stored else "[]", indexed, key))
         names.stores_items |= _may_store_item(instructions, at)
         if is_probing and step.opname == "LOAD_CONST" and isinstance(step.argval, str):
             names.note(f".{step.argval}", False)

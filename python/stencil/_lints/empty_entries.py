@@ -19,6 +19,7 @@ from typing import Any
 
 from stencil._capture import code_names
 from stencil._capture.introspect import ABSENT
+from stencil._capture.origin import PACKAGE_FOLDER
 from stencil._lints import bytecode
 from stencil._lints.operands import CALLS, Method, Stack, as_slice, callee, is_key
 
@@ -29,6 +30,10 @@ _READ_ALL = ("CALL_FUNCTION_EX", "DICT_MERGE", "DICT_UPDATE", "COMPARE_OP", "BIN
 _ITERATE = (all, any, enumerate, filter, iter, list, map, reversed, set, sorted, tuple, zip)
 _FORK_DISTANCE = 8
 """How many instructions may lie between a look at a cache and the branch that fills it."""
+_PATIENCE = 20_000
+"""How many instructions are followed, since each takes some microseconds."""
+_CALL_COST = 0.1
+"""What a call of a library's function counts for, in instructions."""
 
 
 class _Container:
@@ -41,6 +46,8 @@ class _Container:
         """The keys that the block has itself assigned or removed. `ABSENT` stands for all."""
         self._listed: set[Any] | None = None
         """The keys that it had, or that the block had removed, when they were first listed."""
+        self.has_unknown_store = False
+        """Whether the block has stored under an unknown key, which it may then read back."""
         self.missed: set[Any] = set()
         self.cached: dict[Any, _Filling] = {}
 
@@ -48,7 +55,7 @@ class _Container:
         return dict.items(self.thing) if self.is_dict else enumerate(self.thing)
 
     def key(self, given: Any) -> Any:
-        """The key that a subscript stands for; or `ABSENT`, if it may be any."""
+        """The key that a subscript stands for; or `ABSENT`, if that is not known."""
         if not is_key(given) or not (self.is_dict or hasattr(given, "__index__")):
             return ABSENT
         return given if self.is_dict else int(given) % (len(self.thing) or 1)
@@ -146,6 +153,20 @@ class Watch:
         """What the running instruction reads, if it is a subscript."""
         self._fillings: list[_Filling] = []
         self._written: set[int] = set()
+        self._spent = 0.0
+        self.is_following = True
+        """Whether it has seen all that the block has done so far."""
+
+    def give_up(self) -> None:
+        """Stops following. What it has seen stands, except where a cache may be being filled."""
+        for filling in self._fillings:
+            del filling.container.cached[filling.key]
+        self._fillings, self._stacks, self.is_following = [], {}, False
+
+    def _spend(self, cost: float) -> None:
+        self._spent += cost
+        if self._spent > _PATIENCE:
+            self.give_up()
 
     def has_missed(self, owner: Any, now: Any) -> bool:
         """Whether the block saw an entry of `owner` empty that holds `now`, and is no cache."""
@@ -158,7 +179,10 @@ class Watch:
         return False
 
     def note_call(self, frame: FrameType) -> None:
-        """Notes a call of one of Stencil's own functions."""
+        """Notes a call of a library's function."""
+        self._spend(_CALL_COST)
+        if not frame.f_code.co_filename.startswith(PACKAGE_FOLDER):
+            return
         match frame.f_code.co_qualname:
             case "Launcher.launch":
                 for argument in frame.f_locals["arguments"]:
@@ -182,11 +206,12 @@ class Watch:
     def note(self, frame: FrameType, event: str, argument: Any) -> None:
         """Notes an event of the trace, in one of the script's functions."""
         try:
-            if self._containers:
-                self._note_event(frame, event, argument)
+            self._note_event(frame, event, argument)
         except Exception:
             # The error would be raised in the script. Only the rules that read its code are left.
-            self._containers, self._fillings = {}, []
+            self._containers = {}
+            self.give_up()
+        self._spend(event == "opcode")
 
     def _note_event(self, frame: FrameType, event: str, argument: Any) -> None:
         if event == "opcode":
@@ -220,6 +245,8 @@ class Watch:
                         self._read(frame, known, key)
                     elif key is not ABSENT:
                         known.assign(key)
+                    else:
+                        known.has_unknown_store = True
             elif name == "CONTAINS_OP" and at == 1 and known.is_dict:
                 self._miss(frame, known, known.key(operands[0]))
             elif name in _READ_KEYS or ("JUMP_" in name and name.endswith(("TRUE", "FALSE"))):
@@ -228,21 +255,26 @@ class Watch:
             elif name in _READ_ITEMS or (name, at) == ("CONTAINS_OP", 1):
                 self._read_all(known, has_values=not known.is_dict)
             elif name in _READ_ALL and step.argrepr not in ("%", "|="):
-                self._read_all(known, has_values=True)
+                self._read_all(known, has_values=True, has_keys=name == "COMPARE_OP")
 
     def _note_builtin(self, frame: FrameType, called: Any, arguments: list[Any]) -> None:
         """The script's own functions are traced. Others are taken to look at no entry."""
         index = self._stacks[frame].index
         if type(called) is Method and (known := self._containers.get(id(called.owner))):
             key = known.key(arguments[0]) if arguments else ABSENT
-            is_dropped = code_names.instructions(frame.f_code)[index + 1].opname == "POP_TOP"
+            steps = code_names.instructions(frame.f_code)
+            is_dropped = steps[index + 1].opname == "POP_TOP"
+            last = steps[index - 1 - (steps[index - 1].opname == "PRECALL")]
+            if called.name == "setdefault" and last.opname == "BUILD_MAP":
+                return  # It makes room for results.
             if called.name == "clear" or (called.name == "pop" and is_dropped):
                 known.assign(key)
             elif called.name in ("get", "pop", "setdefault", "__contains__"):
                 self._read(frame, known, key)
                 self._miss(frame, known, key)
             elif called.name in ("items", "values", "copy", "count", "index"):
-                self._read_all(known, not _drops_values(frame.f_code, index))
+                has_values = not _drops_values(frame.f_code, index)
+                self._read_all(known, has_values, has_keys=called.name != "copy")
         elif isinstance(called, BuiltinFunctionType | type):
             iterates = any(called is it for it in _ITERATE) or called.__module__ == "itertools"
             for known in filter(None, (self._containers.get(id(it)) for it in arguments)):
@@ -250,25 +282,25 @@ class Watch:
                     is_dropped = called is enumerate and _drops_values(frame.f_code, index)
                     self._read_all(known, iterates and not (known.is_dict or is_dropped))
                 elif called is dict:
-                    self._read_all(known, has_values=True)
+                    self._read_all(known, has_values=True, has_keys=False)
 
-    def _read_all(self, known: _Container, has_values: bool) -> None:
+    def _read_all(self, known: _Container, has_values: bool, has_keys: bool = True) -> None:
+        """A copy does not count as a look for keys, since settings are often copied whole."""
         # A cache may be measured as it is filled.
         if all(it.container is not known for it in self._fillings):
-            known.read_keys()
+            if has_keys:
+                known.read_keys()
             if has_values:
                 known.read_values()
 
     def _read(self, frame: FrameType, known: _Container, key: Any) -> None:
-        if key is ABSENT:
+        if key is ABSENT and not known.has_unknown_store:
             known.read_values()
         elif known.is_none(key):
             self._begin(frame, known, key)
 
     def _miss(self, frame: FrameType, known: _Container, key: Any) -> None:
-        if key is ABSENT:
-            known.read_keys()
-        elif known.is_dict and known.is_absent(key):
+        if key is not ABSENT and known.is_dict and known.is_absent(key):
             self._begin(frame, known, key)
 
     def _begin(self, frame: FrameType, known: _Container, key: Any) -> None:

@@ -111,6 +111,14 @@ def _follow(frame: FrameType, path: Path) -> Any:
     return found
 
 
+def is_debugged() -> bool:
+    """Whether a debugger or `coverage` traces this thread, which a `Trace` would interrupt."""
+    trace: Any = sys.gettrace()
+    while isinstance(trace, Trace):
+        trace = trace._outer
+    return trace is not None
+
+
 class Trace:
     """Follows the script's reads and assignments of some names, from now until `stop`."""
 
@@ -140,6 +148,8 @@ class Trace:
             for frame in reversed([*takewhile(lambda it: it not in self._blocks, callers)]):
                 frame.f_trace = self._outer and self._outer(frame, "call", None)
             sys.settrace(self._outer)
+        elif self._entries:
+            self._entries.give_up()
         for frame, trace, has_opcodes in self._before:
             if frame.f_trace is self:
                 frame.f_trace, frame.f_trace_opcodes = trace, has_opcodes
@@ -151,14 +161,21 @@ class Trace:
     def __call__(self, frame: FrameType, event: str, argument: Any) -> Trace | None:
         is_own = event != "call" or self._is_own(frame)
         trace: Any = self
+        is_needed = False
         while isinstance(trace, Trace):
             if event == "opcode" and trace._names:
                 trace._note(frame)
-            if trace._entries and is_own:
-                trace._entries.note(frame, event, argument)
-            elif trace._entries:
-                trace._entries.note_call(frame)
+            entries = trace._entries if trace._entries and trace._entries.is_following else None
+            if entries and is_own:
+                entries.note(frame, event, argument)
+            elif entries:
+                entries.note_call(frame)
+            is_needed |= bool(entries or trace._names)
             trace = trace._outer
+        if not is_needed:
+            frame.f_trace_opcodes = False
+            sys.settrace(None)
+            return None
         if is_own and event == "call":
             frame.f_trace, frame.f_trace_opcodes = self, True
         return self if is_own else None

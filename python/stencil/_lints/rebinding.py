@@ -112,7 +112,8 @@ class Bindings:
         """Call this just before the body of a loop runs, and `stop` just after."""
         held = {it.name for it in self._places if it.before is not ABSENT}
         names = (self._doubtful & self._names.assigned & held) - self._names.read_first
-        places = self._places if self._names.stores_items and operands.ARE_KNOWN else ()
+        can_watch = operands.ARE_KNOWN and not first_reads.is_debugged()
+        places = self._places if self._names.stores_items and can_watch else ()
         if containers := [it.owner for it in places if not it.name and _may_be_filled(it.owner)]:
             self._entries = empty_entries.Watch(containers, self._uses)
         if names or containers:
@@ -213,7 +214,9 @@ class Bindings:
         owner, names = place.owner, self._names
         holders = {it.name for it in self._places if it.before is owner}
         holders = {it for it in holders if not place.name and f"{it}[]" in names.read_first}
-        keys = (it.key for it in names.lookups if it.name == "[]" and it.owner in holders)
+        # A store on an earlier line may not have run, which only a whole trace would have shown.
+        kinds = ("[]",) if self._entries and self._entries.is_following else ("[]", "[] again")
+        keys = (it.key for it in names.lookups if it.name in kinds and it.owner in holders)
         return any(
             it is ABSENT or not isinstance(owner, dict) or owner.get(it) is now for it in keys
         )
