@@ -165,6 +165,7 @@ async fn lead(is_silent: bool, mut connection: Connection) -> Result<(), stencil
         builtins: None,
         auto_tiles: None,
         timeouts: Default::default(),
+        logged: Default::default(),
     };
     connection.send(&Reply::Opened(opened)).await?;
     let mut committed = StatementId(0);

@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::json;
+use stencil_protocol::client::RUN_AHEAD_MAX;
 use tempfile::TempDir;
 
 use crate::SHORT_JOB;
@@ -199,4 +200,37 @@ fn a_lost_controller_is_replaced_at_a_new_address() {
         std::fs::write(folder.join("controllers"), only).unwrap();
         eventually("a leader is shown", || !lab.ask("status")[0]["leader"].is_null());
     }
+}
+
+#[test]
+fn a_submitted_driver_is_run_again_after_recovery_from_a_log_that_lags() {
+    let site = Site::new(1);
+    let controller = site.start("controller --data c");
+    let _node = site.start("node --data n --workers 1 --cores 1");
+    site.await_connected(3);
+    let folder = site.path("cluster");
+    let lab = Lab(&folder);
+    // Its exit code says nothing of a refusal, as that of a script with a traceback does not.
+    let script = r#""$0" bench ring --grid 2x2 --steps 100000000 --task-us 1 --checkpoint-every 3600 || exit 1"#;
+    let mut submit = lab.command("submit --name j -- sh -c");
+    json_lines(submit.arg(script).arg(env!("CARGO_BIN_EXE_stencil")));
+    let iteration = || lab.ask("status")[0]["jobs"][0]["iteration"].as_u64().unwrap_or(0);
+    eventually("the job runs", || iteration() > 0);
+
+    signal(controller.pid(), Signal::STOP);
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.args(["-a", "c", "old"]).current_dir(site.root.path()).status().unwrap().success()
+    );
+    signal(controller.pid(), Signal::CONT);
+    let beyond_copy = iteration() + 2 * RUN_AHEAD_MAX;
+    eventually("the copy lags", || iteration() > beyond_copy);
+    drop(controller);
+    json_lines(&mut site.command("recover --json --data old"));
+    let _controller = site.start("controller --data old");
+
+    site.await_connected(3);
+    eventually("the job passes all that the copy has", || iteration() > beyond_copy);
+    let output = std::fs::read_to_string(site.path("n/drivers/0/output.log")).unwrap();
+    assert!(output.contains("gone back to an older log"), "{output}");
 }

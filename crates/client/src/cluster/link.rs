@@ -153,8 +153,10 @@ impl Link {
                     if timeout.is_none() {
                         self.monitor.notify("a controller leads again".into());
                     }
-                    self.session.lock().on_opened(opened.past);
-                    return Ok((connection, opened.timeouts));
+                    let mut session = self.session.lock();
+                    session.check_log(opened.logged);
+                    session.on_opened(opened.past);
+                    return session.end().cloned().map_or(Ok((connection, opened.timeouts)), Err);
                 }
                 Ok((reply, _)) => return Err(End::Broken(format!("job {job} became {reply:?}"))),
                 Err(Error::Refused(refusal)) if !matches!(refusal, Refusal::NotLeader(_)) => {

@@ -15,7 +15,7 @@ use stencil_model::{
     Answer, Iteration, Pieces, Scalar, Selection, Slice, Statement, StatementId, ValueId,
 };
 use stencil_protocol::client::{
-    Fetch, FromDriver, Outcome, Past, Progress, Refusal, Resources, ToDriver,
+    Fetch, FromDriver, Logged, Outcome, Past, Progress, Refusal, Resources, ToDriver, UNDONE,
 };
 use stencil_protocol::record::{Entry, answer_parts};
 use stencil_protocol::status::Traffic;
@@ -33,6 +33,10 @@ const WITHHELD_MEMORY_PARTS: u64 = 5;
 
 const OTHER_ANSWER: &str = "a fetch that was repeated for a new driver gave another answer, so a \
     kernel that writes its field is not deterministic";
+
+const SAVE_UNDONE: &str = "the cluster's log has lost a checkpoint that the driver had waited for, so \
+    files that kernels read may have changed since the job's last one; start the job again, or resume \
+    it from an export";
 
 /// Why a session is over.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +63,8 @@ pub struct Session {
     answer: Option<Pieces>,
     /// The same, until another statement follows. So a job's final results need not enter the record.
     unrecorded: Option<(Selection, Pieces)>,
+    /// How many statements came before that fetch. The log takes its answer only if those are committed.
+    answered: StatementId,
     withheld: WithheldPages,
     memory_limit: Option<u64>,
     /// Whether the leader wants no more statements for now.
@@ -106,6 +112,24 @@ impl Session {
     /// Says how much memory the driver may use.
     pub fn set_memory_limit(&mut self, bytes: u64) {
         self.memory_limit = Some(bytes);
+    }
+
+    /// Compares a new connection's account of the job with what earlier ones said. Call it before
+    /// [`Self::on_opened`]. The session keeps too little to go back, so it ends if the log has lost
+    /// anything that the workers cannot simply compute again.
+    pub fn check_log(&mut self, logged: Logged) {
+        if logged.saved < self.saved.min(self.awaited_save) {
+            // No other driver could put this right, since the workers are running those kernels again.
+            self.fail(SAVE_UNDONE.into());
+        } else if logged.accepted < self.stream.accepted()
+            || logged.committed < self.answered
+            || logged.withheld_page.is_some_and(|page| self.withheld.has_forgotten(page))
+        {
+            self.close(End::Refused(Refusal::Invalid(format!(
+                "{UNDONE}, which lacks some of this driver's work; the job is kept, so run its \
+                 driver again under the same name, unless it was submitted and so restarts by itself"
+            ))));
+        }
     }
 
     /// A connection has opened the job. Only the first one's `past` counts.
@@ -392,6 +416,7 @@ impl Session {
             return;
         };
         if self.withheld.next_lost().is_none() {
+            self.answered = after;
             self.unrecorded = Some((fetch.selection, pieces.clone()));
             self.answer = Some(pieces);
         } else if self.withheld.on_fetched_again(&pieces) {

@@ -35,6 +35,10 @@ impl Stream {
         StatementId(self.settled + self.unsettled.len() as u64)
     }
 
+    pub fn accepted(&self) -> StatementId {
+        StatementId(self.accepted)
+    }
+
     pub fn unsent(&self) -> u64 {
         self.issued().0 - self.sent
     }

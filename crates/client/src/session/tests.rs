@@ -313,3 +313,42 @@ fn a_new_driver_fetches_lost_answers_again_unless_they_are_stored_first() {
     session.on_message(part(5, vec![piece(0, vec![8; PAGE as usize])], true));
     assert_eq!(sent(&mut session), [FromDriver::Fail(OTHER_ANSWER.into())]);
 }
+
+#[test]
+fn a_driver_goes_on_only_with_a_log_that_has_all_that_it_was_told() {
+    let [one, two, three, four] = [1, 2, 3, 4].map(StatementId);
+    let reconnect = |logged| {
+        let mut session = opened(2);
+        session.note_readers();
+        session.await_save();
+        session.fetch(all());
+        session.on_message(part(2, vec![piece(0, "a")], true));
+        (0..2).for_each(|_| session.issue(block()));
+        let values = vec![Scalar::from(0_u64); 2];
+        let told =
+            Progress { accepted: four, committed: three, saved: three, ..Progress::default() };
+        session.on_message(ToDriver::Progress(Progress { values, withheld_page: 2, ..told }));
+        session.on_closed();
+        session.check_log(logged);
+        session.on_opened(Arc::default());
+        (sent(&mut session).pop(), session.end().cloned())
+    };
+    let same = Logged { accepted: four, committed: three, saved: two, withheld_page: Some(2) };
+    let later = Logged { accepted: StatementId(5), committed: four, withheld_page: None, ..same };
+    for logged in [same, later, Logged { committed: two, ..same }] {
+        assert!(
+            matches!(reconnect(logged), (Some(FromDriver::Issue(first, _)), None) if first == four)
+        );
+    }
+    for logged in [
+        Logged { accepted: three, ..same },
+        Logged { committed: one, ..same },
+        Logged { withheld_page: Some(1), ..same },
+    ] {
+        assert!(
+            matches!(reconnect(logged), (None, Some(End::Refused(why))) if why.to_string().contains(UNDONE))
+        );
+    }
+    let unsaved = reconnect(Logged { saved: one, ..same });
+    assert_eq!(unsaved, (Some(FromDriver::Fail(SAVE_UNDONE.into())), None));
+}

@@ -88,6 +88,11 @@ impl WithheldPages {
         self.lost.retain(|answer| answer.place.end / self.page_bytes > self.stored);
     }
 
+    /// Whether the cluster has said that it has this page.
+    pub fn has_forgotten(&self, page: u64) -> bool {
+        page < self.stored
+    }
+
     /// Makes every page due to be sent again.
     pub fn rewind(&mut self) {
         self.unsent = 0;

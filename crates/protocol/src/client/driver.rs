@@ -58,6 +58,25 @@ pub struct Opened {
     pub auto_tiles: Option<Vec<u32>>,
     /// The cluster's timeouts, which say when a silent leader is overdue.
     pub timeouts: crate::Timeouts,
+    /// How far the job has come.
+    pub logged: Logged,
+}
+
+/// How the error begins that a driver prints when the log has lost what it was told.
+pub const UNDONE: &str = "the cluster has gone back to an older log";
+
+/// How far a job has come, by a leader that a quorum has just confirmed. Unless the log has lost
+/// commits, that is at least as far as any earlier [`Progress`] said.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Logged {
+    /// How many statements are in the log.
+    pub accepted: StatementId,
+    /// How many statements every worker has finished.
+    pub committed: StatementId,
+    /// How many statements will never be run again.
+    pub saved: StatementId,
+    /// The first page that the cluster needs from a driver, if an answer is withheld.
+    pub withheld_page: Option<u64>,
 }
 
 /// Orders a job's drivers, so that storage which they share can refuse one that was replaced.

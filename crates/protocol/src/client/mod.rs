@@ -17,8 +17,8 @@ use crate::trace::{Trace, Window};
 use crate::*;
 
 pub use driver::{
-    Bookmark, DriverNumber, Fetch, FromDriver, InputFiles, LoggedPoint, Opened, Origin,
-    PAGES_AHEAD_MAX, Past, Progress, RUN_AHEAD_MAX, Resources, ToDriver, WithheldAnswer,
+    Bookmark, DriverNumber, Fetch, FromDriver, InputFiles, Logged, LoggedPoint, Opened, Origin,
+    PAGES_AHEAD_MAX, Past, Progress, RUN_AHEAD_MAX, Resources, ToDriver, UNDONE, WithheldAnswer,
 };
 pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, Outcome, PlacementStyle};
 

@@ -223,6 +223,7 @@ impl Driver {
             Some(before) => self.session.close(End::Broken(format!("{before} became {label}"))),
         }
         (self.is_attached, self.asker.deadline) = (true, world.now + SILENCE_MAX);
+        self.session.check_log(opened.logged);
         self.session.on_opened(opened.past);
     }
 

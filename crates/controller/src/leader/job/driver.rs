@@ -128,6 +128,14 @@ impl Driver {
         if let Some(earlier) = self.session.replace(Session { conn, key, ..Session::default() }) {
             out.close(earlier.conn);
         }
+        let record = &job.history.record;
+        let needs_pages = job.outcome().is_none() && !record.withheld().is_empty();
+        let logged = Logged {
+            accepted: job.history.head.statement,
+            committed: job.committed.statement,
+            saved: job.history.base.statement,
+            withheld_page: needs_pages.then(|| record.first_withheld_page()),
+        };
         let opened = Opened {
             job: job.id,
             incarnation: job.incarnation,
@@ -136,6 +144,7 @@ impl Driver {
             builtins: registry.builtins(),
             auto_tiles: job.history.head_structure.schema().auto_tiles().map(<[_]>::to_vec),
             timeouts: now.timeouts,
+            logged,
         };
         out.reply(conn, Reply::Opened(opened));
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_protocol::MachineName;
-use stencil_protocol::client::{Outcome, RetryKey};
+use stencil_protocol::client::{Outcome, RetryKey, UNDONE};
 use stencil_protocol::node::{DriverEnd, ToNode};
 use stencil_protocol::record::DIVERGED;
 use stencil_protocol::status::ScriptState;
@@ -165,6 +165,8 @@ impl Hosting {
         let is_replaced =
             job.drivers.is_by_hand() && (key != self.started_after || driver.conn().is_some());
         let why = match end {
+            // It was ahead of the log, which its next run will not be.
+            DriverEnd::Exited(_, output) if output.contains(UNDONE) => return,
             DriverEnd::Exited(code, output) if !is_replaced => {
                 format!("it exited with code {code} before finishing the job\n{output}")
             }
