@@ -118,6 +118,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 9 | [A lone controller started silently on a damaged log](log-9-lone-log-damaged.md) |
 | log 10 | [A finished job was forgotten, and its script was killed while it wrote its results](log-10-forgotten-job-loses-its-script.md) |
 | log 11, its first case | [A majority did not come back if the nodes had stopped before the controllers](log-11-nodes-stop-first.md) |
+| log 12 | [Nodes and drivers never learnt of replaced controllers](log-12-replaced-controllers-not-found.md) |
 | log 13, and the rest of scale 1 | [Running nodes refused a log whose terms were lower than they had seen](log-13-nodes-refuse-a-lower-term.md) |
 | log 14 | [A controller that was killed at its first start kept the cluster from forming](log-14-killed-at-first-start.md) |
 | log 15 | [After recovery from a lagging log, a running driver hung](log-15-driver-hangs-after-recovery.md) |

@@ -129,6 +129,11 @@ impl Log {
         status
     }
 
+    /// The members' addresses by this one's log, with that of one which is still being taken in.
+    pub fn addresses(&self) -> Vec<String> {
+        self.member.addresses()
+    }
+
     /// Ends the waits for absent controllers and witnesses, on the operator's word that no disk
     /// is an old copy. If one is, committed commands can be lost. Holds for this run only, and
     /// not against a witness that knows better.

@@ -105,6 +105,13 @@ impl Controller {
         self.following = leader;
     }
 
+    /// Says where the log's members listen, for a leader to pass on. Call it from time to time.
+    pub fn on_members(&mut self, addresses: Vec<String>) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_members(addresses);
+        }
+    }
+
     /// Answers an [`Action::Confirm`]: whether a quorum still followed.
     pub fn on_confirmed(&mut self, term: Term, ticket: Ticket, held: bool) {
         if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term() == term) {

@@ -161,6 +161,8 @@ pub enum ToNode {
     ReplicaConfirmation(ConfirmationId),
     /// Kill a worker that is stuck, report its end with this reason, and start another.
     KillWorker { incarnation: Incarnation, reason: String },
+    /// The addresses of the log's members, after `Welcome` and whenever they change.
+    Controllers(Vec<String>),
 }
 
 /// What the leader has a node's store do.

@@ -8,8 +8,8 @@ use serde_json::json;
 use stencil_protocol::client::RUN_AHEAD_MAX;
 use tempfile::TempDir;
 
-use crate::SHORT_JOB;
 use crate::support::*;
+use crate::{ENDLESS_JOB, SHORT_JOB};
 
 /// On a loopback address of its own, since nothing keeps the port free until it is used.
 fn free_address() -> String {
@@ -233,4 +233,52 @@ fn a_submitted_driver_is_run_again_after_recovery_from_a_log_that_lags() {
     eventually("the job passes all that the copy has", || iteration() > beyond_copy);
     let output = std::fs::read_to_string(site.path("n/drivers/0/output.log")).unwrap();
     assert!(output.contains("gone back to an older log"), "{output}");
+}
+
+#[test]
+fn running_nodes_and_clients_find_controllers_that_all_have_new_addresses() {
+    let site = Site::new(3);
+    let controller = |at: &String, option: &str| {
+        (at.clone(), site.start(&format!("controller --data {at} --advertise {at} {option}")))
+    };
+    let mut controllers: Vec<_> = site.addresses.iter().map(|at| controller(at, "")).collect();
+    let node = |n| site.start(&format!("node --data n{n} --machine n{n} --cores 1"));
+    let _nodes: Vec<_> = (0..3).map(node).collect();
+    site.await_connected(9);
+    let (folder, stale) = (site.path("cluster"), site.client_folder());
+    let lab = Lab(&folder);
+    let driver = Lab(&stale).start(&format!("{ENDLESS_JOB} --name j"));
+    let iteration = || lab.ask("status")[0]["jobs"][0]["iteration"].as_u64().unwrap_or(0);
+    eventually("the job runs", || iteration() > 0);
+    let waiter = Background::start(Lab(&stale).command("wait j").stdout(Stdio::null()));
+
+    let all_vote = || {
+        let status = lab.ask("status").remove(0);
+        !status["leader"].is_null() && status["waiting"] == json!([])
+    };
+    for _ in 0..2 {
+        eventually("all vote", all_vote);
+        let leader = lab.leader();
+        let is_old_follower =
+            |(at, it): &(String, Background)| site.addresses.contains(at) && it.pid() != leader;
+        let (old, _) = controllers.remove(controllers.iter().position(is_old_follower).unwrap());
+        let new = free_address();
+        let list = format!("{} {} {new}", controllers[0].0, controllers[1].0);
+        std::fs::write(folder.join("controllers"), list).unwrap();
+        controllers.push(controller(&new, "--join"));
+        site.await_connected(9);
+        lab.ask(&format!("replace-controller {old} {new}"));
+    }
+    eventually("all vote", all_vote);
+    drop(controllers.remove(0));
+
+    site.await_connected(8);
+    eventually("a leader knows the job", || iteration() > 0);
+    let before = iteration();
+    eventually("the job goes on", || iteration() > before);
+    lab.ask("cancel j");
+    assert_eq!(waiter.output().status.code(), Some(1));
+    assert_eq!(driver.output().status.code(), Some(1));
+    let mut submit = lab.command("submit --name k --wait --");
+    json_lines(submit.arg(env!("CARGO_BIN_EXE_stencil")).args(SHORT_JOB.split(' ')));
 }

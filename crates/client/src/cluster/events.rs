@@ -68,16 +68,21 @@ impl Events {
     }
 
     fn next_reply(&mut self) -> Result<Reply> {
-        if let Some(mut connection) = self.connection.take() {
+        while let Some(mut connection) = self.connection.take() {
             let listen = async move {
                 let reply = tokio::time::timeout(QUIET_MAX, connection.recv()).await;
                 (reply, connection)
             };
-            if let (Ok(Ok(reply @ Reply::Events(..))), connection) =
-                self.cluster.block_on(listen)?
-            {
-                self.connection = Some(connection);
-                return Ok(reply);
+            match self.cluster.block_on(listen)? {
+                (Ok(Ok(reply @ Reply::Events(..))), connection) => {
+                    self.connection = Some(connection);
+                    return Ok(reply);
+                }
+                (Ok(Ok(Reply::Controllers(addresses))), connection) => {
+                    self.connection = Some(connection);
+                    self.cluster.controllers.learn_all(addresses);
+                }
+                _ => {}
             }
         }
         let (name, from, follow) = (self.name.clone(), self.next_index, self.follow);

@@ -34,7 +34,7 @@ pub(super) type Answer = (Reply, Connection);
 
 pub(super) struct Controllers {
     access: Access,
-    /// Those that the user listed, and leaders that they have pointed to.
+    /// Those that the user listed, and all that those have named. None is forgotten.
     addresses: Mutex<BTreeSet<String>>,
 }
 
@@ -88,6 +88,10 @@ impl Controllers {
     /// Returns whether the address is new.
     pub fn learn(&self, address: String) -> bool {
         self.addresses.lock().insert(address)
+    }
+
+    pub fn learn_all(&self, addresses: Vec<String>) {
+        self.addresses.lock().extend(addresses);
     }
 
     pub async fn dial(&self, to: &str, limit: Duration) -> Result<Connection, NetError> {

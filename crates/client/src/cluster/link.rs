@@ -67,7 +67,7 @@ impl Link {
             let (sender, receiver) = connection.split();
             tokio::select! {
                 () = self.write(sender, overdue) => {}
-                () = self.read(receiver, overdue, &mut silence) => {}
+                () = self.read(receiver, &controllers, overdue, &mut silence) => {}
             }
             self.session.lock().on_closed();
             if self.session.lock().end().is_some() {
@@ -116,16 +116,26 @@ impl Link {
     }
 
     /// Reads until the session ends, the connection breaks or the leader falls silent.
-    async fn read(&self, mut receiver: Receiver, overdue: Duration, silence: &mut Duration) {
+    async fn read(
+        &self,
+        mut receiver: Receiver,
+        controllers: &Controllers,
+        overdue: Duration,
+        silence: &mut Duration,
+    ) {
         for count in 1.. {
             let message = match timeout(*silence, receiver.recv::<ToDriver>()).await {
                 Ok(Ok(ToDriver::Refused(Refusal::NotLeader(_))) | Err(_)) => return,
+                Ok(Ok(ToDriver::Controllers(addresses))) => {
+                    controllers.learn_all(addresses);
+                    continue;
+                }
                 Ok(Ok(message)) => message,
                 // The leader may only be slow. If the limit stayed the same, the driver would
                 // reconnect for ever.
                 Err(_) => return *silence = SILENCE_MAX.min(*silence * 2),
             };
-            if count == MESSAGES_TO_TRUST {
+            if count >= MESSAGES_TO_TRUST {
                 *silence = overdue;
             }
             let mut has_ended = false;

@@ -162,6 +162,7 @@ impl Session {
             ToDriver::Traffic(traffic) => (self.is_counting, self.traffic) = (false, Some(traffic)),
             ToDriver::Resources(resources) => self.resources = Some(resources),
             ToDriver::Refused(refusal) => self.close(End::Refused(refusal)),
+            ToDriver::Controllers(_) => {} // They concern whoever makes the connections.
             ToDriver::WantPage(number) => self.wanted_page = Some(number),
             ToDriver::Record(offset, bytes) => {
                 self.record.add(offset, &bytes);

@@ -289,6 +289,12 @@ impl Member {
         Ok(report)
     }
 
+    /// Empty until it takes part in Raft.
+    pub fn addresses(&self) -> Vec<String> {
+        let Some(raft) = self.raft() else { return Vec::new() };
+        metrics(raft).membership_config.nodes().map(|(_, seat)| seat.addr.clone()).collect()
+    }
+
     /// `stall` is why this member cannot certify the promises that it has received.
     pub fn status(&self, stall: Option<Waiting>) -> Status {
         let membership = self

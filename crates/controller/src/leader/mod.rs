@@ -34,6 +34,7 @@ use std::collections::VecDeque;
 
 pub(crate) use observe::status::bare_status;
 use stencil_checkpoint::Inventory;
+use stencil_protocol::client::{Reply, ToDriver};
 use stencil_protocol::node::ToNode;
 use stencil_protocol::status::Process;
 use stencil_protocol::worker::ToWorker;
@@ -48,6 +49,8 @@ use crate::{Action, Now, State, TICK_MS};
 
 pub(crate) struct Leader {
     process: Process,
+    /// The addresses of the log's members. Empty until this leader is told.
+    members: Vec<String>,
     now: Clock,
     next_review_ms: u64,
     next_heartbeat_ms: u64,
@@ -76,6 +79,7 @@ impl Leader {
     ) -> Self {
         let mut leader = Self {
             process: Process { leader: true, ..process },
+            members: Vec::new(),
             now: Clock::new(now, timeouts, state.next_job > JobId(0)),
             next_review_ms: 0,
             next_heartbeat_ms: 0,
@@ -116,6 +120,23 @@ impl Leader {
         self.now.on_tick(now);
         self.out.on_tick(now.wall_ms);
         self.unsettled = true;
+    }
+
+    /// Tells all who will have to find the next leader where that may be.
+    pub fn on_members(&mut self, addresses: Vec<String>) {
+        if addresses == self.members {
+            return;
+        }
+        for conn in self.registry.node_conns() {
+            self.out.tell_node(conn, ToNode::Controllers(addresses.clone()));
+        }
+        for (conn, _) in self.jobs.drivers() {
+            self.out.tell_driver(conn, ToDriver::Controllers(addresses.clone()));
+        }
+        for conn in self.requests.followers() {
+            self.out.reply(conn, Reply::Controllers(addresses.clone()));
+        }
+        self.members = addresses;
     }
 
     pub fn poll(&mut self, state: &State) -> Option<Action> {

@@ -112,6 +112,10 @@ impl Requests {
         self.followers.insert(conn, (job, next));
     }
 
+    pub fn followers(&self) -> impl Iterator<Item = ConnId> {
+        self.followers.keys().copied()
+    }
+
     pub fn feed_followers(&mut self, state: &State, dirty: &BTreeSet<JobId>, out: &mut Output) {
         self.followers.retain(|&conn, (id, next)| {
             let Some(job) = state.job(*id).filter(|_| dirty.contains(id)) else { return true };

@@ -143,7 +143,8 @@ async fn run(
 ) -> Result<(), ServeError> {
     let (sender, mut inputs) = mpsc::channel(INPUTS_MAX);
     let mut connections = Connections::new(sender.clone());
-    let mut turns = Turns { controller, cut_off, log: log.clone(), inputs: sender };
+    let mut turns =
+        Turns { controller, cut_off, log: log.clone(), inputs: sender, next_look_ms: 0 };
     let mut ticks = tokio::time::interval(Duration::from_millis(TICK_MS));
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let started = Instant::now();

@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use super::ServeError;
 use super::callers::CutOffCallers;
 use super::connections::{Input, Instruction};
-use crate::{Action, ConnId, Controller, Now, Outgoing};
+use crate::{Action, ConnId, Controller, Now, Outgoing, TICK_MS};
 
 /// A controller and its log.
 pub(super) struct Turns {
@@ -18,6 +18,8 @@ pub(super) struct Turns {
     pub log: Log,
     /// For the answers of the log, which take time.
     pub inputs: mpsc::Sender<Input>,
+    /// When next to look who the log's members are.
+    pub next_look_ms: u64,
 }
 
 impl Turns {
@@ -29,6 +31,10 @@ impl Turns {
     ) -> Result<Vec<(ConnId, Instruction)>, ServeError> {
         self.controller.on_tick(now);
         let (mut todo, now_ms) = (Vec::new(), now.monotonic_us / 1000);
+        if now_ms >= self.next_look_ms {
+            self.next_look_ms = now_ms + TICK_MS;
+            self.controller.on_members(self.log.addresses());
+        }
         for input in inputs {
             let controller = &mut self.controller;
             match input {

@@ -144,7 +144,10 @@ impl Driver {
                 ToDriver::Notice(text) => self.notices.push(text),
                 ToDriver::Refused(refusal) => self.refusal = Some(refusal),
                 ToDriver::Ended(outcome) => self.outcome = Some(outcome),
-                ToDriver::Traffic(_) | ToDriver::Resources(_) | ToDriver::WantPage(_) => {}
+                ToDriver::Traffic(_)
+                | ToDriver::Resources(_)
+                | ToDriver::WantPage(_)
+                | ToDriver::Controllers(_) => {}
             }
         }
     }

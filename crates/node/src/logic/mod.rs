@@ -129,6 +129,11 @@ impl Node {
         FromNode::Hello(Box::new(Hello { workers, packs, drivers, ..self.hello.clone() }))
     }
 
+    /// The addresses at which it would look for a leader.
+    pub fn controllers(&self) -> Vec<String> {
+        self.search.addresses()
+    }
+
     /// Time has passed, on any monotonic clock.
     pub fn on_tick(&mut self, time_ms: u64) {
         let before = self.ticked_ms.replace(time_ms).unwrap_or(time_ms);
@@ -182,6 +187,7 @@ impl Node {
             // Only the leader of the highest term seen gives orders.
             _ if !from_leader => {}
             ToNode::Heartbeat => {}
+            ToNode::Controllers(addresses) => self.search.learn(&addresses, actions),
             ToNode::KillWorker { incarnation, reason } => {
                 self.kill_worker(|worker| worker.incarnation == incarnation, reason);
             }

@@ -11,7 +11,7 @@ use super::{Action, Actions, CallId, TICK_MS};
 const DOUBLINGS_MAX: u32 = 2;
 const RETRY_MAX_MS: u64 = 400;
 const REJECTED_RETRY_MS: u64 = 1000;
-/// Hints can add addresses, since controllers can be replaced.
+/// Hints and leaders can add addresses, since controllers can be replaced.
 const LINES_MAX: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,7 +49,9 @@ struct Line {
 
 #[derive(Default)]
 pub(super) struct Search {
+    /// Those that the node was given come first, and then the others in the order of their coming.
     lines: Vec<Line>,
+    given: usize,
     timeouts: Timeouts,
     /// The highest term that has welcomed this node.
     term: Term,
@@ -62,7 +64,35 @@ pub(super) struct Search {
 
 impl Search {
     pub fn new(controllers: &[String]) -> Self {
-        Self { lines: controllers.iter().cloned().map(Line::new).collect(), ..Self::default() }
+        Self {
+            lines: controllers.iter().cloned().map(Line::new).collect(),
+            given: controllers.len(),
+            ..Self::default()
+        }
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.lines.iter().map(|line| line.address.clone()).collect()
+    }
+
+    /// Adds those that a leader has listed. That leader may be out of date, so no line is dropped
+    /// except to make room, and then only an old one that is neither given, listed nor connected.
+    pub fn learn(&mut self, listed: &[String], actions: &mut Actions) {
+        for address in listed {
+            if self.lines.iter().any(|line| line.address == *address) {
+                continue;
+            }
+            let is_spare = |line: &Line| {
+                !listed.contains(&line.address)
+                    && line.call.is_none_or(|it| it.stage == Stage::Dialing)
+            };
+            if self.lines.len() >= LINES_MAX
+                && let Some(index) = self.lines[self.given..].iter().position(is_spare)
+            {
+                self.lines.remove(self.given + index).hang_up(actions);
+            }
+            self.lines.push(Line::new(address.clone()));
+        }
     }
 
     pub fn leader(&self) -> Option<CallId> {

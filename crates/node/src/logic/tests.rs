@@ -321,3 +321,22 @@ fn a_confirmation_is_answered_once_the_store_has_looked_and_only_to_the_leader_t
         assert_eq!(rig.drain(), [Action::Send(CallId(call), FromNode::Present(id))]);
     }
 }
+
+#[test]
+fn a_node_looks_for_every_controller_that_a_leader_has_listed() {
+    let mut rig = Rig::led();
+    let list = |names: [&str; 3]| ToNode::Controllers(names.map(String::from).into());
+    rig.hear(1, list(["b:1", "x:1", "y:1"]));
+    assert_eq!(rig.node.controllers(), CONTROLLERS, "only the leader is believed");
+    for number in 0..100 {
+        assert_eq!(rig.hear(0, list(["a:1", "d:1", &format!("gone:{number}")])), []);
+    }
+    rig.hear(0, list(["a:1", "d:1", "e:1"]));
+    rig.hear(0, list(CONTROLLERS));
+    let known = rig.node.controllers();
+    assert!(known.starts_with(&CONTROLLERS.map(String::from)) && known.len() <= 32, "{known:?}");
+    let actions = rig.pass(1000);
+    for new in ["d:1", "e:1"] {
+        assert_eq!(count(&actions, |it| matches!(it, Action::Dial(_, to) if to == new)), 1);
+    }
+}

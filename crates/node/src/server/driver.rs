@@ -33,10 +33,12 @@ pub(super) async fn run(
     name: String,
     driver: Driver,
     has_finished: bool,
+    controllers: Vec<String>,
 ) {
     let program = driver.command.first().cloned().unwrap_or_default();
-    let end = live(&shared, (job, incarnation), &name, driver, has_finished).await.unwrap_or_else(
-        |error| {
+    let end = live(&shared, (job, incarnation), &name, driver, has_finished, controllers)
+        .await
+        .unwrap_or_else(|error| {
             tracing::error!(job = name, %error, "cannot run a driver");
             let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
             if is_machines_fault(&error) {
@@ -44,8 +46,7 @@ pub(super) async fn run(
             } else {
                 DriverEnd::Exited(BAD_INPUT, why)
             }
-        },
-    );
+        });
     if !matches!(end, DriverEnd::Exited(..)) {
         tokio::time::sleep(RETRY_DELAY).await;
     }
@@ -70,13 +71,14 @@ async fn live(
     name: &str,
     driver: Driver,
     has_finished: bool,
+    controllers: Vec<String>,
 ) -> io::Result<DriverEnd> {
     let home = shared.config.data_dir.join("drivers").join(job.to_string());
     let mut command = command(&shared.config, &driver.command)?;
     let (for_thread, folder) = (shared.clone(), home.clone());
     tokio::task::spawn_blocking(move || {
         claim(&folder, incarnation)?;
-        write_files(&for_thread.config, &folder, &driver)
+        write_files(&for_thread.config, &folder, &driver, &controllers)
     })
     .await??;
 
@@ -149,11 +151,16 @@ fn claim(home: &Path, incarnation: Incarnation) -> io::Result<()> {
 
 /// Writes the driver's files, and a cluster folder without the cluster's own credentials. What an
 /// earlier run of the same job left in its folder stays.
-fn write_files(config: &Config, home: &Path, driver: &Driver) -> io::Result<()> {
+fn write_files(
+    config: &Config,
+    home: &Path,
+    driver: &Driver,
+    controllers: &[String],
+) -> io::Result<()> {
     let client = Role::Client.file_name();
     Access::load_from(&config.cluster_dir, Role::Client).map_err(io::Error::other)?;
     write(&home.join("cluster").join(client), &std::fs::read(config.cluster_dir.join(client))?)?;
-    write(&home.join("cluster/controllers"), config.controllers.join("\n").as_bytes())?;
+    write(&home.join("cluster/controllers"), controllers.join("\n").as_bytes())?;
     let work = home.join("work");
     std::fs::create_dir_all(&work)?;
     driver.files.iter().try_for_each(|(name, bytes)| write(&inside(&work, name)?, bytes))

@@ -158,7 +158,8 @@ impl Server {
             Action::KillWorker(index) => self.workers[&index].kill(),
             Action::Store(order) => self.store.obey(order),
             Action::StartDriver { job, incarnation, name, driver, has_finished } => {
-                let run = driver::run(shared(), (job, incarnation), name, driver, has_finished);
+                let (id, controllers) = ((job, incarnation), self.node.controllers());
+                let run = driver::run(shared(), id, name, driver, has_finished, controllers);
                 self.drivers.insert(job, Task::spawn(run));
             }
             Action::StopDriver(job) => drop(self.drivers.remove(&job)),

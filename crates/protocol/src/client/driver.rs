@@ -231,6 +231,8 @@ pub enum ToDriver {
     Record(u64, Bytes),
     /// No connected machine has the record's page with this number. A driver that has it answers.
     WantPage(u64),
+    /// The addresses of the log's members, on each connection and whenever they change.
+    Controllers(Vec<String>),
 }
 
 /// What a job's automatic tiles are chosen for.

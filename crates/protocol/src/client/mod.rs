@@ -205,6 +205,9 @@ pub enum Reply {
     Tracing(Vec<WorkerName>),
     /// What one of them recorded.
     Traced(WorkerName, Box<Trace>),
+    /// To a client that follows events, after the first of them: the addresses of the log's members.
+    /// It comes again whenever they change.
+    Controllers(Vec<String>),
 }
 
 /// Why a request was refused.

@@ -121,6 +121,9 @@ impl Leader {
                     return Ok(Some(events));
                 }
                 out.reply(conn, events);
+                if !self.members.is_empty() {
+                    out.reply(conn, Reply::Controllers(self.members.clone()));
+                }
                 self.requests.follow(conn, job.id, from.max(job.events.next()));
                 self.jobs.touch(job.id);
                 None
@@ -164,6 +167,9 @@ impl Leader {
         let led = self.jobs.touch(job.id);
         led.notices.repeat_all();
         led.driver.attach(job, conn, claim.driver, &self.registry, self.now, &mut self.out);
+        if !self.members.is_empty() {
+            self.out.tell_driver(conn, ToDriver::Controllers(self.members.clone()));
+        }
         Ok(None)
     }
 }

@@ -126,6 +126,9 @@ impl Leader {
             self.hang_up(state, earlier);
         }
         self.out.tell_node(conn, ToNode::Welcome(self.out.term(), self.now.timeouts));
+        if !self.members.is_empty() {
+            self.out.tell_node(conn, ToNode::Controllers(self.members.clone()));
+        }
         // Those that are stopped must not count as running, in case their jobs come back here.
         for id in hello.drivers.extract_if(.., |&mut id| !may_host(state, id, &machine)) {
             self.out.tell_node(conn, ToNode::StopDriver(id));
