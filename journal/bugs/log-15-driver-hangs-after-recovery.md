@@ -11,7 +11,11 @@ and stops with the reason if the log has less. Lost commits alone do not stop it
 A failover cannot set this off: the reply comes from a leader that has applied all earlier commits, and that a quorum confirmed after the request. The simulator's drivers make the same check.
 
 If the log has lost a checkpoint that the driver had waited for, the driver fails the job instead. It may have changed files that the repeated kernels read, and a rerun would hide that.
+The workers may save the same statements anew before the driver reconnects, and the first fix then gave a wrong answer. So the job also fails if the log lags, and has no statement from after that wait.
 
-**Cost.** The wire format changes, and so does the log's version. A job that has lost such a checkpoint fails even if no file changed.
+**Still open** *(lost save)*. Only that driver knows of the lost checkpoint. If it has died too, the job can give a wrong answer. So it can if the driver reconnects after such a new checkpoint, and the lost log had taken nothing else from it.
+The older log need not even say that files change, and `recover` cannot tell that it lags, so failing jobs there would fail sound ones. No fix was tried.
 
-**Tests.** `a_submitted_driver_is_run_again_after_recovery_*`, in `cli/tests/cluster/by_hand.rs`, and `a_driver_goes_on_only_with_a_log_*`, in `client/src/session/tests.rs`.
+**Cost.** The wire format changes, and so does the log's version. A job that may have lost such a checkpoint fails even if no file changed.
+
+**Tests.** `a_submitted_driver_is_run_again_after_recovery_*`, in `cli/tests/cluster/by_hand.rs`, and `a_driver_goes_on_only_with_a_log_*` and `a_checkpoint_that_an_older_log_*`, in `client/src/session/tests.rs`.

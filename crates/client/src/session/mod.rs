@@ -34,9 +34,9 @@ const WITHHELD_MEMORY_PARTS: u64 = 5;
 const OTHER_ANSWER: &str = "a fetch that was repeated for a new driver gave another answer, so a \
     kernel that writes its field is not deterministic";
 
-const SAVE_UNDONE: &str = "the cluster's log has lost a checkpoint that the driver had waited for, so \
-    files that kernels read may have changed since the job's last one; start the job again, or resume \
-    it from an export";
+const SAVE_UNDONE: &str = "the cluster's log may have lost a checkpoint that the driver had waited for, \
+    so files that kernels read may have changed since the job's last one; start the job again, or \
+    resume it from an export";
 
 /// Why a session is over.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,6 +78,8 @@ pub struct Session {
     /// How many statements are known to be saved, and how many the driver has last asked for.
     saved: StatementId,
     awaited_save: StatementId,
+    /// The last such wait that is over: how many statements it asked for, and how many were issued.
+    passed_wait: Option<(StatementId, StatementId)>,
     /// No later statement reads files.
     readers: StatementId,
     /// The first value that the leader has yet to send.
@@ -118,13 +120,16 @@ impl Session {
     /// [`Self::on_opened`]. The session keeps too little to go back, so it ends if the log has lost
     /// anything that the workers cannot simply compute again.
     pub fn check_log(&mut self, logged: Logged) {
-        if logged.saved < self.saved.min(self.awaited_save) {
+        let lags = logged.accepted < self.stream.accepted()
+            || logged.committed < self.answered
+            || logged.withheld_page.is_some_and(|page| self.withheld.has_forgotten(page));
+        // The workers may have saved those statements anew by now. Only a statement that followed the
+        // wait shows that an older log has the first checkpoint.
+        let may_lack_save = self.passed_wait.is_some_and(|(_, issued)| logged.accepted <= issued);
+        if logged.saved < self.saved.min(self.awaited_save) || (lags && may_lack_save) {
             // No other driver could put this right, since the workers are running those kernels again.
             self.fail(SAVE_UNDONE.into());
-        } else if logged.accepted < self.stream.accepted()
-            || logged.committed < self.answered
-            || logged.withheld_page.is_some_and(|page| self.withheld.has_forgotten(page))
-        {
+        } else if lags {
             self.close(End::Refused(Refusal::Invalid(format!(
                 "{UNDONE}, which lacks some of this driver's work; the job is kept, so run its \
                  driver again under the same name, unless it was submitted and so restarts by itself"
@@ -316,6 +321,9 @@ impl Session {
     /// The leader is asked for a checkpoint.
     pub fn await_save(&mut self) -> bool {
         self.awaited_save = self.readers;
+        if self.saved >= self.readers && self.readers > self.passed_wait.unwrap_or_default().0 {
+            self.passed_wait = Some((self.readers, self.stream.issued()));
+        }
         self.saved >= self.awaited_save || self.has_job_finished || self.is_finished()
     }
 
