@@ -19,7 +19,7 @@ and so would every long think of a driver.
 | Stop committing, except up to the pending checkpoint | No deadlock, but the same gap: the checkpoint's order stands behind everything granted |
 | **Stop committing, and let the acknowledgement commit up to its checkpoint** | No guess. Workers have the order already and need no commit to reach it. One log entry, so no leader can die between the two |
 
-It costs no message and no logged state: a new leader starts from the checkpoint's age by the clock. After
+It costs no message, and a new leader starts from the checkpoint's age by the clock, or [from a logged count](bugs/scale-8-cap-after-a-failover.md). After
 the hold begins, workers still have their grants to run, so a checkpoint that is a little late costs nothing.
 The horizon is now also cut to half the cap, or else slow blocks would be committed three at a time.
 

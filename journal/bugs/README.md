@@ -179,6 +179,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | scale 5 | [After a change of clock, a resume took the older export](scale-5-older-export-after-clock-change.md) |
 | scale 6 | [Periodic exports stopped under a leader whose clock was behind](scale-6-periodic-exports-stop.md) |
 | scale 7 | [Exports and resumes took several times a partition in memory](scale-7-memory-of-exports.md) |
+| scale 8 | [A failover to a slower clock passed the cap on lost work](scale-8-cap-after-a-failover.md) |
 | subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
 | simulator seeds | [A new start could take another job's worker](simulator-new-start-takes-a-held-worker.md) |
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |

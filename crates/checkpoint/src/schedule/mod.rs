@@ -219,6 +219,11 @@ impl Schedule {
         self.unsaved_ms
     }
 
+    /// The part of that which the pending checkpoint, if there is one, will not save.
+    pub fn pending_progress_ms(&self) -> u64 {
+        self.pending.map_or(0, |it| it.progress_ms)
+    }
+
     /// Whether finished work must wait for a checkpoint.
     pub fn is_held(&self) -> bool {
         self.is_held

@@ -207,6 +207,19 @@ pub struct Advance {
     pub values: Vec<(ValueId, Scalar)>,
     /// How far to sequence from there.
     pub horizon: Horizon,
+    /// Only a job with a cap on lost work logs this.
+    pub unsaved: Option<Unsaved>,
+}
+
+/// A leader's count of unsaved progress, from which the next can go on whatever their clocks say.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Unsaved {
+    /// The progress since the saved checkpoint was ordered.
+    pub since_saved_ms: u64,
+    /// The same for the pending one.
+    pub since_pending_ms: u64,
+    /// The time that one block takes, or zero if that is not known.
+    pub block_us: u64,
 }
 
 /// Who runs the next attempt.

@@ -155,3 +155,62 @@ fn when_saving_always_takes_longer_than_the_cap_each_checkpoint_saves_a_full_str
     let is_full = |pair: &[u64]| pair[1] - pair[0] > CAP_ITERATIONS * 3 / 4;
     assert!(saved[2..].windows(2).all(is_full), "{saved:?}");
 }
+
+#[test]
+fn a_new_leader_whose_clock_is_behind_keeps_the_cap() {
+    // The later failovers find a checkpoint pending.
+    for eighths in 1..8 {
+        let (mut world, _driver) = stalled(None);
+        world.run(CAP_MS * eighths / 8);
+        world.clock_lag_ms = world.now_ms;
+        world.fail_over();
+        for _ in 0..3 {
+            let before = world.job("job").checkpoint;
+            assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS, "{eighths}");
+            sync(&mut world);
+            world.machines[1].unsynced = Some(Vec::new());
+            world.run(2 * TICK_MS);
+            assert!(world.job("job").checkpoint > before, "{eighths}");
+        }
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_hold_a_job_that_cannot_save() {
+    for is_full in [false, true] {
+        let (mut world, _driver) = stalled(None);
+        sync(&mut world);
+        world.run(CAP_MS / 8);
+        (world.machines[1].is_full, world.machines[1].is_hung) = (is_full, !is_full);
+        world.machines[1].unsynced = (!is_full).then(Vec::new);
+        world.fail_over();
+        assert!(most_unsaved(&mut world, 50_000) > CAP_ITERATIONS, "{is_full}");
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_hold_a_job_on_two_machines() {
+    let (mut world, mut driver) = running(2, |spec| spec.work_lost_max_ms = Some(CAP_MS));
+    driver.run(&mut world, 2 * CAP_MS);
+    world.fail_over();
+    driver.run(&mut world, 5000);
+    assert!(world.job("job").iteration.0 >= (2 * CAP_MS + 5000) / TICK_MS);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_slowdown_counts_though_the_leader_dies_and_the_next_ones_clock_is_behind() {
+    let (mut world, mut driver) = slow(None);
+    driver.run(&mut world, 200);
+    world.run(200);
+    world.machines[1].unsynced = Some(Vec::new());
+    world.machines[0].worker.is_stuck = true;
+    let before = world.job("job").iteration;
+    driver.iterate(&mut world, 2);
+    world.run(2 * CAP_MS);
+    world.clock_lag_ms = world.now_ms;
+    world.fail_over();
+    world.machines[0].worker.is_stuck = false;
+    world.run(CAP_MS / 4);
+    assert_eq!(world.job("job").iteration, before, "twice the cap was committed, and not saved");
+}

@@ -18,6 +18,8 @@ pub struct World {
     follower: Controller,
     pub term: Term,
     pub now_ms: u64,
+    /// How far the wall clock is behind.
+    pub clock_lag_ms: u64,
     /// Proposals that wait while the log is stalled.
     pub unapplied: VecDeque<Command>,
     pub log_stalled: bool,
@@ -43,6 +45,7 @@ impl World {
             follower: Controller::default(),
             term: Term(0),
             now_ms: 0,
+            clock_lag_ms: 0,
             unapplied: VecDeque::new(),
             log_stalled: false,
             has_quorum: true,
@@ -207,7 +210,8 @@ impl World {
     }
 
     fn tick(&mut self) {
-        self.controller.on_tick(Now { monotonic_us: self.now_ms * 1000, wall_ms: self.now_ms });
+        let wall_ms = self.now_ms - self.clock_lag_ms;
+        self.controller.on_tick(Now { monotonic_us: self.now_ms * 1000, wall_ms });
     }
 
     fn store(&mut self, writer: usize, assignment: Assignment, write: &ShardWrite) {

@@ -79,7 +79,7 @@ impl World {
     pub(super) fn audit_cap(&mut self, id: JobId) {
         let job = &mut self.audit.jobs[id.index()];
         let (Some(unsaved), false) = (job.work.take_unsaved(), job.has_ended) else { return };
-        // A new leader has only the wall clock to tell it the checkpoint's age.
+        // A new leader has only the wall clock to tell it of a slowdown since the last commit.
         let clocks_agree = self.log.skews_ms.is_empty();
         if let Some(cap_ms) = binding_cap_ms(&self.jobs[&job.name].spec).filter(|_| clocks_agree)
             && unsaved > cap_ms * MS + TOLERANCE

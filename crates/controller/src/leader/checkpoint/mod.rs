@@ -16,14 +16,16 @@ pub(super) mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::{COPIES, Copysets, Demand, Inventory, Load, Safety, Schedule, span};
+use stencil_checkpoint::{
+    COPIES, Copysets, Demand, Inventory, Load, Safety, Schedule, binding_cap_ms, span,
+};
 use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, PackId, Position};
 
 use self::proof::Proof;
 use super::job::{Notices, Ranks, Topic};
 use super::{Clock, Output, Proposal, Registry};
 use crate::State;
-use crate::state::{Acknowledgement, Advance, AttemptOp, Job, JobOp};
+use crate::state::{Acknowledgement, Advance, AttemptOp, Job, JobOp, Unsaved};
 
 /// A history this large is worth even a provisional checkpoint, if there are too few machines.
 const HISTORY_BYTES_PROVISIONAL: u64 = 512 << 20;
@@ -68,7 +70,8 @@ const TOO_FEW_DISKS: &str = "no checkpoint can be saved, since a disk has stoppe
 
 impl Checkpointer {
     /// `is_inherited` says that the attempt began under another leader. All its time is then taken
-    /// to be progress.
+    /// to be progress. That leader's clock may have been ahead, so it is at least what it last logged,
+    /// with the time of all the blocks that are not committed.
     pub fn on_new_attempt(&mut self, job: &Job, is_inherited: bool, now: Clock) {
         self.saved = job.checkpoints.manifest.saved();
         match &mut self.schedule {
@@ -80,9 +83,13 @@ impl Checkpointer {
                 let age_ms = since(saved.map_or(job.started_ms, |it| it.began_ms));
                 let schedule = self.schedule.insert(Schedule::new(&job.spec, now.ms, age_ms));
                 let has_unsaved = is_inherited && job.run.sequenced != job.history.base;
-                let pending_ms = job.checkpoints.pending.as_ref().map(|it| since(it.began_ms));
+                let Unsaved { since_saved_ms, since_pending_ms, block_us } = job.run.unsaved;
+                let granted_ms = job.run.blocks_ahead().saturating_mul(block_us).div_ceil(1000);
+                let logged = |ms: u64| ms.saturating_add(granted_ms);
+                let pending = job.checkpoints.pending.as_ref();
+                let pending_ms = pending.map(|it| since(it.began_ms).max(logged(since_pending_ms)));
                 schedule.inherit(
-                    if has_unsaved { age_ms } else { 0 },
+                    if has_unsaved { age_ms.max(logged(since_saved_ms)) } else { 0 },
                     pending_ms,
                     job.checkpoints.not_saved.is_some(),
                 );
@@ -115,6 +122,16 @@ impl Checkpointer {
     /// The progress that a rollback would undo.
     pub fn unsaved_ms(&self) -> u64 {
         self.schedule.as_ref().map_or(0, Schedule::unsaved_ms)
+    }
+
+    /// That count for the log, if the job has a cap. The committer adds the time of a block.
+    pub fn unsaved_to_log(&self, job: &Job) -> Option<Unsaved> {
+        let schedule = binding_cap_ms(&job.spec).and(self.schedule.as_ref())?;
+        Some(Unsaved {
+            since_saved_ms: schedule.unsaved_ms(),
+            since_pending_ms: schedule.pending_progress_ms(),
+            block_us: 0,
+        })
     }
 
     /// Whether finished work waits for a checkpoint.

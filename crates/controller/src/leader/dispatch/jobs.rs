@@ -83,6 +83,7 @@ impl Leader {
         if led.ranks.attempt().is_some() {
             led.checkpoints.count_progress(job, &led.ranks, now);
             led.committer.count_logged(now, out);
+            led.committer.note_unsaved(led.checkpoints.unsaved_to_log(job));
             if !led.checkpoints.should_hold(state, job, led.committer.uncommitted(job, &led.ranks))
             {
                 let expects_patch = job.spec.balance && led.balancer.expects_patch();

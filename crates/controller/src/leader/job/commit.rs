@@ -8,7 +8,7 @@ use stencil_protocol::Position;
 use super::Ranks;
 use super::pace::Pacer;
 use crate::leader::{Clock, Output, Proposal};
-use crate::state::{Advance, AttemptOp, Job};
+use crate::state::{Advance, AttemptOp, Job, Unsaved};
 
 /// At most this many commits are proposed and not yet applied. More would only divide the same
 /// progress among smaller writes to the log.
@@ -26,6 +26,7 @@ pub struct Committer {
     in_flight: VecDeque<(Proposal, u64)>,
     has_advanced: bool,
     pacer: Pacer,
+    unsaved: Option<Unsaved>,
 }
 
 impl Committer {
@@ -37,6 +38,11 @@ impl Committer {
     /// The time that one block takes, or zero until that is known.
     pub fn block_us(&self) -> u64 {
         self.pacer.block_us().unwrap_or(0)
+    }
+
+    /// Notes the count of unsaved progress that the next commit is to log.
+    pub fn note_unsaved(&mut self, unsaved: Option<Unsaved>) {
+        self.unsaved = unsaved;
     }
 
     pub fn on_values(&mut self, job: &Job, values: Vec<(ValueId, Scalar)>) {
@@ -97,9 +103,9 @@ impl Committer {
         let values = std::mem::replace(&mut self.values, later).into_iter().collect();
         (self.proposed, self.values_proposed) = (until, reached.value);
         self.has_advanced |= reached.statement > job.history.base.statement;
-        Some(Advance {
-            values,
-            horizon: self.pacer.advance(job, now.us, reached.blocks, expects_patch),
-        })
+        let horizon = self.pacer.advance(job, now.us, reached.blocks, expects_patch);
+        let block_us = self.pacer.block_us().unwrap_or(job.run.unsaved.block_us);
+        let unsaved = self.unsaved.map(|unsaved| Unsaved { block_us, ..unsaved });
+        Some(Advance { values, horizon, unsaved })
     }
 }

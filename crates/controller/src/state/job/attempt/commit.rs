@@ -9,7 +9,7 @@ use crate::state::{Advance, Applying, Job};
 
 impl Job {
     pub fn commit(&mut self, until: Position, advance: Advance, cx: &mut Applying) {
-        let Advance { values, horizon } = advance;
+        let Advance { values, horizon, unsaved } = advance;
         if let Some(&(id, _)) =
             values.iter().find(|&&(id, value)| !self.history.log_value(id, value))
         {
@@ -21,6 +21,7 @@ impl Job {
             self.run.committed = last.until;
         }
         self.run.horizon = Some(horizon);
+        self.run.unsaved = unsaved.unwrap_or_default();
         self.drop_committed(cx);
     }
 

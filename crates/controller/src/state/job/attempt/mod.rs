@@ -18,9 +18,9 @@ use stencil_protocol::worker::{Entry, Grant, Order};
 use stencil_protocol::{Assignment, Epoch, Position, RankId};
 use stencil_template::{Cache, CurrentHalos, Template};
 
-use crate::state::Horizon;
 use crate::state::parts::allocation::Rank;
 use crate::state::parts::history::Mark;
+use crate::state::{Horizon, Unsaved};
 
 /// The state of one attempt. A rollback replaces all of it.
 #[readonly::make]
@@ -50,6 +50,7 @@ pub(crate) struct Run {
     pub placed_at: Iteration,
     /// As last logged.
     pub horizon: Option<Horizon>,
+    pub unsaved: Unsaved,
     /// A fetch that waits for the sequencer.
     fetch: Option<Fetch>,
     /// How many batches have had blocks. The first are small, since nobody knows their cost yet.

@@ -44,6 +44,7 @@ impl Job {
             began_ms: cx.time_ms,
             is_provisional,
         });
+        self.run.unsaved.since_pending_ms = 0;
         self.close_batch(batch);
     }
 
@@ -55,6 +56,7 @@ impl Job {
         if !self.is_running() || until > self.run.committed {
             return;
         }
+        self.run.unsaved.since_saved_ms = self.run.unsaved.since_pending_ms;
         let is_short = (machines_min as usize) < COPIES;
         if is_provisional || is_short {
             self.checkpoints.make_provisional(self.export_contents().ok());

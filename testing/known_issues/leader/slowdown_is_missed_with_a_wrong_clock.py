@@ -1,0 +1,8 @@
+"""Blocks slow down just before a failover, and the new leader's clock is behind, so it misses their time."""
+
+from _cargo import judge
+
+judge(
+    "a_slowdown_counts_though_the_leader_dies_and_the_next_ones_clock_is_behind",
+    "the job passed its cap",
+)
