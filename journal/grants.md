@@ -76,4 +76,4 @@ The job is no faster, and in two pairs of three it was 1-2% slower. Smaller gran
 - A driver that reads a value in every iteration pays two trips through the log for each: 6.9 ms
   on the same busy host (real). Loops that run on the workers avoid that.
 - If thousands of quick blocks are followed by slow ones, up to 4,096 of the slow ones are granted
-  before that shows, and the next checkpoint waits behind them.
+  before that shows, and the next checkpoint waits behind them. A job with a cap on lost work [gets fewer](bugs/leader-15-capped-job-slows-down.md).

@@ -1,6 +1,8 @@
 //! The cap on lost work.
 
+use stencil_model::Statement;
 use stencil_protocol::client::{Reply, Request};
+use stencil_protocol::worker::{Order, ToWorker};
 
 use super::*;
 use crate::TICK_MS;
@@ -213,4 +215,40 @@ fn a_slowdown_counts_though_the_leader_dies_and_the_next_ones_clock_is_behind() 
     world.machines[0].worker.is_stuck = false;
     world.run(CAP_MS / 4);
     assert_eq!(world.job("job").iteration, before, "twice the cap was committed, and not saved");
+}
+
+/// How many blocks the first worker is granted while it finishes none, after a quick spin-up.
+fn granted_after_a_spin_up(work_lost_max_ms: Option<u64>, is_new: bool) -> usize {
+    let mut world = World::new(3);
+    let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms, ..spec("job") };
+    let mut driver = Driver::open(&mut world, spec, 6);
+    driver.iterate(&mut world, 5000);
+    world.run(500);
+    assert_eq!(world.job("job").iteration.0, 5000);
+    world.slow_down();
+    world.machines[0].worker.is_stuck = true;
+    world.sent.clear();
+    let mut steps: Vec<_> = (5000..6000).map(fixtures::iteration).collect();
+    for step in steps.iter_mut().filter(|_| is_new) {
+        let Statement::Block(block) = step else { panic!() };
+        block.body.ops.remove(0);
+    }
+    driver.issue(&mut world, steps);
+    world.run(500);
+    let entries = world.sent.iter().flat_map(|sent| match sent {
+        (0, ToWorker::Grant(grant)) => &grant.entries[..],
+        _ => &[],
+    });
+    let granted = entries.filter(|entry| matches!(entry.order, Order::Instantiate(_))).count();
+    world.machines[0].worker.is_stuck = false;
+    world.run(200 * TICK_MS);
+    assert_eq!(world.job("job").iteration.0, 6000);
+    granted
+}
+
+#[test]
+fn a_capped_job_is_granted_one_block_of_a_new_kind_and_few_of_any() {
+    assert_eq!(granted_after_a_spin_up(Some(CAP_MS), true), 1);
+    assert!(granted_after_a_spin_up(Some(CAP_MS), false) <= 32);
+    assert_eq!(granted_after_a_spin_up(None, true), 1000);
 }

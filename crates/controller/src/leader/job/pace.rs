@@ -23,6 +23,9 @@ const AHEAD_US_MIN: u64 = 200_000;
 /// Commits can be this far apart, which leaves workers at least half of that work in hand.
 const COMMIT_INTERVAL_US: u64 = AHEAD_US_MIN / 2;
 const AHEAD_BLOCKS_MAX: u64 = 4096;
+/// Blocks may slow down at any time, and a job with a cap on lost work must then wait for them all.
+/// So it is granted no more than would fill its cap if each took this long.
+const CAPPED_BLOCK_MS: u64 = 125;
 /// Speed is measured over this many commits or this long, whichever is more.
 const SAMPLES_MIN: usize = 8;
 const SAMPLE_SPAN_US: u64 = 100_000;
@@ -116,6 +119,7 @@ impl Pacer {
         // and grow by one block for each that is timed, in case the first were only the job's set-up.
         if let Some(cap_ms) = binding_cap_ms(&job.spec) {
             let slow_start = u64::from(before.ahead_blocks) + blocks - timed;
+            ahead = ahead.min((cap_ms / CAPPED_BLOCK_MS).max(GRANTS_AHEAD_MIN * grant));
             ahead = ahead.min(cap_ms.saturating_mul(500) / block_us).clamp(1, slow_start);
         }
         let mut horizon =

@@ -84,7 +84,14 @@ impl Job {
         if run.sequenced == head || full || self.outcome().is_some() || self.is_paused() {
             return None;
         }
-        let horizon = self.horizon();
+        let mut horizon = self.horizon();
+        // Earlier blocks say nothing of the time that a new kind takes, so slow start begins again.
+        if let Some(from) = run.untimed_from {
+            let timed = run.committed_mark.blocks.saturating_sub(from);
+            let most = u32::try_from(timed + 1).unwrap_or(u32::MAX);
+            horizon.grant_blocks = horizon.grant_blocks.min(most);
+            horizon.ahead_blocks = horizon.ahead_blocks.min(most);
+        }
         let size = u64::from(horizon.grant_blocks.clamp(1, 1 << run.block_batches.min(16)));
         let (ahead, ready) = (run.blocks_ahead(), head.blocks - run.sequenced.blocks);
         let driver_waits = self.history.finished || run.fetch.is_some();
@@ -112,8 +119,10 @@ impl Job {
                 Statement::Fetched(_) | Statement::RestartPoint(_) => {}
                 Statement::Import { .. } | Statement::Finish => {}
             }
+            let is_untimed = self.run.untimed_from == Some(self.run.sequenced.blocks);
             self.run.sequenced = next;
             if next.blocks - start.blocks == blocks_max
+                || is_untimed
                 || next.statement.0 - start.statement.0 == BATCH_STATEMENTS
                 || next.bytes - start.bytes >= BATCH_BYTES
                 || self.run.links_ahead() >= AHEAD_LINKS
@@ -149,6 +158,10 @@ impl Job {
             true => self.run.cache.lookup(&body),
             false => Lookup::Once(Arc::new(Template::compile(&body))),
         };
+        let is_new = self.spec.templates && matches!(lookup, Lookup::Once(_));
+        if is_new && binding_cap_ms(&self.spec).is_some() {
+            self.run.untimed_from = Some(self.run.sequenced.blocks);
+        }
         let (plan, template) = match lookup {
             Lookup::Once(template) => (Plan::Once(template.clone()), template),
             Lookup::Hit(id, template) => (Plan::Installed(id), template),
