@@ -181,6 +181,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | scale 6 | [Periodic exports stopped under a leader whose clock was behind](scale-6-periodic-exports-stop.md) |
 | scale 7 | [Exports and resumes took several times a partition in memory](scale-7-memory-of-exports.md) |
 | scale 8 | [A failover to a slower clock passed the cap on lost work](scale-8-cap-after-a-failover.md) |
+| seed 76906134 | [One commit passed a cap that had just come back](seed-76906134-commit-behind-an-acknowledgement.md) |
 | subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
 | simulator seeds | [A new start could take another job's worker](simulator-new-start-takes-a-held-worker.md) |
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |

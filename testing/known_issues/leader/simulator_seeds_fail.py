@@ -8,7 +8,6 @@ import sys
 
 CAUSES = {
     "a machine with a slow network stays in": [77996476, 173986619, 172999900, 172997825, 172998791],
-    "a commit follows the acknowledgement that brings a cap back": [76906134],
     # For the rest, the check or the simulator is thought to be wrong.
     "the only machine has a slow network": [51981434],
     "the only workers stutter": [74992710, 72916187],

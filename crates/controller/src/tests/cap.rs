@@ -2,6 +2,7 @@
 
 use stencil_model::Statement;
 use stencil_protocol::client::{Reply, Request};
+use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::{Order, ToWorker};
 
 use super::*;
@@ -251,4 +252,31 @@ fn a_capped_job_is_granted_one_block_of_a_new_kind_and_few_of_any() {
     assert_eq!(granted_after_a_spin_up(Some(CAP_MS), true), 1);
     assert!(granted_after_a_spin_up(Some(CAP_MS), false) <= 32);
     assert_eq!(granted_after_a_spin_up(None, true), 1000);
+}
+
+#[test]
+fn no_commit_slips_in_behind_the_acknowledgement_that_brings_the_cap_back() {
+    let (mut world, _driver) = stalled(None);
+    world.machines[1].is_full = true;
+    sync(&mut world);
+    assert!(most_unsaved(&mut world, 3 * CAP_MS) > CAP_ITERATIONS);
+    world.machines[1].is_full = false;
+    world.machines[1].unsynced = Some(Vec::new());
+    world.run(4 * CAP_MS);
+
+    sync(&mut world);
+    world.machines[1].unsynced = Some(Vec::new());
+    while !format!("{:?}", world.unapplied).contains("Acknowledge") {
+        world.log_stalled = false;
+        world.settle();
+        world.log_stalled = true;
+        world.run(TICK_MS);
+        assert!(world.now_ms < 20 * CAP_MS, "nothing is saved");
+    }
+    world.run(TICK_MS);
+    world.log_stalled = false;
+    world.run(CAP_MS);
+    let last = world.events("job").pop().unwrap();
+    assert!(matches!(last.kind, EventKind::CheckpointSaved { .. }), "{last:?}");
+    assert!(is_held(&mut world));
 }

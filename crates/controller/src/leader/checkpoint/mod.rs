@@ -42,6 +42,8 @@ pub(super) struct Checkpointer {
     saved: Option<CheckpointId>,
     /// Only one proposal about checkpoints is in flight.
     proposal: Proposal,
+    /// The latest of them that was an acknowledgement.
+    acknowledgement: Proposal,
     proof: Proof,
     has_too_few_machines: bool,
     has_too_few_disks: bool,
@@ -117,6 +119,14 @@ impl Checkpointer {
         let could_hold =
             until.is_some() && can_save && run.sequenced != job.history.base && !ends_job;
         self.schedule.as_mut().is_some_and(|schedule| schedule.review_hold(could_hold))
+    }
+
+    /// Whether an acknowledgement in flight may bring back a cap that was let go. A commit that was
+    /// proposed now would be applied under that cap, so it must wait to be judged by it.
+    pub fn is_cap_returning(&self, state: &State, job: &Job, out: &Output) -> bool {
+        !out.is_applied(self.acknowledgement)
+            && binding_cap_ms(&job.spec).is_some()
+            && !self.can_save(state, job)
     }
 
     /// The progress that a rollback would undo.
@@ -347,6 +357,7 @@ impl Checkpointer {
         }
         let saved = Box::new(Acknowledgement { checkpoint, machines_min, bytes, policy, advance });
         self.proposal = out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
+        self.acknowledgement = self.proposal;
     }
 
     /// Abandons this checkpoint if it is pending, and returns whether it did. The one before it stays.

@@ -85,6 +85,7 @@ impl Leader {
             led.committer.count_logged(now, out);
             led.committer.note_unsaved(led.checkpoints.unsaved_to_log(job));
             if !led.checkpoints.should_hold(state, job, led.committer.uncommitted(job, &led.ranks))
+                && !led.checkpoints.is_cap_returning(state, job, out)
             {
                 let expects_patch = job.spec.balance && led.balancer.expects_patch();
                 led.committer.commit(
