@@ -218,10 +218,28 @@ fn a_slowdown_counts_though_the_leader_dies_and_the_next_ones_clock_is_behind() 
     assert_eq!(world.job("job").iteration, before, "twice the cap was committed, and not saved");
 }
 
+fn steps_of_a_new_kind() -> Vec<Statement> {
+    let mut steps: Vec<_> = (5000..6000).map(fixtures::iteration).collect();
+    for step in &mut steps {
+        let Statement::Block(block) = step else { panic!() };
+        block.body.ops.remove(0);
+    }
+    steps
+}
+
+/// How many blocks the first worker has been sent.
+fn granted(world: &World) -> usize {
+    let entries = world.sent.iter().flat_map(|sent| match sent {
+        (0, ToWorker::Grant(grant)) => &grant.entries[..],
+        _ => &[],
+    });
+    entries.filter(|entry| matches!(entry.order, Order::Instantiate(_))).count()
+}
+
 /// How many blocks the first worker is granted while it finishes none, after a quick spin-up.
-fn granted_after_a_spin_up(work_lost_max_ms: Option<u64>, is_new: bool) -> usize {
+fn granted_after_a_spin_up(work_lost_max_ms: Option<u64>, is_new: bool, templates: bool) -> usize {
     let mut world = World::new(3);
-    let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms, ..spec("job") };
+    let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms, templates, ..spec("job") };
     let mut driver = Driver::open(&mut world, spec, 6);
     driver.iterate(&mut world, 5000);
     world.run(500);
@@ -229,18 +247,12 @@ fn granted_after_a_spin_up(work_lost_max_ms: Option<u64>, is_new: bool) -> usize
     world.slow_down();
     world.machines[0].worker.is_stuck = true;
     world.sent.clear();
-    let mut steps: Vec<_> = (5000..6000).map(fixtures::iteration).collect();
-    for step in steps.iter_mut().filter(|_| is_new) {
-        let Statement::Block(block) = step else { panic!() };
-        block.body.ops.remove(0);
+    match is_new {
+        true => driver.issue(&mut world, steps_of_a_new_kind()),
+        false => driver.issue(&mut world, (5000..6000).map(fixtures::iteration).collect()),
     }
-    driver.issue(&mut world, steps);
     world.run(500);
-    let entries = world.sent.iter().flat_map(|sent| match sent {
-        (0, ToWorker::Grant(grant)) => &grant.entries[..],
-        _ => &[],
-    });
-    let granted = entries.filter(|entry| matches!(entry.order, Order::Instantiate(_))).count();
+    let granted = granted(&world);
     world.machines[0].worker.is_stuck = false;
     world.run(200 * TICK_MS);
     assert_eq!(world.job("job").iteration.0, 6000);
@@ -249,9 +261,15 @@ fn granted_after_a_spin_up(work_lost_max_ms: Option<u64>, is_new: bool) -> usize
 
 #[test]
 fn a_capped_job_is_granted_one_block_of_a_new_kind_and_few_of_any() {
-    assert_eq!(granted_after_a_spin_up(Some(CAP_MS), true), 1);
-    assert!(granted_after_a_spin_up(Some(CAP_MS), false) <= 32);
-    assert_eq!(granted_after_a_spin_up(None, true), 1000);
+    assert_eq!(granted_after_a_spin_up(Some(CAP_MS), true, true), 1);
+    assert!(granted_after_a_spin_up(Some(CAP_MS), false, true) <= 32);
+    assert_eq!(granted_after_a_spin_up(None, true, true), 1000);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_capped_job_without_templates_is_granted_one_block_of_a_new_kind() {
+    assert_eq!(granted_after_a_spin_up(Some(CAP_MS), true, false), 1);
 }
 
 #[test]
@@ -279,4 +297,31 @@ fn no_commit_slips_in_behind_the_acknowledgement_that_brings_the_cap_back() {
     let last = world.events("job").pop().unwrap();
     assert!(matches!(last.kind, EventKind::CheckpointSaved { .. }), "{last:?}");
     assert!(is_held(&mut world));
+}
+
+#[test]
+fn long_steps_of_a_new_kind_are_not_granted_at_the_pace_of_the_spin_up() {
+    const STEP_MS: u64 = CAP_MS / 4;
+    let mut world = World::new(3);
+    let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms: Some(CAP_MS), ..spec("job") };
+    let mut driver = Driver::open(&mut world, spec, 6);
+    driver.iterate(&mut world, 5000);
+    world.run(500);
+    world.stall_worker(0);
+    world.sent.clear();
+    driver.issue(&mut world, steps_of_a_new_kind());
+    world.run(TICK_MS);
+    for _ in 0..6 {
+        let until = 5000 + granted(&world) as u64;
+        let held = until - world.job("job").iteration.0;
+        assert!(held * STEP_MS <= CAP_MS / 2, "{held} steps are granted");
+        world.run(held * STEP_MS);
+        world.machines[0].worker.is_stuck = false;
+        while world.job("job").iteration.0 < until {
+            world.run(TICK_MS);
+            assert!(world.now_ms < 20 * CAP_MS, "nothing is committed");
+        }
+        world.stall_worker(0);
+    }
+    assert!(world.job("job").iteration.0 >= 5006);
 }

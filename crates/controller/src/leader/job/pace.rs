@@ -98,6 +98,11 @@ impl Pacer {
         while self.samples.len() > SAMPLES_MIN && now_us - self.samples[1].0 >= SAMPLE_SPAN_US {
             self.samples.pop_front();
         }
+        // The blocks before one of a new kind say nothing of those after it.
+        let is_stale = |count| job.run.untimed_from.is_some_and(|from| count <= from);
+        while self.samples.len() > 2 && is_stale(self.samples[0].1) {
+            self.samples.pop_front();
+        }
         let Some(block_us) = self.block_us() else { return before };
 
         let workers = job.allocation.iter().len() as u64;

@@ -56,7 +56,7 @@ pub(crate) struct Run {
     /// How many batches have had blocks. The first are small, since nobody knows their cost yet.
     block_batches: u32,
     /// In a job with a cap on lost work, how many blocks precede the latest that was of a new kind.
-    untimed_from: Option<u64>,
+    pub untimed_from: Option<u64>,
     /// The latest rank to join never saw the values below this.
     values_unseen: ValueId,
     cache: Cache,
