@@ -24,3 +24,4 @@ Nor was [the checkpoint that `job.wait()` takes](bugs/driver-2-input-files-read-
 
 The log, its snapshots, the witnesses' files and the messages have new formats, so export your jobs before you upgrade. Packs are as they were, and earlier exports and outputs still load.
 Each file in [bugs](bugs/README.md) gives its own fix's other costs.
+For one, a capped job whose blocks never recur [waits for the log at each](bugs/leader-15-capped-job-slows-down.md), which made 1,000 tiny blocks ten times as slow or more.
