@@ -1,10 +1,7 @@
 """What the driver empties or replaces, the workers do not go on using."""
 
 import collections
-import csv
 import functools
-import gzip
-import os
 
 import numpy as np
 import pytest
@@ -105,102 +102,29 @@ def test_nor_is_one_that_reads_a_mapped_file(cluster, capfd, tmp_path):
     assert "other code" not in capfd.readouterr().err
 
 
-def test_an_object_with_a_cached_property_that_is_replaced(job):
-    class Solver:
-        @functools.cached_property
-        def seen(self):
-            return []
-
-    def reset():
-        nonlocal solver
-        solver = Solver()
-
-    solver = None
-    assert_resets(job, [lambda u: solver.seen.append(u[0]) or solver.seen[0]], reset)
-
-
-def test_a_new_object_loads_its_file_again_and_other_caches_last(tmp_path):
-    path = tmp_path / "forcing.npy"
-
-    class Forcing:
-        @functools.cached_property
-        def value(self):
-            loads().append(1)
-            return int(np.load(path))
-
-    def read(forcing):
-        return forcing.value, kept.value, len(loads())
-
-    loads, kept, found = functools.cache(lambda: []), Forcing(), []
-    with stencil.Job(reference=True) as job:
-        job.graph(1)
-        for step in job.steps(3):
-            np.save(path, step)
-            # Two equal objects that take turns each keep their own.
-            for each in 2 * [Forcing(), Forcing()]:
-                values = job.launch(functools.partial(read, each), reduce=("sum",) * 3)
-            found.append([*map(int, values)])
-    assert found == [[0, 0, 3], [1, 0, 5], [2, 0, 7]]
-
-
-@pytest.mark.parametrize("kind", ["text", "csv", "gzip"])
-def test_but_a_file_that_it_keeps_open_is_not_emptied(tmp_path, kind):
-    def opener(path, mode):
-        return gzip.open(path, mode) if kind == "gzip" else open(path, mode)
-
-    class Log:
-        @functools.cached_property
-        def write(self):
-            file = opener(tmp_path / "log", "wt")
-            return csv.writer(file).writerow if kind == "csv" else file.write
-
-    with stencil.Job(reference=True) as job:
-        job.graph(1)
-        for step in job.steps(7):
-            job.launch(functools.partial(lambda log, at: log.write(f"{at}") and None, Log()), step)
-    with opener(tmp_path / "log", "rt") as file:
-        assert "".join(file.read().split()) == "0123456"
-
-
-@pytest.mark.filterwarnings("ignore:the loop changes")
-def test_nor_by_a_rerun_however_it_is_kept(tmp_path, monkeypatch):
+def test_an_object_keeps_its_cached_property_through_a_rerun(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
 
     class Log:
         @functools.cached_property
-        def write(self):
-            file = open("text", "w")  # noqa: SIM115
-            return lambda step: file.write(f"{step}")
-
-        @functools.cached_property
-        def raw(self):
-            return os.open("raw", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
-
-        @functools.cached_property
-        def mapped(self):
-            return np.asarray(np.memmap("mapped", "u1", "w+", shape=6))
-
-    class Forcing:
-        @functools.cached_property
-        def value(self):
-            return np.load("forcing.npy")
+        def path(self):
+            with open("series", "w") as file:
+                file.write("step ")
+            return "series"
 
     def report(u, step):
-        log.write(int(forcing.value))
-        os.write(log.raw, b"%d" % step)
-        log.mapped[step] = ord(f"{step}")
+        with open(log.path, "a") as file:
+            file.write(f"{step}")
 
     with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
         for steps in 3, 6:
-            job, log = stencil.Job("logs", cluster=cluster.folder), Log()
+            job, log = stencil.Job("log", cluster=cluster.folder), Log()
             u = job.grid((1,), (1,)).field("u")
             for step in job.steps(steps, stencil.State()):
-                np.save("forcing.npy", step)
-                forcing = Forcing()
                 job.launch(report, stencil.write(u), step)
                 job.wait()
             job.wait()
             job._launcher.close()
             abandon(job)
-    assert [(tmp_path / it).read_text() for it in ("text", "raw", "mapped")] == ["012345"] * 3
+    assert (tmp_path / "series").read_text() == "step 012345"

@@ -24,7 +24,6 @@ from stencil._driver import compilers
 from stencil._hosting import open_files, reset_inputs
 from stencil._hosting.effects import GlobalGenerators, Watch
 from stencil._hosting.process import PackageVariables, Process, is_scratch
-from stencil._hosting.properties import CachedProperties, put_back
 from stencil._hosting.setting_up import Launched
 from stencil.errors import BadInput
 from stencil.task import Array
@@ -45,9 +44,7 @@ class Loaded:
     """For each of `package_caches`, a number that changes when the driver clears it."""
     replaced_inputs: Sequence[Replaced] = ()
     digest: bytes
-    """That of its image but for `replaced_inputs` and the tokens."""
-    fixed_tokens: bytes
-    """Those that follow the tokens of its `properties`."""
+    """That of its whole image but for `replaced_inputs`."""
 
     def __init__(self, folder: str, settings: Settings, unpickler: Unpickler) -> None:
         self.folder, self.settings = folder, settings
@@ -58,7 +55,6 @@ class Loaded:
         found, self._addresses, self.recompiled, self.package_caches = setting_up
         setups = [functools.partial(_set_up_from, *it) for it in zip(found, setups, strict=True)]
         self.stale = [Stale(*it) for it in unpickler.load()]
-        self.properties = [CachedProperties(it) for it in unpickler.load()]
         self.objects = unpickler.objects()
         self.modules = {module.__name__: module for module in modules}
         self.scratch_names = frozenset(names)
@@ -81,17 +77,10 @@ class Loaded:
             function()
             launched.put_back()
 
-    def switch_properties(self, tokens: bytes) -> None:
-        """Gives each group of its `properties` a word from the beginning of `tokens`."""
-        for at, group in enumerate(self.properties):
-            group.switch(tokens[8 * at : 8 * at + 8])
-
     def watch_again(self) -> None:
         """Takes the present state of its objects as the one that tasks must keep."""
         free = (value for _, _, value in self.free_variables)
-        filled = [each for group in self.properties for each in group.take()]
         self.watch = Watch(self.objects, (*self._scratch, *free), self.scratch_names)
-        put_back(filled)
 
     def show_source(self) -> None:
         """Lets tracebacks quote the source, whose files are not on this machine."""
@@ -225,15 +214,11 @@ class Kernels:
         folder, header, body, *for_files = pickle.load(stream := io.BytesIO(image.tobytes()))
         keeps_files, *replaced = for_files or [False]
         tokens = image[-(-stream.tell() // 8) :].tobytes()
-        digest = hashlib.sha256(pickle.dumps((folder, header, body))).digest()
+        digest = hashlib.sha256(pickle.dumps((folder, header, body, tokens))).digest()
         for earlier, loaded in self._loaded.items():
-            if (
-                loaded.digest == digest
-                and loaded.fixed_tokens == tokens[8 * len(loaded.properties) :]
-            ):
+            if loaded.digest == digest:
                 # A changed input must not cost the kernel its caches, and the files in them.
                 loaded.replaced_inputs = replaced
-                loaded.switch_properties(tokens)
                 self._loaded[identity] = self._loaded.pop(earlier)
                 return loaded
         if keeps_files:
@@ -245,8 +230,6 @@ class Kernels:
         loaded = Loaded(folder, settings, Unpickler(body, self._fetch, declared.arrays))
         loaded.tokens = image[len(image) - len(loaded.package_caches) :].tolist()
         loaded.replaced_inputs, loaded.digest = replaced, digest
-        loaded.fixed_tokens = tokens[8 * len(loaded.properties) :]
-        loaded.switch_properties(tokens)
         # Loading imports packages, which may change settings and draw random numbers.
         self._process.restore()
         self._activate(loaded, is_new=True)

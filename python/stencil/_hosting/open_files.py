@@ -29,7 +29,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-from stencil._capture.introspect import CACHED_FUNCTION, parts
+from stencil._capture.introspect import CACHED_FUNCTION
 
 _INNER_LAYERS = (io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _COMPRESSED = (gzip.GzipFile, bz2.BZ2File, lzma.LZMAFile)
@@ -41,8 +41,6 @@ _outer_layers: list[weakref.ref[Any]] = []
 """The objects that have buffers of their own above those files or descriptors, outermost first."""
 _searched: set[tuple[int, int]] = set()
 """The files, by device and inode, that were open for writing when those were last looked for."""
-_of_the_host: set[tuple[int, int]] = set()
-"""Those that were so before any task."""
 _MARK = "user.stencil.kept-open-by"
 _job = b""
 _Place = tuple[str, int, int]
@@ -138,7 +136,6 @@ def _update_marks(place: _Place) -> None:
 def watch(place: Callable[[], _Place]) -> None:
     """Notes each file that is opened for writing from now on."""
     plain = io.open
-    _of_the_host.update(_open_for_writing())
 
     def noting(*arguments: Any, **options: Any) -> Any:
         path = _emptied_path(*arguments, **options)
@@ -175,19 +172,8 @@ def flush(place: _Place) -> None:
         _update_marks(place)
 
 
-def holds_one(thing: Any) -> bool:
-    """Whether `thing` is, or leads to, a file that tasks have left open for writing."""
-    datasets = (it() for it in _outer_layers)
-    files = [*_written, *(it for it in datasets if not isinstance(it, io.IOBase | None))]
-    return bool(files) and not parts([thing]).keys().isdisjoint(map(id, files))
-
-
-def has_any() -> bool:
-    """Whether tasks have left any file open for writing, by any means."""
-    return not _open_for_writing() <= _of_the_host
-
-
-def _open_for_writing() -> set[tuple[int, int]]:
+def _find_outer_layers() -> None:
+    """Searches the heap, but only after a task that has left another file open for writing."""
     found = set()
     for name in os.listdir("/proc/self/fd"):
         with suppress(OSError):
@@ -195,12 +181,6 @@ def _open_for_writing() -> set[tuple[int, int]]:
                 status = os.fstat(int(name))
                 if stat.S_ISREG(status.st_mode) and status.st_nlink:
                     found.add((status.st_dev, status.st_ino))
-    return found
-
-
-def _find_outer_layers() -> None:
-    """Searches the heap, but only after a task that has left another file open for writing."""
-    found = _open_for_writing()
     if not found <= _searched:
         libraries = ("netCDF4", "Dataset"), ("h5py", "File")
         datasets = [getattr(sys.modules[it], kind) for it, kind in libraries if it in sys.modules]

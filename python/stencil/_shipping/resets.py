@@ -2,12 +2,9 @@
 
 The driver's copy is empty before and after, so the kernel pickles as it did, and hosts would go on
 with the snapshot that their tasks have filled. So each cache has a random token, which travels
-with each launch but is in no fingerprint, and which changes at each reset. So has each object
-whose cached properties the tasks may fill.
+with each launch but is in no fingerprint, and which changes at each reset.
 """
 
-import enum
-import functools
 import hashlib
 import os
 import weakref
@@ -17,15 +14,10 @@ from typing import Any
 
 from stencil._capture import caches, introspect
 from stencil._capture.guards import Guards
-from stencil._capture.origin import is_importable, is_users_class
+from stencil._capture.origin import is_importable
 from stencil._capture.settings import is_standard
 from stencil._shipping.assignments import Assignments
 from stencil._shipping.pickler import Pickler
-
-_GROUPS_MAX = 32
-"""Each group of cached properties costs every launch a parameter."""
-Properties = tuple[tuple[tuple[Any, str], ...], ...]
-"""Groups of cached properties, each as an object and a name."""
 
 
 class _Generation:
@@ -57,34 +49,6 @@ def tokens(pickler: Pickler, sent: Assignments) -> bytes:
     own = b"".join(_token(it, pickler.guards) for it in _resettable(pickler, sent))
     installed = (_token(caches.entries(it)[0], pickler.guards) for it in installed_caches(sent))
     return b"".join((own and hashlib.blake2b(own, digest_size=8).digest(), *installed))
-
-
-def empty_properties(pickler: Pickler) -> Properties:
-    """The cached properties that a kernel may fill, in groups that are emptied together."""
-    words, withheld = pickler.reach.words, pickler.withheld_members
-    names: dict[type, list[str]] = {}
-    for kind in set(map(type, pickler.trace)):
-        is_users = is_users_class(kind)
-        if (is_users or introspect.is_plain(kind)) and not issubclass(kind, enum.Enum | type):
-            members = {name: it for base in kind.__mro__[::-1] for name, it in vars(base).items()}
-            names[kind] = [
-                name
-                for name, it in members.items()
-                if isinstance(it, functools.cached_property) and kind.__dictoffset__
-                if name in words or (is_users and name not in withheld)
-            ]
-    owners = {id(it): it for it in pickler.trace if names.get(type(it))}.values()
-    found = [(it, name) for it in owners for name in names[type(it)] if name not in vars(it)]
-    return tuple(tuple(found[at::_GROUPS_MAX]) for at in range(min(len(found), _GROUPS_MAX)))
-
-
-def property_tokens(groups: Properties, guards: Guards, run: bytes) -> bytes:
-    """A word for each group, which changes if one of its objects is replaced.
-
-    Each begins with the three bytes of `run`, which tell one driver of a job from the next.
-    """
-    each = (b"".join(_token(owner, guards) for owner, _ in group) for group in groups)
-    return b"".join(run + hashlib.blake2b(it, digest_size=5).digest() for it in each)
 
 
 def installed_caches(sent: Assignments) -> tuple[Any, ...]:

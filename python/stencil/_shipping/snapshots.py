@@ -128,7 +128,7 @@ class Shipper:
     """Takes the snapshots of one job, and keeps their pieces with it."""
 
     def __init__(self, job: _native.Job) -> None:
-        self._job, self._run = job, os.urandom(3)
+        self._job = job
         self._families: dict[tuple[int, int], _Family] = {}
         self._manifests: defaultdict[int, set[Manifest]] = defaultdict(set)
         self.setups: list[Setup] = []
@@ -148,11 +148,10 @@ class Shipper:
         words, codes = self._reached.get(code, (Reach().words, None))
         used: set[bytes] = set()
         ship = functools.partial(self._ship_array, name, used)
-        rest = ship, self.setups, self._run
-        image, pickler = image_of(name, kernel, reach := Reach(set(words)), *rest)
+        image, pickler = image_of(name, kernel, reach := Reach(set(words)), ship, self.setups)
         if codes not in (None, pickler.codes):
             # What is sent must not depend on code that only an earlier snapshot reached.
-            image, pickler = image_of(name, kernel, reach := Reach(), *rest)
+            image, pickler = image_of(name, kernel, reach := Reach(), ship, self.setups)
         if code is not None:
             self._reached[code] = reach.words, pickler.codes
         if self._cached_inputs.differ(pickler.cached):
@@ -266,12 +265,7 @@ class Shipper:
 
 
 def image_of(
-    name: str,
-    kernel: Callable[..., Any],
-    reach: Reach,
-    ship: Ship,
-    setups: Sequence[Setup] = (),
-    run: bytes = bytes(3),
+    name: str, kernel: Callable[..., Any], reach: Reach, ship: Ship, setups: Sequence[Setup] = ()
 ) -> tuple[Image, Pickler]:
     """Pickles the working directory, the settings, and the kernel with what its host must know."""
     roots = kernel, tuple(setup.function for setup in setups)
@@ -297,12 +291,10 @@ def image_of(
     marks = fingerprint(trace, header.out.getvalue())
     stamps = surroundings.stamps(words, pickler.packages) | frozen_variables | sent.stamps
     header.dump(tuple(sorted(stamps.items())))
-    properties = resets.empty_properties(pickler)
     _add_facts(pickler, words, setups, sent)
     pickler.dump(tuple(map(tuple, stale)))
-    pickler.dump(properties)
     replaced = _replaced(files, parts, pickler.guards) if reads_files and files else []
-    keeps_files = bool(vocabulary and (pickler.cached or setups or pickler.scratch or properties))
+    keeps_files = bool(vocabulary and (pickler.cached or setups or pickler.scratch))
     for_files = (keeps_files, *replaced) if keeps_files or replaced else ()
     data = venue.working_directory(), header.out.getvalue(), pickler.out.getvalue(), *for_files
     code = zlib.crc32(b"".join([name.encode(), *sorted(it.co_code for it in pickler.codes)]))
@@ -315,8 +307,7 @@ def image_of(
     whole = pickle.dumps(data, 5)
     folders = pickler.folders() if reads_files and files else frozenset()
     about_files = files, reads_files, folders, vocabulary
-    owners = resets.property_tokens(properties, pickler.guards, run)
-    tokens = owners + nonce + resets.tokens(pickler, sent)
+    tokens = nonce + resets.tokens(pickler, sent)
     rest = pickler.guards.hold, floats, tokens, keeps_files
     return Image(whole, marks, code, *about_files, *rest), pickler
 

@@ -1,7 +1,4 @@
-"""Only kernels read an object's cached property. The driver changes its input, and makes a new object.
-
-The kernel has over 32 such properties, and keeps a file open for writing.
-"""
+"""Only kernels read an object's cached property. The driver changes its input, and makes a new object."""
 
 import subprocess, sys, tempfile
 from pathlib import Path
@@ -16,14 +13,13 @@ class Forcing:
     def value(self):
         return int(np.load("forcing.npy"))
 
-found, others = [], [Forcing() for _ in range(32)]
-log = functools.cache(lambda: open("log.txt", "a"))
+found = []
 with stencil.Job() as job:
     job.graph(1)
     for step in job.steps(3):
         np.save("forcing.npy", step)
         forcing = Forcing()
-        found.append(int(job.launch(lambda: log() and others and forcing.value, reduce="sum")))
+        found.append(int(job.launch(lambda: forcing.value, reduce="sum")))
 np.savetxt("found.txt", found, "%d")
 """
 
