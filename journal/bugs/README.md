@@ -255,7 +255,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The logs of a first recovery could undo a second](new-second-recovery-undone.md) |
 | new | [The logs that a recovery had given up could lead again](new-old-logs-lead-after-a-recovery.md) |
 | new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
-| new | [The settings in a section of a package's dictionary stayed behind](new-settings-in-a-section.md) |
+| new | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |

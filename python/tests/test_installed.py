@@ -332,41 +332,22 @@ def test_also_those_within_its_entries(lab, entry):
     lab(script(["ocean.retune(2.0); kernel()"]), ocean=USES_MEMO, tools=tools)
 
 
-SECTIONS = """
-import os, types
-_known = dict(solver=dict(scheme="upwind", gain=1.0), ice=types.SimpleNamespace(gain=1.0))
-_files = dict(kept=dict())
-def forget():
-    {}
-    _files["kept"].pop("other", 0)
+FLAGS = """
+_known, gain, _library = dict(library=dict(ready=False), log=dict()), 1.0, []
+def forget(): _known["log"]["last"] = "forget"
+def _start(state):
+    if not state["ready"]:
+        _library.append("started")
+        state["ready"] = True
 def work(x):
-    assert _files["kept"].setdefault("it", os.getpid()) == os.getpid()
-    return x * _known["solver"]["gain"] * _known["ice"].gain
+    _start(_known["library"])
+    return x * gain * len(_library)
 """
 
 
-@pytest.mark.parametrize(
-    "change", ["['solver']['gain'] = gain", "['solver'].update(gain=gain)", "['ice'].gain *= gain"]
-)
-def test_but_the_settings_within_its_entries_travel(lab, change):
-    tools = SECTIONS.format(f"_known{change}")
-    lab(script(["ocean.retune(2.0)"]), ocean=USES_MEMO, tools=tools)
-
-
-PLANS = """
-import os
-_known, gain = dict(plans=dict()), 1.0
-def forget(): {}
-def work(x):
-    plans = _known["plans"]
-    return x * gain * (plans.setdefault("it", os.getpid()) == os.getpid())
-"""
-
-
-@pytest.mark.parametrize("change", ["pop('it', 0)", "update(other=os.getpgrp())"])
-def test_and_the_handles_within_them_do_not(lab, change):
-    tools = PLANS.format(f"_known['plans'].{change}")
-    lab(script(["ocean.retune(2.0); kernel()"]), ocean=USES_MEMO, tools=tools)
+def test_nor_does_a_flag_within_them_travel(lab):
+    text = f"import ocean; ocean.retune(2.0); ocean.step(2.0){script([])}"
+    lab(text, ocean=USES_MEMO, tools=FLAGS)
 
 
 LAZY = """

@@ -173,21 +173,6 @@ def _containers_changed(steps: list[dis.Instruction]) -> Iterator[str]:
                 yield owner.argval
 
 
-@lru_cache(maxsize=_WALKED_MAX)
-def changed_within(code: CodeType) -> frozenset[str]:
-    """The global variables that `code` changes as in `options["ice"]["limit"] = 2`."""
-    found = set[str]()
-    for steps in map(instructions, nested(code)):
-        # A target's instructions begin in the text where its variable does.
-        roots = {_start(it): it.argval for it in steps if it.opname in _GLOBAL_READS}
-        indexed = {_start(it) for it in steps if _is_subscript(it)} & roots.keys()
-        for step in (it for it in steps if _start(it) in indexed):
-            is_call = step.opname in _ATTRIBUTE_LOADS and step.argval in _CHANGE_ITEMS
-            if is_call or step.opname in ("STORE_SUBSCR", "DELETE_SUBSCR", "STORE_ATTR"):
-                found.add(roots[_start(step)])
-    return frozenset(found)
-
-
 def _start(step: dis.Instruction) -> object:
     return step.positions and (step.positions.lineno, step.positions.col_offset)
 

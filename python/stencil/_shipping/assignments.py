@@ -157,7 +157,7 @@ class _Chooser:
         """The attributes that the script or its preparations assign."""
         self._edited: set[tuple[str, str]] = set()
         """The variables that are read by a function which no task calls, if the script names that
-        or it clears something, or changes something within them that no task does."""
+        or it clears something."""
         self._counters: set[tuple[str, str]] = set()
         """The variables that tasks may assign."""
         self._settable: set[tuple[str, str]] = set()
@@ -166,9 +166,6 @@ class _Chooser:
         """The names of the containers whose items a preparation changes."""
         of_tasks = (*pickler.codes, *(it.__code__ for it in kernel.functions))
         self._filled_in_tasks = set().union(*map(_containers_changed, of_tasks))
-        self._changed_in_tasks = self._filled_in_tasks.union(
-            *map(code_names.changed_within, of_tasks)
-        )
         self._choices: dict[settings.Path, Any] = {}
         in_tasks = {it for it in kernel.functions if not it.__name__.endswith("init__")}
         for function in self.driver.functions:
@@ -199,11 +196,6 @@ class _Chooser:
             self._rebound[target] = self._rebound.get(target) or function.__name__ in self._said
         if not settings.is_standard(scope["__name__"]):
             self._filled |= _containers_changed(function.__code__)
-            if not names.words & _OF_THE_PROCESS:
-                within = code_names.changed_within(function.__code__) - self._changed_in_tasks
-                within = frozenset(it for it in within if not _may_hold_handles(scope.get(it)))
-                edited = ((scope["__name__"], it) for it in within)
-                self._edited.update(it for it in edited if it not in self._setups.variables)
             is_setter = function.__code__.co_argcount or not names.globals_read
             if is_setter and not names.words & _OF_THE_PROCESS:
                 self._settable.update(targets)

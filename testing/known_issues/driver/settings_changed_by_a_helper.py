@@ -1,7 +1,7 @@
 """Kernels miss a change to a package's private settings that the driver makes through another.
 
-A helper of that package changes them. With `direct` there is no helper, and a whole number among
-the settings keeps them back. With `named`, the script itself calls the package.
+A helper of that package changes them. With `direct` there is no helper, and the change is made
+within an entry. With `named`, the script itself calls the package.
 """
 
 import sys
