@@ -6,7 +6,7 @@
 
 **Fix.** It also keeps them for one that names `rvs`, or anything that begins with `rand`.
 
-**Cost.** Some 200 bytes for each such call. A rerun is refused if such a function also returns an `np.empty` buffer that is not declared as scratch.
+**Cost.** Some 200 bytes for each such call. A rerun is refused if such a function also returns an `np.empty` buffer that is not declared as scratch. The same goes for a time, even beside a generator of its own, and for draws inside the loop that no kernel uses (*beside a cached draw*). The fix stays, since the old bug gave a wrong answer in silence.
 
 **What remains.** A draw that is made by another name, or inside an installed package, as by `sample` of pandas. It is a known issue. Marks for every cached function would refuse each script that keeps an unset work array in a cache.
 
