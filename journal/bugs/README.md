@@ -123,6 +123,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 13, and the rest of scale 1 | [Running nodes refused a log whose terms were lower than they had seen](log-13-nodes-refuse-a-lower-term.md) |
 | log 14 | [A controller that was killed at its first start kept the cluster from forming](log-14-killed-at-first-start.md) |
 | log 15 | [After recovery from a lagging log, a running driver hung](log-15-driver-hangs-after-recovery.md) |
+| lost save | [After a recovery, repeated kernels read a later input file](new-lost-save-reads-a-changed-file.md) |
 | log 16 | [Replacing a lone controller founded a second cluster](log-16-lone-replacement-founds-a-cluster.md) |
 | log 17 | [Exit codes 3 and 4 were not true for `export`, `resume` and `submit --wait`](log-17-exit-codes.md) |
 | log 18, driver 38 | [`submit --resume-from --key` was applied twice](log-18-resumed-submission-twice.md) |

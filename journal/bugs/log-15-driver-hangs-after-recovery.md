@@ -13,8 +13,7 @@ A failover cannot set this off: the reply comes from a leader that has applied a
 If the log has lost a checkpoint that the driver had waited for, the driver fails the job instead. It may have changed files that the repeated kernels read, and a rerun would hide that.
 The workers may save the same statements anew before the driver reconnects, and the first fix then gave a wrong answer. So the job also fails if the log lags, and has no statement from after that wait.
 
-**Still open** *(lost save)*. Only that driver knows of the lost checkpoint. If it has died too, the job can give a wrong answer. So it can if the driver reconnects after such a new checkpoint, and the lost log had taken nothing else from it.
-The older log need not even say that files change, and `recover` cannot tell that it lags, so failing jobs there would fail sound ones. No fix was tried.
+Only that driver knows of the lost checkpoint. For a job whose driver has died too, see [lost save](new-lost-save-reads-a-changed-file.md).
 
 **Cost.** The wire format changes, and so does the log's version. A job that may have lost such a checkpoint fails even if no file changed.
 

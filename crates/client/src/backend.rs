@@ -37,6 +37,9 @@ pub trait Backend: Send {
     /// Notes that the statements so far may read files.
     fn note_readers(&mut self) {}
 
+    /// Notes that the next statement may read files.
+    fn announce_reader(&mut self) {}
+
     /// Waits until no such statement will be run again. Only a cluster ever does that.
     fn wait_until_saved(&mut self) -> Result<()> {
         Ok(())

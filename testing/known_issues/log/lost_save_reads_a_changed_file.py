@@ -1,7 +1,7 @@
 """A script changes an input file after `job.wait()`, and the cluster is then recovered from a backup that lacks that checkpoint.
 
-The workers run the earlier kernel again, with the later file. A driver that is still running fails the job, but here it
-has died with its node. With --control the log does not lag.
+The driver has died with its node, so the earlier kernel waits for a new one to catch up. But the script did not write the
+file's first contents, so its rerun does not bring them back. With --control the script writes those too.
 """
 from _kit import *
 
@@ -21,8 +21,9 @@ with stencil.Job(checkpoint_every=3600) as job:
     u, other = grid.field("u"), grid.field("other")
     for number in (1, 10, 100):
         job.wait()
-        with open(os.path.join(root, "forcing.txt"), "w") as file:
-            file.write(str(number))
+        if number > 1 or not os.path.exists(os.path.join(root, "given")):
+            with open(os.path.join(root, "forcing.txt"), "w") as file:
+                file.write(str(number))
         job.launch(force, write(u))
         float(job.launch(lambda other: other.sum(), other, reduce="sum"))
         open(os.path.join(root, f"at{number}"), "w").close()
@@ -38,14 +39,16 @@ def case():
     with Cluster(controllers=1, nodes=3) as c:
         c.up()
         (c.root / "model.py").write_text(SCRIPT)
+        if not CONTROL:
+            (c.root / "forcing.txt").write_text("1")
+            (c.root / "given").touch()
         c.ok("submit", "model.py", "--name", "sea", "--", c.root)
         need((c.root / "at1").exists, 90, "the first step")
         c.back_up("c0")
         (c.root / "go1").touch()
         need((c.root / "at10").exists, 90, "the second step")
         c.kill("c0", *c.nodes)
-        if not CONTROL:
-            c.restore("c0")
+        c.restore("c0")
         c.ok("recover", "--data", c.data_of("c0"))
         c.start("c0", *c.nodes)
         for name in ("go10", "go100"):

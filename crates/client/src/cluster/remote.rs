@@ -161,6 +161,10 @@ impl Backend for Remote {
         })
     }
 
+    fn announce_reader(&mut self) {
+        self.link.session.lock().announce_reader();
+    }
+
     fn note_readers(&mut self) {
         self.link.session.lock().note_readers();
     }

@@ -312,6 +312,9 @@ impl Job {
         let mut block = self.block.close(ends_iteration);
         block.fingerprint = self.fingerprinter.finish(&block);
         self.is_between_iterations = ends_iteration;
+        if self.may_read_files {
+            self.backend()?.announce_reader();
+        }
         self.backend()?.issue(Statement::Block(block))?;
         if self.may_read_files {
             self.backend()?.note_readers();

@@ -82,6 +82,8 @@ pub struct Session {
     passed_wait: Option<(StatementId, StatementId)>,
     /// No later statement reads files.
     readers: StatementId,
+    /// Whether any does, or is about to be issued.
+    reads_files: bool,
     /// The first value that the leader has yet to send.
     next_value: ValueId,
     iterations: Iteration,
@@ -106,6 +108,7 @@ struct Sent {
     watch: bool,
     awaited: Option<ValueId>,
     awaited_save: StatementId,
+    reads_files: bool,
     count: bool,
     fail: bool,
 }
@@ -204,6 +207,9 @@ impl Session {
         }
         if let Some(request) = self.replay.as_mut().and_then(Replay::poll) {
             return Some(request);
+        }
+        if self.reads_files && first_time(&mut sent.reads_files) {
+            return Some(FromDriver::ReadsFiles);
         }
         if let Some((first, mut batch)) = self.stream.next_batch() {
             batch.iter_mut().for_each(|statement| self.values.fill_in(statement.args_mut()));
@@ -310,6 +316,11 @@ impl Session {
             self.awaited = Some(id);
         }
         value
+    }
+
+    /// Notes that the next statement may read files. No log will have it without knowing that.
+    pub fn announce_reader(&mut self) {
+        self.reads_files = true;
     }
 
     /// Notes that the statements so far may read files.

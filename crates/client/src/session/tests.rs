@@ -375,3 +375,16 @@ fn a_checkpoint_that_an_older_log_may_have_saved_anew_is_not_trusted() {
     assert_eq!(reconnect(three), (None, true));
     assert!(matches!(reconnect(four), (Some(FromDriver::Watch(_)), false)));
 }
+
+#[test]
+fn every_connection_hears_that_kernels_read_files_before_it_gets_them() {
+    let mut session = opened(0);
+    session.announce_reader();
+    session.issue(block());
+    for _ in 0..2 {
+        let sent = sent(&mut session);
+        assert!(matches!(sent[..], [.., FromDriver::ReadsFiles, FromDriver::Issue(..)]));
+        session.on_closed();
+        session.on_opened(Arc::default());
+    }
+}

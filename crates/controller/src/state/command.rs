@@ -129,6 +129,10 @@ pub enum JobOp {
     InputFilesChange,
     /// The cluster has room for these fields. If it loses that room, the job waits.
     Fitted(Footprint),
+    /// Some of the job's kernels can read files.
+    ReadsFiles,
+    /// The driver from before a recovery is back, and can tell whether the log lacks a checkpoint.
+    DriverReturned(RetryKey),
 }
 
 /// A change to one attempt.

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use stencil_protocol::client::FromDriver;
 use stencil_protocol::{Incarnation, PackId};
 
 use super::*;
-use crate::state::Op;
+use crate::state::{JobOp, Op};
 use crate::{Command, State};
 
 fn paged() -> JobSpec {
@@ -124,4 +125,53 @@ fn each_recovery_of_one_log_gives_ids_of_its_own_whatever_the_clock_says() {
         assert!(first[index].min(second[index]) > lost[index] + 1_000_000);
         assert_ne!(first[index], second[index]);
     }
+}
+
+/// Goes back to a log in which five iterations are committed and unsaved, and a sixth is only logged.
+fn recover_unsaved_work(reads_files: bool) -> (World, Driver) {
+    let mut world = World::new(3);
+    let spec =
+        JobSpec { checkpoint_every_ms: Some(1 << 30), work_lost_max_ms: None, ..spec("job") };
+    let mut driver = Driver::open(&mut world, spec, 6);
+    if reads_files {
+        driver.say(&mut world, FromDriver::ReadsFiles);
+    }
+    driver.iterate(&mut world, 5);
+    world.run(500);
+    driver.listen(&mut world);
+    let mut backup = world.controller.snapshot();
+    let job = backup.named("job").unwrap();
+    let (id, key, first) = (job.id, job.drivers.key.unwrap(), driver.next());
+    let issue = JobOp::Issue { key, first, statements: vec![fixtures::iteration(5)] };
+    backup.apply(Command { time_ms: 0, incarnation: Incarnation(7), op: Op::Job(id, issue) });
+    recover(&mut backup, 7);
+    world.restore(&backup);
+    world.run(10_000);
+    (world, driver)
+}
+
+fn iterations_run(world: &World) -> u64 {
+    world.controller.snapshot().named("job").unwrap().run.sequenced.iteration.0
+}
+
+#[test]
+fn recovered_kernels_that_read_files_wait_for_the_driver_that_knows_what_was_saved() {
+    assert_eq!(iterations_run(&recover_unsaved_work(false).0), 6);
+    let (mut world, mut driver) = recover_unsaved_work(true);
+    assert_eq!(iterations_run(&world), 0);
+    driver.connect(&mut world);
+    world.run(1000);
+    assert_eq!(iterations_run(&world), 6);
+}
+
+#[test]
+fn recovered_kernels_that_read_files_wait_until_a_new_driver_has_caught_up() {
+    let (mut world, old) = recover_unsaved_work(true);
+    let mut driver = Driver::open(&mut world, spec("job"), 6);
+    world.run(1000);
+    assert_eq!((iterations_run(&world), driver.progress.accepted), (0, old.next()));
+    driver.issued = old.issued;
+    driver.issue(&mut world, vec![fixtures::iteration(5)]);
+    world.run(1000);
+    assert_eq!(world.job("job").iteration.0, 6);
 }

@@ -132,8 +132,8 @@ pub enum InputFiles {
     Unchanged,
     /// They may have changed. A new driver must have all logged statements saved before it goes on.
     Changing,
-    /// The same, but the job was retried, and runs nothing until its driver has caught up. That
-    /// driver has then made the files what they were.
+    /// The same, but the job was retried or recovered, and runs nothing until its driver has caught
+    /// up. That driver has then made the files what they were.
     AwaitDriver,
 }
 
@@ -200,6 +200,8 @@ pub enum FromDriver {
     /// The driver is blocked until a checkpoint holds this many statements, since it may then change
     /// files that their kernels have read. [`Progress::saved`] answers it.
     AwaitSave(StatementId),
+    /// Some of its kernels can read files. It says so before it issues the first that can.
+    ReadsFiles,
 }
 
 /// To a job's driver.

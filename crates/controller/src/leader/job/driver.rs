@@ -128,6 +128,9 @@ impl Driver {
         if let Some(earlier) = self.session.replace(Session { conn, key, ..Session::default() }) {
             out.close(earlier.conn);
         }
+        if job.input_files == InputFiles::AwaitDriver && !job.is_driver_catching_up() {
+            out.propose_for_job(job, JobOp::DriverReturned(key));
+        }
         let record = &job.history.record;
         let needs_pages = job.outcome().is_none() && !record.withheld().is_empty();
         let logged = Logged {
@@ -185,6 +188,8 @@ impl Driver {
                     out.propose_for_job(job, JobOp::InputFilesChange);
                 }
             }
+            FromDriver::ReadsFiles if job.reads_files => {}
+            FromDriver::ReadsFiles => _ = out.propose_for_job(job, JobOp::ReadsFiles),
             FromDriver::Watch(value) => (session.watch, session.told) = (Some(value), None),
             FromDriver::Issue(first, mut statements) => {
                 let (start, waiting) = &mut session.issued;

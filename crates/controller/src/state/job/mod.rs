@@ -73,6 +73,8 @@ pub(crate) struct Job {
     pub checkpoints: Checkpoints,
     pub exports: Exports,
     pub input_files: InputFiles,
+    /// Whether a driver has said that some of its kernels can read files.
+    pub reads_files: bool,
     /// It needs one of these to resume.
     pub waiting: Vec<MachineName>,
     /// The machines on which its kernels would give other bits than on the driver's, and why.
@@ -246,6 +248,9 @@ impl Job {
             JobOp::Exported(exported) => self.end_export(exported, cx),
             JobOp::ExportDue => self.exports.want_periodic(self.committed.statement, cx.time_ms),
             JobOp::InputFilesChange => self.input_files = InputFiles::Changing,
+            JobOp::ReadsFiles => self.reads_files = true,
+            JobOp::DriverReturned(key) if self.is_driven_by(key) => self.on_driver_caught_up(),
+            JobOp::DriverReturned(_) => {}
             JobOp::Imported => self.end_import(cx),
             JobOp::PagesStored(end) => self.history.record_mut().drop_pages(end),
             JobOp::PageSupplied(number, page) => self.history.record_mut().supply(number, page),
@@ -325,6 +330,7 @@ impl Job {
         self.attempt.0 += (1 << 20) + cx.incarnation.jump(22) as u32;
         self.skip_pack_ids(1024 << PACK_ID_JUMP_BITS);
         self.begin_run(cx);
+        self.doubt_input_files();
         if self.is_running() {
             let reason = "the cluster was recovered from one controller's log".into();
             self.roll_back(Rollback { lost: [].into(), new_workers: Vec::new(), reason }, cx);
@@ -361,6 +367,7 @@ impl Job {
             attempt: self.attempt,
             checkpoints: self.checkpoints.for_retry(),
             exports: self.exports.clone(),
+            reads_files: self.reads_files,
             ..Self::new(self.id, self.spec.clone(), cx)
         };
         job.history.truncate(self.committed);

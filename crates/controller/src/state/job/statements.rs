@@ -79,8 +79,24 @@ impl Job {
         }
     }
 
-    /// Notes that the driver has asked for something new.
-    fn on_driver_caught_up(&mut self) {
+    /// A recovered log may lack a checkpoint after which the driver changed its input files. So the
+    /// unsaved statements wait, as after a retry, for a new driver to make those what they were, or
+    /// for the old one, which knows of that checkpoint.
+    pub(super) fn doubt_input_files(&mut self) {
+        let history = &self.history;
+        // Such a driver needs the workers to catch up.
+        let lacks_values = self.is_driver_catching_up() && self.committed != history.head;
+        if self.reads_files
+            && history.base.statement < history.head.statement
+            && !(history.finished || lacks_values)
+            && self.input_files_for_retry(InputFiles::Changing) == InputFiles::AwaitDriver
+        {
+            self.input_files = InputFiles::AwaitDriver;
+        }
+    }
+
+    /// Notes that the driver has asked for something new, or had done so before a recovery.
+    pub(super) fn on_driver_caught_up(&mut self) {
         if self.input_files == InputFiles::AwaitDriver {
             self.input_files = InputFiles::Changing;
         }
@@ -137,6 +153,11 @@ impl Job {
                 let reason = "its new driver has asked for debugging".into();
                 self.roll_back(Rollback { lost: [].into(), new_workers: Vec::new(), reason }, cx);
             }
+        }
+        if self.input_files == InputFiles::AwaitDriver {
+            // Nothing runs until this driver has caught up, so it must not wait for a commit.
+            self.history.truncate(self.committed);
+            self.sequenced_max = self.committed;
         }
         self.drivers.open(key, self.history.head.statement, is_submitted);
         self.run.set_fetch(None);
