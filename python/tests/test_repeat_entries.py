@@ -5,7 +5,7 @@ import sys
 import pytest
 
 import stencil
-from stencil._lints import operands
+from stencil._lints import bytecode, empty_entries, operands
 
 SCRIPT = """
 import contextlib, sys, types
@@ -198,3 +198,28 @@ def test_a_block_that_is_not_traced_to_its_end_is_judged_by_its_code(answer, mon
     assert run("use(run['dt']); run['row'] = (u.max(), '')") == [6.0]
     with pytest.raises(stencil.BadInput, match="`run` changes inside a repeat loop"):
         run(SKIPPED_STORE)
+
+
+def test_the_trace_does_not_undo_what_another_thread_assigns_meanwhile():
+    count = 0
+
+    def trace(frame, *_):
+        nonlocal count
+        bytecode.variable(frame, "count")
+        count += 1
+
+    outer = sys.gettrace()
+    sys.settrace(trace)
+    try:
+        (lambda: count)()
+    finally:
+        sys.settrace(outer)
+    assert count == 1
+
+
+def test_the_trace_does_not_call_a_list_of_the_script():
+    class Rows(list):
+        def __getitem__(self, at):
+            raise AssertionError
+
+    assert empty_entries._Container(Rows([None])).is_none(0)

@@ -3,9 +3,13 @@
 from __future__ import annotations
 
 import bisect
+import ctypes
 import dis
+import inspect
 import itertools
+import operator
 import re
+import sys
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from functools import lru_cache, partial
@@ -131,9 +135,25 @@ def is_cell(frame: FrameType) -> bool:
     return frame.f_locals is frame.f_globals and not is_whole
 
 
+def _locals(frame: FrameType) -> Any:
+    """Before 3.13, Python writes `f_locals` back as a trace returns, unless that has been done.
+
+    That would undo what another thread or a signal's handler has assigned to a closure's variable
+    meanwhile. So this writes them back at once, within one instruction, which neither interrupts.
+    """
+    code = frame.f_code
+    has_cells = code.co_flags & inspect.CO_OPTIMIZED and (code.co_cellvars or code.co_freevars)
+    if sys.version_info >= (3, 13) or not has_cells:
+        return frame.f_locals
+    read = partial(getattr, frame, "f_locals")
+    write_back = partial(ctypes.pythonapi.PyFrame_LocalsToFast, ctypes.py_object(frame), 0)
+    found, _ = map(operator.call, (read, write_back))
+    return found
+
+
 def variable(frame: FrameType, name: str) -> Any:
     """What `name` stands for in `frame`; or else `ABSENT`."""
-    found = frame.f_locals.get(name, ABSENT)
+    found = _locals(frame).get(name, ABSENT)
     return frame.f_globals.get(name, ABSENT) if found is ABSENT else found
 
 

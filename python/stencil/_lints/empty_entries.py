@@ -11,6 +11,7 @@ from what the block never changes.
 from __future__ import annotations
 
 import dis
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
@@ -63,7 +64,8 @@ class _Container:
     def get(self, key: Any) -> Any:
         if self.is_dict:
             return dict.get(self.thing, key, ABSENT)
-        return self.thing[key] if key < len(self.thing) else ABSENT
+        kind: Any = list if isinstance(self.thing, list) else deque
+        return kind.__getitem__(self.thing, key) if key < kind.__len__(self.thing) else ABSENT
 
     def assign(self, key: Any) -> None:
         self._emptied.add(key)
