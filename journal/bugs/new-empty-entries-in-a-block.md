@@ -14,6 +14,7 @@ A cache is spared: a branch that is taken because the entry is empty, and fills 
 **Cost.** More blocks are traced. On a busy machine a small one cost the driver 0.9 ms instead of 0.3, and one with a long loop of its own about 0.3 s more. That is paid once for each block, not each round. Three of those 47 blocks are still newly refused (*sound look at an entry*).
 
 **A bug of the trace.** Before Python 3.13, a trace that reads a frame's variables writes them back as it returns. That lost what another thread had assigned with `nonlocal` meanwhile, so `bytecode.variable` now writes them back in the instruction that reads them. The trace also called the `__getitem__` of a list's subclass. It still hashes keys that compare by identity, and asks objects for `__class__`.
+Under 3.12, the same writing back gave the variable of a module's comprehension the value of a global, or `None`. So entries are not traced there.
 
 **What remains.** An entry that is filled with a Python number or flag cannot be told from a cache, of which there are too many forms. Nor can a result that never varies, if the other branch only chooses it (*number found with in*). A look is not seen in a copy, in a library's code, by an unknown key, or where there is no trace (*look that is not traced*).
 

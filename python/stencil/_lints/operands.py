@@ -22,8 +22,11 @@ from stencil._capture import code_names
 from stencil._capture.introspect import ABSENT
 from stencil._lints import bytecode
 
-ARE_KNOWN = sys.version_info < (3, 14)
-"""Whether this knows the instructions of the Python that is running."""
+ARE_KNOWN = sys.version_info[:2] in ((3, 11), (3, 13))
+"""Whether this can follow the Python that is running.
+
+Under 3.12, a trace that reads a module's variables overwrites those of its comprehensions.
+"""
 CALLS = ("CALL", "CALL_KW")
 _GIVES_NOTHING = re.compile(r"POP_|STORE_|DELETE_|JUMP_[FB]|NOP|EXTENDED_ARG|KW_NAMES|PRECALL")
 _ARITHMETIC = {"+": operator.add, "-": operator.sub, "%": operator.mod, "//": operator.floordiv}
