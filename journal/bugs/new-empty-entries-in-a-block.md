@@ -6,16 +6,15 @@ Reports: new, as *result found with in* and *row read indirectly*, which the [fi
 
 **Cause.** Reads were guessed from the code, as a name followed by a subscript. But any expression can give the container and the key, and only a run tells whether the read comes first.
 
-**Fix.** A block that may store an item, and can reach a dictionary or a list with `None`, is traced. `_lints/operands.py` keeps a copy of Python's stack, so `_lints/empty_entries.py` sees the real container and key of each look, and whether that entry is still empty. The rule for plain subscripts stays, since the trace gives up at an error of its own or after 20,000 instructions, and is not used under a debugger or `coverage`, or beyond Python 3.13. That rule trusts a store on an earlier line only if the trace was whole.
-A cache is spared: a branch that is taken because the entry is empty, and fills it from fields that the block never writes.
+**What was tried, and undone.** Every block that might store an item was traced, with a copy of Python's stack, to see the real container and key of each look. That refused both reports, but gave wrong answers to sound blocks. Before Python 3.13, reading a frame's `f_locals` refreshes the dictionary that `locals()` gives, keeps its values alive, and has them written back as the trace returns.
 
-**What was tried.** At first the trace had no limit, and took an unknown key for any key, and a copy for a look at every key. A loop of 100,000 rounds in a block then took 9 to 17 s, and 13 of 47 sound blocks were newly refused, such as `step(**settings); settings["cfl"] = u.max()`. It also passed over a debugger's breakpoints. Where it gave up, a store under an `if` hid a later read, which gave a wrong answer.
+- That lost what another thread had assigned with `nonlocal`. Writing back at once, through `ctypes`, mended it.
+- Under 3.12 it overwrote the variable of a module's comprehension, so the trace was turned off there.
+- Under 3.11, a function that kept `given = locals()` and then changed an argument found the new value in `given`: three rounds gave 2.5, and a plain loop 4.75. Changes to that dictionary were lost, and a loop over it raised `RuntimeError`.
+- What a finalizer assigned with `nonlocal` was lost too: 4.0 instead of 7.0.
 
-**Cost.** More blocks are traced. On a busy machine a small one cost the driver 0.9 ms instead of 0.3, and one with a long loop of its own about 0.3 s more. That is paid once for each block, not each round. Three of those 47 blocks are still newly refused (*sound look at an entry*).
+So the trace was removed, and with it the trust in [a store on an earlier line](new-row-beside-a-setting.md), which is unsound without it. Another attempt must not read `f_locals` while the script's functions run.
 
-**A bug of the trace.** Before Python 3.13, a trace that reads a frame's variables writes them back as it returns. That lost what another thread had assigned with `nonlocal` meanwhile, so `bytecode.variable` now writes them back in the instruction that reads them. The trace also called the `__getitem__` of a list's subclass. It still hashes keys that compare by identity, and asks objects for `__class__`.
-Under 3.12, the same writing back gave the variable of a module's comprehension the value of a global, or `None`. So entries are not traced there.
+**What remains.** Both reports are open. The older trace of doubtful attributes, in `_lints/first_reads.py`, reads `f_locals` too, though in far fewer blocks (*traced locals*).
 
-**What remains.** An entry that is filled with a Python number or flag cannot be told from a cache, of which there are too many forms. Nor can a result that never varies, if the other branch only chooses it (*number found with in*). A look is not seen in a copy, in a library's code, by an unknown key, or where there is no trace (*look that is not traced*).
-
-**Test.** `python/tests/test_repeat_entries.py`, which also compares sound blocks with plain loops.
+**Test.** `result_found_with_in.py`, `row_read_indirectly.py` and `traced_locals.py` in `testing/known_issues/driver`, which are expected to fail.

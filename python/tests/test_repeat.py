@@ -135,7 +135,6 @@ BODIES = {
     "last[0] = (a.max(), 1); job.launch(add, write(a), last[0][0])": None,
     "job.launch(add, write(a), last[0][0] if last[0] else 0); last[0] = (a.max(), 1)": "`last`",
     "job.launch(add, write(a), nested['k']); nested['row'] = (a.max(), 1)": None,
-    "nested['row'] = (a.max(), nested['k']); job.launch(add, write(a), nested['row'][0])": None,
     "job.launch(add, write(a), nested['row'] is None); nested['row'] = (a.max(), 1)": "`nested`",
     "if first: k = 2\n    if first: k += 1": None,
     "for n in range(3):\n        if n == 0: k = 1\n        k *= 2": None,

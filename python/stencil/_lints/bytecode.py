@@ -3,13 +3,9 @@
 from __future__ import annotations
 
 import bisect
-import ctypes
 import dis
-import inspect
 import itertools
-import operator
 import re
-import sys
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from functools import lru_cache, partial
@@ -22,7 +18,6 @@ from stencil._capture.introspect import ABSENT
 _NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
 
 _LAUNCHES = (".launch", ".map_overlap")
-_STORING_METHODS = ("update", "setdefault", "append", "appendleft", "insert", "__setitem__")
 
 
 class Lookup(NamedTuple):
@@ -46,8 +41,6 @@ class Names:
     probed: set[str] = field(default_factory=set)
     """The attributes that it reads first by `getattr` or `hasattr`, and that so may be absent."""
     lookups: set[Lookup] = field(default_factory=set)
-    stores_items: bool = False
-    """Whether it may fill an entry of a dictionary or a list."""
 
     def note(self, name: str, is_assigned: bool) -> None:
         if is_assigned:
@@ -135,25 +128,9 @@ def is_cell(frame: FrameType) -> bool:
     return frame.f_locals is frame.f_globals and not is_whole
 
 
-def _locals(frame: FrameType) -> Any:
-    """Before 3.13, Python writes `f_locals` back as a trace returns, unless that has been done.
-
-    That would undo what another thread or a signal's handler has assigned to a closure's variable
-    meanwhile. So this writes them back at once, within one instruction, which neither interrupts.
-    """
-    code = frame.f_code
-    has_cells = code.co_flags & inspect.CO_OPTIMIZED and (code.co_cellvars or code.co_freevars)
-    if sys.version_info >= (3, 13) or not has_cells:
-        return frame.f_locals
-    read = partial(getattr, frame, "f_locals")
-    write_back = partial(ctypes.pythonapi.PyFrame_LocalsToFast, ctypes.py_object(frame), 0)
-    found, _ = map(operator.call, (read, write_back))
-    return found
-
-
 def variable(frame: FrameType, name: str) -> Any:
     """What `name` stands for in `frame`; or else `ABSENT`."""
-    found = _locals(frame).get(name, ABSENT)
+    found = frame.f_locals.get(name, ABSENT)
     return frame.f_globals.get(name, ABSENT) if found is ABSENT else found
 
 
@@ -233,32 +210,17 @@ def _key(following: Sequence[dis.Instruction]) -> Any:
     return ABSENT
 
 
-def _may_store_item(steps: Sequence[dis.Instruction], at: int) -> bool:
-    """The stores that are usual in kernels do not: `u[...] =`, `u[1:, 1:] =` and `u[i] +=`."""
-    step, before = steps[at], [it.opname for it in steps[max(0, at - 2) : at]]
-    if step.opname == "STORE_SUBSCR":
-        is_of_array = before == ["BUILD_SLICE", "BUILD_TUPLE"] or steps[at - 1].argval is ...
-        return not (is_of_array or before[-1:] == ["SWAP"])
-    is_method = attribute_verb(step) == "LOAD" and step.argval in _STORING_METHODS
-    return is_method or step.opname == "STORE_SLICE" or step.argrepr == "|="
-
-
 def _scan(code: CodeType, instructions: Sequence[dis.Instruction]) -> Names:
     names, variables = Names(), code_names.variables(code)
     is_probing, owner, top = False, None, None
-    stored: set[tuple[str, Any]] = set()
     for at, step in enumerate(instructions):
         indexed, owner, top = owner, None if step.is_jump_target else top, None
         if indexed and step.opname.endswith("_SUBSCR"):
             names.note(f"{indexed}[]", step.opname == "STORE_SUBSCR")
-            last = instructions[at - 1]
-            key = last.argval if last.opname == "LOAD_CONST" else ABSENT
-            if step.opname == "STORE_SUBSCR":
-                stored.add((indexed, key))
-            else:
-                is_stored = key is not ABSENT and (indexed, key) in stored
-                names.lookups.add(Lookup("[] again" if is_stored else "[]", indexed, key))
-        names.stores_items |= _may_store_item(instructions, at)
+            if step.opname != "STORE_SUBSCR":
+                last = instructions[at - 1]
+                key = last.argval if last.opname == "LOAD_CONST" else ABSENT
+                names.lookups.add(Lookup("[]", indexed, key))
         if is_probing and step.opname == "LOAD_CONST" and isinstance(step.argval, str):
             names.note(f".{step.argval}", False)
             names.probed |= {f".{step.argval}"} - names.assigned
@@ -270,7 +232,6 @@ def _scan(code: CodeType, instructions: Sequence[dis.Instruction]) -> Names:
             for name in of_function(step.argval).read_first:
                 names.note(name, False)
             names.lookups |= of_function(step.argval).lookups
-            names.stores_items |= of_function(step.argval).stores_items
         elif verb := attribute_verb(step):
             names.note(top := f".{step.argval}", verb == "STORE")
             if verb == "LOAD":

@@ -18,7 +18,6 @@ from typing import Any, NamedTuple
 from stencil._capture import code_names
 from stencil._capture.introspect import ABSENT
 from stencil._lints import bytecode
-from stencil._lints.empty_entries import Watch
 
 Path = tuple[Any, ...]
 """A variable's name, and then attributes as `.name` and keys as `(is_variable, key)`."""
@@ -111,25 +110,12 @@ def _follow(frame: FrameType, path: Path) -> Any:
     return found
 
 
-def is_debugged() -> bool:
-    """Whether a debugger or `coverage` traces this thread, which a `Trace` would interrupt."""
-    trace: Any = sys.gettrace()
-    while isinstance(trace, Trace):
-        trace = trace._outer
-    return trace is not None
-
-
 class Trace:
     """Follows the script's reads and assignments of some names, from now until `stop`."""
 
     def __init__(
-        self,
-        names: set[str],
-        blocks: list[FrameType],
-        is_own: Callable[[FrameType], bool],
-        entries: Watch | None,
+        self, names: set[str], blocks: list[FrameType], is_own: Callable[[FrameType], bool]
     ) -> None:
-        self._entries = entries
         self._names, self._blocks, self._is_own = names, blocks, is_own
         self._assigned: dict[tuple[str, int], Any] = {}
         """Each name with the id of its owner, and that owner. `ABSENT` stands for any."""
@@ -148,8 +134,6 @@ class Trace:
             for frame in reversed([*takewhile(lambda it: it not in self._blocks, callers)]):
                 frame.f_trace = self._outer and self._outer(frame, "call", None)
             sys.settrace(self._outer)
-        elif self._entries:
-            self._entries.give_up()
         for frame, trace, has_opcodes in self._before:
             if frame.f_trace is self:
                 frame.f_trace, frame.f_trace_opcodes = trace, has_opcodes
@@ -158,27 +142,17 @@ class Trace:
         """Whether this variable, or this attribute of `owner`, was read before it was assigned."""
         return not self._read_first.keys().isdisjoint({(name, id(owner)), (name, id(ABSENT))})
 
-    def __call__(self, frame: FrameType, event: str, argument: Any) -> Trace | None:
-        is_own = event != "call" or self._is_own(frame)
-        trace: Any = self
-        is_needed = False
-        while isinstance(trace, Trace):
-            if event == "opcode" and trace._names:
-                trace._note(frame)
-            entries = trace._entries if trace._entries and trace._entries.is_following else None
-            if entries and is_own:
-                entries.note(frame, event, argument)
-            elif entries:
-                entries.note_call(frame)
-            is_needed |= bool(entries or trace._names)
-            trace = trace._outer
-        if not is_needed:
-            frame.f_trace_opcodes = False
-            sys.settrace(None)
-            return None
-        if is_own and event == "call":
+    def __call__(self, frame: FrameType, event: str, _: Any) -> Trace | None:
+        if event == "call":
+            if not self._is_own(frame):
+                return None
             frame.f_trace, frame.f_trace_opcodes = self, True
-        return self if is_own else None
+        elif event == "opcode":
+            trace: Any = self
+            while isinstance(trace, Trace):
+                trace._note(frame)
+                trace = trace._outer
+        return self
 
     def _note(self, frame: FrameType) -> None:
         code = frame.f_code

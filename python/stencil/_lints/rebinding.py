@@ -35,7 +35,7 @@ from stencil._capture import fortran, introspect
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.introspect import ABSENT, is_flat, root
 from stencil._capture.origin import PACKAGE_FOLDER, is_users_file
-from stencil._lints import bytecode, empty_entries, first_reads, operands
+from stencil._lints import bytecode, first_reads
 from stencil.errors import BadInput
 
 _HOLD_ARRAYS = ("pandas.core", "pandas.Series", "pandas.DataFrame", "xarray.core", "scipy.sparse")
@@ -70,7 +70,6 @@ class Bindings:
         self._names = bytecode.Names()
         self._doubtful: set[str] = set()
         self._trace: first_reads.Trace | None = None
-        self._entries: empty_entries.Watch | None = None
         self._blocks = [*_driver_frames(frame)]
         self._places: list[_Place] = []
         self._at_breaks: list[_Place] = []
@@ -111,16 +110,10 @@ class Bindings:
     def start(self) -> None:
         """Call this just before the body of a loop runs, and `stop` just after."""
         held = {it.name for it in self._places if it.before is not ABSENT}
-        names = (self._doubtful & self._names.assigned & held) - self._names.read_first
-        can_watch = operands.ARE_KNOWN and not first_reads.is_debugged()
-        places = self._places if self._names.stores_items and can_watch else ()
-        if containers := [it.owner for it in places if not it.name and _may_be_filled(it.owner)]:
-            self._entries = empty_entries.Watch(containers, self._uses)
-        if names or containers:
-            self._trace = first_reads.Trace(names, self._blocks, self._is_own_frame, self._entries)
-
-    def _is_own_frame(self, frame: FrameType) -> bool:
-        return _is_own(frame.f_globals.get("__name__"), self._package)
+        if names := (self._doubtful & self._names.assigned & held) - self._names.read_first:
+            self._trace = first_reads.Trace(
+                names, self._blocks, lambda it: _is_own(it.f_globals.get("__name__"), self._package)
+            )
 
     def stop(self) -> None:
         if self._trace:
@@ -178,9 +171,6 @@ class Bindings:
             # Storing each round's result over an older one is harmless if that was never used.
             uses = self._uses.get(id(before))
             return uses != before._uses or id(before) in moved  # type: ignore[attr-defined]
-        entries = self._entries if not place.name and (before is None or before is ABSENT) else None
-        if entries and self._holds_value(now) and entries.has_missed(place.owner, now):
-            return True
         if before is ABSENT and place.name in self._names.probed:
             # A number that is made when it is first needed may be a constant.
             is_constant = isinstance(now, Number) and "getattr" not in self._names.read_first
@@ -199,24 +189,12 @@ class Bindings:
             )
         return True
 
-    def _holds_value(self, thing: Any, depth: int = 4) -> bool:
-        """Whether it is a value, or has one among its items or attributes."""
-        if isinstance(thing, self._value_class) or type(thing).__name__ == "Vector":
-            return True
-        is_record = isinstance(thing, types.SimpleNamespace) or _is_own(
-            type(thing).__module__, self._package
-        )
-        parts = (*_parts(thing), *(introspect.attributes(thing).values() if is_record else ()))
-        return depth > 0 and any(self._holds_value(it, depth - 1) for it in parts)
-
     def _is_indexed(self, place: _Place, now: Any) -> bool:
         """Whether the block may read this item by a subscript before it has stored one."""
         owner, names = place.owner, self._names
         holders = {it.name for it in self._places if it.before is owner}
         holders = {it for it in holders if not place.name and f"{it}[]" in names.read_first}
-        # A store on an earlier line may not have run, which only a whole trace would have shown.
-        kinds = ("[]",) if self._entries and self._entries.is_following else ("[]", "[] again")
-        keys = (it.key for it in names.lookups if it.name in kinds and it.owner in holders)
+        keys = (it.key for it in names.lookups if it.name == "[]" and it.owner in holders)
         return any(
             it is ABSENT or not isinstance(owner, dict) or owner.get(it) is now for it in keys
         )
@@ -275,7 +253,6 @@ class Bindings:
         self._names.assigned |= names.assigned
         self._names.assigned_after_launch |= names.assigned_after_launch
         self._names.read_first |= names.read_first
-        self._names.stores_items |= names.stores_items
         self._names.probed |= names.probed
         self._names.lookups |= names.lookups
         for name in (names.read_first | doubtful) & self._unnamed.keys():
@@ -474,11 +451,6 @@ def _is_own(module: str | None, package: str) -> bool:
     """Whether a module is the driver's own. Libraries keep caches, which may change at will."""
     path = getattr(sys.modules.get(module or ""), "__file__", None)
     return str(module).partition(".")[0] in (package, "__main__") or is_users_file(path)
-
-
-def _may_be_filled(thing: Any) -> bool:
-    is_row = isinstance(thing, list | deque)
-    return isinstance(thing, dict) or (is_row and any(it is None for it in thing))
 
 
 def _has_inline_position(thing: Any) -> bool:

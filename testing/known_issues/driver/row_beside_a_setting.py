@@ -1,4 +1,4 @@
-"""A sound repeat block is refused, since it seems to look at an entry before it fills it."""
+"""A sound repeat block is refused, since it reads a container in which it also puts a row."""
 
 from _kit import STENCIL, main
 
@@ -9,7 +9,8 @@ def add(u, x):
     u += x
 
 with stencil.Job() as job:
-    u, run, pair = job.grid((4, 4), tiles=(2, 2)).field("u"), {"dt": 2.0}, [2.0, None]
+    u = job.grid((4, 4), tiles=(2, 2)).field("u")
+    run, pair = {"dt": 2.0, "row": None}, [2.0, None]
     with job.repeat() as loop:
         BODY
         job.launch(add, stencil.write(u), dt)
@@ -17,8 +18,7 @@ with stencil.Job() as job:
     print("ANSWER", u.fetch().mean())
 """
 BODIES = [
-    "assert len(run) > 0; dt = run['dt']; run['top'] = u.max()",
-    "dt, _ = pair; pair[1] = (u.max(), 'top')",
+    "dt = run['dt']; run['row'] = (u.max(), 'top'); top = run['row'][0]",
     "dt = pair[0]; pair[1] = (u.max(), 'top')",
 ]
 

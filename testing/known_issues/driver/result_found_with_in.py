@@ -1,4 +1,4 @@
-"""A repeat block looks with `in` for a Python number that its last round has put in a dictionary."""
+"""A repeat block looks with `in` for the result that its last round has put in a dictionary."""
 
 from _kit import is_wrong, main
 
@@ -12,7 +12,7 @@ with stencil.Job() as job:
     u, last = job.grid((4, 4), tiles=(2, 2)).field("u"), {}
     with job.repeat() as loop:
         job.launch(add, stencil.write(u), last["top"] if "top" in last else 1.0)
-        last["top"] = 2.0
+        last["top"] = u.max()
         loop.until(u.max() > 5)
     print("ANSWER", u.fetch().mean())
 """
@@ -20,8 +20,8 @@ with stencil.Job() as job:
 
 def find(case):
     result = case.run(case.write("model.py", SCRIPT))
-    is_broken = is_wrong(result, ["7.0"])
-    return [f"it gave {result.answer}, and plain Python gives 7.0"] if is_broken else []
+    is_broken = is_wrong(result, ["8.0"])
+    return [f"it gave {result.answer}, and plain Python gives 8.0"] if is_broken else []
 
 
 main(find)
