@@ -11,6 +11,8 @@
 | A value read in each step, with three controllers, later (b4638e9) | 20.58, 20.23, 19.61 | 29.02, 24.53, 26.41 | 1.31 |
 | Two tiny Python kernels on 16 tiles, with a sum read in each of 2,000 steps (892d665) | 13.14, 16.06, 13.79 | 18.82, 21.51, 20.13 | 1.46 |
 | The same for 10,000 steps, with only the last sum read | 9.82, 15.05, 11.47 | 15.73, 15.48, 15.91 | 1.37 |
+| The ocean with three checkpoints, after the last fix (82ef023) | 19.52, 19.31, 19.10 | 19.19, 19.26, 19.22 | 1.00 |
+| A value read in each step, with three controllers, after the last fix (82ef023) | 16.15, 17.45, 15.41 | 22.69, 21.89, 18.60 | 1.35 |
 
     stencil bench ocean --grid 16x12 --steps 400 --state-mib 4 --checkpoint-every 5 --machines 3 --cores 8
     stencil bench ocean --grid 4x3 --steps 3000 --task-us 50 --read --lag 1 --machines 3 --cores 2 --controllers 3
