@@ -4,6 +4,25 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The twelfth audit
+
+It ran on 82ef023, with storms only, on all five shapes (seeds 30031 to 30035), on one host of 32 CPUs with a load average of up to 162.
+**In 1,324 faults among 222 jobs, no answer was wrong, no checkpoint was lost, and no commit was undone.** 174 finished jobs, 104,023 values, 2,088 fetches and 467 exports were NumPy's,
+and 2,410 checkpoints were on three disks. The longest stall after a storm was 52 s, which a new job spent in the queue. Three seeds held every check, and two did not. The host's load caused neither.
+
+- **Seed 30034 met the false alarm of [the eleventh audit](#the-eleventh-audit), and a second of its kind.** While two disks of four were full, a job that reads files took a provisional checkpoint of iteration 50, with one copy.
+  The next inherited its packs, which were whole on three disks before the acknowledgement, and those of iteration 25 went 0.2 s after it. With the right packs in their place, the nine reported deletions vanish.
+  The check of promise 17 also objected that the job had rolled back to 50 with 25 saved. That is newer, and [what a provisional checkpoint is for](../docs/checkpoints.md). The job's answer was right.
+- **In seed 30035, `stencil wait` exited with 3 for a job that had finished.** It was started as the leader's machine was paused, and no controller led for the next 12 s.
+  It waits through an outage only once it has found its job, and before that gives up after 10 s, as on c052d20. It said truly that no controller led, and the job was unharmed. The check of promise 40 allows no such exit, and the known issues do not list it.
+
+Of 47,600 new simulator seeds, from 98,000,000, one failed. In 98036790 a job of two partitions [is still committing when time runs out](simulator.md#seeds-that-outlast-the-simulators-patience), at least every 19 s.
+
+Of 87 cases that first showed bugs, 79 held. Seven show known issues: driver 28, the rest of driver 33, leader 19, hangs 8, log 11 and log 22, and one that replaces a lone controller [without `--join`](bugs/log-16-lone-replacement-founds-a-cluster.md).
+That of saved 30 had no verdict: its pause now comes after the request is sent, so the other export is refused. A copy that pauses at the first connection held.
+
+Promises 12, 42, 43, 55 to 58, 61, 63 to 66, 69 and 70 were not checked, but for what those cases touch. There were no lasting faults, so the storms checked 44 to 50 only after healing, and never gave most controllers logs from before an accepted request on purpose.
+
 ## The eleventh audit
 
 It ran on 80c38b6, with storms only, on all five shapes (seeds 30021 to 30025), on one host of 32 CPUs with a load average of 130 to 360.
