@@ -14,7 +14,7 @@ and 2,410 checkpoints were on three disks. The longest stall after a storm was 5
   The next inherited its packs, which were whole on three disks before the acknowledgement, and those of iteration 25 went 0.2 s after it. With the right packs in their place, the nine reported deletions vanish.
   The check of promise 17 also objected that the job had rolled back to 50 with 25 saved. That is newer, and [what a provisional checkpoint is for](../docs/checkpoints.md). The job's answer was right.
 - **In seed 30035, `stencil wait` exited with 3 for a job that had finished.** It was started as the leader's machine was paused, and no controller led for the next 12 s.
-  It waits through an outage only once it has found its job, and before that gives up after 10 s, as on c052d20. It said truly that no controller led, and the job was unharmed. The check of promise 40 allows no such exit, and the known issues do not list it.
+  It waits through an outage only once it has found its job, and before that gives up after 10 s, as on c052d20. It said truly that no controller led, and the job was unharmed. The check of promise 40 allows no such exit. It is now the known issue *early wait*.
 
 Of 47,600 new simulator seeds, from 98,000,000, one failed. In 98036790 a job of two partitions [is still committing when time runs out](simulator.md#seeds-that-outlast-the-simulators-patience), at least every 19 s.
 
