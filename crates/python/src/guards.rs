@@ -5,6 +5,7 @@
 
 use std::ptr::null_mut;
 
+use pyo3::exceptions::PyException;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PyString};
@@ -39,14 +40,21 @@ impl Guards {
     }
 
     /// Whether every guard holds.
-    fn hold(&self, py: Python<'_>) -> bool {
-        self.guards.iter().all(|(_, guard)| guard.holds(py))
+    fn hold(&self, py: Python<'_>) -> PyResult<bool> {
+        for (_, guard) in &self.guards {
+            if !guard.holds(py)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Removes the guards that do not hold, and returns their subjects.
-    fn take_broken(&mut self, py: Python<'_>) -> Vec<Held> {
-        let broken = self.guards.extract_if(.., |(_, guard)| !guard.holds(py));
-        broken.map(|(subject, _)| subject).collect()
+    fn take_broken(&mut self, py: Python<'_>) -> PyResult<Vec<Held>> {
+        let verdicts = self.guards.iter().map(|(_, guard)| guard.holds(py));
+        let mut verdicts = verdicts.collect::<PyResult<Vec<_>>>()?.into_iter();
+        let broken = self.guards.extract_if(.., |_| verdicts.next() == Some(false));
+        Ok(broken.map(|(subject, _)| subject).collect())
     }
 
     /// Guards one entry of a dictionary, or its absence.
@@ -76,11 +84,12 @@ impl Guards {
     }
 
     /// Guards which object an attribute is, or with `by_value` that it stays equal.
-    fn attribute(&mut self, owner: Object<'_>, name: &str, by_value: bool) {
+    fn attribute(&mut self, owner: Object<'_>, name: &str, by_value: bool) -> PyResult<()> {
         let name = PyString::intern(owner.py(), name);
-        let value = owner.getattr(&name).ok().map(Bound::unbind);
+        let value = unless_failed(owner.py(), owner.getattr(&name))?.map(Bound::unbind);
         let (subject, owner, name) = (owner.clone().unbind(), owner.unbind(), name.unbind());
         self.guards.push((subject, Guard::Attribute { owner, name, value, by_value }));
+        Ok(())
     }
 
     /// Guards a subject by a function, which must go on returning an equal value.
@@ -112,27 +121,39 @@ impl Guards {
 }
 
 impl Guard {
-    fn holds(&self, py: Python<'_>) -> bool {
-        match self {
+    fn holds(&self, py: Python<'_>) -> PyResult<bool> {
+        let verdict = match self {
             Self::Entry { scope, key, value } => {
-                scope.bind(py).get_item(key).is_ok_and(|now| is_same(now.as_ref(), value.as_ref()))
+                scope.bind(py).get_item(key).map(|now| is_same(now.as_ref(), value.as_ref()))
             }
             Self::Dict { dict, keys, values } => {
-                has_entries(dict.bind(py), keys, values.as_deref())
+                Ok(has_entries(dict.bind(py), keys, values.as_deref()))
             }
             Self::Items { container, items } => has_items(container.bind(py), items),
             Self::Attribute { owner, name, value, by_value } => {
-                match (owner.bind(py).getattr(name).ok(), value) {
-                    (Some(now), Some(value)) if *by_value => now.eq(value).unwrap_or(false),
-                    (now, value) => is_same(now.as_ref(), value.as_ref()),
+                match (unless_failed(py, owner.bind(py).getattr(name))?, value) {
+                    (Some(now), Some(value)) if *by_value => now.eq(value),
+                    (now, value) => Ok(is_same(now.as_ref(), value.as_ref())),
                 }
             }
             Self::Returns { function, value } => {
-                function.bind(py).call0().and_then(|now| now.eq(value)).unwrap_or(false)
+                function.bind(py).call0().and_then(|now| now.eq(value))
             }
-            Self::Memory { memory } => memory.get().is_unchanged(py),
-            Self::Struct { object, bytes } => struct_bytes(object.bind(py), bytes.len()) == bytes,
-        }
+            Self::Memory { memory } => Ok(memory.get().is_unchanged(py)),
+            Self::Struct { object, bytes } => {
+                Ok(struct_bytes(object.bind(py), bytes.len()) == bytes)
+            }
+        };
+        Ok(unless_failed(py, verdict)? == Some(true))
+    }
+}
+
+/// Drops an ordinary exception, and passes on such a one as Ctrl-C raises. That can come from any
+/// Python code: even reading a function's `__code__` runs audit hooks.
+fn unless_failed<T>(py: Python<'_>, result: PyResult<T>) -> PyResult<Option<T>> {
+    match result {
+        Err(error) if error.is_instance_of::<PyException>(py) => Ok(None),
+        result => result.map(Some),
     }
 }
 
@@ -150,18 +171,21 @@ fn has_entries(dict: &Bound<'_, PyDict>, keys: &[Held], values: Option<&[Held]>)
         })
 }
 
-fn has_items(container: &Object<'_>, items: &[Held]) -> bool {
-    if container.len().ok() != Some(items.len()) {
-        return false;
+fn has_items(container: &Object<'_>, items: &[Held]) -> PyResult<bool> {
+    if container.len()? != items.len() {
+        return Ok(false);
     }
     if let Ok(list) = container.cast::<PyList>() {
         // SAFETY: each index is in range, and the borrowed result is only compared.
         let at = |index| unsafe { ffi::PyList_GetItem(list.as_ptr(), index) };
-        return (0..).zip(items).all(|(index, item)| at(index) == item.as_ptr());
+        return Ok((0..).zip(items).all(|(index, item)| at(index) == item.as_ptr()));
     }
-    container
-        .try_iter()
-        .is_ok_and(|now| now.zip(items).all(|(now, item)| now.is_ok_and(|now| now.is(item))))
+    for (now, item) in container.try_iter()?.zip(items) {
+        if !now?.is(item) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// The first `len` bytes after the object's header. They must lie within its type's basic size.
