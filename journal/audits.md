@@ -4,6 +4,11 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The thirteenth audit
+
+It followed [the fix for a lost Ctrl-C](bugs/new-guards-swallow-ctrl-c.md), on ce04913, with storms only, on three shapes (seeds 30041 to 30043). In 459 faults among 125 jobs, no answer was wrong and no checkpoint was lost.
+The one break was the known issue *early wait*. Only that fix's handling of unset slots came later.
+
 ## The twelfth audit
 
 It ran on 82ef023, with storms only, on all five shapes (seeds 30031 to 30035), on one host of 32 CPUs with a load average of up to 162.

@@ -6,8 +6,10 @@ Reports: new.
 
 **Cause.** Guards took any exception for a changed or absent value. Reading a function's `__code__` runs the driver's audit hook, so Python could raise `KeyboardInterrupt` inside a guard, at every launch.
 
-**Fix.** Guards pass on whatever is not an `Exception`.
+**Fix.** Guards pass on whatever is not an `Exception`. So that a `__getattr__` which calls `sys.exit` does not end the script, they no longer ask for unset slots.
 
-**Cost.** None.
+**Cost.** A call for each captured object that has an unset slot.
+
+**What remains.** Python ignores an interrupt inside the callback of a weak dictionary, which runs when a captured array has changed (*ignored interrupt*).
 
 **Test.** `python/tests/test_guards.py`.

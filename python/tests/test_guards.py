@@ -40,3 +40,17 @@ def test_an_interrupt_inside_a_guard_is_not_lost(kind, error):
     subject.error = ValueError
     assert not guards.hold()
     assert guards.take_broken() == [subject]
+
+
+def test_an_unset_slot_is_guarded_without_running_the_scripts_code():
+    class Settings:
+        __slots__ = ("dt",)
+
+        def __getattr__(self, name):
+            raise SystemExit(f"no setting {name}")
+
+    guards, settings = Guards(), Settings()
+    guards.instance(settings, [])
+    assert guards.hold()
+    settings.dt = 1.0
+    assert not guards.hold()
