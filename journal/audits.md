@@ -7,7 +7,7 @@ who wrote none of the system. All figures are real.
 ## The thirteenth audit
 
 It followed [the fix for a lost Ctrl-C](bugs/new-guards-swallow-ctrl-c.md), on ce04913, with storms only, on three shapes (seeds 30041 to 30043). In 459 faults among 125 jobs, no answer was wrong and no checkpoint was lost.
-The one break was the known issue *early wait*. Only that fix's handling of unset slots came later.
+The one break was the known issue *early wait*. That fix was later narrowed to `KeyboardInterrupt`.
 
 ## The twelfth audit
 

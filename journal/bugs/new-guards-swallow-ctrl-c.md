@@ -6,10 +6,10 @@ Reports: new.
 
 **Cause.** Guards took any exception for a changed or absent value. Reading a function's `__code__` runs the driver's audit hook, so Python could raise `KeyboardInterrupt` inside a guard, at every launch.
 
-**Fix.** Guards pass on whatever is not an `Exception`. So that a `__getattr__` which calls `sys.exit` does not end the script, they no longer ask for unset slots.
+**Fix.** Guards pass on `KeyboardInterrupt`. We tried passing on `SystemExit` too, but then asking for an unset slot could end a sound script through its `__getattr__`. Not asking refused slots that are filled lazily.
 
-**Cost.** A call for each captured object that has an unset slot.
+**Cost.** None.
 
-**What remains.** Python ignores an interrupt inside the callback of a weak dictionary, which runs when a captured array has changed (*ignored interrupt*).
+**What remains.** Python ignores an interrupt inside the callback of a weak dictionary, which runs when a captured array has changed. And guards still drop any other exception that a handler of signals raises (*ignored interrupt*).
 
 **Test.** `python/tests/test_guards.py`.

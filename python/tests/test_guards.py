@@ -28,29 +28,15 @@ KINDS = {
 
 
 @pytest.mark.parametrize("kind", KINDS)
-@pytest.mark.parametrize("error", [KeyboardInterrupt, SystemExit])
-def test_an_interrupt_inside_a_guard_is_not_lost(kind, error):
+@pytest.mark.parametrize("failure", [ValueError, SystemExit])
+def test_an_interrupt_inside_a_guard_is_not_lost(kind, failure):
     guards, subject = Guards(), Subject()
     KINDS[kind](guards, subject)
     assert guards.hold()
-    subject.error = error
+    subject.error = KeyboardInterrupt
     for call in (guards.hold, guards.take_broken, lambda: guards.attributes(subject, "size")):
-        with pytest.raises(error):
+        with pytest.raises(KeyboardInterrupt):
             call()
-    subject.error = ValueError
+    subject.error = failure
     assert not guards.hold()
     assert guards.take_broken() == [subject]
-
-
-def test_an_unset_slot_is_guarded_without_running_the_scripts_code():
-    class Settings:
-        __slots__ = ("dt",)
-
-        def __getattr__(self, name):
-            raise SystemExit(f"no setting {name}")
-
-    guards, settings = Guards(), Settings()
-    guards.instance(settings, [])
-    assert guards.hold()
-    settings.dt = 1.0
-    assert not guards.hold()

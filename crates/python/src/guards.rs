@@ -5,7 +5,7 @@
 
 use std::ptr::null_mut;
 
-use pyo3::exceptions::PyException;
+use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PyString};
@@ -148,11 +148,11 @@ impl Guard {
     }
 }
 
-/// Drops an ordinary exception, and passes on such a one as Ctrl-C raises. That can come from any
-/// Python code: even reading a function's `__code__` runs audit hooks.
+/// Drops any exception but the one that Ctrl-C raises. That can come from any Python code: even
+/// reading a function's `__code__` runs audit hooks.
 fn unless_failed<T>(py: Python<'_>, result: PyResult<T>) -> PyResult<Option<T>> {
     match result {
-        Err(error) if error.is_instance_of::<PyException>(py) => Ok(None),
+        Err(error) if !error.is_instance_of::<PyKeyboardInterrupt>(py) => Ok(None),
         result => result.map(Some),
     }
 }

@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from stencil import _native
-from stencil._capture.introspect import ABSENT, attributes, is_cache, is_plain, read, root, slots
+from stencil._capture.introspect import attributes, is_cache, is_plain, root, slots
 
 _ATOMS = (str, bytes, int, bool)
 _memories: weakref.WeakValueDictionary[tuple[int, int], _native.Memory]
@@ -55,11 +55,7 @@ class Guards(_native.Guards):
 
     def instance(self, thing: object, names: Iterable[str]) -> None:
         """Guards which attributes a plain object has, and the values of those in `names`."""
-        # Asking for an unset slot would run the class's `__getattr__`.
-        unset = [it for it in slots(type(thing)) if read(thing, it) is ABSENT]
-        self.attributes(thing, "__class__", *(it for it in slots(type(thing)) if it not in unset))
-        if unset:
-            self.returns(thing, lambda: all(read(thing, it) is ABSENT for it in unset), True)
+        self.attributes(thing, "__class__", *slots(type(thing)))
         if type(thing).__dictoffset__:
             self.attributes(thing, "__dict__")
             self.keys(vars(thing))
