@@ -2,13 +2,17 @@
 
 import ctypes
 import importlib
+import operator
 import os
+import random
 import signal
+from enum import Enum
 from pathlib import Path
 
 import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
+from numpy.linalg import solve
 from support import Cluster, wait_for
 
 import stencil
@@ -96,6 +100,50 @@ def test_numpy_is_held_to_the_instructions_of_the_driver(mixed):
         grow(tile)
     np.testing.assert_array_equal(result, wanted)
     assert machines == {"m0", "m1", "m2"}
+
+
+NAME, MATRIX = "exp", np.eye(64) + np.arange(4096).reshape(64, 64) % 7 / 9
+times, call = MATRIX.dot, operator.methodcaller("dot", MATRIX)
+HIDDEN = {
+    "getattr": lambda u: getattr(np, NAME)(u),
+    "vars": lambda u: vars(np)[NAME](u),
+    "chosen power": lambda u: u ** (1.37 if len(u) else 2),
+    "power by name": lambda u: u.__pow__(1.37),
+    "draw": lambda u: [random.Random(x).lognormvariate(0, 1) for x in u.tolist()],
+    "partition": lambda u: np.partition(u * 777.7 % 1, 100),
+    "sort": lambda u: np.sort(np.where(u * 1000 % 2 < 1, 0.0, -0.0)),
+    "imported": lambda u: solve(MATRIX, u.reshape(64, 64)).ravel(),
+    "bound": lambda u: times(u.reshape(64, 64)).ravel(),
+    "methodcaller": lambda u: call(u.reshape(64, 64)).ravel(),
+}
+
+
+@pytest.mark.parametrize("name", HIDDEN)
+def test_maths_that_a_kernel_does_not_plainly_name_is_compared_too(mixed, name):
+    function = HIDDEN[name]
+    result, machines = run(mixed, lambda u: np.copyto(u, function(u)))
+    assert result.tobytes() == np.array([*map(function, START.reshape(16, -1))]).tobytes()
+    assert machines == {"m0", "m1", "m2"}
+
+
+def test_plain_lookups_and_a_tasks_partition_are_exact(mixed, monkeypatch):
+    class Model:
+        scheme = Enum("Scheme", "UPWIND").UPWIND
+
+        def __init__(self, **rates):
+            self.__dict__.update(rates)
+
+        def rate(self, name):
+            return getattr(self, name) + getattr(self.scheme, "value", 0)
+
+    def step(u, task):
+        u += Model(heat=2).rate("heat") + 0 * abs(task.partition)
+
+    monkeypatch.setattr(platform, "_measure", lambda kind, _: "2" if "major" in kind else "other")
+    with stencil.Job(cluster=mixed.folder) as job:
+        u = job.grid((4,), (1,)).field("u")
+        job.launch(step, write(u), stencil.TASK)
+        assert u.fetch().tolist() == [3] * 4
 
 
 def test_a_machine_with_another_package_is_left_out(mixed):

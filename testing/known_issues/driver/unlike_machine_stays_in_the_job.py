@@ -11,27 +11,13 @@ from _kit import NoCase, is_wrong, main
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
 SCRIPT = """
-import hashlib, math, random, sys
+import hashlib, math, sys
 import numpy as np
 import stencil
 
-NAME = "exp"
-
-def by_name(u):
-    u[:] = getattr(np, NAME)(u)
-
-def chosen_power(u):
-    u[:] = u ** (1.37 if len(u) else 2)
-
-def draws(u):
-    generator = random.Random(1)
-    u[:] = [generator.lognormvariate(0, 1) for _ in u]
-
-def order(u):
-    u[:] = np.partition(u * 77.7 % 1, 100)
-
 def zeros(u):
-    u[:] = np.sort(np.where(u * 1000 % 2 < 1, 0.0, -0.0))
+    signed = np.where(u * 777777 % 2 < 1, 0.0, -0.0)
+    u[:] = [signed[at : at + 1 + at % 99].max() for at in range(len(u))]
 
 def package(u):
     import constants
@@ -77,9 +63,7 @@ def unlike(case):
             raise NoCase("the library could not be compiled")
         return ["preload"], {"LD_PRELOAD": str(case.folder / "other.so")}
     older = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__)}
-    return ["by_name", "chosen_power", "draws", "order", "zeros"], older | {
-        "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-AVX2,-FMA"
-    }
+    return ["zeros"], older
 
 
 def find(case):
