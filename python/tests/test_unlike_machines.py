@@ -4,8 +4,10 @@ import ctypes
 import importlib
 import operator
 import os
+import py_compile
 import random
 import signal
+import sys
 from enum import Enum
 from pathlib import Path
 
@@ -38,6 +40,14 @@ def install(folder, gravity):
     """A package of the laboratory's own, whose version number says nothing."""
     (folder / "site-packages").mkdir(parents=True)
     (folder / "site-packages/constants.py").write_text(f"def gravity(): return {gravity}")
+    (folder / "site-packages/tides.py").write_text(f"def gravity(): return {gravity}")
+    # Of this one, only the distribution's version tells, and that has another name.
+    (about := folder / f"site-packages/lab_waves-{gravity}.dist-info").mkdir()
+    (about / "METADATA").write_text(f"Name: lab-waves\nVersion: {gravity}\n")
+    (about / "top_level.txt").write_text("waves\n")
+    source = folder / "waves.py"
+    source.write_text(f"def gravity(): return {gravity}")
+    py_compile.compile(source, folder / "site-packages/waves.pyc")
     return str(folder / "site-packages")
 
 
@@ -155,6 +165,39 @@ def test_a_machine_with_another_package_is_left_out(mixed):
     result, machines = run(mixed, fall)
     np.testing.assert_array_equal(result, START * 9.81)
     assert machines == {"m0", "m1"}
+
+
+def with_tides(u):
+    import tides
+
+    u *= tides.gravity()
+
+
+def with_waves(u):
+    import waves
+
+    u *= waves.gravity()
+
+
+@pytest.mark.parametrize("kernel", [with_tides, with_waves])
+def test_so_is_one_with_another_package_that_only_a_kernel_imports(mixed, kernel):
+    result, machines = run(mixed, kernel)
+    np.testing.assert_array_equal(result, START * 9.81)
+    assert machines == {"m0", "m1"}
+
+
+def test_a_kernel_may_find_its_package_by_itself(mixed, tmp_path, monkeypatch):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "winds.py").write_text("SPEED = 3")
+    monkeypatch.syspath_prepend(path := str(folder))
+
+    def blow(u):
+        sys.path.append(path)
+        import winds
+
+        u *= winds.SPEED
+
+    np.testing.assert_array_equal(run(mixed, blow)[0], START * 3)
 
 
 def test_a_job_that_no_machine_suits_is_refused_unless_it_is_exact(mixed, monkeypatch):

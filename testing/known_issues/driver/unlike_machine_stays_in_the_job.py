@@ -1,7 +1,7 @@
 """One machine of two gives other bits than the driver's, and stays in the job.
 
 The argument says how. With `maths` it has an older processor, which the kernels' names do not show
-to matter. With `package` it has another release of a package that only the kernel imports. With
+to matter. With
 `preload` it has another maths library in `LD_PRELOAD`. With --control, the machines are alike.
 """
 
@@ -19,10 +19,6 @@ def zeros(u):
     signed = np.where(u * 777777 % 2 < 1, 0.0, -0.0)
     u[:] = [signed[at : at + 1 + at % 99].max() for at in range(len(u))]
 
-def package(u):
-    import constants
-    u += constants.gravity()
-
 def preload(u):
     u[:] = [math.exp(x) for x in u]
 
@@ -38,25 +34,8 @@ double exp(double x) { return expm1(x) + 1; }
 """
 
 
-def install(case, release, gravity):
-    """A package whose distribution has another name, as that of `sklearn` or `yaml` has."""
-    folder = f"../{release}/site-packages"
-    about = f"{folder}/lab_constants-{release}.dist-info"
-    case.write(
-        f"{folder}/constants.py", f"__version__ = '{release}'\ndef gravity(): return {gravity}"
-    )
-    case.write(
-        f"{about}/METADATA", f"Metadata-Version: 2.1\nName: lab-constants\nVersion: {release}\n"
-    )
-    case.write(f"{about}/top_level.txt", "constants\n")
-    return {"PYTHONPATH": str((case.folder / folder).resolve())}
-
-
 def unlike(case):
     """The kernels, and the other machine's environment."""
-    if "package" in sys.argv:
-        case.env |= install(case, "2.0", 9.81)
-        return ["package"], install(case, "1.0", 10)
     if "preload" in sys.argv:
         source = case.write("other.c", OTHER_MATHS)
         if case.command("cc", "-shared", "-fPIC", source, "-o", "other.so", "-lm").code != 0:
