@@ -2,11 +2,13 @@
 
 import ctypes
 import importlib
+import math
 import operator
 import os
 import py_compile
 import random
 import signal
+import subprocess
 import sys
 from enum import Enum
 from pathlib import Path
@@ -217,6 +219,23 @@ def test_a_job_that_no_machine_suits_is_refused_unless_it_is_exact(mixed, monkey
         np.testing.assert_allclose(run(mixed, grow)[0], np.exp(START))
     finally:
         platform._measure.cache_clear()
+
+
+def test_a_machine_that_preloads_other_maths_is_left_out(tmp_path):
+    def grow(u):
+        u[:] = [*map(math.exp, u)]
+
+    other = tmp_path / "other.c"
+    other.write_text("#include <math.h>\ndouble exp(double x) { return expm1(x) + 1; }")
+    subprocess.run(["cc", "-shared", "-fPIC", other, "-o", f"{other}.so", "-lm"], check=True)
+    with Cluster(tmp_path / "cluster", machines=2, cores=1) as cluster:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("LD_PRELOAD", f"{other}.so")
+            cluster.run("up", "--machines", 3, "--cores", 1)
+        for kernel in grow, in_c(tmp_path, "exp"):
+            result, machines = run(cluster, kernel)
+            assert result.tolist() == [*map(math.exp, START)]
+            assert machines == {"m0", "m1"}
 
 
 SUBMITTED = """

@@ -105,23 +105,27 @@ fn is_maths(maths: &Library, name: &str) -> bool {
 fn sample(maths: &Library, name: &str, is_double: bool, is_binary: bool) -> Option<u64> {
     type Unary<T> = extern "C" fn(T) -> T;
     type Binary<T> = extern "C" fn(T, T) -> T;
+    // Kernels bind to the process's first definition, which may be one in `LD_PRELOAD`.
+    let process = Library::this();
+    // SAFETY: the symbol is not used.
+    let library = if unsafe { process.get::<*const ()>(name) }.is_ok() { &process } else { maths };
     // SAFETY: the C standard gives these functions these types.
     let function: Box<dyn Fn(f64, f64) -> f64> = unsafe {
         match (is_double, is_binary) {
             (true, false) => {
-                let f = *maths.get::<Unary<f64>>(name).ok()?;
+                let f = *library.get::<Unary<f64>>(name).ok()?;
                 Box::new(move |x, _| f(x))
             }
             (true, true) => {
-                let f = *maths.get::<Binary<f64>>(name).ok()?;
+                let f = *library.get::<Binary<f64>>(name).ok()?;
                 Box::new(move |x, y| f(x, y))
             }
             (false, false) => {
-                let f = *maths.get::<Unary<f32>>(name).ok()?;
+                let f = *library.get::<Unary<f32>>(name).ok()?;
                 Box::new(move |x, _| f(x as f32).into())
             }
             (false, true) => {
-                let f = *maths.get::<Binary<f32>>(name).ok()?;
+                let f = *library.get::<Binary<f32>>(name).ok()?;
                 Box::new(move |x, y| f(x as f32, y as f32).into())
             }
         }
