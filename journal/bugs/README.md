@@ -192,6 +192,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
 | new | [A package that only a kernel imported was not compared](new-package-of-a-kernel.md) |
 | new | [A preloaded maths library was not compared](new-preloaded-maths.md) |
+| new | [A program that a kernel waited for outlived its job](new-program-of-a-kernel.md) |
 | new | [Maths that a kernel did not plainly name was not compared](new-hidden-maths.md) |
 | new | [No job made way for a queued one that had an unlike machine](new-no-way-made-beside-an-unlike-machine.md) |
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |

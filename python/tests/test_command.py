@@ -1,9 +1,11 @@
 """`stencil run` and `stencil submit`, as a person meets them."""
 
 import os
+import select
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -167,3 +169,26 @@ def test_submit_refuses_two_files_that_would_land_in_one_place(script, cluster, 
     _, errors = cluster.run("submit", driver, "--file", other / driver.name, code=2)
     assert "both" in errors
     cluster.run("submit", driver, "--file", driver, "--name", "twice", "--wait")
+
+
+@pytest.mark.parametrize("end", ["cancel", "kill"])
+def test_a_program_that_a_kernel_waits_for_ends_with_its_task(script, own_cluster, tmp_path, end):
+    command = f"cd {tmp_path}; mkdir once && echo $$ >new && mv new pid && exec sleep 300"
+    process = start(
+        "run",
+        script(f"job.launch(lambda: __import__('os').system({command!r}) and None)"),
+        *("--cluster", own_cluster.folder),
+    )
+    wait_for((tmp_path / "pid").exists)
+    program = os.pidfd_open(int((tmp_path / "pid").read_text()))
+    try:
+        if end == "cancel":
+            process.send_signal(signal.SIGINT)
+        for worker in own_cluster.pids("worker") if end == "kill" else ():
+            os.kill(worker, signal.SIGKILL)
+        finish(process, 130 if end == "cancel" else 0)
+        wait_for(lambda: select.select([program], [], [], 0)[0])
+    finally:
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(program, signal.SIGKILL)
+        os.close(program)

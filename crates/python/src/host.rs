@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyFloat, PyTuple};
 use pyo3::{IntoPyObjectExt, intern};
 use stencil_kernels::python::{
-    Array, CLOSING_TIME_MAX, Given, Mailbox, Neighbour, Output, Reply, Request,
+    Array, CLOSING_TIME_MAX, Given, Mailbox, Neighbour, Output, Reply, Request, kill_with_programs,
 };
 use stencil_model::{
     Accumulator, Coast, CodeHash, Contributor, Dtype, KernelError, Label, Rectangle, Reduce, Terms,
@@ -80,11 +80,13 @@ impl Host {
         // A thread that needs no interpreter lock, so that no kernel can outlive its worker.
         let mut lifeline = std::fs::File::open("/dev/stdin")?;
         std::thread::spawn(move || {
-            _ = lifeline.read_exact(&mut [0]);
+            let has_died = lifeline.read_exact(&mut [0]).is_err();
             if IS_IDLE.load(SeqCst) {
                 let (tell, closed) = std::sync::mpsc::channel();
                 std::thread::spawn(move || Python::attach(|py| tell.send(close.call0(py).is_ok())));
                 _ = closed.recv_timeout(CLOSING_TIME_MAX);
+            } else if has_died {
+                kill_with_programs(std::process::id());
             }
             std::process::exit(0);
         });

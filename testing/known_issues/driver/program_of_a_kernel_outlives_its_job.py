@@ -1,4 +1,4 @@
-"""A Python kernel waits for a program, which goes on after the job has been cancelled."""
+"""A Python kernel starts a program in the background, which goes on after the job has ended."""
 
 import os
 import signal
@@ -12,7 +12,7 @@ import subprocess
 import stencil
 
 def solve(u):
-    subprocess.run("echo $$ >starting; mv starting started; exec sleep 300", shell=True)
+    subprocess.Popen("echo $$ >starting; mv starting started; exec sleep 300", shell=True)
 
 with stencil.Job() as job:
     job.launch(solve, stencil.write(job.grid((4,), tiles=(1,)).field("u")))
@@ -32,11 +32,10 @@ def find(case):
         case.begin(case.write("model.py", SCRIPT), "--name", "sea"),
         case.folder / "started",
     )
-    case.until(mark.exists, "the program had started", driver)
-    pid = int(mark.read_text())
-    case.until(lambda: is_running(pid), "the program ran", driver)
-    case.stencil("cancel", "sea")
     case.finish(driver)
+    case.until(mark.exists, "the program had started")
+    pid = int(mark.read_text())
+    case.until(lambda: is_running(pid), "the program ran")
     deadline = time.monotonic() + 20
     while is_running(pid):
         if time.monotonic() > deadline:

@@ -2,13 +2,14 @@
 
 use std::ffi::OsString;
 use std::io::Write;
-use std::os::unix::process::ExitStatusExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process_group};
 use stencil_forensics::{faults, oom, tripwire};
 use stencil_model::KernelError;
 
@@ -57,6 +58,12 @@ struct Host {
 /// The Python to run: `STENCIL_PYTHON`, or else the `python3` on the path.
 pub fn interpreter() -> OsString {
     std::env::var_os("STENCIL_PYTHON").unwrap_or_else(|| "python3".into())
+}
+
+/// Kills a worker's host, and the programs that its kernels have started. The host must not have
+/// been waited for, so that no other process group can have its id.
+pub fn kill_with_programs(host: u32) {
+    _ = Pid::from_raw(host as i32).map(|group| kill_process_group(group, Signal::KILL));
 }
 
 impl Hosts {
@@ -222,6 +229,10 @@ impl Host {
             };
         }
         command.stdin(Stdio::piped());
+        // Any other host may need its driver's terminal.
+        if role == Role::Worker {
+            command.process_group(0);
+        }
         let oom_kills = oom::kills();
         Ok(Self {
             process: command.spawn().map_err(cannot_start)?,
@@ -254,6 +265,9 @@ impl Host {
 
 impl Drop for Host {
     fn drop(&mut self) {
+        if !self.mailbox.is_my_turn() && self.process.try_wait().is_ok_and(|it| it.is_none()) {
+            kill_with_programs(self.process.id());
+        }
         self.dismiss();
         let began = Instant::now();
         while self.mailbox.is_my_turn()
