@@ -188,6 +188,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
 | new | [A failed job's fallback did not outrank its earlier exports](new-fallback-export-had-no-descent.md) |
+| new | [A field that began as a number filled the driver](new-constant-field.md) |
 | new | [A file that was opened through another name for `open` was not flushed](new-alias-of-open.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
 | new | [A package that only a kernel imported was not compared](new-package-of-a-kernel.md) |

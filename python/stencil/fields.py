@@ -33,6 +33,9 @@ if TYPE_CHECKING:
 _DTYPES = ("bool", "uint8", "int32", "uint32", "int64", "uint64", "float32", "float64")
 _Index: TypeAlias = int | slice | EllipsisType
 
+_UNASKED_BYTES_MAX = 256 << 20
+"""The driver builds no more from one number until it knows that the job fits."""
+
 
 class Use(NamedTuple):
     """How a launch uses a field. `write`, `out`, `halo` and `padded` make these."""
@@ -162,11 +165,22 @@ class TiledField(Field):
                 alignment = grid._axes.align(labels, dims, f"the array for `{self.name}`")
                 values, dims = alignment.take(np.asarray(values)), alignment.dims
             array = contents(self.name, self.dtype, values, self.shape)
-            pieces = [(each, array[self.index(each)].tobytes()) for each in grid.partitions]
-            self._job._native.upload(self._handle, pieces)
+            self._job._native.upload(self._handle, self._pieces(array))
         self._dims = dims
         if labels:
             self._job._label_fields()
+
+    def _pieces(self, array: Array) -> list[tuple[int, bytes]]:
+        """Each tile's bytes. Those of one number are built only once for each size of tile."""
+        tiles = [(each, array[self.index(each)]) for each in self.grid.partitions]
+        if any(array.strides):
+            return [(each, tile.tobytes()) for each, tile in tiles]
+        by_size = {tile.size: tile for _, tile in tiles}
+        if sum(by_size) * array.itemsize > _UNASKED_BYTES_MAX:
+            # The leader may have refused the field.
+            self._job._native.wait()
+        built = {size: tile.tobytes() for size, tile in by_size.items()}
+        return [(each, built[tile.size]) for each, tile in tiles]
 
     def fetch(self, land: float | None = None) -> Array:
         """Waits for it, and returns the global array.
@@ -384,7 +398,7 @@ def contents(
         input.check_dtype(name, dtype, "what it was given", array.dtype)
         input.check_digits(name, dtype, array)
     if shape is not None and array.ndim == 0:
-        array = np.broadcast_to(array, shape)
+        array = np.broadcast_to(array.astype(dtype), shape)
     if array.shape != (shape if shape is not None else (array.size,)):
         wanted = "one axis" if shape is None else f"shape {shape}"
         raise BadInput(f"`{name}` has {wanted}, but was given shape {array.shape}")

@@ -1,5 +1,8 @@
 """A worker stays within the memory that the documents tell its operator to allow."""
 
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 from support import Cluster, memory_mib
@@ -91,3 +94,24 @@ def test_large_partitions_are_exported_and_resumed_a_little_at_a_time(
         assert peak_kib / 1024 < 128 + 100
         # A fetch has followed.
         assert memory_mib(*cluster.pids("worker"), "VmHWM") < allowed_mib(128 * MIB)
+
+
+# Its memory is limited, to spare the host.
+TOO_LARGE = """
+import resource, sys
+import numpy as np
+import stencil
+
+with stencil.Job(cluster=sys.argv[1]) as job:
+    grid = job.grid((1 << 20, 1 << 20), {tiles})
+    used = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_AS, (used + (1 << 30),) * 2)
+    grid.field("u", {number}, dtype=float)
+"""
+
+
+@pytest.mark.parametrize(("tiles", "number"), [((256, 256), "1.0"), ((8, 8), "np.float32(1)")])
+def test_a_number_for_a_field_that_cannot_fit_does_not_fill_the_driver(one_worker, tiles, number):
+    words = [sys.executable, "-c", TOO_LARGE.format(tiles=tiles, number=number), one_worker.folder]
+    last = subprocess.run(words, capture_output=True, text=True).stderr.splitlines()[-1]
+    assert "Refused: the job does not fit in memory" in last
