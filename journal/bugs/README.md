@@ -195,6 +195,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A preloaded maths library was not compared](new-preloaded-maths.md) |
 | new | [A program that a kernel waited for outlived its job](new-program-of-a-kernel.md) |
 | new | [Maths that a kernel did not plainly name was not compared](new-hidden-maths.md) |
+| new | [The sign of a maximum of zeros depended on the machine](new-sign-of-a-maximum.md) |
 | new | [No job made way for a queued one that had an unlike machine](new-no-way-made-beside-an-unlike-machine.md) |
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
 | new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |

@@ -12,7 +12,6 @@ The functions that a kernel holds count by their real names.
 
 **Cost.** Such kernels no longer run on unlike machines, even if they sort only integers, or look up only a setting. Their fingerprints have changed, so the resume of an earlier export with no `State` can say that its launches differ.
 
-**What remains.** Of 0.0 and -0.0, NumPy's `max`, `min`, `nanmax`, `fmax` and `fmin` pick one by the instructions. That was measured, and comparing was not tried:
-names do not show whether both zeros occur, and nearly every model takes a maximum, so it would take older machines from most sound jobs.
+[The sign of a zero that `max` picks](new-sign-of-a-maximum.md) is compared by itself.
 
 **Tests.** `test_maths_that_a_kernel_does_not_plainly_name_is_compared_too` and `test_plain_lookups_and_a_tasks_partition_are_exact` in `python/tests/test_unlike_machines.py`.

@@ -138,6 +138,50 @@ def test_maths_that_a_kernel_does_not_plainly_name_is_compared_too(mixed, name):
     assert machines == {"m0", "m1", "m2"}
 
 
+EXTREMES = {
+    "method": lambda row: row.max(),
+    "function": lambda row: np.nanmin(row),
+    "held": np.min,
+    "after abs": lambda row: abs(row).__mul__(row).max(),
+    "beside abs": lambda row: np.max(np.abs(row) * row),
+    "or abs": lambda row: (row if len(row) else np.abs(row)).max(),
+    "reduce": lambda row: np.maximum.reduce(row),
+    "literal": lambda row: getattr(row, "max")(),  # noqa: B009
+    "of two": lambda row: np.signbit(np.fmax(row, row[::-1].copy())).sum(),
+}
+
+
+def picking_zeros(pick):
+    def kernel(u):
+        signed = np.where(u * 777777 % 2 < 1, 0.0, -0.0)
+        u[:] = [pick(signed[at : at + 1 + at % 99]) for at in range(len(u))]
+
+    return kernel
+
+
+@pytest.mark.parametrize("name", EXTREMES)
+def test_a_maximum_picks_the_zero_that_the_drivers_does(mixed, name):
+    kernel, wanted = picking_zeros(EXTREMES[name]), START.copy()
+    for tile in wanted.reshape(16, -1):
+        kernel(tile)
+    result, machines = run(mixed, kernel)
+    assert result.tobytes() == wanted.tobytes()
+    assert machines == {"m0", "m1", "m2"}
+
+
+def test_only_numpys_choice_of_a_zero_is_compared(mixed, monkeypatch):
+    measure = platform._measure
+
+    def pretend(kind, subject):
+        return (0, "") if kind == "zeros" else measure(kind, subject)
+
+    monkeypatch.setattr(platform, "_measure", pretend)
+    run(mixed, picking_zeros(lambda row: max(np.maximum(row, 0).tolist())))
+    run(mixed, picking_zeros(lambda row: np.abs(row - np.sum(row)).max() + np.min(abs(row))))
+    with pytest.raises(stencil.JobFailed, match=r"which of 0\.0 and -0\.0"):
+        run(mixed, picking_zeros(np.max))
+
+
 def test_plain_lookups_and_a_tasks_partition_are_exact(mixed, monkeypatch):
     class Model:
         scheme = Enum("Scheme", "UPWIND").UPWIND

@@ -1,0 +1,18 @@
+# The sign of a maximum of zeros depended on the machine
+
+Reports: hidden maths.
+
+**How it showed.** A kernel took `max` of an array that held 0.0 and -0.0. A machine with an older processor stayed in the job, and gave the other zero, with exit status 0.
+
+**Cause.** `max`, `min`, `nanmax`, `nanmin`, `fmax` and `fmin` counted as exact, but the zero that they pick depends on the width of NumPy's vectors.
+Elementwise `maximum`, `minimum` and `clip` were measured to be alike, as were `argmax`, `ptp` and `median`.
+
+**Fix.** An otherwise exact kernel that reaches one of those carries one more fact in `_capture/platform.py`: a hash of the zeros picked from sample arrays.
+Nothing else is compared for it. A process that differs is held to the driver's instructions, and if that does not help, its machine is left out.
+Python's own `max` does not count, nor does `abs(u).max()` or `np.max(abs(u))`, where no zero is negative.
+
+**Cost.** Names do not show whether both zeros occur. So such a kernel, even one of integers or of Numba's, no longer runs on a machine with narrower vectors than the driver's,
+unless the driver is started with `NPY_DISABLE_CPU_FEATURES` or `STENCIL_COMPARE_MACHINES=0`. As with inexact kernels, a driver that is run again with other instructions has changed,
+and the resume of an earlier export says that the kernel has other code, and goes on.
+
+**Tests.** `test_a_maximum_picks_the_zero_that_the_drivers_does` and `test_only_numpys_choice_of_a_zero_is_compared` in `python/tests/test_unlike_machines.py`.
