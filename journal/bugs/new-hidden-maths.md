@@ -10,7 +10,7 @@ Reports: hidden maths.
 **Fix.** All of those are inexact in `_capture/platform.py`. So is any lookup by a computed name, unless it is in `self`, and every maths function is then sampled.
 The functions that a kernel holds count by their real names.
 
-**Cost.** Such kernels no longer run on unlike machines, even if they sort only integers, or look up only a setting. Their fingerprints have changed, so the resume of an earlier export with no `State` can say that its launches differ.
+**Cost.** Such kernels no longer run on unlike machines, even if they sort only integers, or look up only a setting. Their fingerprints have changed, so the resume of an earlier export says that they have other code, and goes on.
 
 [The sign of a zero that `max` picks](new-sign-of-a-maximum.md) is compared by itself.
 

@@ -232,6 +232,20 @@ def test_so_is_one_with_another_package_that_only_a_kernel_imports(mixed, kernel
     assert machines == {"m0", "m1"}
 
 
+def test_the_same_source_need_not_be_installed_in_the_same_way(mixed, tmp_path, monkeypatch):
+    (about := tmp_path / "lab_tides-1.0.dist-info").mkdir()
+    (about / "METADATA").write_text("Name: lab-tides\nVersion: 1.0\n")
+    (about / "top_level.txt").write_text("tides\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    platform._measure.cache_clear()
+    try:
+        result, machines = run(mixed, with_tides)
+    finally:
+        platform._measure.cache_clear()
+    np.testing.assert_array_equal(result, START * 9.81)
+    assert machines == {"m0", "m1"}
+
+
 def test_a_kernel_may_find_its_package_by_itself(mixed, tmp_path, monkeypatch):
     (folder := tmp_path / "site-packages").mkdir()
     (folder / "winds.py").write_text("SPEED = 3")
