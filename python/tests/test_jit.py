@@ -270,6 +270,27 @@ def test_a_change_before_stencil_is_imported_counts_too(tmp_path, changed):
     assert is_refused if changed == "table" else done.returncode == 0, done.stderr
 
 
+IMPORTS = """import numpy as np, stencil
+def kernel():
+    {}
+    return float(jax.numpy.ones(5).sum())
+with stencil.Job() as job:
+    job.graph(2)
+    assert job.launch(kernel, reduce="sum") == 10
+"""
+
+
+@pytest.mark.parametrize("line", ["{}", "np.random.rand(); {}", "{}; np.random.rand()"])
+def test_what_the_import_of_jax_draws_is_not_the_kernels_draw(tmp_path, line):
+    (tmp_path / "model.py").write_text(IMPORTS.format(line.format("import jax")))
+    done = subprocess.run(
+        [sys.executable, tmp_path / "model.py"],
+        env=os.environ | {"STENCIL_REFERENCE": "1"},
+        capture_output=True,
+    )
+    assert b"shared generator" in done.stderr if "rand" in line else done.returncode == 0
+
+
 OBJECT_MODE = """import numba, numpy as np, stencil
 missing, work = -999.0, stencil.scratch(np.zeros(1))
 def lookup(): return work[0]

@@ -44,7 +44,16 @@ class _Finder:
             self._is_finding = False
         if spec and getattr(spec.loader, "name", None) == name:
             _follow(spec.loader, "exec_module", lambda _: _WATCHERS[name]())
+            if in_kernel and name == "jax":
+                _take_back_draws(spec.loader)
         return spec
+
+
+def _take_back_draws(loader: Any) -> None:
+    """JAX draws from NumPy's global generator as it is imported, which only one task would see."""
+    generator = importlib.import_module("numpy.random").get_bit_generator()
+    before = generator.state
+    _follow(loader, "exec_module", lambda _: setattr(generator, "state", before))
 
 
 def _follow(owner: Any, method: str, then: Callable[[Any], object]) -> None:

@@ -1,6 +1,6 @@
-"""A script that uses Numba or JAX soundly fails. The options are `import`, `warm-up` and `jitclass`.
+"""A script that uses Numba soundly fails. The options are `warm-up` and `jitclass`.
 
-Its kernel is the first to import JAX. Or it changes a global after a call with other types than the
+It changes a global after a call with other types than the
 kernel's, for which Numba compiles afresh. Or a jitclass that a function defines names itself.
 """
 
@@ -14,11 +14,6 @@ with stencil.Job(reference=True) as job:
     print(float(job.launch(kernel, reduce="max")))
 """
 CASES = {
-    "import": """
-def kernel():
-    import jax
-    return float(jax.numpy.ones(5).sum())
-""",
     "warm-up": """
 import numba
 rate = 1.0
@@ -40,7 +35,7 @@ kernel = lambda: Cell(4.0).next().x
 """,
 }
 
-kit.need("jax" if sys.argv[1] == "import" else "numba")
+kit.need("numba")
 with kit.folder():
     kit.write("plain.py", CASES[sys.argv[1]] + "print(kernel())")
     kit.write("model.py", "import stencil" + CASES[sys.argv[1]] + LAUNCH)
