@@ -6,8 +6,8 @@ Reports: compiled 12.
 
 **Cause.** Two members that Python 3.13 gives each class are not sent, and Numba expects them. A method that named the class had it made before its methods had arrived.
 
-**Fix.** `numba_class` in `_capture/restoring.py` puts those members back, and gives the methods the class's name once it is made.
+**Fix.** `numba_class` in `_capture/restoring.py` puts those members back, and gives the methods the class's name once it is made. If a function has defined the class, the cells that hold it travel empty, and are filled then too.
 
-**Cost.** None. A jitclass that is defined inside a function still cannot name itself.
+**Cost.** None.
 
-**Test.** `test_a_kernel_may_use_a_jitclass` in `python/tests/test_shipping.py`, and `test_a_jitclass_may_name_itself` in `test_jit.py`.
+**Test.** `test_a_kernel_may_use_a_jitclass` in `python/tests/test_shipping.py`, and `test_a_jitclass_may_name_itself` and the one after it in `test_jit.py`.

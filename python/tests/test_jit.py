@@ -390,3 +390,25 @@ with stencil.Job() as job:
 def test_a_jitclass_may_name_itself(tmp_path):
     (tmp_path / "model.py").write_text(POINT)
     run("run", tmp_path / "model.py", "--reference")
+
+
+def test_so_may_one_that_a_function_defines(launch):
+    def define(step):
+        @jitclass([("x", numba.f8)])
+        class Cell:
+            def __init__(self, x):
+                self.x = x
+
+            def next(self):
+                return Cell(self.x + step)
+
+            @staticmethod
+            def first():
+                return Cell(step)
+
+        return Cell, lambda: Cell(0.0).next().x
+
+    (ones, inner), (tens, _) = define(1.0), define(10.0)
+    first = tens.first
+    assert launch(lambda: ones(4.0).next().x + tens(0.0).next().x) == 15
+    assert launch(lambda: inner() + first().next().x) == 21
