@@ -10,8 +10,10 @@ Reports: compiled 6.
 
 **Cost.** One digest for each function that the driver compiles. `import stencil` adds a finder to `sys.meta_path`. A change after a trial call is refused even if Numba would have compiled again for the tiles' types, or if only object mode reads the value. [Other such refusals](new-change-after-a-trial-call.md) are gone.
 
-A function that Numba compiled before `import stencil`, and that reads an array, a tuple or a module of the user's, is compiled once more at its first launch. It is refused if the two have other floating-point constants or arrays.
+A function that Numba compiled before `import stencil`, and that reads an array, a tuple or a module of the user's, is compiled once more at its first launch. It is refused if the two have other floating-point constants or arrays, or if their instructions have other operations or integers.
 
-**Still open.** That comparison misses integers, which cannot be told from the sizes and addresses in the code, and functions that call themselves or come from Numba's cache. JAX keeps no such text to compare.
+A function that JAX traced before then is traced once more at its first launch (`_shipping/retracing.py`), so its Python code runs once more in the driver for each signature. A task is refused if it calls it with a signature whose two traces differ.
 
-**Test.** `test_a_change_to_what_is_frozen_is_refused` and those that follow it, up to `test_a_change_before_stencil_is_imported_counts_too`, in `python/tests/test_jit.py`.
+**Still open.** Those comparisons miss functions that call themselves or come from Numba's cache, and those that no global variable names. They miss the integers of a callee that took on its caller's options, and integers that only swap places. JAX's trace refers to an array that it takes whole, so both traces show a change in place, although its compiled code has the old items.
+
+**Test.** `test_a_change_to_what_is_frozen_is_refused` and those that follow it, up to `test_so_does_one_to_an_integer_or_for_jax`, in `python/tests/test_jit.py`.

@@ -9,20 +9,22 @@ with stencil.Job(reference=True) as job:
     print(float(job.launch(kernel, reduce="max")) == kernel())
 """
 CASES = {
-    "a change to an integer before Stencil is imported": """
+    "a change for a function that calls itself, before Stencil is imported": """
 import numba, numpy as np
-table = np.ones(3, int)
-kernel = numba.njit(lambda: table[1])
+table = np.ones(3)
+@numba.njit
+def count(n): return table[1] if n == 0 else count(n - 1)
+kernel = lambda: count(2)
 kernel()
 table[1] = 5
 """,
-    "a change for JAX before Stencil is imported": """
-import jax
-rate = 1.0
-traced = jax.jit(lambda: rate)
-kernel = lambda: float(traced())
+    "a change to an array that JAX takes whole, before Stencil is imported": """
+import jax, numpy as np
+table = np.ones(3, np.float32)
+traced = jax.jit(lambda x: (x * table).sum())
+kernel = lambda: float(traced(1.0))
 kernel()
-rate = 5.0
+table[1] = 5
 """,
 }
 
