@@ -169,6 +169,18 @@ def test_jax_reads_afresh_for_other_shapes(launch):
         alone(lambda: float(mixed(np.ones(3))))
 
 
+def test_but_not_an_array_that_it_has_narrowed():
+    table = np.ones(3)
+    traced = jax.jit(lambda x: (x.sum() * table).sum())
+    traced(np.ones(2))
+    table[1] = 5
+    kernel = lambda: float(traced(np.ones(1)))  # noqa: E731
+    try:
+        assert alone(kernel) == kernel()
+    except stencil.BadInput as refusal:
+        assert "has changed since it was compiled" in str(refusal) and kernel() == 3
+
+
 def test_to_take_a_change_back_mends_only_what_jax_had_traced_before_it(launch):
     rate = 2.0
     scaled = jax.jit(lambda x: x.sum() * rate)

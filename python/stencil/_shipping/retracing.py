@@ -1,4 +1,4 @@
-"""Compares what JAX traced before Stencil was imported with what it would trace now."""
+"""Compares what JAX traced in the driver with what it would trace now."""
 
 import importlib
 from collections.abc import Iterator
@@ -27,6 +27,19 @@ def outdated(function: Any) -> list[str]:
                     statics = compilers.statics_of(*where, *arguments[0].unflatten())
                     found.append(compilers.signature_of(arguments[0].vals, statics))
     return found
+
+
+def has_old_copy(things: list[Any]) -> bool:
+    """Whether JAX has narrowed an array among these that has changed since.
+
+    For as long as a trace holds that copy, JAX gives it to new traces too.
+    """
+    for array in (it for it in things if type(it) is np.ndarray and it.dtype.kind in "iufc"):
+        with suppress(Exception), np.errstate(all="ignore"):
+            copy = np.asarray(importlib.import_module("jax._src.dtypes").canonicalize_value(array))
+            if copy.dtype != array.dtype and copy.tobytes() != array.astype(copy.dtype).tobytes():
+                return True
+    return False
 
 
 def _steps(part: Any) -> Iterator[Any]:
