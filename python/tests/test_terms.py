@@ -358,6 +358,15 @@ def test_one_kernels_moved_axes_say_nothing_of_its_other_calls(job):
         assert float(job.launch(either, field, moves, reduce="sum")) == wanted
 
 
+def test_nor_does_a_call_whose_flag_left_them_in_place(job):
+    def either(h, moves):
+        return h.T.copy() if moves else h.copy()
+
+    h = job.grid(SEA.shape, (2, 2), mask=SEA).field("h", DATA["h"])
+    for moves in False, True, False, np.True_:
+        assert float(job.launch(either, h, moves, reduce="sum")) == DATA["h"][SEA].sum()
+
+
 def test_a_kernel_may_move_its_axes_in_some_steps_or_tiles():
     def by_step(task, h):
         return h.copy() if task.iteration % 2 else h.T.copy()

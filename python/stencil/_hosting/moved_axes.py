@@ -75,7 +75,8 @@ def label(returned: Returned, call: Call, host: _native.Host, kind: Any) -> None
         return
     by_id = dict(zip(map(id, call.arguments), host.grid_axes(), strict=True))
     splits = [by_id.get(id(it), 0) for it in call.own]
-    kind = kind, *splits, *(it[1] for it in returned)
+    flags = tuple(it for it in call.own if isinstance(it, bool | np.bool_))
+    kind = kind, flags, *splits, *(it[1] for it in returned)
     numbers = [repr(it) for it in (*call.own, *call.arguments) if np.isscalar(it)]
     for task in (it for it in call.own if isinstance(it, Task)):
         numbers += [getattr(task, it) for it in ("partition", "iteration") if it in call.words]

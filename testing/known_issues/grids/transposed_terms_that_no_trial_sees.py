@@ -38,7 +38,7 @@ wanted = values[sea].sum()
 try:
     with stencil.Job(reference=True) as job:
         h = job.grid(sea.shape, (2, 2), mask=sea).field("h", values)
-        for moves in (sys.argv[1] != "later", True):
+        for moves in (int(sys.argv[1] != "later"), 1):
             got = float(job.launch(terms, h, moves, reduce="sum"))
 except stencil.JobFailed as refusal:
     assert "stencil.terms" in str(refusal), refusal
