@@ -10,6 +10,6 @@ Reports: compiled 14.
 
 **Cost.** A call of one with no signature checks its arguments' types.
 
-**Still open.** Overloads [travel with the user's own functions](new-overloads-stay-behind.md) only. Those of a library's function would have to enter the host's table, from which a later snapshot could not remove them.
+**Still open.** Overloads [travel with the user's own functions](new-overloads-stay-behind.md) only. Those of a library's function would have to enter the host's table, from which a later snapshot could not remove them. They work if a set-up function registers them. To send them, and replace hosts when they change, has not been tried: a change to what they read would also have to be refused.
 
 **Test.** `test_vectorize_needs_no_signature` and the two that follow it in `python/tests/test_jit.py`.
