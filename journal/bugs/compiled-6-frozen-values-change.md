@@ -12,8 +12,8 @@ Reports: compiled 6.
 
 A function that Numba compiled before `import stencil`, and that reads an array, a tuple or a module of the user's, is compiled once more at its first launch. It is refused if the two have other floating-point constants or arrays, or if their instructions have other operations or integers.
 
-A function that JAX traced before then is traced once more at its first launch (`_shipping/retracing.py`), so its Python code runs once more in the driver for each signature. A task is refused if it calls it with a signature whose two traces differ.
+To trace once more what JAX had traced before then, and compare the two traces, was tried and taken back. It did find a changed number. But it ran the script's Python code a second time in the driver, which repeated its writes to files and its draws, and so silently changed later random numbers. It also refused a sound function that leaves part of an `np.empty` unused, and it missed a change in place to an array that JAX takes whole.
 
-**Still open.** Those comparisons miss functions that call themselves or come from Numba's cache, and those that no global variable names. They miss the integers of a callee that took on its caller's options, and integers that only swap places. JAX's trace refers to an array that it takes whole, so both traces show a change in place, although its compiled code has the old items.
+**Still open.** Nothing is compared for JAX. The comparison for Numba misses functions that call themselves or come from its cache, those that no global variable names, and those that come after one which cannot be digested. It misses the integers of a callee that took on its caller's options, and integers that only swap places.
 
-**Test.** `test_a_change_to_what_is_frozen_is_refused` and those that follow it, up to `test_so_does_one_to_an_integer_or_for_jax`, in `python/tests/test_jit.py`.
+**Test.** `test_a_change_to_what_is_frozen_is_refused` and those that follow it, up to `test_a_launch_does_not_repeat_what_jax_traced_before_the_import`, in `python/tests/test_jit.py`.

@@ -6,7 +6,7 @@ Reports: new.
 
 **Cause.** JAX was taken to [read afresh for each signature](new-change-after-a-trial-call.md). But it finds its 32-bit copy of an array by that array's identity, for as long as any trace holds the copy.
 
-**Fix.** If a function's trace in the driver is out of date, or older than `import stencil`, `_shipping/retracing.py` asks JAX for its copy of each array that the kernel reaches. The launch is refused if one differs from its array.
+**Fix.** If a function's trace in the driver is out of date, `_shipping/frozen.py` asks JAX for its copy of each array that the kernel reaches. The launch is refused if one differs from its array.
 
 **Cost.** Such a launch converts those arrays once for each snapshot. The question goes to a private function of JAX; with a release that lacks it, nothing is refused.
 

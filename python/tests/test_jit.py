@@ -283,7 +283,6 @@ def test_a_change_before_stencil_is_imported_counts_too(tmp_path, changed):
 
 
 EARLIER = """import numpy as np
-table, rate = np.ones(3, int), 1.0
 {}
 kernel()
 {}
@@ -293,31 +292,30 @@ with stencil.Job(reference=True) as job:
     assert job.launch(kernel, reduce="max") == kernel()
 """
 FOR_NUMBA = """import numba
+table = np.ones(3, int)
 helper = numba.njit(lambda x: x.sum() * table[1])
 kernel = numba.njit(fastmath=True)(lambda: int(helper(np.sqrt(np.arange(2.0)))) + table[2])
 """
 FOR_JAX = """import jax
-size, traced = 2, jax.jit(lambda x, n: jax.nn.relu(x).sum() * rate + n, static_argnums=1)
-kernel = lambda: float(traced(np.ones(size), 3))
+traced = jax.jit(lambda x: x + np.random.rand() if x.ndim else x)
+np.random.seed(1)
+traced(np.ones(2))
+kernel = lambda: float(traced(1.0))
 """
 
 
-@pytest.mark.parametrize(
-    ("code", "change", "is_refused"),
-    [
-        (FOR_NUMBA, "table[2] = 5", True),
-        (FOR_NUMBA, "", False),
-        (FOR_JAX, "rate = 5.0", True),
-        (FOR_JAX, "rate, size = 5.0, 3", False),
-        (FOR_JAX, "", False),
-    ],
-    ids=["integer", "same integers", "JAX", "other shapes", "same for JAX"],
-)
-def test_so_does_one_to_an_integer_or_for_jax(tmp_path, code, change, is_refused):
-    (tmp_path / "model.py").write_text(EARLIER.format(code, change))
+@pytest.mark.parametrize("change", ["table[2] = 5", ""])
+def test_so_does_one_to_an_integer(tmp_path, change):
+    (tmp_path / "model.py").write_text(EARLIER.format(FOR_NUMBA, change))
     done = subprocess.run([sys.executable, tmp_path / "model.py"], capture_output=True)
     has_changed = b"has changed since it was compiled" in done.stderr
-    assert has_changed if is_refused else done.returncode == 0, done.stderr
+    assert has_changed if change else done.returncode == 0, done.stderr
+
+
+def test_a_launch_does_not_repeat_what_jax_traced_before_the_import(tmp_path):
+    check = "assert np.random.rand() == np.random.RandomState(1).rand(2)[1]"
+    (tmp_path / "model.py").write_text(EARLIER.format(FOR_JAX, "") + check)
+    subprocess.run([sys.executable, tmp_path / "model.py"], check=True)
 
 
 IMPORTS = """import numpy as np, stencil

@@ -90,18 +90,6 @@ def _watch_numba() -> None:
         _follow(kind, "compile", lambda it: _tell("note_compiled", it, it.py_func))
 
 
-def statics_of(places: Any, names: Any, given: Any, named: Any) -> list[Any]:
-    """The static arguments of a call of a JAX function."""
-    statics = [given[at] for at in places if -len(given) <= at < len(given)]
-    return statics + [named[name] for name in names if name in named]
-
-
-def signature_of(types: Any, statics: list[Any]) -> str:
-    """Names the calls that share a trace, in a way that every process agrees on."""
-    numbers = [it for it in statics if isinstance(it, int | float | str)]
-    return repr(([(it.shape, str(it.dtype), it.weak_type) for it in types], numbers))
-
-
 def _watch_jax() -> None:
     pjit: Any = importlib.import_module("jax._src.pjit")
     trace = pjit._trace_for_jit
@@ -111,8 +99,10 @@ def _watch_jax() -> None:
         result = trace(*arguments, **options)
         try:
             body, jit, _, _, types, given, named = arguments
-            statics = statics_of(jit.static_argnums, jit.static_argnames, given, named)
-            signature = signature_of(types, statics)
+            statics = [given[at] for at in jit.static_argnums if -len(given) <= at < len(given)]
+            statics += [named[name] for name in jit.static_argnames if name in named]
+            numbers = [it for it in statics if isinstance(it, int | float | str)]
+            signature = repr(([(it.shape, str(it.dtype), it.weak_type) for it in types], numbers))
         except (AttributeError, TypeError, ValueError):
             return result
         if in_kernel:

@@ -18,6 +18,14 @@ kernel = lambda: count(2)
 kernel()
 table[1] = 5
 """,
+    "a change for JAX before Stencil is imported": """
+import jax
+rate = 1.0
+traced = jax.jit(lambda: rate)
+kernel = lambda: float(traced())
+kernel()
+rate = 5.0
+""",
     "a change to an array that JAX takes whole, before Stencil is imported": """
 import jax, numpy as np
 table = np.ones(3, np.float32)
