@@ -181,6 +181,15 @@ def test_but_not_an_array_that_it_has_narrowed():
         assert "has changed since it was compiled" in str(refusal) and kernel() == 3
 
 
+def test_a_narrowed_array_that_the_function_does_not_read_may_change():
+    state, rate = np.ones(3), 1.0
+    scaled, energy = jax.jit(lambda x: x.sum() * rate), jax.jit(lambda x: (x * state).sum())
+    scaled(np.ones(2))
+    energy(1.0)
+    state[1], rate = 5, 2.0
+    assert alone(lambda: float(scaled(np.ones(3))) + state.sum()) == 13
+
+
 def test_to_take_a_change_back_mends_only_what_jax_had_traced_before_it(launch):
     rate = 2.0
     scaled = jax.jit(lambda x: x.sum() * rate)
