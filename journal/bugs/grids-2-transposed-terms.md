@@ -12,10 +12,10 @@ What the trial cannot show stays a known issue:
 
 - A kernel that opens a file or waits cannot run in the child, and one whose terms are random, or depend on the whole tile or on none of it, shows no end. Refusing these was tried, and refused right scripts.
 - A copy that a helper makes gives no sign. Trying every kernel does find it, but then each ordinary reduction on a coast forks, whatever libraries it uses. That was not kept. C and Fortran kernels have no trial.
-- A kernel that was seen not to move its axes is not tried again with other numbers, since a step count would make every launch fork. It is tried again for other arguments that are `True` or `False`, which are few.
+- A kernel that was seen not to move its axes is not tried again with other numbers, since a step count would make every launch fork. It is tried again for other arguments that are `True` or `False`, which are few. To keep a verdict for each choice of them was tried, and forgot that a number had moved the axes under another choice.
 
 In these cases one process may find what another does not. That changes only totals which were wrong in all of them before.
 
 **Cost.** One fork, and a call for each axis and two more, for each such kernel, process and choice of those arguments. A kernel that does move its axes is tried again whenever its numbers change.
 
-**Test.** `test_axes_that_were_moved_on_a_square_tile_are_followed`, `test_nor_does_a_call_whose_flag_left_them_in_place` and `test_the_trial_of_moved_axes_leaves_no_trace` in `python/tests/test_terms.py`.
+**Test.** `test_axes_that_were_moved_on_a_square_tile_are_followed`, `test_nor_does_a_call_whose_flag_left_them_in_place`, the one after it, and `test_the_trial_of_moved_axes_leaves_no_trace` in `python/tests/test_terms.py`.

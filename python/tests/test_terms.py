@@ -367,6 +367,17 @@ def test_nor_does_a_call_whose_flag_left_them_in_place(job):
         assert float(job.launch(either, h, moves, reduce="sum")) == DATA["h"][SEA].sum()
 
 
+def test_a_new_flag_does_not_forget_that_a_number_has_moved_them():
+    def either(h, flag, moves):
+        return h.T.copy() if moves else h.copy()
+
+    # Each process has its own memory of that, and here one runs all the tasks.
+    with stencil.Job(reference=True) as job:
+        h = job.grid(SEA.shape, (2, 2), mask=SEA).field("h", DATA["h"])
+        for flag, moves in (True, 1), (False, 0), (False, 1):
+            assert float(job.launch(either, h, flag, moves, reduce="sum")) == DATA["h"][SEA].sum()
+
+
 def test_a_kernel_may_move_its_axes_in_some_steps_or_tiles():
     def by_step(task, h):
         return h.copy() if task.iteration % 2 else h.T.copy()

@@ -31,9 +31,9 @@ _MOVES = frozenset(("T", "mT", "transpose", "swapaxes", "moveaxis", "rollaxis", 
 Returned = list[tuple[Any, ...]]
 """For each reduction, the items, their shape, the grid's axes if those are known, and more."""
 
-_verdicts: dict[Any, tuple[Any, dict[int, list[int]], bool]] = {}
+_verdicts: dict[Any, tuple[Any, dict[int, list[int]], bool, set[Any]]] = {}
 """For a kind of call, the numbers that it was last tried with, the axes of the terms that moved,
-and whether any ever have."""
+whether any ever have, and all the choices of Boolean arguments that it has been tried with."""
 
 
 class Call(NamedTuple):
@@ -76,20 +76,20 @@ def label(returned: Returned, call: Call, host: _native.Host, kind: Any) -> None
     by_id = dict(zip(map(id, call.arguments), host.grid_axes(), strict=True))
     splits = [by_id.get(id(it), 0) for it in call.own]
     flags = tuple(it for it in call.own if isinstance(it, bool | np.bool_))
-    kind = kind, flags, *splits, *(it[1] for it in returned)
+    kind = kind, *splits, *(it[1] for it in returned)
     numbers = [repr(it) for it in (*call.own, *call.arguments) if np.isscalar(it)]
     for task in (it for it in call.own if isinstance(it, Task)):
         numbers += [getattr(task, it) for it in ("partition", "iteration") if it in call.words]
-    tried_with, moved, has_moved = _verdicts.get(kind, (None, {}, False))
+    tried_with, moved, has_moved, tried_flags = _verdicts.get(kind, (None, {}, False, set()))
     # Other numbers may take another branch, whose terms would be spoilt by this one's label.
-    if tried_with is None or (has_moved and tried_with != numbers):
+    if flags not in tried_flags or (has_moved and tried_with != numbers):
         # Only a kernel that never ends on a made-up tile comes near this.
         seconds = 3 + round(10 * (time.monotonic() - call.began))
         found = enumerate(_in_child(lambda: _trial(call, splits, sea.shape), seconds))
         moved = {at: axes for at, axes in found if axes and usual.get(at) not in (None, axes)}
         if len(_verdicts) >= _VERDICTS_KEPT:
             _verdicts.clear()
-        _verdicts[kind] = numbers, moved, has_moved or bool(moved)
+        _verdicts[kind] = numbers, moved, has_moved or bool(moved), tried_flags | {flags}
     for at in moved.keys() & usual.keys():
         returned[at] = (*returned[at][:2], moved[at], *returned[at][3:])
 
