@@ -49,6 +49,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 22 | [Some captured objects changed on the way](driver-22-objects-change-on-the-way.md) |
 | driver 23 | [`--check` missed kernels that share scratch inside a block](driver-23-check-misses-scratch-in-a-block.md) |
 | driver 25 | [A process pool made the end of a job hang](driver-25-pool-hangs-the-end.md) |
+| driver 27 | [An export was refused for a comment, a folder or a print](driver-27-blocks-end-elsewhere.md) |
 | driver 28 | [A kernel with `scipy.stats.norm` makes a rerun diverge (still open)](driver-28-global-generator.md) |
 | driver 29 | [A library differed from build to build, so its job refused the next driver](driver-29-library-differs-by-build.md) |
 | driver 32 | [A rerun with a wrong argument failed the job](driver-32-wrong-argument-fails-the-job.md) |

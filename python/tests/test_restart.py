@@ -826,6 +826,106 @@ def test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait(c
         assert drive(job, False).fetch()[0] == 3
 
 
+def exported(cluster, name, folder, drive):
+    """Makes the next job of that name resume from where `drive` has left this one."""
+    drive(job := stencil.Job(name, cluster=cluster.folder))
+    job.wait()
+    abandon(job)
+    cluster.run("export", name, folder)
+    cluster.run("cancel", name)
+    cluster.run("resume", folder)
+
+
+@pytest.mark.parametrize("period", [1, 3, 100])
+def test_a_resume_may_read_values_at_other_steps(cluster, tmp_path, capfd, period):
+    def drive(job, period=2, stop=None):
+        u, seen = job.grid((4,), (2,)).field("u"), []
+        for step in job.steps(10):
+            for amount in (1.0, 2.0)[: 1 if step == 6 else 2]:
+                job.launch(add, write(u), amount)
+                top = u.max()
+                if step % period == 0:
+                    seen.append(float(top))
+            if step == stop:
+                break
+        return u.fetch()[0] if stop is None else None, seen
+
+    exported(cluster, f"reads{period}", tmp_path, functools.partial(drive, stop=6))
+    with stencil.Job(reference=True) as job:
+        expected = drive(job, period)
+    with stencil.Job(f"reads{period}", cluster=cluster.folder) as job:
+        assert drive(job, period) == expected
+    assert "differs" not in capfd.readouterr().err
+
+
+@pytest.mark.parametrize(
+    "before, after",
+    [
+        ("max! sum!", "sum max"),
+        ("max sum", "sum! max!"),
+        ("min! max sum", "min sum max"),
+    ],
+)
+def test_but_it_may_not_swap_its_reductions_as_well(cluster, tmp_path, before, after):
+    def drive(job, reductions=before):
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(3):
+            job.launch(add, write(u), 1.0)
+            for word in reductions.split():
+                value = getattr(u, word[:3])()
+                if word.endswith("!"):
+                    float(value)
+
+    exported(cluster, name := f"swapped {len(before)}", tmp_path, drive)
+    refusal = pytest.raises(stencil.Error, match="diverged")
+    with refusal, stencil.Job(name, cluster=cluster.folder) as job:
+        drive(job, after)
+    with stencil.Job(name, cluster=cluster.folder) as job:
+        drive(job)
+
+
+def test_a_resume_still_reports_a_further_launch_and_refuses_a_further_wait(
+    cluster, tmp_path, capfd
+):
+    def drive(job, steps=3, amounts=(1.0,), waits_twice=False):
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(steps):
+            for amount in amounts:
+                job.launch(add, write(u), amount)
+                if waits_twice:
+                    job.wait()
+            job.wait()
+        return u
+
+    exported(cluster, "further", tmp_path, drive)
+    refusal = pytest.raises(stencil.Error, match="diverged")
+    with refusal, stencil.Job("further", cluster=cluster.folder) as job:
+        drive(job, 4, (1.0, 10.0), waits_twice=True)
+    with stencil.Job("further", cluster=cluster.folder) as job:
+        assert drive(job, 4, (1.0, 10.0)).fetch()[0] == 14
+    assert "differs from the exported one: it makes more launches" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_resume_may_discard_captured_data_at_other_steps(cluster, tmp_path, monkeypatch, waits):
+    def add_first(table, u):
+        u += table[0]
+
+    def drive(job, steps=9, spare=40_000):
+        monkeypatch.setattr("stencil._shipping.snapshots._SPARE_BYTES", spare)
+        u = job.grid((4,), (2,)).field("u")
+        for step in job.steps(steps):
+            job.launch(add, write(u), 1.0)
+            job.launch(functools.partial(add_first, np.full(2000, step + 0.5)), write(u))
+            if waits:
+                job.wait()
+        return u
+
+    exported(cluster, f"discards{waits}", tmp_path, drive)
+    with stencil.Job(f"discards{waits}", cluster=cluster.folder) as job:
+        assert drive(job, 12, 20_000).fetch()[0] == 84
+
+
 def test_an_object_of_the_script_that_the_loop_puts_in_the_state_keeps_its_identity(cluster):
     def loop(job, steps):
         phases, batch, state = [Model(), Model()], [], stencil.State(phase=None, batch=None)

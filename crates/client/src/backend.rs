@@ -88,8 +88,8 @@ pub trait Backend: Send {
         false
     }
 
-    /// The next block of that driver, if it ends inside an iteration. Call it when there is room.
-    fn next_recorded_cut(&self) -> Option<Entry> {
+    /// The next entry of that driver, if it is a block. Call it when there is room.
+    fn next_recorded_block(&self) -> Option<Entry> {
         None
     }
 

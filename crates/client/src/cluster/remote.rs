@@ -232,7 +232,7 @@ impl Backend for Remote {
         self.link.session.lock().is_catching_up()
     }
 
-    fn next_recorded_cut(&self) -> Option<Entry> {
-        self.link.session.lock().next_recorded_cut()
+    fn next_recorded_block(&self) -> Option<Entry> {
+        self.link.session.lock().next_recorded_block()
     }
 }

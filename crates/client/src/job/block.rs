@@ -99,6 +99,11 @@ impl OpenBlock {
         value >= self.first_value
     }
 
+    /// The place of `value` among those that this block makes.
+    pub fn index_of(&self, value: ValueId) -> usize {
+        (value.0 - self.first_value.0) as usize
+    }
+
     /// Whether `value` comes from this block, or from the one before and nothing has waited for that.
     pub fn is_newest(&self, value: ValueId) -> bool {
         value >= self.first_unawaited
@@ -281,7 +286,7 @@ impl OpenBlock {
     fn operand(&mut self, input: Arg) -> Operand {
         match input {
             Arg::Value(value) if self.makes(value) => {
-                Operand::Register(Register((value.0 - self.first_value.0) as u32))
+                Operand::Register(Register(self.index_of(value) as u32))
             }
             _ => {
                 self.args.push(input);

@@ -75,6 +75,9 @@ impl Job {
     pub fn read(&mut self, value: Value) -> Result<Scalar> {
         let value = self.value_id(value)?;
         if self.block.makes(value) {
+            if let Some(scalar) = self.exported_value(value)? {
+                return Ok(scalar);
+            }
             self.cut("read a value that is still being made")?;
         }
         self.block.on_awaited(value);
@@ -145,7 +148,7 @@ impl Job {
 
     pub(super) fn before_op(&mut self) -> Result<()> {
         self.backend()?;
-        self.follow_recorded_cut()?;
+        self.follow_recorded_cut(false)?;
         if self.block.is_full() { self.issue_block(false) } else { Ok(self.block.check_room()?) }
     }
 }

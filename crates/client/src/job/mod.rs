@@ -75,6 +75,10 @@ pub struct Job {
     /// Whether the next block may have a launch that can read files.
     may_read_files: bool,
     has_optional_cuts: bool,
+    /// Whether an export's record, and not the script, has decided where the open block lies.
+    is_block_recut: bool,
+    /// The cuts in an export's present iteration that have taken an entry unasked.
+    unasked_cuts: u32,
     /// The names of the kernels that earlier drivers declared, until this driver declares them.
     inherited_kernels: BTreeSet<String>,
     /// If the job was resumed from an export.
@@ -108,6 +112,8 @@ impl Job {
             is_between_iterations: false,
             may_read_files: false,
             has_optional_cuts: false,
+            is_block_recut: false,
+            unasked_cuts: 0,
             inherited_kernels: kernels.map(|kernel| kernel.name.clone()).collect(),
             import: past.origin.clone().map(Import::new),
             backend: Some(backend),
@@ -185,7 +191,7 @@ impl Job {
     pub fn end_iteration(&mut self) -> Result<()> {
         self.outside_loops("end an iteration")?;
         self.check_import_is_ahead(false)?;
-        self.follow_recorded_cut()?;
+        self.follow_recorded_cut(true)?;
         self.issue_block(true)?;
         self.scratch.on_end_of_iteration();
         self.iteration = self.iteration.next();
@@ -309,13 +315,17 @@ impl Job {
 
     fn issue_block(&mut self, ends_iteration: bool) -> Result<()> {
         self.make_room()?;
+        self.check_recut_block()?;
+        let is_remainder = self.is_remainder(ends_iteration)?;
         let mut block = self.block.close(ends_iteration);
         block.fingerprint = self.fingerprinter.finish(&block);
         self.is_between_iterations = ends_iteration;
         if self.may_read_files {
             self.backend()?.announce_reader();
         }
-        self.backend()?.issue(Statement::Block(block))?;
+        if !is_remainder {
+            self.backend()?.issue(Statement::Block(block))?;
+        }
         if self.may_read_files {
             self.backend()?.note_readers();
             // Any other block may have been cut between the note and its launch.

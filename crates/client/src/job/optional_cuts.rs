@@ -2,6 +2,13 @@
 //!
 //! It may look only now and then, by the clock, and an earlier release did not wait there at all. So
 //! a driver that is catching up makes just those that its record has.
+//!
+//! A script that repeats an export's record may also read values, or discard data, at other places
+//! than the exported one. In the iterations that the export holds whole, it follows that record too.
+
+use stencil_model::{Scalar, ValueId};
+use stencil_protocol::client::Refusal;
+use stencil_protocol::record::{DIVERGED, Entry, Kind};
 
 use crate::{Job, Result};
 
@@ -24,26 +31,100 @@ impl Job {
     }
 
     /// Makes a cut that an earlier driver made here.
-    pub(super) fn follow_recorded_cut(&mut self) -> Result<()> {
-        let is_possible =
-            self.has_optional_cuts && !self.block.is_empty() && !self.block.is_in_loop();
-        if is_possible && self.is_catching_up() && self.is_cut_recorded(false)? {
+    pub(super) fn follow_recorded_cut(&mut self, ends_iteration: bool) -> Result<()> {
+        if self.block.is_empty() || self.block.is_in_loop() {
+            return Ok(());
+        }
+        // Where an export lies inside an iteration, further launches might belong before it or after.
+        let is_exported = self.is_iteration_exported() || ends_iteration && self.repeats_export();
+        let is_due = if is_exported {
+            self.next_recorded_block()?.is_some_and(|it| self.fits(&it) && self.is_same(&it))
+        } else {
+            self.has_optional_cuts && self.is_catching_up() && self.is_cut_recorded(false)?
+        };
+        if is_due {
             self.issue_block(false)?;
+            self.is_block_recut = !self.has_optional_cuts;
+            self.unasked_cuts += u32::from(self.is_iteration_exported());
         }
         Ok(())
     }
 
+    /// An export's block that the open one stands for, if that would be refused were it cut here.
+    pub(super) fn longer_exported_block(&mut self) -> Result<Option<Entry>> {
+        if self.block.is_empty() || self.block.is_in_loop() || !self.is_iteration_exported() {
+            return Ok(None);
+        }
+        let longer = self.next_recorded_block()?.filter(|entry| !self.fits(entry));
+        self.is_block_recut |= longer.is_some() && self.block.contents().0.registers > 0;
+        Ok(longer)
+    }
+
+    /// Such a block takes the recorded values only if it is the same, since it is no longer known
+    /// that they are read in the same order. Call it before the open block is closed.
+    pub(super) fn check_recut_block(&mut self) -> Result<()> {
+        let is_due = std::mem::take(&mut self.is_block_recut) && self.repeats_export();
+        if !is_due || self.block.contents().0.registers == 0 {
+            return Ok(());
+        }
+        if self.backend()?.next_recorded_block().is_some_and(|entry| !self.is_same(&entry)) {
+            let why = format!(
+                "{DIVERGED} in iteration {}: it has other launches than the exported script, and \
+                 reads their values at other places; make only one of those changes at a time",
+                self.iteration
+            );
+            self.detach();
+            return Err(Refusal::Invalid(why).into());
+        }
+        Ok(())
+    }
+
+    /// Whether the open block is the rest of one whose entry an unasked cut has taken. Without that
+    /// cut it would have been compared with that entry, and reported. It has no values, and is never
+    /// run, since the export holds its iteration. Call it before the block is closed.
+    pub(super) fn is_remainder(&mut self, ends_iteration: bool) -> Result<bool> {
+        if ends_iteration || !self.is_iteration_exported() {
+            self.unasked_cuts = 0;
+        }
+        if self.unasked_cuts == 0
+            || self.block.contents().0.registers > 0
+            || self.backend()?.next_recorded_block().is_some_and(|entry| self.fits(&entry))
+        {
+            return Ok(false);
+        }
+        self.unasked_cuts -= 1;
+        self.report_other_launches();
+        Ok(true)
+    }
+
+    /// A value of the open block, if it is to be had from such a block.
+    pub(super) fn exported_value(&mut self, value: ValueId) -> Result<Option<Scalar>> {
+        let (entry, index) = (self.longer_exported_block()?, self.block.index_of(value));
+        let made = self.block.contents().0.registers as usize;
+        Ok(entry.filter(|it| it.scalars().len() >= made).and_then(|it| it.scalars().nth(index)))
+    }
+
     /// The releases whose records count no writers made no optional cuts.
     fn is_cut_recorded(&mut self, may_be_edited: bool) -> Result<bool> {
+        let entry = self.next_recorded_block()?.filter(|it| it.writers().is_some());
+        Ok(entry.is_some_and(|it| self.fits(&it) && (may_be_edited || self.is_same(&it))))
+    }
+
+    fn next_recorded_block(&mut self) -> Result<Option<Entry>> {
         self.backend()?.make_room()?;
-        let Some(entry) = self.backend()?.next_recorded_cut() else { return Ok(false) };
-        let ((body, args), Some(writers)) = (self.block.contents(), entry.writers()) else {
-            return Ok(false);
-        };
-        let is_same = || {
-            writers == body.writers()
-                && entry.fingerprint().data == self.fingerprinter.so_far(body, args).data
-        };
-        Ok(entry.scalars().len() == body.registers as usize && (may_be_edited || is_same()))
+        Ok(self.backend()?.next_recorded_block())
+    }
+
+    /// Whether `entry` ends inside an iteration, and has as many values as the open block.
+    fn fits(&self, entry: &Entry) -> bool {
+        let made = self.block.contents().0.registers as usize;
+        entry.kind == Kind::Block && entry.scalars().len() == made
+    }
+
+    /// Whether `entry` has the open block's launches, with the same data.
+    fn is_same(&self, entry: &Entry) -> bool {
+        let (body, args) = self.block.contents();
+        entry.writers().is_none_or(|writers| writers == body.writers())
+            && entry.fingerprint().data == self.fingerprinter.so_far(body, args).data
     }
 }

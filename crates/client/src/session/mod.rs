@@ -394,9 +394,9 @@ impl Session {
         self.replay.is_some()
     }
 
-    /// The next block of that driver, if it ends inside an iteration. Call it when there is room.
-    pub fn next_recorded_cut(&self) -> Option<Entry> {
-        self.replay.as_ref()?.next_cut()
+    /// The next entry of that driver, if it is a block. Call it when there is room.
+    pub fn next_recorded_block(&self) -> Option<Entry> {
+        self.replay.as_ref()?.next_block()
     }
 
     /// A count of the pages and answers that only this driver has.

@@ -131,9 +131,9 @@ impl Replay {
         self.next.is_some() || self.is_import_due() || self.is_over()
     }
 
-    /// The next entry, if it is a block that ends inside an iteration.
-    pub fn next_cut(&self) -> Option<Entry> {
-        self.next.as_ref().filter(|entry| entry.kind == Kind::Block).cloned()
+    /// The next entry, if it is a block.
+    pub fn next_block(&self) -> Option<Entry> {
+        self.next.as_ref().filter(|it| matches!(it.kind, Kind::Block | Kind::Iteration)).cloned()
     }
 
     /// Whether the driver has caught up.

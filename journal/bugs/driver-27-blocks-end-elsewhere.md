@@ -1,0 +1,20 @@
+# An export was refused for a comment, a folder or a print
+
+Reports: driver 27.
+
+**How it showed.** With no `State`, a resume was refused if the script printed less often, or not at all while catching up. If a kernel's data kept changing, a comment or another folder was enough.
+
+**Cause.** An export's record was compared block by block. Reading a value ends a block, and so does discarding captured data, at a step that depends on the sizes of images.
+
+**Fix.** In the iterations that an export holds whole, the driver ends its blocks where the record does (`client/src/job/optional_cuts.rs`). It makes a recorded cut if its launches so far have that block's fingerprint.
+Where the record has no cut, it puts off a discard, and takes a value from the record. A block that was placed in these ways gets values only if its fingerprint is the recorded one, so reductions cannot be swapped unseen.
+An edit that adds launches before a wait was accepted with a notice, and still is: what a cut that the script did not ask for leaves over is passed over, if it makes no values. No launch of those iterations is ever run.
+
+Always putting off discards was not tried, since it would give every job the hang of *rest of log 6*.
+
+**What remains.** Fingerprints differ if parameters have changed too, and for some kernels in exports of commit c052d20, so such a script must read values where it did. In an export's last, partial iteration, a cut is followed only where the script ends that iteration,
+since further launches might belong before the export or after it. A discard that moves before a wait can give a false notice that launches differ.
+
+**Cost.** While it repeats an export's record, the driver looks at that before each launch. No format has changed.
+
+**Test.** `test_a_resume_may_read_values_at_other_steps` and the three that follow it in `python/tests/test_restart.py`.
