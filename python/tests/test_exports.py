@@ -183,6 +183,13 @@ def test_nor_does_one_whose_folder_has_kept_its_name(cluster, name, tmp_path):
     assert "has other code" not in errors and errors.count("it is not known whether") == 1
 
 
+def test_nor_does_one_whose_kernel_captures_a_dataset_and_a_view_of_scratch(cluster, name):
+    shutil.copytree(HERE / "exports/format-1-captured", ".", dirs_exist_ok=True)
+    out, errors = cluster.run("run", "model.py", "--name", name, "--resume-from", "exports")
+    assert out.strip() == str([5.0] * 4)
+    assert "differs" not in errors and "That, or an edit" in errors
+
+
 def test_a_job_is_opened_from_the_export_that_was_just_written(cluster, name):
     fail_at(cluster, name, 3, 1)
     shutil.copytree(HERE / "exports/format-1-declared", f"{name}.restart/export-{10**15}-0-0")

@@ -1,7 +1,7 @@
 """An export that commit c052d20 wrote is resumed. The option names its folder in `earlier`.
 
 `faces` lacks the face before a tile that was removed, and `roll` is resumed with rolled longitudes.
-`cache` loads a file between two launches, and `notice` has an unchanged kernel and no declared state.
+`cache` loads a file between two launches.
 `outputs`, from the project's own tests, has two means that only their order tells apart.
 Each script made its export when it was given an argument. Never write these again.
 """
@@ -30,8 +30,6 @@ def find_faults():
     if OPTION != "outputs" and done.stdout != (wanted := command("run", "model.py", "--reference").stdout):
         assert wanted
         yield f"the resume gave {done.stdout.strip()}, not {wanted.strip()}"
-    if OPTION == "notice" and "arguments differ" in said:
-        yield "its launches were said to differ"
 
 
 main(find_faults, "the resume was right")

@@ -18,6 +18,7 @@ use stencil_protocol::export::{
 };
 use stencil_protocol::record::decode_scalars;
 
+use crate::session::OTHER_LAUNCHES;
 use crate::{DriverState, Job, Misuse, Param, Result};
 
 const DIFFERS: &str = "the script differs from the exported one";
@@ -337,7 +338,19 @@ impl Job {
             let schema = self.structure.schema();
             let compared = self.import.as_ref().map(|import| import.compare(schema)).transpose();
             let mut compared = compared.inspect_err(|_| self.detach())?.unwrap_or_default();
-            compared.changes.extend(changes);
+            let is_python = |it: &KernelSpec| matches!(it.source, KernelSource::Python(_));
+            let is_unknown = self.structure.schema().kernels.iter().any(is_python)
+                && self.origin().is_some_and(|it| it.contents.description.author.is_none());
+            for change in changes {
+                match change.strip_prefix(OTHER_LAUNCHES).filter(|_| is_unknown) {
+                    Some(place) => self.monitor.notify(format!(
+                        "the export is from an earlier version of Stencil, which described some \
+                         captured data in another way. That, or an edit, has given the script's \
+                         launches other fingerprints{place}"
+                    )),
+                    None => compared.changes.push(change),
+                }
+            }
             let declarations = self.structure.changes().map(Statement::Change).collect();
             self.load(declarations, compared, None)?;
             self.backend()?.make_room()?;

@@ -22,6 +22,7 @@ use stencil_protocol::status::Traffic;
 
 use self::fetch::Fetcher;
 use self::record_copy::RecordCopy;
+pub(crate) use self::replay::OTHER_LAUNCHES;
 use self::replay::{Replay, Stop};
 pub use self::stream::RUN_AHEAD_BYTES_MAX;
 use self::stream::Stream;

@@ -24,6 +24,9 @@ use super::values::Values;
 /// How much of the record is read ahead of the driver.
 const BUFFER_BYTES: usize = 8 << 20;
 
+/// How the notice begins that blocks have other fingerprints than an export's.
+pub(crate) const OTHER_LAUNCHES: &str = "its launches or their arguments differ";
+
 /// Why a replay cannot go on.
 #[derive(Debug)]
 pub(super) enum Stop {
@@ -159,9 +162,10 @@ impl Replay {
         }
         self.imported = None;
         self.look_ahead()?;
-        let launches = self.lenient.first_other_launch.map(|iteration| {
-            format!("its launches or their arguments differ, first in iteration {iteration}")
-        });
+        let launches = self
+            .lenient
+            .first_other_launch
+            .map(|iteration| format!("{OTHER_LAUNCHES}, first in iteration {iteration}"));
         let uploads = self.lenient.first_other_upload.map(|iteration| {
             format!(
                 "what it uploads differs, first in iteration {iteration}; the exported fields stand"
