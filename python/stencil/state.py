@@ -20,7 +20,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from stencil._capture.introspect import CODE, IMMUTABLE, attributes, is_plain, root, slots
+from stencil._capture.introspect import CODE, IMMUTABLE, attributes, is_flat, is_plain, root, slots
 from stencil._driver import saved_code
 from stencil._driver.core import JobCore
 from stencil._lints import edits
@@ -36,6 +36,8 @@ _PERIOD_S = 0.25
 _COST_SHARE = 0.02
 # Exports hold these pickles, so the protocol must not follow Python's default.
 _PICKLE_PROTOCOL = 5
+_BASES_BYTES_MAX, _PARTS_MAX = 1 << 20, 1000
+"""How much a restart point may grow by the bases of views, among how many of the state's parts."""
 _KEYS = (int, str, tuple)
 _GENERATORS = (random.Random, np.random.Generator, np.random.RandomState)
 _SIMPLE = (type(None), int, float, complex, str, np.number, np.bool_)
@@ -210,6 +212,50 @@ def _shares_memory(arrays: Iterable[Any]) -> set[int]:
     return shared
 
 
+class _Base:
+    """Pickles as an array that is like `array`, and owns its memory."""
+
+    def __init__(self, array: Any) -> None:
+        self._array = array
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        made = np.copy, (self._array.copy("K"),)
+        return made if self._array.flags.writeable else (*made, *_READ_ONLY)
+
+
+_READ_ONLY = False, None, None, np.ndarray.setflags
+
+
+def _views(variables: Iterable[tuple[str, Any]]) -> dict[int, tuple[Any, ...]]:
+    """By id, how to restore the views in a state as views, each of a copy of its base.
+
+    A kernel gets a view with its base and strides, so its fingerprint tells that from a plain copy.
+    """
+    bases: dict[int, _Base] = {}
+    found, room = {}, _BASES_BYTES_MAX
+    for _, item in itertools.islice(_objects(variables), _PARTS_MAX):
+        if type(item) is not np.ndarray or not item.size:
+            continue
+        base = root(item)
+        if type(base) is not np.ndarray or not is_flat(base) or base.dtype.kind not in "biufc":
+            continue
+        is_whole = is_flat(item) and base.nbytes == item.nbytes
+        extra = 0 if id(base) in bases else max(base.nbytes - item.nbytes, 0)
+        if not is_whole and extra <= room:
+            room -= extra
+            offset = item.ctypes.data - base.ctypes.data
+            owner = bases.setdefault(id(base), _Base(base))
+            made = np.ndarray, (item.shape, item.dtype, owner, offset, item.strides)
+            found[id(item)] = made if item.flags.writeable else (*made, *_READ_ONLY)
+    return found
+
+
+def _set_without_fill(array: Any, state: Any) -> None:
+    """NumPy would choose a fill value here. Exports hold this function's name."""
+    array.__setstate__(state)
+    array._fill_value = None
+
+
 def _global_generators() -> bytes:
     return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)), _PICKLE_PROTOCOL)
 
@@ -343,7 +389,7 @@ class _Codec:
         }
         data = io.BytesIO()
         try:
-            _Pickler(data, reference).dump(saved)
+            _StatePickler(data, reference, _views(self._named())).dump(saved)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
         copied = _shares_memory(arrays.values()) - self._names.keys() - self._outside_paths.keys()
@@ -423,6 +469,19 @@ class _Pickler(pickle.Pickler):
 
     def persistent_id(self, item: Any) -> Any:
         return self._reference(item)
+
+
+class _StatePickler(_Pickler):
+    """Saves arrays so that a kernel which captures them has the same fingerprint afterwards."""
+
+    def __init__(self, file: io.BytesIO, reference: Any, views: dict[int, tuple[Any, ...]]) -> None:
+        super().__init__(file, reference)
+        self._views = views
+
+    def reducer_override(self, item: Any) -> Any:
+        if type(item) is np.ma.MaskedArray and vars(item)["_fill_value"] is None:
+            return *item.__reduce__(), None, None, _set_without_fill
+        return self._views.get(id(item), NotImplemented)
 
 
 class _Unpickler(pickle.Unpickler):

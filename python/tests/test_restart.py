@@ -682,6 +682,39 @@ def test_generators_and_subclasses_come_back_whole(cluster, every_step_is_saved)
         assert run_twice(cluster, "whole", loop) == wanted
 
 
+TABLE = np.arange(400.0).reshape(100, 4)
+FORMS = {
+    "row": lambda step: TABLE[step],
+    "column": lambda step: np.asfortranarray(TABLE * step)[::-2, 1],
+    "trimmed": lambda step: np.convolve(TABLE[step], [0.2, 0.5, 0.3])[1:-1],
+    "real": lambda step: np.fft.fft(TABLE[step]).real,
+    "broadcast": lambda step: np.broadcast_to(TABLE[step], (3, 4)),
+    "masked": lambda step: np.ma.array(TABLE[step], mask=[0, 1, 0, 0]),
+}
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_kernel_may_capture_any_form_of_array_in_the_state(cluster, monkeypatch, form):
+    def drive(job, shift=0):
+        u, state = job.grid((4,), (2,)).field("u"), stencil.State(profile=None)
+        for step in job.steps(8, state):
+            if step in (1, 6):
+                state.profile = FORMS[form](step + shift)
+            if step:
+                job.launch(lambda u: add(u, state.profile.sum()), write(u))
+        return u.fetch()[0]
+
+    monkeypatch.setattr(_Pacer, "is_due", lambda _, step: step == 3)
+    expected = drive(job := stencil.Job(f"form {form}", cluster=cluster.folder))
+    job.wait()
+    abandon(job)
+    refusal = pytest.raises(stencil.Error, match="in iteration 6")
+    with refusal, stencil.Job(f"form {form}", cluster=cluster.folder) as job:
+        drive(job, shift=1)
+    with stencil.Job(f"form {form}", cluster=cluster.folder) as job:
+        assert drive(job) == expected
+
+
 def test_a_power_in_the_state_is_read_as_before(cluster, every_step_is_saved):
     def loop(job, steps):
         state = stencil.State(root=None)

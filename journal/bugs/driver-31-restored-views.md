@@ -1,0 +1,16 @@
+# A rerun was refused for a view or a masked array in its state
+
+Reports: driver 31.
+
+**How it showed.** An unchanged script diverged if its kernel captured `state.profile`, and that was `table[month]`, `np.convolve(...)[1:-1]`, the real part of an array, or a masked array.
+
+**Cause.** A kernel is sent a view with its base and strides, and the state came back with a plain copy. NumPy gives a masked array a fill value as it unpickles it.
+
+**Fix.** A restart point restores a view as the same view of a copy of its base, and leaves an unset fill value unset. Fingerprints are as they were, so no further change is accepted.
+Taking only an array's items for its fingerprint was not tried: a kernel can reach the base, and strides can change the order of a sum.
+
+**What remains.** The base is a copy, so a kernel that also captures the original is refused. So is one whose view is beyond the state's first 1,000 objects, or beyond the allowance below. Earlier exports hold copies, as before.
+
+**Cost.** A restart point can be 1 MiB larger, and the driver walks through the state once more to make it. Earlier versions cannot load one with such a masked array.
+
+**Test.** `test_a_kernel_may_capture_any_form_of_array_in_the_state` in `python/tests/test_restart.py`, which also sees that other items are refused.
