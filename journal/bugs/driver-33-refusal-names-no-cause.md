@@ -8,8 +8,10 @@ Reports: driver 33, in part.
 
 **Fix.** It now names both, and says when each counts. The record holds one digest of code and settings, so it cannot say which has changed.
 
-**Cost.** None.
+Thirteen variables by which programs find a login's services, such as `KRB5CCNAME`, no longer count for a Python kernel, unless its code or data names them or the script has set them. They are still sent.
 
-**What remains.** The refusal itself, which is a known issue. Leaving out the variables that a kernel does not name would accept real changes.
+**Cost.** A kernel that builds one of those names from pieces, and computes with its value, is not refused for another value.
 
-**Test.** `test_a_refusal_names_the_environment_as_a_cause` in `python/tests/test_reruns.py`.
+**What remains.** The refusal for any other variable, for a library that reads the environment, and for the folder of one that opens files. Leaving those out was not tried, since it would accept real changes: any variable may be the one that a kernel reads, and in another folder the same name may be another input.
+
+**Test.** `test_a_refusal_names_the_environment_as_a_cause` and the one that follows it in `python/tests/test_reruns.py`.

@@ -18,7 +18,7 @@ from test_restart import abandon
 
 import stencil
 from stencil import write
-from stencil._shipping import contents
+from stencil._shipping import contents, surroundings
 from stencil.launches import Launcher
 from stencil.state import _Pacer
 
@@ -256,6 +256,27 @@ def test_a_refusal_names_the_environment_as_a_cause(cluster, monkeypatch):
     with pytest.raises(stencil.Error, match=r"Another folder .* environment variable"):
         drive("second")
     assert drive("first") == 1
+
+
+@pytest.mark.parametrize("asked", ["RATE", "KRB5CCNAME"])
+def test_a_rerun_may_come_from_another_login_unless_its_kernel_asks(cluster, monkeypatch, asked):
+    def drive(ticket):
+        monkeypatch.setenv("KRB5CCNAME", ticket)
+        monkeypatch.setitem(surroundings._inherited(), "KRB5CCNAME", ticket)
+        job = stencil.Job(f"login {asked}", cluster=cluster.folder)
+        try:
+            u = job.grid((4,), (2,)).field("u")
+            job.launch(lambda u: add(u, len(os.environ.get(asked, "?"))), write(u))
+            return u.fetch()[0]
+        finally:
+            abandon(job)
+
+    drive("first")
+    if asked == "RATE":
+        assert drive("second") == 1
+    else:
+        with pytest.raises(stencil.Error, match="other code or settings"):
+            drive("second")
 
 
 @functools.cache
