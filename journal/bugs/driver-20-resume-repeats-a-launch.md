@@ -8,8 +8,8 @@ Reports: driver 20.
 
 **Fix.** A resumable loop that can reach a cache, scratch or an unread dataset ends its block after each launch that names files. Its waits for files then end none, so the record does not depend on them. The first driver decides this, and restart points carry it. Launches of a library count only once it may name a file that the driver has read in the loop, or waits for, since every kernel of most libraries would. Restart points carry those names. Also, the record counts the writing launches of each block inside an iteration, and a script that has made another number in the export's last, partial iteration is refused.
 
-**What remains.** A cache inside an installed package is not found, so its loop ends no blocks early, and a rerun can be refused. Counting every loop would cost each of them its fusion. An earlier export does not say where its driver waited.
+**What remains.** A cached function of an installed package is found by following the loop's calls into it. A package's own dictionary is not, nor is a cache in the large libraries that are never entered, so its loop ends no blocks early, and a rerun can be refused. Counting every loop would cost each of them its fusion. An earlier export does not say where its driver waited.
 
-**Cost.** Such a loop has one more block for each such launch, across which nothing is fused. Those entries have four more bytes, so the log and the messages have new formats. Earlier exports load as before, with neither protection. An export from inside an iteration needs a script that writes fields as often in that part.
+**Cost.** Such a loop has one more block for each such launch, across which nothing is fused, even if the cache that it can reach reads no file. Those entries have four more bytes, so the log and the messages have new formats. Earlier exports load as before, with neither protection. An export from inside an iteration needs a script that writes fields as often in that part.
 
-**Test.** `test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches`, `test_or_after_the_launch_of_a_library_that_names_the_file` and `test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait` in `python/tests/test_restart.py`.
+**Test.** `test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches`, `test_or_the_cache_of_an_installed_package`, `test_or_after_the_launch_of_a_library_that_names_the_file` and `test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait` in `python/tests/test_restart.py`.

@@ -797,6 +797,40 @@ def test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches(
     job.finish()
 
 
+FORCING = """import functools, numpy as np
+_load = functools.cache(lambda path: float(np.load(path)))
+def load(path):
+    return _load(path)
+"""
+
+
+def test_or_the_cache_of_an_installed_package(cluster, tmp_path, every_step_is_saved, monkeypatch):
+    def drive(steps):
+        job = stencil.Job("cached by a package", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(steps, stencil.State()):
+            job.launch(functools.partial(blow, folder=str(tmp_path)), write(u))
+            job.launch(add, write(u), winds.load(tmp_path / "wind.npy"))
+            job.wait()
+        job.wait()
+        return job, u
+
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "site-packages/cached_winds.py").write_text(FORCING)
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+    winds = __import__("cached_winds")
+    np.save(tmp_path / "wind.npy", 2.0)
+    try:
+        abandon(job := drive(4)[0])
+        job._launcher.close()
+        sys.modules["cached_winds"]._load.cache_clear()
+        job, u = drive(6)
+    finally:
+        del sys.modules["cached_winds"]
+    assert u.fetch()[0] == 24
+    job.finish()
+
+
 BLOW = """#include <stdio.h>
 #include "stencil.h"
 int blow(stencil_task *task) {

@@ -44,6 +44,7 @@ from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import is_users, is_users_class, is_users_file
 from stencil._driver.core import JobCore
 from stencil._lints import bytecode, swallowing
+from stencil._shipping.calls import Calls
 from stencil.fields import Field
 from stencil.values import Value, Variable, Withdrawn
 
@@ -443,10 +444,17 @@ class Surroundings:
     def has_caches(self) -> bool:
         """Whether the loop can reach something that it may fill, and that is not saved."""
         finder = _CacheFinder(set(), self._ignored_globals, {})
-        for value in (*(it[2] for it in self._variables()), self._state):
+        values = *(it[2] for it in self._variables()), self._state
+        for value in values:
             with suppress(Exception):
                 finder.dump(value)
-        return finder.has_found or bool(scratch.variables)
+        if finder.has_found or scratch.variables:
+            return True
+        # Installed code is pickled by name, so its caches are found by following its calls.
+        words = set[str]().union(*(code_names.names(it.f_code).words for it in self._frames()))
+        with suppress(Exception):
+            return bool(Calls(values, words).cached)
+        return False
 
     def inputs(self) -> list[tuple[str, Any]]:
         """The loop's code, and the variables that the script may still read, by name."""

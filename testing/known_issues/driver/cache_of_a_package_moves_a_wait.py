@@ -3,12 +3,14 @@
 from _kit import NoCase, loop, main
 
 PACKAGE = """
-import functools
 import numpy as np
 
-@functools.cache
+_loaded = {}
+
 def load(path):
-    return float(np.load(path))
+    if path not in _loaded:
+        _loaded[path] = float(np.load(path))
+    return _loaded[path]
 """
 BEFORE = """
 import signal
