@@ -8,10 +8,11 @@ Reports: driver 33, in part.
 
 **Fix.** It now names both, and says when each counts. The record holds one digest of code and settings, so it cannot say which has changed.
 
-Thirteen variables by which programs find a login's services, such as `KRB5CCNAME`, no longer count for a Python kernel, unless its code or data names them or the script has set them. They are still sent.
+**Cost.** None.
 
-**Cost.** A kernel that builds one of those names from pieces, and computes with its value, is not refused for another value.
+**What remains.** The refusal itself, which is a known issue. Leaving out the variables that a kernel does not name would accept real changes.
 
-**What remains.** The refusal for any other variable, for a library that reads the environment, and for the folder of one that opens files. Leaving those out was not tried, since it would accept real changes: any variable may be the one that a kernel reads, and in another folder the same name may be another input.
+That was tried for just thirteen variables of a login, such as `KRB5CCNAME` and `INVOCATION_ID`, and undone. A kernel that read one through a shell command was accepted with another value, and gave 180, where plain Python gives 60 or 210.
+No list of names is safe, since a child process or a compiled library can read any of them unseen. Leaving out the folder was not tried: in another one, the same name may be another input.
 
 **Test.** `test_a_refusal_names_the_environment_as_a_cause` and the one that follows it in `python/tests/test_reruns.py`.

@@ -5,6 +5,7 @@ import functools
 import json
 import os
 import random
+import subprocess
 from time import sleep
 
 import numpy as np
@@ -258,25 +259,23 @@ def test_a_refusal_names_the_environment_as_a_cause(cluster, monkeypatch):
     assert drive("first") == 1
 
 
-@pytest.mark.parametrize("asked", ["RATE", "KRB5CCNAME"])
-def test_a_rerun_may_come_from_another_login_unless_its_kernel_asks(cluster, monkeypatch, asked):
-    def drive(ticket):
-        monkeypatch.setenv("KRB5CCNAME", ticket)
-        monkeypatch.setitem(surroundings._inherited(), "KRB5CCNAME", ticket)
-        job = stencil.Job(f"login {asked}", cluster=cluster.folder)
+def test_so_is_a_variable_of_the_login_that_only_a_shell_reads(cluster, monkeypatch):
+    def force(u):
+        u += len(subprocess.check_output("echo $INVOCATION_ID", shell=True))
+
+    def drive(login):
+        monkeypatch.setenv("INVOCATION_ID", login)
+        monkeypatch.setitem(surroundings._inherited(), "INVOCATION_ID", login)
+        job = stencil.Job("another login", cluster=cluster.folder)
         try:
-            u = job.grid((4,), (2,)).field("u")
-            job.launch(lambda u: add(u, len(os.environ.get(asked, "?"))), write(u))
+            job.launch(force, write(u := job.grid((4,), (2,)).field("u")))
             return u.fetch()[0]
         finally:
             abandon(job)
 
-    drive("first")
-    if asked == "RATE":
-        assert drive("second") == 1
-    else:
-        with pytest.raises(stencil.Error, match="other code or settings"):
-            drive("second")
+    assert drive("first") == 6
+    with pytest.raises(stencil.Error, match="other code or settings"):
+        drive("second")
 
 
 @functools.cache

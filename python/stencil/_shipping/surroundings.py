@@ -22,12 +22,6 @@ from stencil._shipping.assignments import LOADS_LIBRARIES
 from stencil.errors import BadInput
 
 _THIS_DRIVER = os.urandom(8)
-_OF_THE_LOGIN = {
-    *("KRB5CCNAME", "XAUTHORITY", "WAYLAND_DISPLAY", "SESSION_MANAGER", "REMOTEHOST"),
-    *("GPG_TTY", "GPG_AGENT_INFO", "GNOME_TERMINAL_SCREEN", "GNOME_TERMINAL_SERVICE"),
-    *("INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "JPY_PARENT_PID"),
-}
-"""Variables by which programs find the services of one login. They hold no setting of a model."""
 
 
 def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
@@ -51,15 +45,6 @@ def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
     variables = tuple(vars(os.environ)["_data"].items())
     environment = _environment(frozenset(words), frozenset(packages), variables)
     return Settings(environment, ANY_VARIABLE in words, tuple(libraries), _extensions(packages))
-
-
-def without_login(read: Settings, words: set[str], trace: list[Any]) -> Settings:
-    """`read`, less the login's variables that the script has not set, and that neither the kernel's
-    `words` nor the objects in its `trace` name."""
-    login = {it for it in read.environment if it[0] in _OF_THE_LOGIN and it[0] not in words}
-    named = {it for it in trace if type(it) is str} if login else ()
-    login = {it for it in login if it[0] not in named and it[1] == _inherited().get(it[0])}
-    return read._replace(environment=tuple(it for it in read.environment if it not in login))
 
 
 @functools.cache
