@@ -10,6 +10,8 @@ Reports: driver 27.
 Where the record has no cut, it puts off a discard, and takes a value from the record. A block that was placed in these ways gets values only if its fingerprint is the recorded one, so reductions cannot be swapped unseen.
 An edit that adds launches before a wait was accepted with a notice, and still is: what a cut that the script did not ask for leaves over is passed over, if it makes no values. No launch of those iterations is ever run.
 
+At first two edits that had been accepted were refused: a launch added between a reduction and its reading, and a parameter changed beyond a full block. A cut that the script would make anyway now asks for no exact fingerprint.
+
 Always putting off discards was not tried, since it would give every job the hang of *rest of log 6*.
 
 **What remains.** Fingerprints differ if parameters have changed too, and for some kernels in exports of commit c052d20, so such a script must read values where it did. In an export's last, partial iteration, a cut is followed only where the script ends that iteration,
@@ -17,4 +19,4 @@ since further launches might belong before the export or after it. A discard tha
 
 **Cost.** While it repeats an export's record, the driver looks at that before each launch. No format has changed.
 
-**Test.** `test_a_resume_may_read_values_at_other_steps` and the three that follow it in `python/tests/test_restart.py`.
+**Test.** `test_a_resume_may_read_values_at_other_steps` and the four that follow it in `python/tests/test_restart.py`.

@@ -973,6 +973,45 @@ def test_a_resume_still_reports_a_further_launch_and_refuses_a_further_wait(
     assert "differs from the exported one: it makes more launches" in capfd.readouterr().err
 
 
+@pytest.mark.parametrize(
+    "before, after, last",
+    [
+        ("1 max! sum", "1 max 2 ! sum", 5),  # A launch comes between a reduction and its reading.
+        ("1 " * 1025 + "sum", "1 " * 1024 + "2 sum", 3076),  # A parameter beyond a full block.
+        ("1 wait 2", "1", 7),
+        ("1 wait 2 wait 4", "1 4", None),
+        ("1 wait 2", "2 1", None),
+        ("1 wait 2 sum", "1 sum", None),
+    ],
+    ids=["added", "full", "last dropped", "middle dropped", "swapped", "dropped before a sum"],
+)
+def test_other_launches_are_reported_or_refused(
+    cluster, tmp_path, capfd, request, before, after, last
+):
+    def drive(job, words=before, steps=2):
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(steps):
+            for word in words.replace("!", " !").split():
+                if word in ("max", "sum"):
+                    value = getattr(u, word)()
+                elif word == "!":
+                    float(value)
+                elif word == "wait":
+                    job.wait()
+                else:
+                    job.launch(add, write(u), float(word))
+        return u
+
+    exported(cluster, name := f"other launches {request.node.callspec.id}", tmp_path, drive)
+    outcome = nullcontext() if last else pytest.raises(stencil.Error, match="diverged")
+    with outcome, stencil.Job(name, cluster=cluster.folder) as job:
+        assert drive(job, after, 3).fetch()[0] == last
+    if last:
+        assert "differs from the exported one" in capfd.readouterr().err
+    else:
+        cluster.run("cancel", name)
+
+
 @pytest.mark.parametrize("waits", [False, True])
 def test_a_resume_may_discard_captured_data_at_other_steps(cluster, tmp_path, monkeypatch, waits):
     def add_first(table, u):

@@ -79,6 +79,9 @@ impl Job {
                 return Ok(scalar);
             }
             self.cut("read a value that is still being made")?;
+        } else if self.block.is_newest(value) && self.block.contents().0.registers == 0 {
+            // The script would have cut here, so the values that follow begin a block for it too.
+            self.is_block_recut = false;
         }
         self.block.on_awaited(value);
         self.backend.as_mut().ok_or(Misuse::Closed)?.read(value)
@@ -148,7 +151,10 @@ impl Job {
 
     pub(super) fn before_op(&mut self) -> Result<()> {
         self.backend()?;
+        if self.block.is_full() {
+            return self.issue_block(false);
+        }
         self.follow_recorded_cut(false)?;
-        if self.block.is_full() { self.issue_block(false) } else { Ok(self.block.check_room()?) }
+        Ok(self.block.check_room()?)
     }
 }
