@@ -226,18 +226,21 @@ class _Base:
 _READ_ONLY = False, None, None, np.ndarray.setflags
 
 
-def _views(variables: Iterable[tuple[str, Any]]) -> dict[int, tuple[Any, ...]]:
+def _views(variables: Iterable[tuple[str, Any]], by_name: set[int]) -> dict[int, tuple[Any, ...]]:
     """By id, how to restore the views in a state as views, each of a copy of its base.
 
     A kernel gets a view with its base and strides, so its fingerprint tells that from a plain copy.
+    Those with an id in `by_name` are not pickled, so they do not pay for their bases.
     """
     bases: dict[int, _Base] = {}
     found, room = {}, _BASES_BYTES_MAX
     for _, item in itertools.islice(_objects(variables), _PARTS_MAX):
-        if type(item) is not np.ndarray or not item.size:
+        if type(item) is not np.ndarray or not item.size or id(item) in by_name:
             continue
         base = root(item)
         if type(base) is not np.ndarray or not is_flat(base) or base.dtype.kind not in "biufc":
+            continue
+        if not base.flags.writeable and item.flags.writeable:
             continue
         is_whole = is_flat(item) and base.nbytes == item.nbytes
         extra = 0 if id(base) in bases else max(base.nbytes - item.nbytes, 0)
@@ -389,7 +392,8 @@ class _Codec:
         }
         data = io.BytesIO()
         try:
-            _StatePickler(data, reference, _views(self._named())).dump(saved)
+            views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
+            _StatePickler(data, reference, views).dump(saved)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
         copied = _shares_memory(arrays.values()) - self._names.keys() - self._outside_paths.keys()

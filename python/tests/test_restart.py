@@ -715,6 +715,20 @@ def test_a_kernel_may_capture_any_form_of_array_in_the_state(cluster, monkeypatc
         assert drive(job) == expected
 
 
+def test_a_view_of_a_locked_array_stays_writable(cluster, every_step_is_saved):
+    def loop(job, steps):
+        state = stencil.State(row=None)
+        for step in job.steps(steps, state):
+            if not step:
+                state.row = (table := np.zeros((2, 4)))[1]
+                table.setflags(write=False)
+                del table
+            state.row += 1
+        return state.row.tolist()
+
+    assert run_twice(cluster, "locked base", loop) == [40] * 4
+
+
 def test_a_power_in_the_state_is_read_as_before(cluster, every_step_is_saved):
     def loop(job, steps):
         state = stencil.State(root=None)
