@@ -9,8 +9,11 @@ Reports: driver 31.
 **Fix.** A restart point restores a view as the same view of a copy of its base, and leaves an unset fill value unset. Fingerprints are as they were, so no further change is accepted.
 Taking only an array's items for its fingerprint was not tried: a kernel can reach the base, and strides can change the order of a sum.
 
-**What remains.** The base is a copy, so a kernel that also captures the original is refused. So is one whose view is beyond the state's first 1,000 objects, or beyond the allowance below. Earlier exports hold copies, as before.
+**What remains.** The base is a copy, so a kernel that also captures the original is refused. So is one whose view is beyond the state's first 1,000 objects, or beyond the allowance below. A writable view of a read-only base comes back as a copy, so that it stays writable. Earlier exports hold copies, as before.
+
+A resume can say that an unchanged kernel differs, if it captures such a view, or a part of the state that changes; that is a known issue, *state notice*. The export knows a kernel by one hash of its code and of the data that it was first sent with.
+No fix was tried, since telling the two apart would need more in the export's description.
 
 **Cost.** A restart point can be 1 MiB larger, and the driver walks through the state once more to make it. Earlier versions cannot load one with such a masked array.
 
-**Test.** `test_a_kernel_may_capture_any_form_of_array_in_the_state` in `python/tests/test_restart.py`, which also sees that other items are refused.
+**Test.** `test_a_kernel_may_capture_any_form_of_array_in_the_state` in `python/tests/test_restart.py`, which also sees that other items are refused, and the one that follows it.
