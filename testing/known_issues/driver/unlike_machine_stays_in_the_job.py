@@ -27,6 +27,12 @@ def draws(u):
     generator = random.Random(1)
     u[:] = [generator.lognormvariate(0, 1) for _ in u]
 
+def order(u):
+    u[:] = np.partition(u * 77.7 % 1, 100)
+
+def zeros(u):
+    u[:] = np.sort(np.where(u * 1000 % 2 < 1, 0.0, -0.0))
+
 def package(u):
     import constants
     u += constants.gravity()
@@ -71,7 +77,7 @@ def unlike(case):
             raise NoCase("the library could not be compiled")
         return ["preload"], {"LD_PRELOAD": str(case.folder / "other.so")}
     older = {"NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__)}
-    return ["by_name", "chosen_power", "draws"], older | {
+    return ["by_name", "chosen_power", "draws", "order", "zeros"], older | {
         "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-AVX2,-FMA"
     }
 
