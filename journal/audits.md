@@ -4,6 +4,41 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The fourteenth audit
+
+It ran on 971bc8e, with storms and all twenty lasting faults, on all five shapes (seeds 30046 to 30050), on one host of 32 CPUs with a load average of up to 326.
+**In 1,574 faults among 204 jobs, no answer was wrong, no checkpoint was lost, and no commit was undone.** 144 finished jobs, 75,497 values, 1,877 fetches and 632 exports were NumPy's,
+and 4,130 checkpoints were on three disks. Ten times, all or most controllers got logs from before an accepted request, and no answer contradicted it. The checks reported 57 breaks, and the load alone explains none.
+
+- **44 were one new bug, which stopped seed 30047 for good** after 12 minutes. The leader was killed while a controller joined on an empty folder. Two logs were intact, but all three controllers then waited to copy the log, at a load of 244.
+  A restarted voter elects nobody whose log is behind any that it has heard of, and that includes a learner's, which cannot stand. The run's disks were not kept, but a script that puts a learner ahead gives the same wait every time. It is called *learner ahead*.
+- Eleven were stalls that the documents admit: X1 twice, X2 five times, X4 twice and X5 twice.
+- In seed 30050 a new job was queued for 65 s beside a quarantined machine, at a load of 243. That is the known issue *long probation*.
+- One was the false alarm of [the twelfth audit](#the-twelfth-audit). In seed 30050 a job that reads files rolled back to 40 with 37 saved. It had waited at 40 with only two machines up, which makes a provisional checkpoint. Its values and its export were right. The check stays as it was.
+
+No job had to wait for a lost copy, so the check of promise 19 was not reached. For about a minute, *constant field* (below) took most of the host's memory.
+
+### The promises that no audit had checked
+
+These were tried by hand, on local clusters of real processes beside those runs. *Faults* here are kills of workers, nodes and leaders. They are samples, and five more bugs were new.
+
+| Promise | What was done | Verdict |
+|---|---|---|
+| 12 | 37 kernels, beside a machine with an imitated older processor or another package, and 15 beside one with a preloaded maths library. Machines also came back unlike, across failovers | **Broken, with wrong answers:** *hidden maths*, *package of a kernel* and *preloaded maths*. Functions that a kernel names or captures gave the driver's bits, also after faults |
+| 42 | The project's own 17 scenarios, on a real Slurm of four nodes | Held |
+| 43 | `up` after none to five deaths, beside a paused node, and twice at once; `down` three times; the leader replaced at a new address; `recover` from one log. All were under a running job | Held, with NumPy's answers |
+| 55 | 16 to 16,384 partitions on four workers, and 16 and 1,024 with a Python kernel | Held: 222 and 386 bytes an iteration at each size. The leader's CPU followed the time, not the tasks |
+| 56 | `bench patch` from 6,000 to 96,000 partitions; moves in running jobs, with faults | Bytes held, and answers were right. Moving 30 took 1 ms, but 6 ms with 16 times as many on each worker, which is *leader 21* and *leader 22*. Patches were not compared with rebuilds |
+| 57 | 96 MiB a worker, saved without a pause, with a kill and a move; a worker of 20 MiB; fetches by a stuttering driver; a job of 512 GiB | **Broken:** *constant field*. Workers took 278 MiB of 311 allowed, folders 6.02 times the state with their logs, and no move overfilled. The leader's resident memory grew by 65 MiB for a fetch of 64, and 74 for 512. That is bounded, but cannot confirm the 32 MiB |
+| 58 | A worker slowed threefold, a new machine after a failover, a spare; three pairs of an even job | Held, within 0.6% of no balancer. No harmful patch was provoked |
+| 61 | The client's certificate for every service on 11 ports; its file under the cluster's name; submitted paths with `..` | Held. A node's store accepts a client's greeting, and then drops it |
+| 63 | Writing methods, other host names, no token, and markup in an error, in a browser with its content policy off | Held |
+| 64 | 15 kinds of captured data and settings that change between launches, with faults and a killed driver; 12 undeclared changes | Held. The known issues were not tried |
+| 65 | C and Fortran with scratch, set-up calls and rebuilds, with faults; state in statics; changed modes, limits and signals | Held |
+| 66 | 22 wrong calls in one job, with faults; seven ways to write an input; endless loops | Held. Too deep a halo is refused at the first field, and a `read` of a missing file fails the job |
+| 69 | Jobs that finish, fail or are cancelled; `down`; killed drivers; another cluster's folders; another version's greeting; a store in memory | **Broken:** *program of a kernel*. The rest held. Earlier releases' exports were not tried |
+| 70 | A NaN in a masked field with levels, and `--debug`, with faults; prints; 39 samples of the shares | Held. With faults, one step's prints, 5 of 250, were only in the nodes' folders |
+
 ## The thirteenth audit
 
 It followed [the fix for a lost Ctrl-C](bugs/new-guards-swallow-ctrl-c.md), on ce04913, with storms only, on three shapes (seeds 30041 to 30043). In 459 faults among 125 jobs, no answer was wrong and no checkpoint was lost.
