@@ -260,6 +260,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
+| new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |
 | new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
 | new | [Waits for files refused exports and reruns, and slowed other scripts](new-waits-for-files-changed-the-record.md) |

@@ -15,6 +15,6 @@ Reports: new, as *result found with in* and *row read indirectly*, which the [fi
 
 So the trace was removed, and with it the trust in [a store on an earlier line](new-row-beside-a-setting.md), which is unsound without it. Another attempt must not read `f_locals` while the script's functions run.
 
-**What remains.** Both reports are open. The older trace of doubtful attributes, in `_lints/first_reads.py`, reads `f_locals` too, though in far fewer blocks (*traced locals*).
+**What remains.** Both reports are open. The older trace of doubtful attributes, in `_lints/first_reads.py`, [no longer reads `f_locals`](new-traced-locals.md).
 
-**Test.** `result_found_with_in.py`, `row_read_indirectly.py` and `traced_locals.py` in `testing/known_issues/driver`, which are expected to fail.
+**Test.** `result_found_with_in.py` and `row_read_indirectly.py` in `testing/known_issues/driver`, which are expected to fail.

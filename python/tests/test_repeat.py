@@ -13,6 +13,7 @@ import pytest
 
 import stencil
 from stencil import write
+from stencil._lints import frames
 
 STEPS = 0
 
@@ -226,6 +227,85 @@ def test_and_tells_it_of_each_call_that_it_will_see_return():
         finally:
             sys.settrace(before)
     assert called.count("_Scope.__exit__") == 1
+
+
+TRACED = {
+    "step(model)": 3.0,
+    "given['dt']": 2.0,
+    "sum([it.dt * it.dt for it in (model, model) if it.dt])": 2.0,
+    "sum([it.dt + len(sys._getframe().f_locals) * 0 + it.dt for it in (model, model)])": 4.0,
+}
+KEEPS_LOCALS = """
+def step(model, dt=2.0):
+    given = locals()
+    dt = dt / 2
+    if dt:
+        model.dt = dt
+    return model.dt + given["dt"]
+
+model, dt = SimpleNamespace(dt=0.0), 2.0
+given = KEPT
+dt = dt / 2
+with job.repeat(1) as loop:
+    if dt:
+        model.dt = dt
+    job.launch(add, write(u), model.dt * 0 + AMOUNT)
+    loop.until(u.max() > 0)
+"""
+
+
+@pytest.mark.parametrize("in_function", [False, True])
+@pytest.mark.parametrize("amount", TRACED)
+def test_the_trace_leaves_variables_and_what_locals_gave_alone(amount, in_function):
+    source = KEEPS_LOCALS.replace("AMOUNT", amount)
+    source = source.replace("KEPT", "locals()" if in_function else "dict(locals())")
+    if in_function:
+        source = "def main():" + source.replace("\n", "\n    ") + "\nmain()"
+    with stencil.Job(reference=True) as job:
+        u = job.grid((1,), (1,)).field("u")
+        exec(source, {**globals(), "job": job, "u": u})
+        assert u.fetch().item() == TRACED[amount]
+
+
+def test_nor_does_it_undo_what_a_finalizer_assigns():
+    count, model = 0, Solver()
+
+    class Counted:
+        def __del__(self):
+            nonlocal count
+            count += 1
+
+    def step(model):
+        nonlocal count
+        count, work = 0, Counted()
+        if work:
+            model.rho = 1.0
+        work = None
+        return count * model.rho
+
+    with stencil.Job(reference=True) as job:
+        u = job.grid((1,), (1,)).field("u")
+        with job.repeat(1) as loop:
+            job.launch(add, write(u), step(model))
+            loop.until(u.max() > 0)
+            count = 0
+        assert u.fetch().item() == 1
+
+
+def test_where_frames_are_of_an_unknown_form_a_doubtful_read_is_refused(monkeypatch):
+    for offset in ("_DATA", "_WRITES_BACK", "_MAPPING", "_SLOTS"):
+        with monkeypatch.context() as patch:
+            patch.setattr(frames, offset, getattr(frames, offset) - 8)
+            assert not frames._has_known_layout()
+    monkeypatch.setattr(frames, "_READS_MEMORY", False)
+    monkeypatch.setattr(frames, "CAN_BE_TRACED", False)
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        k = 0
+        with pytest.raises(stencil.BadInput, match="`k`"), job.repeat(1) as loop:
+            if job:
+                k = 1
+            loop.until(job.variable(k) == 1)
 
 
 def test_through_a_wrapper_too():

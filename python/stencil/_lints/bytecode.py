@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 from stencil._capture import code_names
 from stencil._capture.introspect import ABSENT
+from stencil._lints import frames
 
 _NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
 
@@ -125,13 +126,7 @@ def line(step: dis.Instruction) -> int:
 def is_cell(frame: FrameType) -> bool:
     """Whether `frame` runs a piece of a module, as in a notebook, where more code may follow."""
     is_whole = frame.f_code.co_filename == frame.f_globals.get("__file__")
-    return frame.f_locals is frame.f_globals and not is_whole
-
-
-def variable(frame: FrameType, name: str) -> Any:
-    """What `name` stands for in `frame`; or else `ABSENT`."""
-    found = frame.f_locals.get(name, ABSENT)
-    return frame.f_globals.get(name, ABSENT) if found is ABSENT else found
+    return frames.is_global(frame) and not is_whole
 
 
 @lru_cache(maxsize=4096)

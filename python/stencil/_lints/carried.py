@@ -43,7 +43,7 @@ from stencil._capture import code_names, datasets, introspect, scratch, settings
 from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import is_users, is_users_class, is_users_file
 from stencil._driver.core import JobCore
-from stencil._lints import bytecode, swallowing
+from stencil._lints import bytecode, frames, swallowing
 from stencil.fields import Field
 from stencil.values import Value, Variable, Withdrawn
 
@@ -398,7 +398,7 @@ class Surroundings:
         self._is_wrapped_once = loop > 0 and sum(it.startswith("CALL") for it in verbs[:loop]) == 1
         is_looped_over = self._is_direct or self._is_wrapped_once
         targets = _uses(caller.f_code, following[loop + 1])[:1] if is_looped_over else []
-        is_global = caller.f_locals is caller.f_globals
+        is_global = frames.is_global(caller)
         # Kernels may read the loop's own variable as a global, which each step assigns first.
         self._ignored_globals = {(id(caller.f_globals), name) for _, name in targets if is_global}
         self._declared: set[int] = set()
@@ -503,7 +503,7 @@ class Surroundings:
     def _variables(self) -> Iterator[tuple[int, str, Any]]:
         """The depth of its frame, the name and the value of each that may still be read."""
         for depth, frame in enumerate(self._frames()):
-            code, own = frame.f_code, frame.f_locals
+            code, own = frame.f_code, frames.local_variables(frame)
             names = _live(frame)
             if names & _REFLECTIVE:
                 names |= {name for name in (*own, *frame.f_globals) if name[:2] != "__"}

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 
 from stencil._capture import code_names
 from stencil._capture.introspect import ABSENT
-from stencil._lints import bytecode
+from stencil._lints import bytecode, frames
 
 Path = tuple[Any, ...]
 """A variable's name, and then attributes as `.name` and keys as `(is_variable, key)`."""
@@ -95,12 +95,12 @@ def doubtful(code: CodeType, entered_at: int | None = None) -> frozenset[str]:
 
 def _follow(frame: FrameType, path: Path) -> Any:
     """What `path` leads to; or `ABSENT`, if only the script's code could tell."""
-    found = bytecode.variable(frame, path[0]) if path[0] else ABSENT
+    found = frames.variable(frame, path[0]) if path[0] else ABSENT
     for part in path[1:]:
         if isinstance(part, str):
             found = getattr(found, "__dict__", {}).get(part[1:], ABSENT)
             continue
-        key = bytecode.variable(frame, part[1]) if part[0] else part[1]
+        key = frames.variable(frame, part[1]) if part[0] else part[1]
         if type(found) is dict and type(key) in (int, str):
             found = found.get(key, ABSENT)
         elif type(found) in (list, tuple) and type(key) is int and -len(found) <= key < len(found):
@@ -123,6 +123,7 @@ class Trace:
         self._outer: Any = sys.gettrace()
         self._before = [(it, it.f_trace, it.f_trace_opcodes) for it in blocks]
         for frame in blocks:
+            frames.forbid_writing_back(frame)
             frame.f_trace, frame.f_trace_opcodes = self, True
         sys.settrace(self)
 
@@ -143,6 +144,7 @@ class Trace:
         return not self._read_first.keys().isdisjoint({(name, id(owner)), (name, id(ABSENT))})
 
     def __call__(self, frame: FrameType, event: str, _: Any) -> Trace | None:
+        frames.forbid_writing_back(frame)
         if event == "call":
             if not self._is_own(frame):
                 return None

@@ -35,7 +35,7 @@ from stencil._capture import fortran, introspect
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.introspect import ABSENT, is_flat, root
 from stencil._capture.origin import PACKAGE_FOLDER, is_users_file
-from stencil._lints import bytecode, first_reads
+from stencil._lints import bytecode, first_reads, frames
 from stencil.errors import BadInput
 
 _HOLD_ARRAYS = ("pandas.core", "pandas.Series", "pandas.DataFrame", "xarray.core", "scipy.sparse")
@@ -110,7 +110,10 @@ class Bindings:
     def start(self) -> None:
         """Call this just before the body of a loop runs, and `stop` just after."""
         held = {it.name for it in self._places if it.before is not ABSENT}
-        if names := (self._doubtful & self._names.assigned & held) - self._names.read_first:
+        names = (self._doubtful & self._names.assigned & held) - self._names.read_first
+        if not frames.CAN_BE_TRACED:
+            self._names.read_first |= names
+        elif names:
             self._trace = first_reads.Trace(
                 names, self._blocks, lambda it: _is_own(it.f_globals.get("__name__"), self._package)
             )
@@ -235,7 +238,7 @@ class Bindings:
         self._add_names(names, first_reads.doubtful(frame.f_code, frame.f_lasti))
         for name in names.assigned | names.read_first:
             if name[0] != ".":
-                self._add_place(name, name, partial(bytecode.variable, frame, name), frame)
+                self._add_place(name, name, partial(frames.variable, frame, name), frame)
 
     def _add_function(self, function: FunctionType) -> None:
         names = bytecode.of_function(function.__code__)
@@ -392,7 +395,7 @@ def alias(variable: Any, was_set: bool) -> str | None:
 def _named(frame: FrameType, path: str) -> Any:
     """What a name such as `self.total` stands for. No property is called."""
     name, *attributes = path.split(".")
-    found = bytecode.variable(frame, name)
+    found = frames.variable(frame, name)
     for attribute in attributes:
         found = getattr(found, "__dict__", {}).get(attribute, ABSENT)
     return found
@@ -483,7 +486,7 @@ def _state(thing: Any) -> Any:
         return thing.getstate()
     if isinstance(thing, types.GeneratorType):
         frame = thing.gi_frame
-        return (frame.f_lasti, *frame.f_locals.values()) if frame else ()
+        return (frame.f_lasti, *frames.local_variables(frame).values()) if frame else ()
     return None
 
 

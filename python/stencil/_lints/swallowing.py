@@ -9,7 +9,7 @@ from typing import Any
 
 from stencil._capture import code_names
 from stencil._capture.origin import is_users_file
-from stencil._lints import bytecode
+from stencil._lints import bytecode, frames
 
 
 def handlers(frame: FrameType) -> frozenset[int]:
@@ -46,7 +46,7 @@ def _managers(code: CodeType) -> dict[int, list[tuple[str, ...]]]:
 
 
 def _named(frame: FrameType, path: tuple[str, ...]) -> Any:
-    found = bytecode.variable(frame, path[0])
+    found = frames.variable(frame, path[0])
     for name in path[1:]:
         found = inspect.getattr_static(found, name, None)
     return found
