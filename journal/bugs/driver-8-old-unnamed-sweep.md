@@ -6,8 +6,10 @@ Reports: rest of driver 8.
 
 **Cause.** Such an export has no number, and its job's name was random. Its id says nothing either, since each job may have had a cluster of its own.
 
-**Fix.** It is in doubt only if the script opens several jobs. So it is refused to a first job that is opened in a `for` loop, and otherwise when a second unnamed job is opened. Both messages name `--job-number`. A script with one job carries on.
+**Fix.** It is in doubt only if the script opens several jobs. So it is refused to a first job that is opened in a `for` loop, or that a later statement of the same block is sure to follow with an unnamed one (`_driver/later_jobs.py`), and otherwise when a second unnamed job is opened. Both messages name `--job-number`. A script with one job carries on.
 
-**Cost.** Outside a `for` loop the refusal comes after the first job has run. A name that ends in a hyphen and six hexadecimal digits is taken for random. The log and the wire have one more field.
+**What remains.** Otherwise the refusal comes after the first job has run: if the second is under a condition, in a `while` loop or in another function, or if the file can exit. Refusing on such a doubt would refuse scripts that open only one job, which resume rightly.
 
-**Test.** `test_an_earlier_releases_export_of_an_unnamed_job_is_not_given_to_one_of_several`.
+**Cost.** A script that is given a name is parsed once more. A name that ends in a hyphen and six hexadecimal digits is taken for random. The log and the wire have one more field.
+
+**Test.** `test_an_earlier_releases_export_of_an_unnamed_job_is_not_given_to_one_of_several` and the next in `python/tests/test_exports.py`.

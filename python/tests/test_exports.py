@@ -1,5 +1,6 @@
 """Which export is resumed or read, and that a damaged one never passes."""
 
+import functools
 import json
 import os
 import re
@@ -9,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import traceback
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -20,6 +22,7 @@ from support import HERE, run, wait_for
 from test_reruns import crc32c
 
 import stencil
+from stencil._driver import later_jobs
 
 # It runs a job for each rate. Each fails as it reaches the step `stop`, once that is exported.
 MODEL = """
@@ -405,12 +408,44 @@ def test_an_earlier_releases_export_of_an_unnamed_job_is_not_given_to_one_of_sev
     out, errors = cluster.run(*line, code=3)
     assert not out and "--job-number" in errors
     assert cluster.run(*line, "--job-number", 2)[0] == "5\n500\n"
-    # With no loop to show it beforehand, the second job does.
+    # So does a later statement that is sure to open another.
     calls = sweep.replace("for rate in (1, 100):", "def member(rate):")
-    Path("model.py").write_text(f"{calls}\nmember(1)\nmember(100)")
+    for text in (
+        f"{calls}\nmember(1)\nmember(100)",
+        sweep.replace("for rate in (1, 100):", "rate = 1\nif rate:") + "    with stencil.Job(): 0",
+    ):
+        Path("model.py").write_text(text)
+        out, errors = cluster.run(*line, code=3)
+        assert not out and "--job-number" in errors
+    # With nothing to show it beforehand, the second job does.
+    Path("model.py").write_text(f"{calls}\nmember(1)\nif member: member(100)")
     assert "--job-number 2" in cluster.run(*line, code=3)[1]
     Path("model.py").write_text(f"{calls}\nmember(100)")
     assert cluster.run(*line)[0] == "500\n"
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "def run(due):\n if due:\n  Job()\nrun(1)\nrun(0)",
+        "def run(due):\n if not due: return\n Job()\nrun(1)\nrun(0)",
+        "def run(name):\n Job(name)\nrun(None)\nrun('other')",
+        "@functools.cache\ndef run():\n Job()\nrun()\nrun()",
+        "def run():\n Job()\n if run: return\n Job()\nrun()",
+        "Job()\nJob(reference=True)\nJob('other')\n0 and Job()\nif 0:\n Job()",
+        "Job()\nif 1: raise SystemExit\nJob()",
+    ],
+)
+def test_but_no_second_job_is_foreseen_that_may_not_come(source, tmp_path):
+    def job(*_, **__):
+        stack = (it for it, _ in traceback.walk_stack(sys._getframe()))
+        found.append(later_jobs.is_one_certain(it for it in stack if it.f_code.co_filename == path))
+
+    found, path = [], str(tmp_path / "sweep.py")
+    Path(path).write_text(source)
+    with suppress(SystemExit):
+        exec(compile(source, path, "exec"), {"Job": job, "functools": functools})
+    assert found[0] is False
 
 
 @pytest.mark.parametrize("first", ["spin-up", None])

@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 
 from stencil import _native
 from stencil._capture.origin import users_frames
+from stencil._driver import later_jobs
 from stencil.errors import Refused
 
 _NAMER = "STENCIL_JOB_NAMER"
@@ -43,7 +44,7 @@ class Naming(NamedTuple):
     number: int | None
     asked: str | None
     is_named_as_first: bool = False
-    is_in_loop: bool = False
+    is_one_of_several: bool = False
 
 
 def name_job(asked: str | None, is_reference: bool) -> Naming:
@@ -65,8 +66,9 @@ def name_job(asked: str | None, is_reference: bool) -> Naming:
             )
         chosen = os.environ.get("STENCIL_JOB_NUMBER")
         name = given if str(nth) == (chosen or "1") else f"{given}-{nth}"
-        is_in_loop = any(map(_is_in_loop, users_frames()))
-        return Naming(name, number, asked, nth == 1 and not chosen, is_in_loop)
+        is_first, has_others = nth == 1 and not chosen, any(map(_is_in_loop, users_frames()))
+        has_others |= is_first and later_jobs.is_one_certain(users_frames())
+        return Naming(name, number, asked, is_first, has_others)
     script = re.sub(r"\W+", "-", Path(sys.argv[0]).stem, flags=re.ASCII).strip("-_")[:40]
     return Naming(asked or f"{script or 'python'}-{secrets.token_hex(3)}", number, asked)
 

@@ -1,4 +1,4 @@
-"""An earlier release exported a script's second, unnamed job. The script opens its jobs outside any `for` loop, and is resumed."""
+"""An earlier release exported a script's second, unnamed job. The script opens its jobs outside any `for` loop, the second under an `if`, and is resumed."""
 from _kit import *
 
 EARLIER = Path(__file__).resolve().parents[3] / "python/tests/exports/format-1-sweep"
@@ -7,7 +7,7 @@ EARLIER = Path(__file__).resolve().parents[3] / "python/tests/exports/format-1-s
 def case():
     shutil.copytree(EARLIER, ".", dirs_exist_ok=True)
     calls = Path("model.py").read_text().replace("for rate in (1, 100):", "def member(rate):")
-    script("model.py", f"{calls}\nmember(1)\nmember(100)")
+    script("model.py", f"{calls}\nmember(1)\nif member: member(100)")
     done = Cluster()("run", "model.py", "--name", "sweep", "--resume-from", "exports")
     need(done.returncode == 0 or "--job-number" in done.text, done.text)
     if done.stdout.split()[:1] not in ([], ["5"]):

@@ -99,7 +99,7 @@ impl Job {
             _ if spec.is_opened_in_loop && exported.is_of_any_unnamed_job() => {
                 Err(Refusal::Invalid(format!(
                     "the export for `{}` is from a release that did not say which of a script's jobs \
-                     it was of, and this script opens its jobs in a loop. Run the same command with \
+                     it was of, and this script may open several jobs. Run the same command with \
                      `--job-number N` before any `--`, where 1 is the first",
                     spec.name
                 )))
