@@ -16,6 +16,8 @@ Reports: driver 39.
 
 Both launches also need Python on the workers of a job that has only native kernels. None was kept.
 
+A fourth way had the driver wait for a power that is used outside `repeat`, and pass on Python's number. That gave both of the report's numbers rightly. But each wait ends a block, so the export of an unchanged script with `u.sum() ** 0.5` in its loop, which resumes today, was refused in its first iteration. It also leaves `repeat` as it is, whose bits would then differ from a `for` loop's. It was not kept.
+
 **Cost.** The number that is read can differ in its last bit from the one that a kernel is given.
 
 **Test.** `test_a_power_that_the_driver_reads_has_pythons_bits` in `python/tests/test_values.py`.
