@@ -243,7 +243,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |
 | new | [Hosts got the driver's descriptor for a file that a set-up call opened](new-descriptor-of-a-set-up-call.md) |
 | new | [Ctrl-C could be lost during a launch](new-guards-swallow-ctrl-c.md) |
-| new | [Hosts kept a cache of whole numbers that the driver had cleared](new-cache-of-whole-numbers.md) |
+| new | [Hosts keep a cache of whole numbers that the driver has cleared](new-cache-of-whole-numbers.md) |
 | new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
 | new | [Hosts were sent the driver's handles within tuples](new-handles-in-tuples.md) |
 | new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |

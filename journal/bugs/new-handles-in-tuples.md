@@ -8,6 +8,6 @@ Reports: handles in tuples.
 
 **Fix.** It looks through containers and plain objects, to any depth.
 
-**Cost.** A cache that has a whole number within an entry is [not sent either](new-cache-of-whole-numbers.md). Nor are [nested settings](new-settings-in-a-section.md) that had travelled only because their setter cleared something.
+**Cost.** *Cache of whole numbers* now covers caches that have one within an entry. Those are as they were at c052d20. So are [nested settings](new-settings-in-a-section.md) that had travelled only because their setter cleared something.
 
 **Test.** `test_also_those_within_its_entries` in `python/tests/test_installed.py`.

@@ -8,6 +8,6 @@ Reports: new, from the [fix of driver 9](driver-9-cleared-cache.md).
 
 **Fix.** Not while it holds a whole number, unless the script itself names the function. At first this missed [those within an entry](new-handles-in-tuples.md).
 
-**Cost.** Nothing tells a cache of whole numbers from one of handles, so [hosts are replaced](new-cache-of-whole-numbers.md) when the driver clears that.
+**Cost.** Hosts keep such a cache of whole numbers if the driver clears it through another package and fills it again before its next launch, as at c052d20. Nothing tells those numbers from handles (*cache of whole numbers*).
 
 **Test.** `test_but_its_handles_stay_in_their_process` in `python/tests/test_installed.py`.

@@ -302,35 +302,21 @@ def test_a_package_may_clear_a_cache_of_the_one_behind_it(lab):
     lab(f"it = iter([2.0, 4.0]){text}", ocean=USES_MEMO, tools=MEMO)
 
 
-REFILLED = """
-import ocean, os, stencil
-def kernel(): return ocean.step(2.0)
+TWO_KERNELS = """
+import ocean, stencil
+def kernel(gain): return ocean.step(2.0, gain)
 with stencil.Job() as job:
     job.graph(2)
-    hosts, got = [], []
-    for gain, asked in {}:
-        if gain:
-            ocean.retune(gain)
-        [*map(ocean.step, asked)]
-        got.append(int(job.launch(kernel, reduce="min")))
-        hosts.append(int(job.launch(lambda: os.getpid(), reduce="min")))
-    assert got == {}, got
-    assert hosts[-1] == hosts[-2], "hosts were replaced for nothing"
+    float(job.launch(lambda: ocean.step(3.0, 1.0), reduce="min"))
+    for gain in (1.0, 2.0, 3.0):
+        ocean.reset()
+        assert float(job.launch(kernel, gain, reduce="min")) == 2 * gain
 """
 
 
-@pytest.mark.parametrize(
-    ("steps", "wanted"),
-    [
-        ([(0, []), (2, [2]), (0, [2])], [2, 4, 4]),
-        ([(0, [2]), (2, [2]), (2, [2]), (2, [2])], [2, 4, 4, 4]),
-        ([(0, [0]), (2, [0]), (0, [1])], [2, 4, 4]),
-        ([(0, [2]), (2, []), (0, [2]), (3, []), (4, [])], [2, 4, 4, 6, 8]),
-    ],
-)
-def test_even_if_the_driver_fills_it_again_with_whole_numbers(lab, steps, wanted):
-    tools = MEMO.replace("x * gain", "int(x * gain)")
-    lab(REFILLED.format(steps, wanted), ocean=USES_MEMO, tools=tools)
+def test_even_if_another_kernel_has_used_it(lab):
+    ocean = "import tools\ndef reset(): tools.forget()\ndef step(*given): return tools.work(*given)"
+    lab(TWO_KERNELS, ocean=ocean, tools=MEMO.replace("work(x)", "work(x, gain)"))
 
 
 HANDLES = """

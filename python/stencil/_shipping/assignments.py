@@ -62,8 +62,6 @@ class Assignments(NamedTuple):
     """The words of the script, and of the installed functions that it may call."""
     stamps: dict[str, bytes]
     """What a host must be replaced for, if it changes."""
-    clearable: dict[str, tuple[dict[Any, Any], bool]]
-    """By name, private dictionaries that tasks fill and the driver may clear; and if unsent."""
 
 
 def assignments(
@@ -100,9 +98,7 @@ def assignments(
     reached = (packages | kernel.packages) - KNOWN_PACKAGES
     stamps = fortran_settings.add(reached, chooser.meant, chooser.spare, pickler.guards)
     chosen = tuple(chooser.meant), tuple(chooser.spare)
-    return Assignments(
-        *chosen, kernel.compiled, kernel.cached, chooser.driver.words, stamps, chooser.clearable
-    )
+    return Assignments(*chosen, kernel.compiled, kernel.cached, chooser.driver.words, stamps)
 
 
 class _Place(NamedTuple):
@@ -132,7 +128,6 @@ class _Chooser:
     ) -> None:
         self.meant: list[Assignment] = []
         self.spare: list[Assignment] = []
-        self.clearable: dict[str, tuple[dict[Any, Any], bool]] = {}
         self._pickler, self._guards, self._kernel = pickler, pickler.guards, kernel
         self._packages, self._near, self._setups = packages, near, setups
         self._entered: set[int] = set()
@@ -163,8 +158,6 @@ class _Chooser:
         self._edited: set[tuple[str, str]] = set()
         """The variables that are read by a function which no task calls, if the script names that
         or it clears something."""
-        self._cleared: set[tuple[str, str]] = set()
-        """The private dictionaries that are read by such a function that clears something."""
         self._counters: set[tuple[str, str]] = set()
         """The variables that tasks may assign."""
         self._settable: set[tuple[str, str]] = set()
@@ -193,8 +186,6 @@ class _Chooser:
             self._chosen_attributes |= names.assigned
         read = {name: scope.get(name) for name in names.globals_read}
         for name, value in read.items():
-            if "clear" in names.read and type(value) is dict and name[0] == "_":
-                self._cleared.add((scope["__name__"], name))
             is_cleared = "clear" in names.read and not _may_hold_handles(value)
             if is_cleared or function.__name__ in self._said:
                 self._edited.add((scope["__name__"], name))
@@ -237,9 +228,6 @@ class _Chooser:
         elif read := {it for it in scope if (name, it) in self._kernel.variables}:
             chosen = {it for it in read if self._may_have_changed(module, it)}
             self._add_members(module, _Place(name, (), True), chosen, self._kernel.words)
-            filled = read & self._filled_in_tasks
-            for variable in sorted(it for it in filled if (name, it) in self._cleared):
-                self.clearable[f"{name}.{variable}"] = scope[variable], variable not in chosen
             for variable in read - chosen:
                 if variable[0] != "_":
                     self._guards.entry(scope, variable)
