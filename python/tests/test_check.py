@@ -205,14 +205,10 @@ def test_scratch_that_two_kernels_share_within_a_repeat_loop(breach):
     breach(script, run="isolated", kernel="advance", partition=0, variables=["`flux`"])
 
 
-@pytest.mark.parametrize(
-    "held", ["[1.0]", "{0: 1.0}", "np.ones(1)", "array('d', [1])", "np.ma.ones(1)", "Series([1.0])"]
-)
+@pytest.mark.parametrize("held", ["[1.0]", "{0: 1.0}", "np.ones(1)"])
 def test_even_if_the_block_then_changes_an_object_that_one_has_captured(breach, held):
     script = f"""
-        from array import array
         from types import SimpleNamespace
-        {"from pandas import Series" * ("Series" in held)}
         flux = stencil.scratch({{}})
 
         def find(task, u):
@@ -257,22 +253,21 @@ def test_a_block_may_change_what_its_kernels_capture_and_they_may_fill_scratch(c
     check(script, code=0)
 
 
-def test_also_objects_of_which_it_needs_a_copy(check):
+def test_and_scratch_may_refer_to_an_object_that_cannot_be_put_back(check):
     script = """
-        import array, functools
-        work = stencil.scratch({})
+        import array
+        work, share = stencil.scratch({}), array.array("d", [0.5])
 
-        def add(by, u):
-            work["by"] = by[0] + pair[0][0]
-            u += work["by"]
+        def add(u):
+            u += work.setdefault("share", share)[0]
 
         with stencil.Job() as job:
             u = field(job)
             with job.repeat(1) as loop:
-                pair = array.array("d", [1]), u.name
-                for _ in range(2):
-                    job.launch(functools.partial(add, pair[0]), write(u))
-                    pair[0][0] *= 2
+                for stage in (0.25, 0.75):
+                    share[0] = stage
+                    job.launch(add, write(u))
+                share[0] = 0.5
                 loop.until(job.variable(True))
     """
     check(script, code=0)

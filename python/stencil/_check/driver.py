@@ -2,11 +2,8 @@
 
 from __future__ import annotations
 
-import copy
-import io
 import json
 import os
-import pickle
 import signal
 import sys
 import weakref
@@ -171,7 +168,6 @@ class _Call:
     is_in_driver: bool = True
     variables: Variables = ()
     objects: Objects = ()
-    copier: _Copier | None = None
 
     @contextmanager
     def as_at_launch(self) -> Iterator[None]:
@@ -188,8 +184,8 @@ class SerialLauncher(Launcher):
 
     The launches of a loop or a branch run when the driver leaves its block, which may have changed
     what they capture. Variables, containers, arrays and plain objects are put back for each task.
-    If that is not enough, copies stand in for other objects. In case something else has changed,
-    such launches are shipped as well, and then run in another process.
+    In case something else has changed, such launches are shipped as well, and then run in another
+    process.
     """
 
     active = None
@@ -219,11 +215,7 @@ class SerialLauncher(Launcher):
                 shipped = Adapted(without_first, kernel)
                 values = super().launch(shipped, (number, *arguments), *options)
                 call.known, call.variables = self._latest, _variables(kernel)
-                held = _held([kernel, *(it[2] for it in call.variables)])
-                call.objects = _objects(held)
-                # What the kernel does not reach need not be fit to be pickled.
-                with suppress(Exception):
-                    call.copier = _Copier(call, held) if any(map(_needs_a_copy, held)) else None
+                call.objects = _objects([kernel, *(it[2] for it in call.variables)])
                 return values
         arguments = tuple(0 if _is_number(each) else each for each in arguments)
         return super().launch(_InDriver(name_of(kernel), b""), (number, *arguments), *options)
@@ -235,27 +227,22 @@ class SerialLauncher(Launcher):
     def on_end_of_scope(self) -> None:
         if self._job.is_in_loop():
             return
-        for at, call in enumerate(self._calls):
-            if call.known and not self._confirm(call, call.known.kernel) and call.copier:
-                with suppress(Exception):
-                    copied = call.copier.copy()
-                    if self._confirm(copied, Adapted(without_first, copied.kernel)):
-                        self._calls[at] = copied
+        for call in self._calls:
+            if call.known:
+                # Whatever else has changed shows in the fingerprint.
+                call.variables = [
+                    it for it in call.variables if it[2] is not introspect.read(*it[:2])
+                ]
+                call.objects = [it for it in call.objects if _can_be_put_back(*it)]
+                with call.as_at_launch(), suppress(BadInput):
+                    call.is_in_driver = False
+                    marks = self._snapshot(call.known.kernel).snapshot.image.fingerprint
+                    call.is_in_driver = marks == call.known.snapshot.image.fingerprint
         files.forget_writers(self._job)
         try:
             self._job.wait()
         finally:
             self._calls.clear()
-
-    def _confirm(self, call: _Call, shipped: Any) -> bool:
-        """Finds whether it can run in the driver. Any other change shows in the fingerprint."""
-        call.variables = [it for it in call.variables if it[2] is not introspect.read(*it[:2])]
-        call.objects = [it for it in call.objects if _can_be_put_back(*it)]
-        with call.as_at_launch(), suppress(BadInput):
-            call.is_in_driver = False
-            marks = self._snapshot(shipped).snapshot.image.fingerprint
-            call.is_in_driver = marks == call.known.snapshot.image.fingerprint
-        return call.is_in_driver
 
     def serve(self, mailbox: str, arena: str) -> None:
         """Answers the request in `mailbox` as a host would, but with the two methods below."""
@@ -311,58 +298,16 @@ def _assign(variables: Variables) -> Variables:
     return before
 
 
-def _scratch() -> list[Any]:
-    return [it() if type(it) is weakref.ref else it for it in [*scratch.objects.values()]]
-
-
-def _held(values: list[Any]) -> list[Any]:
-    """All that these hold, other than scratch."""
+def _objects(values: list[Any]) -> Objects:
+    """All that these hold, other than scratch, and that can be restored in place."""
     values += (it.__self__ for it in [*values] if type(it) is MethodType)
-    return [it for _, it in state._objects((("", it) for it in values), _scratch())]
-
-
-def _objects(held: list[Any]) -> Objects:
-    """Those that can be restored in place."""
+    avoided = [it() if type(it) is weakref.ref else it for it in [*scratch.objects.values()]]
+    found = (it for _, it in state._objects((("", it) for it in values), avoided))
     return [
         (it, _copy(it))
-        for it in held
+        for it in found
         if not isinstance(it, Value) and state._contents(it) is not NotImplemented
     ]
-
-
-class _Copier:
-    """Pickles the objects of a call that cannot be put back, and refers to all others."""
-
-    def __init__(self, call: _Call, held: list[Any]) -> None:
-        self._call, self._data = replace(call), io.BytesIO()
-        others = (it for it in held if not (_needs_a_copy(it) or isinstance(it, tuple)))
-        arrays = (it for _, it in call.objects if type(it) is np.ndarray)
-        self._kept = {id(it): it for it in (*others, *arrays, *_scratch())}
-        # Pickling changes the form of a mask.
-        masked = (it for it in held if isinstance(it, np.ma.MaskedArray) and _needs_a_copy(it))
-        self._kept |= {id(it): copy.deepcopy(it) for it in masked}
-        pickler = type("Pickler", (pickle.Pickler,), {"persistent_id": self._refer})
-        values = [it[2] for it in call.variables], [it[1] for it in call.objects]
-        pickler(self._data, 5).dump((call.kernel, *values))
-
-    def _refer(self, thing: Any) -> int | None:
-        if isinstance(thing, introspect.CODE):
-            self._kept[id(thing)] = thing
-        return id(thing) if id(thing) in self._kept else None
-
-    def copy(self) -> _Call:
-        """The call, with copies of those objects as they were at its launch."""
-        unpickler = type("Unpickler", (pickle.Unpickler,), {"persistent_load": self._kept.get})
-        kernel, values, contents = unpickler(io.BytesIO(self._data.getvalue())).load()
-        call = replace(self._call, kernel=kernel)
-        call.variables = [(*it[:2], new) for it, new in zip(call.variables, values, strict=True)]
-        call.objects = [(it[0], new) for it, new in zip(call.objects, contents, strict=True)]
-        return call
-
-
-def _needs_a_copy(thing: Any) -> bool:
-    is_read_only = isinstance(thing, np.ndarray) and not thing.flags.writeable
-    return state._is_replaced(thing) and not is_read_only
 
 
 def _copy(holder: Any) -> Any:

@@ -1,17 +1,15 @@
-"""Two kernels share scratch in a block that goes on to change an attribute of a class that one has captured."""
+"""Two kernels share scratch in a block that goes on to change an opaque object that one has captured."""
 
 from _kit import STENCIL, is_wrong, main
 
 SCRIPT = """
+import array
 import stencil
 
 flux = stencil.scratch({})
 
-class Stage:
-    share = 0.0
-
 def find_flux(task, u):
-    flux[task.partition] = u * Stage.share
+    flux[task.partition] = u * share[0]
 
 def advance(task, u):
     u -= flux.get(task.partition, 0.0)
@@ -19,10 +17,10 @@ def advance(task, u):
 with stencil.Job() as job:
     u = job.grid((8, 8), tiles=(2, 2)).field("u", 8.0)
     with job.repeat() as loop:
-        Stage.share = 0.5
+        share = array.array("d", [0.5])
         job.launch(find_flux, stencil.TASK, u)
         job.launch(advance, stencil.TASK, stencil.write(u))
-        Stage.share = 0.0
+        share[0] = 0.0
         loop.until(job.variable(True))
     print("ANSWER", u.fetch().mean())
 """
