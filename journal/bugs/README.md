@@ -243,6 +243,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |
 | new | [Hosts got the driver's descriptor for a file that a set-up call opened](new-descriptor-of-a-set-up-call.md) |
 | new | [Ctrl-C could be lost during a launch](new-guards-swallow-ctrl-c.md) |
+| new | [Hosts keep a cache of whole numbers that the driver has cleared](new-cache-of-whole-numbers.md) |
 | new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
 | new | [Hosts were sent the driver's handles within tuples](new-handles-in-tuples.md) |
 | new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
@@ -260,6 +261,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
+| new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |
 | new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
 | new | [Waits for files refused exports and reruns, and slowed other scripts](new-waits-for-files-changed-the-record.md) |

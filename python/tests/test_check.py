@@ -253,6 +253,26 @@ def test_a_block_may_change_what_its_kernels_capture_and_they_may_fill_scratch(c
     check(script, code=0)
 
 
+def test_and_scratch_may_refer_to_an_object_that_cannot_be_put_back(check):
+    script = """
+        import array
+        work, share = stencil.scratch({}), array.array("d", [0.5])
+
+        def add(u):
+            u += work.setdefault("share", share)[0]
+
+        with stencil.Job() as job:
+            u = field(job)
+            with job.repeat(1) as loop:
+                for stage in (0.25, 0.75):
+                    share[0] = stage
+                    job.launch(add, write(u))
+                share[0] = 0.5
+                loop.until(job.variable(True))
+    """
+    check(script, code=0)
+
+
 def test_state_in_a_library_of_python(breach):
     script = """
         def mark(u):
