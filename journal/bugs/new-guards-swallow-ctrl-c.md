@@ -10,6 +10,6 @@ Reports: new.
 
 **Cost.** None.
 
-**What remains.** Python ignores an interrupt inside the callback of a weak dictionary, which runs when a captured array has changed. And guards still drop any other exception that a handler of signals raises (*ignored interrupt*).
+[Other ways of losing an interrupt](new-ignored-interrupt.md) were fixed later.
 
 **Test.** `python/tests/test_guards.py`.

@@ -20,6 +20,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
+from stencil._capture import interrupts
 from stencil._capture.introspect import CODE, IMMUTABLE, attributes, is_plain, root, slots
 from stencil._driver import saved_code
 from stencil._driver.core import JobCore
@@ -152,7 +153,8 @@ def _digest(item: Any) -> bytes | None:
     data = io.BytesIO()
     try:
         _Pickler(data, lambda it: 0 if isinstance(it, Field | Value) else None).dump(item)
-    except Exception:
+    except Exception as error:
+        interrupts.pass_on(error)
         return None
     return hashlib.sha256(data.getbuffer()).digest()
 

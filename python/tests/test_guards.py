@@ -1,8 +1,16 @@
 """Guards run Python code, in which Ctrl-C can strike."""
 
+import functools
+import gc
+import signal
+import sys
+
+import numpy as np
 import pytest
 
+import stencil
 from stencil._capture.guards import Guards
+from stencil._capture.interrupts import WeakKeys, WeakValues
 
 
 class Subject:
@@ -40,3 +48,91 @@ def test_an_interrupt_inside_a_guard_is_not_lost(kind, failure):
     subject.error = failure
     assert not guards.hold()
     assert guards.take_broken() == [subject]
+
+
+class Stopper:
+    def stop(self, number, frame):
+        signal.signal(number, signal.SIG_IGN)
+        raise TimeoutError
+
+
+def leave(number, frame):
+    del number, frame
+    sys.exit(1)
+
+
+HANDLERS = [
+    (leave, SystemExit),
+    (lambda *_: sys.exit(1), SystemExit),
+    (functools.partial(lambda code, number, frame: sys.exit(code), 1), SystemExit),
+    (Stopper().stop, TimeoutError),
+]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(("handler", "error"), HANDLERS)
+def test_nor_is_what_the_scripts_own_handler_raises(kind, handler, error):
+    class Signalled(Subject):
+        error = property(lambda _: signal.raise_signal(signal.SIGUSR1))
+
+    guards, subject = Guards(), Subject()
+    KINDS[kind](guards, subject)
+    subject.__class__, before = Signalled, signal.getsignal(signal.SIGUSR1)
+    try:
+        for call in (guards.hold, guards.take_broken, lambda: guards.attributes(subject, "size")):
+            signal.signal(signal.SIGUSR1, handler)
+            with pytest.raises(error):
+                call()
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_launches_run_no_weak_callback_in_which_python_would_ignore_an_interrupt():
+    forcing, called = np.zeros(100_000), set()
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        # The garbage of other tests has callbacks too.
+        gc.collect()
+        sys.setprofile(lambda frame, *_: called.add(frame.f_code.co_qualname))
+        try:
+            for _ in range(4):
+                forcing += 1
+                work = stencil.scratch(np.zeros(3))
+                job.launch(lambda: work.fill(forcing[0]))  # noqa: B023
+        finally:
+            sys.setprofile(None)
+    assert not [it for it in called if it.startswith("Weak") and it.endswith(".remove")]
+
+
+def test_weak_tables_forget_what_is_gone():
+    keys, values, first, second = WeakKeys(), WeakValues(), Subject(), Subject()
+    keys[first], keys[second], keys[first] = 1, 2, 3
+    values["it"] = first
+    values["it"] = second
+    assert dict(keys) == {first: 3, second: 2}
+    del first
+    assert len(keys) == 1
+    assert values.get("it") is second
+    del keys[second], second
+    assert values.get("it") is None
+    assert not values._entries
+
+
+def test_what_a_handler_raises_is_not_taken_for_a_failure_to_pickle():
+    class Signalled:
+        __slots__ = ()
+
+        def __reduce__(self):
+            signal.raise_signal(signal.SIGUSR1)
+
+    table = functools.cache(lambda: Signalled())
+    thing, before = table(), signal.getsignal(signal.SIGUSR1)
+    try:
+        with stencil.Job(reference=True) as job:
+            job.graph(1)
+            for kernel in (lambda: print(thing), lambda: print(table())):
+                signal.signal(signal.SIGUSR1, Stopper().stop)
+                with pytest.raises(TimeoutError):
+                    job.launch(kernel)
+    finally:
+        signal.signal(signal.SIGUSR1, before)

@@ -5,9 +5,10 @@
 
 use std::ptr::null_mut;
 
-use pyo3::exceptions::PyKeyboardInterrupt;
+use pyo3::exceptions::{PyAttributeError, PyKeyboardInterrupt};
 use pyo3::ffi;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyList, PyString};
 
 use crate::memory::Memory;
@@ -148,13 +149,25 @@ impl Guard {
     }
 }
 
-/// Drops any exception but the one that Ctrl-C raises. That can come from any Python code: even
-/// reading a function's `__code__` runs audit hooks.
+/// Drops any exception but one that Ctrl-C or another signal's handler raises. That can come from
+/// any Python code: even reading a function's `__code__` runs audit hooks.
 fn unless_failed<T>(py: Python<'_>, result: PyResult<T>) -> PyResult<Option<T>> {
     match result {
-        Err(error) if !error.is_instance_of::<PyKeyboardInterrupt>(py) => Ok(None),
+        Err(error) if !is_interrupt(py, &error)? => Ok(None),
         result => result.map(Some),
     }
+}
+
+fn is_interrupt(py: Python<'_>, error: &PyErr) -> PyResult<bool> {
+    static HAS_A_HANDLER: PyOnceLock<Held> = PyOnceLock::new();
+    if error.is_instance_of::<PyKeyboardInterrupt>(py) {
+        return Ok(true);
+    }
+    // An absent attribute is asked for at every launch.
+    let is_absent = error.is_instance_of::<PyAttributeError>(py);
+    let Some(frames) = error.traceback(py).filter(|_| !is_absent) else { return Ok(false) };
+    let test = HAS_A_HANDLER.import(py, "stencil._capture.interrupts", "has_a_handler")?;
+    test.call1((frames,))?.is_truthy()
 }
 
 fn is_same(now: Option<&Object<'_>>, before: Option<&Held>) -> bool {

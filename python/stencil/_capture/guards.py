@@ -6,7 +6,6 @@ of their own. An object of a type that is not known here is asked for its pickle
 
 import copyreg
 import pickle
-import weakref
 from collections.abc import Iterable
 from types import CellType, FunctionType
 from typing import Any
@@ -14,11 +13,11 @@ from typing import Any
 import numpy as np
 
 from stencil import _native
+from stencil._capture.interrupts import WeakValues
 from stencil._capture.introspect import attributes, is_cache, is_plain, root, slots
 
 _ATOMS = (str, bytes, int, bool)
-_memories: weakref.WeakValueDictionary[tuple[int, int], _native.Memory]
-_memories = weakref.WeakValueDictionary()
+_memories: WeakValues[tuple[int, int], _native.Memory] = WeakValues()
 
 
 class Guards(_native.Guards):

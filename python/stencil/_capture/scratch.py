@@ -1,7 +1,6 @@
 """The objects and variables that the script has declared to be scratch."""
 
 import sys
-import weakref
 from collections.abc import Iterable
 from numbers import Number
 from types import FunctionType, MethodType, ModuleType
@@ -10,6 +9,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from stencil._capture import code_names
+from stencil._capture.interrupts import weak_entry
 from stencil._capture.introspect import root
 from stencil.errors import BadInput
 
@@ -75,6 +75,6 @@ def _remember(thing: object) -> None:
     key, known = id(thing), objects
     if key not in known:
         try:
-            known[key] = weakref.ref(thing, lambda _: known.pop(key))
+            known[key] = weak_entry(known, key, thing)
         except TypeError:
             known[key] = thing

@@ -62,8 +62,10 @@ def _follow(owner: Any, method: str, then: Callable[[Any], object]) -> None:
 
 
 def _tell(what: str, *arguments: Any) -> None:
+    from stencil._capture import interrupts
+
     # What cannot be digested cannot be launched either, and the launch will say why.
-    with suppress(Exception):
+    with interrupts.IgnoringFailure():
         if is_watching:
             getattr(importlib.import_module("stencil._shipping.frozen"), what)(*arguments)
 

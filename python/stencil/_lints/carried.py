@@ -39,7 +39,7 @@ from zipfile import ZipFile
 
 import numpy as np
 
-from stencil._capture import code_names, datasets, introspect, scratch, settings
+from stencil._capture import code_names, datasets, interrupts, introspect, scratch, settings
 from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import is_users, is_users_class, is_users_file
 from stencil._driver.core import JobCore
@@ -229,7 +229,8 @@ class _Hasher(pickle.Pickler):
                 if not isinstance(reduced, str):
                     return object, (), (reduced[:3], *([*(it or ())] for it in reduced[3:5]))
                 parts = getattr(item, "__wrapped__", reduced)
-            except Exception:
+            except Exception as error:
+                interrupts.pass_on(error)
                 parts = id(item), getattr(item, "__dict__", None), _opaque_state(item)
         # The parts come as the object's state, so that pickle copes with cycles through them.
         return object, (), (parts,)
@@ -384,7 +385,7 @@ class Surroundings:
     def __init__(self, caller: FrameType, state: Any) -> None:
         self._caller, self._state, finder = caller, state, _CodeFinder()
         for value in (type(state), *vars(state).values()):
-            with suppress(Exception):
+            with interrupts.IgnoringFailure():
                 finder.dump(value)
         self._code_of_state = [*finder.found.values()]
         following = [
@@ -420,7 +421,7 @@ class Surroundings:
         for value in (*(it[2] for it in self._variables()), *self._code_of_state):
             hasher = _Hasher({id(item) for item in declared}, self._ignored_globals, {})
             hasher.reached = reached
-            with suppress(Exception):
+            with interrupts.IgnoringFailure():
                 hasher.dump(value)
         return reached
 
@@ -444,7 +445,7 @@ class Surroundings:
         """Whether the loop can reach something that it may fill, and that is not saved."""
         finder = _CacheFinder(set(), self._ignored_globals, {})
         for value in (*(it[2] for it in self._variables()), self._state):
-            with suppress(Exception):
+            with interrupts.IgnoringFailure():
                 finder.dump(value)
         return finder.has_found or bool(scratch.variables)
 
@@ -545,7 +546,8 @@ class Surroundings:
             return b""
         try:
             hasher.dump(value)
-        except Exception:
+        except Exception as error:
+            interrupts.pass_on(error)
             # What cannot be compared counts as changed.
             return os.urandom(8)
         return hasher.hash.digest()

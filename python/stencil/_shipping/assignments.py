@@ -21,7 +21,7 @@ from typing import Any, NamedTuple
 import cloudpickle
 import numpy as np
 
-from stencil._capture import code_names, introspect, settings
+from stencil._capture import code_names, interrupts, introspect, settings
 from stencil._capture.fortran import is_fortran
 from stencil._capture.guards import Guards
 from stencil._capture.introspect import attributes, class_scope
@@ -572,7 +572,8 @@ def _pickles(value: Any) -> bool:
     """A subclass of a plain type may forbid that, as the constants of `re` do."""
     try:
         cloudpickle.dumps(value)
-    except Exception:
+    except Exception as error:
+        interrupts.pass_on(error)
         return False
     return True
 

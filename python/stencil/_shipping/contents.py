@@ -3,7 +3,6 @@
 import hashlib
 import os
 import sys
-import weakref
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from stencil import _native
-from stencil._capture import datasets, introspect
+from stencil._capture import datasets, interrupts, introspect
 from stencil._capture.guards import copy_of
 
 _WHOLE_BYTES_MAX = 256 << 20
@@ -23,7 +22,7 @@ _SAMPLES = 16
 _SAMPLE_BYTES = 4 << 20
 _OPENERS = ("CachingFileManager", "AsyncArray")
 """The classes of xarray and Zarr that know where a variable's files are."""
-_of_memory: weakref.WeakKeyDictionary[_native.Memory, bytes] = weakref.WeakKeyDictionary()
+_of_memory: interrupts.WeakKeys[_native.Memory, bytes] = interrupts.WeakKeys()
 _of_unread: dict[int, tuple[Any, bytes]] = {}
 """By id, what xarray reads variables through, which can have no weak reference."""
 
@@ -60,7 +59,8 @@ def of_variable(variable: Any) -> bytes:
             # driver that has skipped steps would then wait where its predecessor did not.
             with ThreadPoolExecutor(1) as pool:
                 _of_unread[id(source)] = source, pool.submit(_read, variable).result()
-        except Exception:
+        except Exception as error:
+            interrupts.pass_on(error)
             # No task can read it either, so none that succeeds depends on it.
             return b""
     return _of_unread[id(source)][1]

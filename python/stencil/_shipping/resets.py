@@ -7,13 +7,13 @@ with each launch but is in no fingerprint, and which changes at each reset.
 
 import hashlib
 import os
-import weakref
 from collections import OrderedDict
 from collections.abc import Iterator
 from typing import Any
 
 from stencil._capture import caches, introspect
 from stencil._capture.guards import Guards
+from stencil._capture.interrupts import WeakValues
 from stencil._capture.origin import is_importable
 from stencil._capture.settings import is_standard
 from stencil._shipping.assignments import Assignments
@@ -40,7 +40,7 @@ class _Generation:
         self.guards.returns(self.thing, bool, True)
 
 
-_generations: weakref.WeakValueDictionary[int, _Generation] = weakref.WeakValueDictionary()
+_generations: WeakValues[int, _Generation] = WeakValues()
 
 
 def tokens(pickler: Pickler, sent: Assignments) -> bytes:

@@ -1,0 +1,16 @@
+# What a handler of signals raised could be lost
+
+Reports: new.
+
+**How it showed.** In a loop of launches, 53 of 1,000 exits from a handler were lost without a word. If the loop changed a captured array, 4 of 1,000 interrupts only printed "Exception ignored".
+
+**Cause.** Guards, and the driver's trials of pickling and hashing, took a handler's exception for a failure of what they tried. And Python ignores any exception in the callback of a weak reference, which `weakref`'s dictionaries write in Python.
+
+**Fix.** They pass on an exception whose traceback has a handler's frame. That is known by its argument, the frame that it interrupted. The class of the exception would not tell, since a sound `__getattr__` may call `sys.exit`.
+The driver's weak tables now have `dict.pop` for a callback, in which Python runs no handler. None of 12,000 signals at random times was lost.
+
+**Cost.** A walk of the traceback after each such failure.
+
+**Limits.** As in any Python program, a callback or a broad `except` in a library can lose such an exception. A handler is not recognised if it assigns to its frame's parameter, or both deletes that and removes itself, or raises `AttributeError` in a guard.
+
+**Test.** `python/tests/test_guards.py`.
