@@ -249,6 +249,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
 | new | [Of two jobs that lacked workers, the wrong one made way](new-wrong-job-made-way.md) |
 | new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |
+| new | [A kernel could not use an object with a private slot](new-private-slot.md) |
 | new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
 | new | [Some subclasses and members of enumerations arrived incomplete](new-subclasses-and-enumerations.md) |
 | new | [Sound jobs failed over a log, or over an input that a kernel had restored](new-false-failures-over-input-files.md) |

@@ -272,6 +272,34 @@ def test_a_dictionary_may_be_its_own_attributes():
     assert_like_plain_python(kernel)
 
 
+@pytest.mark.parametrize("names", [("__rate", "__unset"), "__rate"])
+def test_a_slot_may_have_a_private_name(job, names):
+    class Base:
+        __slots__ = names
+
+        def set(self, rate):
+            self.__rate = rate
+
+        def rate(self):
+            return getattr(self, "_Base__unset", self.__rate)
+
+    class Settings(Base):
+        __slots__ = ("__rate",)
+
+        def __init__(self):
+            self.__rate = 10.0
+
+        def rate(self):
+            return self.__rate + super().rate()
+
+    job.graph(1)
+    settings = Settings()
+    for rate in 1.0, 2.0:
+        settings.set(rate)
+        assert job.launch(lambda: settings.rate(), reduce="max") == 10 + rate
+    assert Base.__slots__ is names
+
+
 def test_the_members_of_an_enumeration_keep_their_attributes(job):
     class Planet(enum.Enum):
         EARTH = (6.0, 2.0)
