@@ -5,6 +5,7 @@ import functools
 import gzip
 import lzma
 import os
+import pickle
 import shutil
 import signal
 import tarfile
@@ -69,6 +70,17 @@ def test_also_if_open_has_another_name(tmp_path):
         job.launch(lambda: print("done", file=series()))
         job.wait()
         assert path.read_text() == "done\n"
+
+
+def test_a_kernel_can_pickle_open(job):
+    opener = open
+
+    def kernel():
+        assert pickle.loads(pickle.dumps((opener, open))) == (open, open)
+
+    job.graph(1)
+    job.launch(kernel)
+    job.wait()
 
 
 CLOSED_AT_THE_END = """

@@ -133,6 +133,16 @@ def _update_marks(place: _Place) -> None:
                     os.setxattr(path, _MARK, b"%s %a" % (_job, emptier))
 
 
+class _Open(functools.partial[Any]):
+    """Like the built-in function, it does not become a method in a class, and pickles by name."""
+
+    def __get__(self, *_: object) -> Any:
+        return self
+
+    def __reduce__(self) -> Any:
+        return "open"
+
+
 def watch(place: Callable[[], _Place]) -> None:
     """Notes each file that is opened for writing from now on."""
     plain = io.open
@@ -148,8 +158,7 @@ def watch(place: Callable[[], _Place]) -> None:
             _written.add(file)
         return file
 
-    # Like the built-in function, this does not become a method in a class.
-    builtins.open = io.open = functools.update_wrapper(functools.partial(noting), plain)
+    builtins.open = io.open = functools.update_wrapper(_Open(noting), plain)
     bz2._builtin_open = io.open  # type: ignore[attr-defined]
     # From Python 3.12, a captured `open` is pickled under this name.
     vars(sys.modules["_io"])["open"] = io.open
