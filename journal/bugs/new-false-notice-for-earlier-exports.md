@@ -10,6 +10,6 @@ Reports: found in the review of driver 6.
 
 At first that held only for an export whose folder had been renamed, since the usual name gave it the id by which later versions were known. They are now known by their author. And within one version, a kernel that captured a mapped file was always said to differ, because of a random number in its image. That is now a parameter.
 
-An earlier export with no declared state may still be told that its launches differ, if its kernels capture objects of xarray or views of scratch. It carries on all the same. So does a kernel that captures an open NetCDF dataset, which is said to differ in every run, since xarray pickles random ids with it; that is a known issue.
+An earlier export with no declared state may still be told that its launches differ, if its kernels capture objects of xarray or views of scratch. It carries on all the same. Open NetCDF datasets [had a false notice of their own](new-dataset-notice.md).
 
 **Test.** `test_an_earlier_versions_export_does_not_say_that_the_same_script_differs` and the one that follows it in `python/tests/test_exports.py`, and `test_nor_is_one_that_reads_a_mapped_file` in `test_caches.py`.

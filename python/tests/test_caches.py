@@ -5,6 +5,7 @@ import functools
 
 import numpy as np
 import pytest
+import xarray as xr
 from support import Cluster
 from test_restart import abandon
 
@@ -99,6 +100,22 @@ def test_nor_is_one_that_reads_a_mapped_file(cluster, capfd, tmp_path):
         job._launcher.close()
         abandon(job)
     cluster.run("cancel", "mapped")
+    assert "other code" not in capfd.readouterr().err
+
+
+@pytest.mark.filterwarnings("ignore:the loop changes")
+def test_nor_is_one_that_captures_an_open_dataset(cluster, capfd, tmp_path):
+    xr.Dataset({"tau": ("x", [3.0, 4.0])}).to_netcdf(tmp_path / "tau.nc")
+    for steps in 2, 4:
+        tau = xr.open_dataset(tmp_path / "tau.nc").tau
+        job = stencil.Job("dataset", cluster=cluster.folder)
+        job.graph(1)
+        for _ in job.steps(steps, stencil.State()):
+            assert job.launch(lambda: float(tau[0]), reduce="max") == 3  # noqa: B023
+        job.wait()
+        job._launcher.close()
+        abandon(job)
+    cluster.run("cancel", "dataset")
     assert "other code" not in capfd.readouterr().err
 
 

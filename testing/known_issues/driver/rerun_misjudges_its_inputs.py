@@ -1,7 +1,7 @@
 """A rerun misjudges its inputs. The options are `touched`, `calls` and `notice`.
 
 It is refused because a file of over 4 GiB was only touched. It is accepted although one of over
-100,000 cached calls has read other data. It is told that a kernel with an unchanged dataset differs.
+100,000 cached calls has read other data. It is told that a kernel with 20 unchanged datasets differs.
 """
 
 import os
@@ -24,8 +24,8 @@ os._exit(0)
 """
 DATASET = """tau = xr.open_dataset("forcing.zarr", engine="zarr", consolidated=False).tau
 def push(u): u += float(tau[10, 0])"""
-NETCDF = """tau = xr.open_dataset("forcing.nc").tau
-def push(u): u += float(tau)"""
+NETCDF = """taus = [xr.open_dataset("forcing.nc").tau for _ in range(20)]
+def push(u): u += float(taus[0])"""
 CALLS = """@functools.cache
 def read(day): return 0.0 if day else float(open("tau.txt").read())
 for day in range(100_001): read(day)

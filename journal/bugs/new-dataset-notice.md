@@ -1,0 +1,15 @@
+# A kernel with an open NetCDF dataset was said to have changed in every run
+
+Reports: new.
+
+**How it showed.** A rerun or a resume of an unchanged script said that such a kernel "has other code, or captures other data".
+
+**Cause.** Xarray pickles random ids for an open file and its locks, and those were in the kernel that the job declares.
+
+**Fix.** The words of an image that hold such ids are parameters of its launches. Hosts get the same bytes as before. Fixed ids would let them take a file that they had opened earlier for this one.
+
+**Cost.** Up to 80 more parameters in each launch of such a kernel: about 18 for one file.
+
+**What remains.** With more than a dozen files, the ids stay in the kernel, and the notice with them (*rest of dataset notice*). Every launch would otherwise carry and log them all.
+
+**Test.** `test_nor_is_one_that_captures_an_open_dataset` in `python/tests/test_caches.py`.
