@@ -273,6 +273,15 @@ def test_a_dictionary_may_be_its_own_attributes():
     assert_like_plain_python(kernel)
 
 
+def same(first, second):
+    return first is second
+
+
+def test_a_helper_can_compare_with_a_packages_constant():
+    angle, other = math.pi, math.pi * 1.0
+    assert_like_plain_python(lambda: same(angle, math.pi) + 2 * same(other, math.pi))
+
+
 @pytest.mark.parametrize("names", [("__rate", "__unset"), "__rate"])
 def test_a_slot_may_have_a_private_name(job, names):
     class Base:

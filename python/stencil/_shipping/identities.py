@@ -36,12 +36,17 @@ def compared(codes: Collection[CodeType], variables: list[tuple[str, Any]]) -> H
         names |= {_ANY}
     shared = _shared_items(value for _, value in variables) if _ANY in names else ()
     found: Homes = dict.fromkeys(shared, ())
+    modules: dict[ModuleType, None] = {}
     for name, value in variables:
         is_nan = type(value) is float and math.isnan(value)
         if is_nan or ((name in names or _ANY in names) and _can_be_copied(value)):
             found.setdefault(id(value), ())
         elif names and type(value) is ModuleType and not is_users(value):
-            found |= _constants(value, names)
+            modules[value] = None
+    if _ANY in names:
+        names = names.union(*(code.co_names for code in codes))
+    for module in modules:
+        found |= _constants(module, names)
     return found
 
 
