@@ -11,6 +11,6 @@ The driver's weak tables now have `dict.pop` for a callback, in which Python run
 
 **Cost.** A walk of the traceback after each such failure.
 
-**Limits.** As in any Python program, a callback or a broad `except` in a library can lose such an exception. A handler is not recognised if it assigns to its frame's parameter, or both deletes that and removes itself, or raises `AttributeError` in a guard.
+**What remains.** As in any Python program, a callback or a broad `except` in a library can lose such an exception. A handler is not recognised if it assigns to its frame's parameter, or both deletes that and removes itself, or raises `AttributeError` in a guard (*rest of ignored interrupt*).
 
 **Test.** `python/tests/test_guards.py`.
