@@ -250,7 +250,6 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
 | new | [Hosts were sent the driver's handles within tuples](new-handles-in-tuples.md) |
 | new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
-| new | [A changing float cost seconds in a kernel that uses `is`](new-shared-tuples.md) |
 | new | [Of two jobs that lacked workers, the wrong one made way](new-wrong-job-made-way.md) |
 | new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |
 | new | [A kernel could not use an object with a private slot](new-private-slot.md) |

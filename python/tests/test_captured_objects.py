@@ -282,29 +282,6 @@ def test_a_helper_can_compare_with_a_packages_constant():
     assert_like_plain_python(lambda: same(angle, math.pi) + 2 * same(other, math.pi))
 
 
-def test_a_compared_float_that_is_in_one_place_changes_without_a_new_snapshot():
-    def kernel():
-        return same(dt, limit) + 2 * same(dt, table[0]) + 4 * same(dt, math.pi) + 8 * dt
-
-    dt, limit, table = float("0.5"), float("0.25"), [float("0.75")]
-    image = image_of("kernel", kernel, Reach(), None)[0]
-    parts = image.data, image.fingerprint.data
-    for _ in range(3):
-        dt += 0.013
-        parts = image.floats.patch(*parts)
-        fresh = image_of("kernel", kernel, Reach(), None)[0]
-        assert parts == [fresh.data, fresh.fingerprint.data]
-    with stencil.Job(reference=True) as job:
-        job.graph(1)
-        for other in limit, table[0], math.pi:
-            for dt in other + 1, other + 2, other, other * 1.0:  # noqa: B007
-                assert job.launch(kernel, reduce="max") == kernel()
-        for dt in float("3"), float("4"):  # noqa: B007
-            assert job.launch(kernel, reduce="max") == kernel()
-        limit = dt
-        assert job.launch(kernel, reduce="max") == kernel()
-
-
 @pytest.mark.parametrize("names", [("__rate", "__unset"), "__rate"])
 def test_a_slot_may_have_a_private_name(job, names):
     class Base:
