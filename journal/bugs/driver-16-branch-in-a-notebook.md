@@ -6,10 +6,10 @@ Reports: driver 16.
 
 **Cause.** IPython compiles each statement alone, so no later reader was seen.
 
-**Fix.** Counting every global as read later would refuse real temporaries. So a name that a branch of a cell has changed, and that this statement does not read again, is replaced by a value that refuses every use, and names the remedy. That cannot catch `is None`. So if the name held `None`, the driver waits for the branch's condition, and puts `None` back unless it held.
+**Fix.** Counting every global as read later would refuse real temporaries. So a name that a branch of a cell has changed, and that this statement does not read again, is replaced by a value that refuses every use, and names the remedy. One that held `None` is refused at once, since `is None` cannot be caught.
 
-**What remains.** Inside another block, or after a `break_if`, there is no one condition to wait for, so such a name is refused at once, even if it is a real temporary. Only a later cell tells the two apart, and accepting both would give a wrong answer.
+**What remains.** That refuses a real temporary too, if its name held `None`. Only a later cell tells the two apart, and accepting both would give a wrong answer.
 
-**Cost.** The error comes at the later use, and the name's old value is gone. A branch that assigns a name which holds `None` waits for the workers.
+**Cost.** The error comes at the later use, and the name's old value is gone.
 
-**Test.** `test_a_later_cell_cannot_read_what_a_branch_assigned` and the one that follows it in `python/tests/test_branches.py`.
+**Test.** `test_a_later_cell_cannot_read_what_a_branch_assigned` in `python/tests/test_branches.py`.

@@ -212,6 +212,7 @@ def test_python_state_that_the_workers_may_skip_is_refused(body, scope, in_funct
         ("dt = 2.0", "job.launch(lambda u: add(u, dt), write(u))"),
         ("dt = 2.0", "print(f'{dt}')"),
         ("blew_up = True", "if blew_up: pass"),
+        ("when = step", "when is None"),
         ("dt = step / 2; job.launch(add, write(u), dt)", None),
     ],
 )
@@ -224,21 +225,6 @@ def test_a_later_cell_cannot_read_what_a_branch_assigned(body, later):
             stack.enter_context(pytest.raises(stencil.BadInput, match=f"`{body.split()[0]}` chang"))
         exec(loop, space)
         exec(later or loop, space)
-
-
-@pytest.mark.parametrize("is_taken", [False, True])
-def test_a_cells_name_that_held_none_is_what_plain_python_leaves(job, is_taken):
-    u = job.grid((2,), (2,)).field("u", float(is_taken))
-    space = {**globals(), "job": job, "u": u, "when": None}
-    branch = "with job.when(u.max() > 0):\n  when = 2.0; job.launch(add, write(u), when)"
-    exec(branch, space)
-    assert space["when"] == (2.0 if is_taken else None)
-    assert u.max() == 3 * is_taken
-    # There the condition cannot be waited for.
-    for outer in "job.when(True)", "job.repeat(1) as loop":
-        space["when"] = None
-        with pytest.raises(stencil.BadInput, match="`when` changes"):
-            exec(f"with {outer}:\n {branch}", space)
 
 
 @pytest.mark.parametrize("jump", ["continue", "return"])

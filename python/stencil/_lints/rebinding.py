@@ -85,8 +85,6 @@ class Bindings:
         """The copies of the arrays that it watches."""
         self.withdrawn: list[tuple[dict[str, Any], str, str]] = []
         """The changes that are mistakes only if a later cell reads them: where, what, and why."""
-        self.were_none: list[tuple[dict[str, Any], str, str]] = []
-        """The same, for names that cannot be withdrawn because they held `None`."""
         for each in self._blocks:
             self._add_block(each)
         # Libraries draw from these too, as SciPy's distributions do.
@@ -157,9 +155,9 @@ class Bindings:
                 if not bytecode.is_cell(place.frame):
                     continue
                 # `is None` would not notice that the name is withdrawn.
-                changes = self.were_none if before is None else self.withdrawn
-                changes.append((place.frame.f_globals, place.label, mistake))
-                continue
+                if before is not None:
+                    self.withdrawn.append((place.frame.f_globals, place.label, mistake))
+                    continue
             return mistake
         return None
 

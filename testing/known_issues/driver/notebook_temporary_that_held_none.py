@@ -1,4 +1,4 @@
-"""A notebook's branch, inside another block, may not use a name that holds None for a temporary."""
+"""A notebook's branch may not use a name that holds None for a temporary."""
 
 from _kit import main
 
@@ -11,7 +11,7 @@ def add(u, x):
 with stencil.Job() as job:
     u, rate = job.grid((8, 8), tiles=(2, 2)).field("u"), None
     exec("""if True:
-        with job.when(True), job.when(u.max() >= 0):
+        with job.when(u.max() >= 0):
             rate = 2.0
             job.launch(add, stencil.write(u), rate)
     """)
