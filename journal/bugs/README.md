@@ -255,7 +255,6 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A kernel could not use an object with a private slot](new-private-slot.md) |
 | new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
 | new | [Some subclasses and members of enumerations arrived incomplete](new-subclasses-and-enumerations.md) |
-| new | [A kernel could not use an enumeration that inherits from a dataclass](new-enum-with-a-dataclass.md) |
 | new | [Sound jobs failed over a log, or over an input that a kernel had restored](new-false-failures-over-input-files.md) |
 | new | [Sound loops were said to carry a value](new-false-alarms-about-carried-values.md) |
 | new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |

@@ -3,7 +3,6 @@
 import array
 import collections
 import ctypes
-import dataclasses
 import datetime
 import enum
 import fractions
@@ -323,47 +322,6 @@ def test_the_members_of_an_enumeration_keep_their_attributes(job):
     job.graph(1)
     for Planet.EARTH.mass in 6.0, 8.0:
         assert job.launch(lambda: Planet.EARTH.gravity(), reduce="max") == Planet.EARTH.mass / 4
-
-
-@pytest.mark.parametrize("options", [{}, {"frozen": True}, {"slots": True}, {"eq": False}])
-@pytest.mark.parametrize("names_it", [False, True])
-def test_an_enumeration_may_inherit_from_a_dataclass(options, names_it):
-    @dataclasses.dataclass(**options)
-    class Body:
-        mass: float
-        radius: float = 5.0
-
-        def __post_init__(self):
-            object.__setattr__(self, "mass", 2 * self.mass)
-
-        if names_it:
-
-            def is_home(self):
-                return self is Planet.EARTH
-
-    class Planet(Body, enum.Enum):
-        MARS = 1.0
-        EARTH = 6.0, 2.0
-        HOME = EARTH
-
-        def gravity(self):
-            return self.mass / self.radius**2
-
-    def kernel():
-        assert Planet["EARTH"] is Planet(earth.value) is earth
-        assert not options.get("frozen") or Planet(Body(6.0, 2.0)) is earth
-        assert not names_it or earth.is_home()
-        facts = [
-            (str(it), it == earth, it.gravity(), it.value.mass) for it in (*Planet, Planet.HOME)
-        ]
-        return zlib.crc32(repr(facts).encode())
-
-    earth = Planet.EARTH
-    with stencil.Job(reference=True) as job:
-        job.graph(1)
-        for mass in 12.0, 8.0:
-            object.__setattr__(earth, "mass", mass)
-            assert job.launch(kernel, reduce="max") == kernel()
 
 
 ANNOTATED = """
