@@ -6,8 +6,12 @@ Reports: new.
 
 **Cause.** Only the constants that were named on a line with `is` [kept their identity](driver-22-objects-change-on-the-way.md).
 
-**Fix.** If `is` may be given anything, all that the kernel's code names do.
+**Fix.** If `is` may be given anything, all the numbers that the kernel's code names do.
+
+**Tried and undone.** At first tuples did too. A host takes its package's own constant if that is printed alike, so any kernel with such a helper then missed a small change to an array in a package's tuple. And a module that the script had made was taken for a package, which failed the job.
+
+**What remains.** A package's tuple still loses its identity if only a helper compares it (*package's tuple*).
 
 **Cost.** None to speak of. Fingerprints are unchanged.
 
-**Test.** `test_a_helper_can_compare_with_a_packages_constant` in `python/tests/test_captured_objects.py`.
+**Test.** `test_a_helper_can_compare_with_a_packages_constant` and the one that follows it in `python/tests/test_captured_objects.py`.

@@ -9,6 +9,7 @@ import fractions
 import math
 import mmap
 import sys
+import types
 import zlib
 
 import numpy as np
@@ -279,6 +280,21 @@ def same(first, second):
 def test_a_helper_can_compare_with_a_packages_constant():
     angle, other = math.pi, math.pi * 1.0
     assert_like_plain_python(lambda: same(angle, math.pi) + 2 * same(other, math.pi))
+
+
+def test_such_a_helper_leaves_other_variables_of_modules_alone():
+    settings = types.ModuleType("made_by_the_script")
+    settings.dt = 0.5
+    assert_like_plain_python(lambda: same(1, 2) + settings.dt)
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        try:
+            # These two are printed alike.
+            for first in 1.0, 1.0 + 1e-12:
+                fractions.TABLE = (np.array([first]),)
+                assert job.launch(lambda: same(1, 2) + fractions.TABLE[0][0], reduce="max") == first
+        finally:
+            del fractions.TABLE
 
 
 @pytest.mark.parametrize("names", [("__rate", "__unset"), "__rate"])

@@ -7,6 +7,7 @@ import gc
 import itertools
 import math
 import pickle
+import sys
 from collections.abc import Collection, Iterable, Iterator
 from functools import lru_cache
 from types import CodeType, ModuleType
@@ -43,10 +44,11 @@ def compared(codes: Collection[CodeType], variables: list[tuple[str, Any]]) -> H
             found.setdefault(id(value), ())
         elif names and type(value) is ModuleType and not is_users(value):
             modules[value] = None
-    if _ANY in names:
-        names = names.union(*(code.co_names for code in codes))
-    for module in modules:
-        found |= _constants(module, names)
+    named = names.union(*(code.co_names for code in codes)) if _ANY in names else frozenset()
+    # One that the script has made itself is sent, since hosts could not import it.
+    for module in (it for it in modules if it.__name__ in sys.modules):
+        # A host tells by `repr` whether its own constant will do, which is exact for a number.
+        found |= _constants(module, named, _NUMBERS) | _constants(module, names, _KINDS)
     return found
 
 
@@ -63,13 +65,13 @@ def _shared_items(values: Iterable[Any]) -> Iterator[int]:
             yield id(thing)
 
 
-def _constants(module: ModuleType, names: frozenset[str]) -> Homes:
+def _constants(module: ModuleType, names: frozenset[str], kinds: tuple[type, ...]) -> Homes:
     found: Homes = {}
     for name in sorted(names):
-        if _can_be_copied(member := vars(module).get(name)):
+        if _can_be_copied(member := vars(module).get(name)) and type(member) in kinds:
             found[id(member)] = module.__name__, name
         elif type(member) is ModuleType and member.__name__ == f"{module.__name__}.{name}":
-            found |= _constants(member, names)
+            found |= _constants(member, names, kinds)
     return found
 
 
