@@ -250,11 +250,13 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
 | new | [Hosts were sent the driver's handles within tuples](new-handles-in-tuples.md) |
 | new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
+| new | [A changing float costs seconds in a kernel that uses `is` (open)](new-shared-tuples.md) |
 | new | [Of two jobs that lacked workers, the wrong one made way](new-wrong-job-made-way.md) |
 | new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |
 | new | [A kernel could not use an object with a private slot](new-private-slot.md) |
 | new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
 | new | [Some subclasses and members of enumerations arrived incomplete](new-subclasses-and-enumerations.md) |
+| new | [A kernel cannot use an enumeration that inherits from a dataclass (open)](new-enum-with-a-dataclass.md) |
 | new | [Sound jobs failed over a log, or over an input that a kernel had restored](new-false-failures-over-input-files.md) |
 | new | [Sound loops were said to carry a value](new-false-alarms-about-carried-values.md) |
 | new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |

@@ -10,6 +10,8 @@ Reports: driver 16.
 
 **What remains.** That refuses a real temporary too, if its name held `None`. Only a later cell tells the two apart, and accepting both would give a wrong answer.
 
+**Tried and undone.** An outermost branch waited for its condition, and put `None` back unless that held. But a wait ends a block, and the record has blocks. When the cell was run again the name no longer held `None`, so the driver did not wait, and was refused as having diverged. It also turned a tuple that held `None` into `None`.
+
 **Cost.** The error comes at the later use, and the name's old value is gone.
 
 **Test.** `test_a_later_cell_cannot_read_what_a_branch_assigned` in `python/tests/test_branches.py`.
