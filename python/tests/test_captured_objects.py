@@ -282,6 +282,14 @@ def test_a_helper_can_compare_with_a_packages_constant():
     assert_like_plain_python(lambda: same(angle, math.pi) + 2 * same(other, math.pi))
 
 
+def test_a_packages_compared_tuple_has_the_arrays_that_the_script_gave_it(job, monkeypatch):
+    job.graph(1)
+    for first in 1.0, 1.0 + 1e-12:
+        monkeypatch.setattr(fractions, "TABLE", given := (np.array([first]),), raising=False)
+        kernel = lambda: fractions.TABLE[0][0] * (given is fractions.TABLE)  # noqa: E731
+        assert job.launch(kernel, reduce="max") == first
+
+
 def test_such_a_helper_leaves_other_variables_of_modules_alone():
     settings = types.ModuleType("made_by_the_script")
     settings.dt = 0.5

@@ -1,4 +1,9 @@
-"""An installed package's tuple loses its identity if only a helper compares it with `is`."""
+"""An installed package's tuple loses its identity if only a helper compares it with `is`.
+
+With `alike`, a kernel that compares it misses a change that `repr` does not show.
+"""
+
+import sys
 
 from _kit import STENCIL, main
 
@@ -15,10 +20,22 @@ with stencil.Job() as job:
     job.graph(1)
     print("ANSWER", float(job.launch(kernel, reduce="max")), float(kernel()))
 """
+ALIKE = """
+import fractions, numpy as np, stencil
+
+kernel = lambda: fractions.TABLE[0][0][0] * (given is fractions.TABLE)
+
+with stencil.Job() as job:
+    job.graph(1)
+    for first in 1.0, 1.0 + 1e-12:
+        given = fractions.TABLE = ([np.array([first])],)
+        got = float(job.launch(kernel, reduce="max"))
+    print("ANSWER", got, float(kernel()))
+"""
 
 
 def find(case):
-    script = case.write("model.py", SCRIPT)
+    script = case.write("model.py", ALIKE if "alike" in sys.argv else SCRIPT)
     got, wanted = case.command(STENCIL, "run", script, "--reference").answer[0].split()
     return [] if got == wanted else [f"the kernel gave {got}, and plain Python gives {wanted}"]
 
