@@ -12,6 +12,6 @@ Reports: new.
 
 **What remains.** A package's tuple still loses its identity if only a helper compares it (*package's tuple*).
 
-**Cost.** None to speak of. Fingerprints are unchanged.
+**Cost.** Fingerprints are unchanged, but a job from before this fix may be told once, in its next rerun, that such a kernel has changed.
 
 **Test.** `test_a_helper_can_compare_with_a_packages_constant` and the one that follows it in `python/tests/test_captured_objects.py`.

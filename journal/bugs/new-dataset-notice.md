@@ -8,7 +8,7 @@ Reports: new.
 
 **Fix.** The words of an image that hold such ids are parameters of its launches. Hosts get the same bytes as before. Fixed ids would let them take a file that they had opened earlier for this one.
 
-**Cost.** Up to 80 more parameters in each launch of such a kernel: about 18 for one file.
+**Cost.** Up to 80 more parameters in each launch of such a kernel: about 18 for one file. If a job from before this fix has a kernel that can read files and holds a fixed id of that form, its next rerun gets the notice once.
 
 **What remains.** With more than a dozen files, the ids stay in the kernel, and the notice with them (*rest of dataset notice*). Every launch would otherwise carry and log them all.
 
