@@ -12,4 +12,7 @@ Reports: driver 33, in part.
 
 **What remains.** The refusal itself, which is a known issue. Leaving out the variables that a kernel does not name would accept real changes.
 
-**Test.** `test_a_refusal_names_the_environment_as_a_cause` in `python/tests/test_reruns.py`.
+That was tried for just thirteen variables of a login, such as `KRB5CCNAME` and `INVOCATION_ID`, and undone. A kernel that read one through a shell command was accepted with another value, and gave 180, where plain Python gives 60 or 210.
+No list of names is safe, since a child process or a compiled library can read any of them unseen. Leaving out the folder was not tried: in another one, the same name may be another input.
+
+**Test.** `test_a_refusal_names_the_environment_as_a_cause` and the one that follows it in `python/tests/test_reruns.py`.

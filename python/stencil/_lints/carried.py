@@ -39,11 +39,12 @@ from zipfile import ZipFile
 
 import numpy as np
 
-from stencil._capture import code_names, datasets, introspect, scratch, settings
+from stencil._capture import code_names, datasets, interrupts, introspect, scratch, settings
 from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import is_users, is_users_class, is_users_file
 from stencil._driver.core import JobCore
-from stencil._lints import bytecode, swallowing
+from stencil._lints import bytecode, frames, swallowing
+from stencil._shipping.calls import Calls
 from stencil.fields import Field
 from stencil.values import Value, Variable, Withdrawn
 
@@ -229,7 +230,8 @@ class _Hasher(pickle.Pickler):
                 if not isinstance(reduced, str):
                     return object, (), (reduced[:3], *([*(it or ())] for it in reduced[3:5]))
                 parts = getattr(item, "__wrapped__", reduced)
-            except Exception:
+            except Exception as error:
+                interrupts.pass_on(error)
                 parts = id(item), getattr(item, "__dict__", None), _opaque_state(item)
         # The parts come as the object's state, so that pickle copes with cycles through them.
         return object, (), (parts,)
@@ -384,7 +386,7 @@ class Surroundings:
     def __init__(self, caller: FrameType, state: Any) -> None:
         self._caller, self._state, finder = caller, state, _CodeFinder()
         for value in (type(state), *vars(state).values()):
-            with suppress(Exception):
+            with interrupts.IgnoringFailure():
                 finder.dump(value)
         self._code_of_state = [*finder.found.values()]
         following = [
@@ -398,7 +400,7 @@ class Surroundings:
         self._is_wrapped_once = loop > 0 and sum(it.startswith("CALL") for it in verbs[:loop]) == 1
         is_looped_over = self._is_direct or self._is_wrapped_once
         targets = _uses(caller.f_code, following[loop + 1])[:1] if is_looped_over else []
-        is_global = caller.f_locals is caller.f_globals
+        is_global = frames.is_global(caller)
         # Kernels may read the loop's own variable as a global, which each step assigns first.
         self._ignored_globals = {(id(caller.f_globals), name) for _, name in targets if is_global}
         self._declared: set[int] = set()
@@ -420,7 +422,7 @@ class Surroundings:
         for value in (*(it[2] for it in self._variables()), *self._code_of_state):
             hasher = _Hasher({id(item) for item in declared}, self._ignored_globals, {})
             hasher.reached = reached
-            with suppress(Exception):
+            with interrupts.IgnoringFailure():
                 hasher.dump(value)
         return reached
 
@@ -443,10 +445,17 @@ class Surroundings:
     def has_caches(self) -> bool:
         """Whether the loop can reach something that it may fill, and that is not saved."""
         finder = _CacheFinder(set(), self._ignored_globals, {})
-        for value in (*(it[2] for it in self._variables()), self._state):
-            with suppress(Exception):
+        values = *(it[2] for it in self._variables()), self._state
+        for value in values:
+            with interrupts.IgnoringFailure():
                 finder.dump(value)
-        return finder.has_found or bool(scratch.variables)
+        if finder.has_found or scratch.variables:
+            return True
+        # Installed code is pickled by name, so its caches are found by following its calls.
+        words = set[str]().union(*(code_names.names(it.f_code).words for it in self._frames()))
+        with interrupts.IgnoringFailure():
+            return bool(Calls(values, words).cached)
+        return False
 
     def inputs(self) -> list[tuple[str, Any]]:
         """The loop's code, and the variables that the script may still read, by name."""
@@ -503,7 +512,7 @@ class Surroundings:
     def _variables(self) -> Iterator[tuple[int, str, Any]]:
         """The depth of its frame, the name and the value of each that may still be read."""
         for depth, frame in enumerate(self._frames()):
-            code, own = frame.f_code, frame.f_locals
+            code, own = frame.f_code, frames.local_variables(frame)
             names = _live(frame)
             if names & _REFLECTIVE:
                 names |= {name for name in (*own, *frame.f_globals) if name[:2] != "__"}
@@ -545,7 +554,8 @@ class Surroundings:
             return b""
         try:
             hasher.dump(value)
-        except Exception:
+        except Exception as error:
+            interrupts.pass_on(error)
             # What cannot be compared counts as changed.
             return os.urandom(8)
         return hasher.hash.digest()
