@@ -49,8 +49,10 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 22 | [Some captured objects changed on the way](driver-22-objects-change-on-the-way.md) |
 | driver 23 | [`--check` missed kernels that share scratch inside a block](driver-23-check-misses-scratch-in-a-block.md) |
 | driver 25 | [A process pool made the end of a job hang](driver-25-pool-hangs-the-end.md) |
+| driver 27 | [An export was refused for a comment, a folder or a print](driver-27-blocks-end-elsewhere.md) |
 | driver 28 | [A kernel with `scipy.stats.norm` makes a rerun diverge (still open)](driver-28-global-generator.md) |
 | driver 29 | [A library differed from build to build, so its job refused the next driver](driver-29-library-differs-by-build.md) |
+| driver 31 | [A rerun was refused for a view or a masked array in its state](driver-31-restored-views.md) |
 | driver 32 | [A rerun with a wrong argument failed the job](driver-32-wrong-argument-fails-the-job.md) |
 | driver 33 | [A rerun's refusal did not mention the login or the folder](driver-33-refusal-names-no-cause.md) |
 | driver 34 | [A forked child that used its parent's job hung](driver-34-forked-child-hangs.md) |
@@ -190,6 +192,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A failed job's fallback did not outrank its earlier exports](new-fallback-export-had-no-descent.md) |
 | new | [A field that began as a number filled the driver](new-constant-field.md) |
 | new | [A file that was opened through another name for `open` was not flushed](new-alias-of-open.md) |
+| new | [A kernel could not pickle `open`](new-pickled-open.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
 | new | [A package that only a kernel imported was not compared](new-package-of-a-kernel.md) |
 | new | [A preloaded maths library was not compared](new-preloaded-maths.md) |
@@ -216,6 +219,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A change after a trial call was refused although plain Python would see it](new-change-after-a-trial-call.md) |
 | new | [A Fortran flag travelled without its private tables](new-fortran-flag-without-its-tables.md) |
 | new | [A function under `register_jitable` was unknown to workers](new-overloads-stay-behind.md) |
+| new | [JAX's narrowed copy of an array outlived a change](new-jax-keeps-a-narrowed-array.md) |
+| first import of JAX | [A kernel that imported JAX was refused for a draw](new-first-import-of-jax.md) |
 | new | [A JAX function was refused after a change had been taken back](new-change-taken-back-is-refused.md) |
 | new | [A host's singleton outlived what was made with it](new-singleton-outlived-its-table.md) |
 | new | [A block that kept a row of results beside a setting was refused](new-row-beside-a-setting.md) |
@@ -240,22 +245,30 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [An export that had lost its description was passed over](new-lost-description-passed-over.md) |
 | new | [An export with no declared state could not be resumed once its output was lost](new-export-needs-its-output.md) |
 | new | [An item that was added to a package's list under another name stayed behind](new-list-by-another-name.md) |
+| new | [A package's constant lost its identity if a helper compared it](new-constant-compared-by-a-helper.md) |
+| new | [A kernel missed a small change to an array in a package's tuple](new-tuple-printed-alike.md) |
 | new | [An unknown first bound was shown as the date of the units](new-unknown-bound-shown-as-a-date.md) |
 | new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |
 | new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |
 | new | [Choosing one of a package's presets, or adding a hook, gave a wrong answer](new-presets-and-hooks-of-a-package.md) |
+| new | [A kernel with an open NetCDF dataset was said to have changed in every run](new-dataset-notice.md) |
 | new | [Disks that paused together multiplied the copies of pages and constant fields](new-paused-disks-multiplied-copies.md) |
 | new | [Faces that were numbered like their cells were refused](new-numbered-faces-refused.md) |
 | new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |
 | new | [Hosts got the driver's descriptor for a file that a set-up call opened](new-descriptor-of-a-set-up-call.md) |
 | new | [Ctrl-C could be lost during a launch](new-guards-swallow-ctrl-c.md) |
+| new | [Hosts keep a cache of whole numbers that the driver has cleared](new-cache-of-whole-numbers.md) |
+| new | [What a handler of signals raised could be lost](new-ignored-interrupt.md) |
 | new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
 | new | [Hosts were sent the driver's handles within tuples](new-handles-in-tuples.md) |
 | new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
+| new | [A changing float costs seconds in a kernel that uses `is` (open)](new-shared-tuples.md) |
 | new | [Of two jobs that lacked workers, the wrong one made way](new-wrong-job-made-way.md) |
 | new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |
+| new | [A kernel could not use an object with a private slot](new-private-slot.md) |
 | new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
 | new | [Some subclasses and members of enumerations arrived incomplete](new-subclasses-and-enumerations.md) |
+| new | [A kernel cannot use an enumeration that inherits from a dataclass (open)](new-enum-with-a-dataclass.md) |
 | new | [Sound jobs failed over a log, or over an input that a kernel had restored](new-false-failures-over-input-files.md) |
 | new | [Sound loops were said to carry a value](new-false-alarms-about-carried-values.md) |
 | new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |
@@ -266,7 +279,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
+| new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |
 | new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
+| new | [A reused SQL cursor is taken for undeclared state (open)](new-reused-cursor.md) |
 | new | [Waits for files refused exports and reruns, and slowed other scripts](new-waits-for-files-changed-the-record.md) |
 | new | [With one thread, OpenMP code that counted on its team went wrong](new-openmp-team-was-counted-on.md) |

@@ -302,6 +302,23 @@ def test_a_package_may_clear_a_cache_of_the_one_behind_it(lab):
     lab(f"it = iter([2.0, 4.0]){text}", ocean=USES_MEMO, tools=MEMO)
 
 
+TWO_KERNELS = """
+import ocean, stencil
+def kernel(gain): return ocean.step(2.0, gain)
+with stencil.Job() as job:
+    job.graph(2)
+    float(job.launch(lambda: ocean.step(3.0, 1.0), reduce="min"))
+    for gain in (1.0, 2.0, 3.0):
+        ocean.reset()
+        assert float(job.launch(kernel, gain, reduce="min")) == 2 * gain
+"""
+
+
+def test_even_if_another_kernel_has_used_it(lab):
+    ocean = "import tools\ndef reset(): tools.forget()\ndef step(*given): return tools.work(*given)"
+    lab(TWO_KERNELS, ocean=ocean, tools=MEMO.replace("work(x)", "work(x, gain)"))
+
+
 HANDLES = """
 import os
 _known = {}

@@ -169,6 +169,27 @@ def test_jax_reads_afresh_for_other_shapes(launch):
         alone(lambda: float(mixed(np.ones(3))))
 
 
+def test_but_not_an_array_that_it_has_narrowed():
+    table = np.ones(3)
+    traced = jax.jit(lambda x: (x.sum() * table).sum())
+    traced(np.ones(2))
+    table[1] = 5
+    kernel = lambda: float(traced(np.ones(1)))  # noqa: E731
+    try:
+        assert alone(kernel) == kernel()
+    except stencil.BadInput as refusal:
+        assert "has changed since it was compiled" in str(refusal) and kernel() == 3
+
+
+def test_a_narrowed_array_that_the_function_does_not_read_may_change():
+    state, rate = np.ones(3), 1.0
+    scaled, energy = jax.jit(lambda x: x.sum() * rate), jax.jit(lambda x: (x * state).sum())
+    scaled(np.ones(2))
+    energy(1.0)
+    state[1], rate = 5, 2.0
+    assert alone(lambda: float(scaled(np.ones(3))) + state.sum()) == 13
+
+
 def test_to_take_a_change_back_mends_only_what_jax_had_traced_before_it(launch):
     rate = 2.0
     scaled = jax.jit(lambda x: x.sum() * rate)
@@ -270,6 +291,63 @@ def test_a_change_before_stencil_is_imported_counts_too(tmp_path, changed):
     assert is_refused if changed == "table" else done.returncode == 0, done.stderr
 
 
+EARLIER = """import numpy as np
+{}
+kernel()
+{}
+import stencil
+with stencil.Job(reference=True) as job:
+    job.graph(1)
+    assert job.launch(kernel, reduce="max") == kernel()
+"""
+FOR_NUMBA = """import numba
+table = np.ones(3, int)
+helper = numba.njit(lambda x: x.sum() * table[1])
+kernel = numba.njit(fastmath=True)(lambda: int(helper(np.sqrt(np.arange(2.0)))) + table[2])
+"""
+FOR_JAX = """import jax
+traced = jax.jit(lambda x: x + np.random.rand() if x.ndim else x)
+np.random.seed(1)
+traced(np.ones(2))
+kernel = lambda: float(traced(1.0))
+"""
+
+
+@pytest.mark.parametrize("change", ["table[2] = 5", ""])
+def test_so_does_one_to_an_integer(tmp_path, change):
+    (tmp_path / "model.py").write_text(EARLIER.format(FOR_NUMBA, change))
+    done = subprocess.run([sys.executable, tmp_path / "model.py"], capture_output=True)
+    has_changed = b"has changed since it was compiled" in done.stderr
+    assert has_changed if change else done.returncode == 0, done.stderr
+
+
+def test_a_launch_does_not_repeat_what_jax_traced_before_the_import(tmp_path):
+    check = "assert np.random.rand() == np.random.RandomState(1).rand(2)[1]"
+    (tmp_path / "model.py").write_text(EARLIER.format(FOR_JAX, "") + check)
+    subprocess.run([sys.executable, tmp_path / "model.py"], check=True)
+
+
+IMPORTS = """import numpy as np, stencil
+def kernel():
+    {}
+    return float(jax.numpy.ones(5).sum())
+with stencil.Job() as job:
+    job.graph(2)
+    assert job.launch(kernel, reduce="sum") == 10
+"""
+
+
+@pytest.mark.parametrize("line", ["{}", "np.random.rand(); {}", "{}; np.random.rand()"])
+def test_what_the_import_of_jax_draws_is_not_the_kernels_draw(tmp_path, line):
+    (tmp_path / "model.py").write_text(IMPORTS.format(line.format("import jax")))
+    done = subprocess.run(
+        [sys.executable, tmp_path / "model.py"],
+        env=os.environ | {"STENCIL_REFERENCE": "1"},
+        capture_output=True,
+    )
+    assert b"shared generator" in done.stderr if "rand" in line else done.returncode == 0
+
+
 OBJECT_MODE = """import numba, numpy as np, stencil
 missing, work = -999.0, stencil.scratch(np.zeros(1))
 def lookup(): return work[0]
@@ -369,3 +447,25 @@ with stencil.Job() as job:
 def test_a_jitclass_may_name_itself(tmp_path):
     (tmp_path / "model.py").write_text(POINT)
     run("run", tmp_path / "model.py", "--reference")
+
+
+def test_so_may_one_that_a_function_defines(launch):
+    def define(step):
+        @jitclass([("x", numba.f8)])
+        class Cell:
+            def __init__(self, x):
+                self.x = x
+
+            def next(self):
+                return Cell(self.x + step)
+
+            @staticmethod
+            def first():
+                return Cell(step)
+
+        return Cell, lambda: Cell(0.0).next().x
+
+    (ones, inner), (tens, _) = define(1.0), define(10.0)
+    first = tens.first
+    assert launch(lambda: ones(4.0).next().x + tens(0.0).next().x) == 15
+    assert launch(lambda: inner() + first().next().x) == 21

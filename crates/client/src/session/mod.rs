@@ -22,6 +22,7 @@ use stencil_protocol::status::Traffic;
 
 use self::fetch::Fetcher;
 use self::record_copy::RecordCopy;
+pub(crate) use self::replay::OTHER_LAUNCHES;
 use self::replay::{Replay, Stop};
 pub use self::stream::RUN_AHEAD_BYTES_MAX;
 use self::stream::Stream;
@@ -394,9 +395,9 @@ impl Session {
         self.replay.is_some()
     }
 
-    /// The next block of that driver, if it ends inside an iteration. Call it when there is room.
-    pub fn next_recorded_cut(&self) -> Option<Entry> {
-        self.replay.as_ref()?.next_cut()
+    /// The next entry of that driver, if it is a block. Call it when there is room.
+    pub fn next_recorded_block(&self) -> Option<Entry> {
+        self.replay.as_ref()?.next_block()
     }
 
     /// A count of the pages and answers that only this driver has.

@@ -1,0 +1,17 @@
+# A package's constant lost its identity if a helper compared it
+
+Reports: new.
+
+**How it showed.** After `angle = math.pi`, a kernel's `same(angle, math.pi)` was false, where `same` applies `is` to its arguments.
+
+**Cause.** Only the constants that were named on a line with `is` [kept their identity](driver-22-objects-change-on-the-way.md).
+
+**Fix.** If `is` may be given anything, all the numbers that the kernel's code names do.
+
+**Tried and undone.** At first tuples did too. A host takes its package's own constant if that is printed alike, so any kernel with such a helper then missed a small change to an array in a package's tuple. And a module that the script had made was taken for a package, which failed the job.
+
+**What remains.** A package's tuple still loses its identity if only a helper compares it (*package's tuple*).
+
+**Cost.** Fingerprints are unchanged, but a job from before this fix may be told once, in its next rerun, that such a kernel has changed.
+
+**Test.** `test_a_helper_can_compare_with_a_packages_constant` and the one that follows it in `python/tests/test_captured_objects.py`.
