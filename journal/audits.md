@@ -63,7 +63,7 @@ It repeats the ninth with new seeds, after further [fixes](bugs/README.md), on o
 - Two stalls of one job, of 61 and 63 s, were false alarms. It was repeating 90 and 97 iterations, at about the speed of its first pass. Promise 45 allows for that time, and the check does not. It was left as it is.
 - Of the three cases that did not hold, one wants `--check` to compare prints, which the contract rules out, and one replaces a lone controller [without `--join`](bugs/log-16-lone-replacement-founds-a-cluster.md).
   The third had no verdict, since its job of 4 s ended before it could be exported. It held when it was run again. One more was left out, since it needs 28 GB of disk.
-- The job that stayed queued in the ninth audit now has [a script](../testing/known_issues/leader/long_probation_keeps_a_job_queued.py).
+- The job that stayed queued in the ninth audit got a script, and [was later fixed](bugs/new-long-probation.md).
 
 **The change to the Slurm test in 662cd06 is as strict.** The driver is killed at the same point, and the same is asserted. The old order hung because its kernel waited for what a later command
 brought about, and such a command now [waits for the kernel](bugs/driver-17-files-read-too-early.md). A script like that finished on 656aea5, but it hangs in plain Python too. The contract now says so.

@@ -34,7 +34,7 @@ pub(super) struct Tolerances {
     pub reconnection_ms: u64,
     /// How long a machine must be healthy to end its first quarantine: 2 s.
     pub probation_first_ms: u64,
-    /// The same for its second, which doubles with each further one: 30 s.
+    /// The same for its second, which doubles with each further one, unless a queued job needs it: 30 s.
     pub probation_second_ms: u64,
     /// How long its links must work, at least, while a job is making up lost work: 2 min.
     pub probation_in_replay_ms: u64,

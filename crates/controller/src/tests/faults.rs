@@ -273,7 +273,6 @@ fn a_quarantined_machine_that_has_died_leaves_room_for_another() {
 }
 
 #[test]
-#[ignore = "a known issue, which testing/known_issues runs"]
 fn a_queued_job_gets_a_quarantined_machine_that_has_been_healthy_for_long() {
     let (mut world, mut driver) = running(4, |spec| spec.workers = Some(2));
     for _ in 0..3 {
@@ -284,6 +283,44 @@ fn a_queued_job_gets_a_quarantined_machine_that_has_been_healthy_for_long() {
     let _later = Driver::open(&mut world, JobSpec { workers: Some(2), ..spec("later") }, 6);
     driver.run(&mut world, 55_000);
     assert!(!world.job("later").workers.is_empty(), "the job is still queued");
+}
+
+/// Its second probation takes 30 s, and its third 60 s.
+#[test]
+fn a_long_probation_is_cut_short_only_if_the_links_work_and_a_queued_job_would_start() {
+    // A job that still runs would take the machine for itself.
+    for (has_ended, asked, links_work, returns) in [
+        (true, 3, true, true),
+        (true, 3, false, false),
+        (true, 4, true, false),
+        (false, 1, true, false),
+    ] {
+        let (mut world, mut old) = running(4, |spec| spec.workers = Some(3));
+        let mut driver = Driver::open(&mut world, spec("other"), 6);
+        for _ in 0..3 {
+            let machine = fixtures::machine_name(1);
+            world.order(|key| Request::Drain { key, machine, drained: false }).unwrap();
+            old.run(&mut world, 3000);
+            break_links(&mut world, 1, &[0, 2]);
+            old.run(&mut world, 3000);
+        }
+        assert_eq!(excluded(&mut world), ["m1"]);
+        if has_ended {
+            old.finish(&mut world);
+        }
+        let spec = JobSpec { workers: Some(asked), ..spec("later") };
+        let _later = Driver::open(&mut world, spec, 6);
+        for second in 0..40 {
+            for (from, to) in (0..16).map(|n| (n / 4, n % 4)).filter(|_| links_work) {
+                let address = world.machines[to].worker.logic.info.address;
+                world.worker_says(from, FromWorker::LinkWorks { address });
+            }
+            driver.run(&mut world, 1000);
+            assert!(second > 20 || excluded(&mut world).len() == 1);
+        }
+        assert_eq!(excluded(&mut world).is_empty(), returns, "{has_ended}, {asked}, {links_work}");
+        assert_eq!(world.job("later").workers.is_empty(), !returns);
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stencil_protocol::words::list;
 use stencil_protocol::worker::WorkerInfo;
-use stencil_protocol::{RankId, WorkerName};
+use stencil_protocol::{MachineName, RankId, WorkerName};
 
 use super::memory_admission::{arrange, fill_vacancies, largest_share};
 use crate::State;
@@ -69,6 +69,40 @@ impl Allocator {
     }
 }
 
+/// Whether a queued job could start, if the quarantines of the `returning` machines ended.
+pub fn would_admit(
+    state: &State,
+    registry: &Registry,
+    returning: &[&MachineName],
+    now: Clock,
+) -> bool {
+    let returns = |it: &&WorkerInfo| {
+        returning.contains(&&it.name.machine) && state.holder(&it.name).is_none()
+    };
+    let idle = registry.idle(state).chain(registry.all_usable().filter(returns));
+    // Jobs that run come first.
+    let vacancies = |job: &Job| {
+        job.allocation.strength.saturating_sub(job.allocation.staying().count())
+            + (job.spec.spares as usize).saturating_sub(job.allocation.spares().len())
+    };
+    let taken = state.live.values().filter(|job| job.is_running()).map(vacancies).sum();
+    let idle = idle.skip(taken).cloned().collect();
+    let review = Review { state, registry, idle, now, must_repeat: false };
+    let fits = |job: &Job, workers: &[WorkerInfo]| {
+        let (wanted, spares) = review.demand(job);
+        let wanted = wanted.unwrap_or(workers.len().saturating_sub(spares).max(1));
+        wanted + spares <= workers.len() && arrange(job, workers, wanted).is_some()
+    };
+    let all = registry.undrained(state);
+    queued(state).find(|job| fits(job, &all)).is_some_and(|first| fits(first, &review.idle))
+}
+
+/// The jobs that wait for workers, in turn.
+fn queued(state: &State) -> impl Iterator<Item = &Job> {
+    let is_ready = |job: &&Job| job.drivers.key.is_some() && !job.exports.is_importing;
+    state.live.values().filter(|job| job.phase == Phase::Queued).filter(is_ready)
+}
+
 enum Queue {
     Empty,
     Blocked,
@@ -94,8 +128,7 @@ impl Review<'_> {
         }
         let mut queue = Queue::Empty;
         let mut all = None;
-        let is_ready = |job: &&Job| job.drivers.key.is_some() && !job.exports.is_importing;
-        for job in state.live.values().filter(|job| job.phase == Phase::Queued).filter(is_ready) {
+        for job in queued(state) {
             let (workers, spares) = self.demand(job);
             let wanted = workers.unwrap_or(idle.len().saturating_sub(spares).max(1));
             if wanted + spares <= idle.len()

@@ -25,7 +25,7 @@ pub struct MachineRecord {
     /// Whether this leader has quarantined it for its links.
     pub is_cut_off: bool,
     pub probations: Option<Probations>,
-    /// Since when it has been healthy in its present probation.
+    /// Since when it has been healthy in its present quarantine.
     healthy_since_ms: Option<u64>,
 }
 
@@ -84,6 +84,11 @@ impl MachineRecord {
         // An earlier leader may have begun the probation.
         let count = self.probations.map_or(1, |it| it.count);
         self.probations = Some(Probations { count, latest_ms: now_ms });
+        self.observe_health(is_healthy, now_ms)
+    }
+
+    /// The same, in a quarantine of any kind.
+    pub fn observe_health(&mut self, is_healthy: bool, now_ms: u64) -> u64 {
         self.healthy_since_ms = is_healthy.then(|| self.healthy_since_ms.unwrap_or(now_ms));
         self.healthy_since_ms.map_or(0, |since_ms| now_ms - since_ms)
     }

@@ -6,6 +6,7 @@ use stencil_protocol::{JobId, MachineName};
 use super::Health;
 use super::machine::STUTTER_WINDOWS;
 use crate::State;
+use crate::leader::cluster::allocator::would_admit;
 use crate::leader::recovery::could_go_on;
 use crate::leader::{Clock, Output, Registry};
 use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
@@ -53,7 +54,10 @@ impl Health {
         self.next_review_ms = now.ms + self.tolerances.link_test_every_ms;
         // An operator can end a quarantine too.
         for (machine, record) in &mut self.machines {
-            record.is_cut_off &= state.is_quarantined(machine);
+            if !state.is_quarantined(machine) {
+                record.is_cut_off = false;
+                record.observe_health(false, now.ms);
+            }
         }
         if let Some(op) = self.readmission(review, out).or_else(|| self.eviction(review)) {
             (self.proposal, self.next_review_ms) = (out.propose(op), now.ms);
@@ -87,7 +91,7 @@ impl Health {
         if state.excluded.is_empty() || now.ms <= self.tolerances.reconnection_ms {
             return None;
         }
-        // A queued job counts only if none is running, since it may just be waiting its turn.
+        // A queued job counts at once only if none is running, since it may just be waiting its turn.
         let any_runs = state.live.values().any(|job| job.is_running());
         let would_help =
             |job: &Job| could_go_on(state, job, needs(job.id).state_bytes, registry, &[]);
@@ -109,40 +113,56 @@ impl Health {
         let to_come = now.wall_ms + 1..now.wall_ms + 2 * self.tolerances.quarantine_ms;
         let mut unsteady = self.excess_losses(1, review);
         unsteady.retain(|(_, lost)| *lost >= STEADY_SHARE_MAX);
+        let mut proven = Vec::new();
         for (machine, exclusion) in &state.excluded {
             let Exclusion::Quarantined(quarantine) = exclusion else { continue };
-            let ended = match &quarantine.until {
+            let is_steady = unsteady.iter().all(|(other, _)| *other != machine);
+            let (ended, so_far_ms) = match &quarantine.until {
                 QuarantineEnd::Time { wall_ms } => {
-                    (!to_come.contains(wall_ms)).then_some("its quarantine has run out")
+                    let is_healthy = is_steady && registry.usable_on(machine).is_some();
+                    let so_far_ms = self.record_of(machine).observe_health(is_healthy, now.ms);
+                    (
+                        (!to_come.contains(wall_ms)).then_some("its quarantine has run out"),
+                        so_far_ms,
+                    )
                 }
                 QuarantineEnd::Probation { healthy_ms, peers } => {
-                    let is_healthy = self.test_links(machine, peers, review, out)
-                        && unsteady.iter().all(|(other, _)| *other != machine);
+                    let is_healthy = self.test_links(machine, peers, review, out) && is_steady;
                     let so_far_ms = self.record_of(machine).observe_probation(is_healthy, now.ms);
                     let must_wait = is_too_soon
                         && !peers.is_empty()
                         && so_far_ms < self.tolerances.probation_in_replay_ms;
-                    (so_far_ms >= *healthy_ms && !must_wait).then_some("it is healthy again")
+                    match must_wait {
+                        true => (None, 0),
+                        false => {
+                            ((so_far_ms >= *healthy_ms).then_some("it is healthy again"), so_far_ms)
+                        }
+                    }
                 }
             };
             if let Some(reason) =
                 ended.or(is_needed.then_some("a job has too few workers without it"))
             {
-                self.on_readmitted(machine, now.ms);
-                return Some(Op::Readmit { machine: machine.clone(), reason: reason.into() });
+                return Some(self.readmit(machine, reason, now.ms));
+            }
+            if so_far_ms >= self.tolerances.probation_second_ms {
+                proven.push(machine);
             }
         }
-        None
+        let machine = proven.first()?;
+        (would_admit(state, registry, &proven, now) && !would_admit(state, registry, &[], now))
+            .then(|| self.readmit(machine, "it is healthy, and a queued job needs it", now.ms))
     }
 
-    /// Forgets the broken links that have been seen to work again.
-    fn on_readmitted(&mut self, machine: &MachineName, now_ms: u64) {
+    /// Ends a quarantine, and forgets the broken links that have been seen to work again.
+    fn readmit(&mut self, machine: &MachineName, reason: &str, now_ms: u64) -> Op {
         self.record_of(machine).is_cut_off = false;
         let mut incidents = std::mem::take(&mut self.incidents);
         incidents
             .iter_mut()
             .for_each(|it| it.links.retain(|(a, b)| !self.link_works(a, b, now_ms)));
         self.incidents = incidents;
+        Op::Readmit { machine: machine.clone(), reason: reason.into() }
     }
 
     /// Starts a test of each link between a machine and those of `peers` that may have work. Returns
