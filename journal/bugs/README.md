@@ -108,6 +108,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | leader 14 | [A job that waited for workers lifted every quarantine](leader-14-waiting-job-lifts-quarantines.md) |
 | new | [A job stayed queued beside a quarantined machine that was healthy](new-long-probation.md) |
 | leader 18 | [A machine whose link was mostly down returned during the replay](leader-18-machine-returns-during-the-replay.md) |
+| new | [A link cut a long replay short again and again](new-replay-cut-again-and-again.md) |
 | leader 15 | [A capped job that slowed down stalled, and lost far more than its cap](leader-15-capped-job-slows-down.md) |
 | log 1, saved 14, driver 19 | [A resume from another export was accepted and ignored](log-1-named-export-ignored.md) |
 | log 2, driver 11 | [Ctrl-C in a replaced driver cancelled its successor's job](log-2-replaced-driver-cancels.md) |

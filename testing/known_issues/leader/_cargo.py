@@ -4,8 +4,8 @@ import subprocess
 import sys
 
 
-def judge(test, what):
-    command = ["cargo", "test", "--workspace", "--locked", "--lib", "--", "--ignored", test]
+def judge(test, what, target="--lib"):
+    command = ["cargo", "test", "--workspace", "--locked", target, "--", "--ignored", test]
     ran = subprocess.run(command, capture_output=True, text=True)
     print(ran.stdout[-2000:])
     if f"{test} ... FAILED" in ran.stdout:

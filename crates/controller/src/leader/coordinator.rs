@@ -43,7 +43,8 @@ pub struct JobCoordinator {
 impl JobCoordinator {
     pub fn needs(&self) -> JobNeeds {
         let lacks_workers = self.notices.get(Topic::Workers).is_some();
-        JobNeeds { state_bytes: self.ranks.state_bytes(), lacks_workers }
+        let was_replay_cut = self.recovery.was_replay_cut();
+        JobNeeds { state_bytes: self.ranks.state_bytes(), lacks_workers, was_replay_cut }
     }
 
     /// Whether the job cannot be expected to get any further as things are.

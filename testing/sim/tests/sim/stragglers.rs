@@ -408,6 +408,39 @@ fn a_replay_keeps_out_no_machine_that_is_needed_or_has_long_been_healthy() {
     }
 }
 
+/// The link works for 150 s at a time, and the replay takes longer than that on both machines. `run`
+/// runs the world until the job has got further.
+fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros)) -> World {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(4, 2000), false);
+    world.run_for(320 * SECOND);
+    let hosts = world.machine_hosts();
+    world.flicker(hosts[0], vec![hosts[1]], [25 * SECOND, 150 * SECOND], FOR_EVER);
+    run(&mut world, 30 * SECOND);
+    let (reached, deadline) = (world.status().jobs[0].iteration, world.now + 3000 * SECOND);
+    while world.status().jobs[0].iteration == reached {
+        assert!(world.now < deadline);
+        run(&mut world, SECOND);
+    }
+    world
+}
+
+#[test]
+fn a_link_that_has_cut_a_replay_short_does_not_do_so_again() {
+    let world = replay_beside_a_link_that_seldom_fails(World::run_for);
+    assert!(rollbacks(&world) <= 2, "{}", rollbacks(&world));
+    conclude(world);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_link_that_seldom_fails_cuts_no_replay_short() {
+    let world = replay_beside_a_link_that_seldom_fails(World::run_calmly);
+    assert_eq!(rollbacks(&world), 1, "the replay began again");
+    conclude(world);
+}
+
 /// Drained machines keep their work when no others can take it. A network partition among them must
 /// still end with one side gone, and not with rollback after rollback.
 #[test]

@@ -25,6 +25,8 @@ const TESTED_PEERS_MAX: usize = 8;
 pub struct JobNeeds {
     pub state_bytes: u64,
     pub lacks_workers: bool,
+    /// Whether it last rolled back because a link broke during a replay.
+    pub was_replay_cut: bool,
 }
 
 /// What one review reads.
@@ -107,8 +109,10 @@ impl Health {
         let is_wanted =
             state.live.values().any(|job| needs(job.id).lacks_workers && would_help(job));
         let has_vacancy = |job: &Job| job.allocation.staying().count() < job.allocation.strength;
-        let is_too_soon = (state.live.values())
-            .any(|job| job.is_making_up_lost_work() && (has_vacancy(job) || !is_wanted));
+        let at_risk = || state.live.values().filter(|job| has_vacancy(job) || !is_wanted);
+        let is_too_soon = at_risk().any(|job| job.is_making_up_lost_work());
+        // Once that has happened, no time of health shows that it would not happen again.
+        let has_happened = at_risk().any(|job| needs(job.id).was_replay_cut && job.is_replaying());
         // An end that is too far off was set by a clock that was ahead of this one.
         let to_come = now.wall_ms + 1..now.wall_ms + 2 * self.tolerances.quarantine_ms;
         let mut unsteady = self.excess_losses(1, review);
@@ -129,9 +133,9 @@ impl Health {
                 QuarantineEnd::Probation { healthy_ms, peers } => {
                     let is_healthy = self.test_links(machine, peers, review, out) && is_steady;
                     let so_far_ms = self.record_of(machine).observe_probation(is_healthy, now.ms);
-                    let must_wait = is_too_soon
-                        && !peers.is_empty()
-                        && so_far_ms < self.tolerances.probation_in_replay_ms;
+                    let must_wait = !peers.is_empty()
+                        && (has_happened
+                            || (is_too_soon && so_far_ms < self.tolerances.probation_in_replay_ms));
                     match must_wait {
                         true => (None, 0),
                         false => {

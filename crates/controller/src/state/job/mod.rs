@@ -152,15 +152,17 @@ impl Job {
         self.events.setbacks(self.committed.iteration).filter(|_| self.is_running())
     }
 
-    /// Whether it has rolled back, and is working towards its first new iteration with no sign that
-    /// its workers are too few for that.
-    pub fn is_making_up_lost_work(&self) -> bool {
+    /// Whether it has rolled back, and is working towards its first new iteration.
+    pub fn is_replaying(&self) -> bool {
         self.is_running()
             && self.waiting.is_empty()
             && self.run.committed_mark.statement < self.history.head.statement
             && self.events.has_resumed_since_commit()
-            && self.setbacks().is_none()
-            && !self.blame.lacked_memory(self.attempt)
+    }
+
+    /// Whether it is replaying, with no sign that its workers are too few for that.
+    pub fn is_making_up_lost_work(&self) -> bool {
+        self.is_replaying() && self.setbacks().is_none() && !self.blame.lacked_memory(self.attempt)
     }
 
     /// Which tasks its workers are to save, if it is being debugged.

@@ -1,0 +1,14 @@
+# A link cut a long replay short again and again
+
+Found in the review of the fix for [leader 18](leader-18-machine-returns-during-the-replay.md).
+
+**How it showed.** A link worked for 150 s at a time, and a job with no checkpoint had five minutes to replay. Its machine returned each time, until its probation had grown longer than that.
+
+**Cause.** Two minutes of health always ended a machine's wait for a replay. So did a third rollback in a row, which was taken for a lack of memory.
+
+**Fix.** If a job last rolled back because a link broke during a replay, neither ends the wait. The machine still returns if a job cannot go on without it, or a queued one would get it.
+
+**Cost.** That replay runs without the machine to its end. Only the leader knows why the job rolled back, so each failover can cost one more rollback.
+The first interruption remains (*rest of leader 18*), since until then such a link cannot be told from one that is mended, whose machine must return.
+
+**Test.** `a_link_that_has_cut_a_replay_short_does_not_do_so_again`, in `sim/tests/sim/stragglers.rs`.
