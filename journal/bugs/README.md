@@ -193,6 +193,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A file that was opened through another name for `open` was not flushed](new-alias-of-open.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
 | new | [No job made way for a queued one that had an unlike machine](new-no-way-made-beside-an-unlike-machine.md) |
+| new | [A job that had made way started again on too few workers for its lists](new-made-way-with-grown-lists.md) |
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
 | new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |
 | new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |

@@ -93,6 +93,8 @@ pub enum JobOp {
     Reserve(Vec<WorkerInfo>),
     /// Release the job's workers, and keep it out of the queue.
     Suspend { reason: String },
+    /// The same for a job that lacks workers, whose ranks held so many bytes.
+    MakeWay { state_bytes: u64 },
     /// Put a suspended job back in the queue.
     Wake,
     /// End the job.

@@ -408,3 +408,32 @@ fn a_job_that_takes_all_workers_starts_again_only_on_enough_for_its_lists() {
         add_machines(&mut world, &[7.0]);
     }
 }
+
+/// Its lists have grown to 24 MiB since its checkpoint, and three workers may hold 21.
+#[test]
+fn a_job_that_has_made_way_starts_again_only_on_enough_for_its_grown_lists() {
+    let mut world = cluster(&[7.0; 8]);
+    let mut other = start(&mut world, "other", Some(4));
+    let spec = JobSpec { workers: Some(4), balance: false, ..spec("job") };
+    let mut driver = Driver::open(&mut world, spec, 6);
+    let field = Field::new("list", Layout::List(Dtype::U8));
+    driver.issue(&mut world, vec![Statement::Change(Change::Declare(Declaration::Field(field)))]);
+    world.machines[4..].iter_mut().for_each(|it| it.worker.load = Some((0, 6 * MIB)));
+    driver.run(&mut world, 3000);
+    // The other job can go on with the two workers that this one has left.
+    for machines in [[4, 5], [0, 1]] {
+        machines.into_iter().for_each(|machine| world.lose_worker(machine));
+        world.run(5000 + crate::TICK_MS);
+    }
+    assert!(was_suspended(&mut world, "job") && !was_suspended(&mut world, "other"));
+    world.lose_worker(2);
+    other.say(&mut world, FromDriver::Fail("a mistake".into()));
+    world.run(100);
+    world.fail_over();
+    for expected in [0, 4] {
+        driver.run(&mut world, 10_000);
+        assert_eq!(world.job("job").workers.len(), expected);
+        add_machines(&mut world, &[7.0]);
+    }
+    driver.finish(&mut world);
+}

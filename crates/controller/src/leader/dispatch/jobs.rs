@@ -284,8 +284,8 @@ impl Leader {
         });
         let Some((rollback, actions)) = planned else {
             if should_make_way {
-                let reason = "it and another job each had too few workers left".into();
-                return ranks.await_change(out.propose_for_job(job, JobOp::Suspend { reason }));
+                let make_way = JobOp::MakeWay { state_bytes: ranks.state_bytes() };
+                return ranks.await_change(out.propose_for_job(job, make_way));
             }
             return wait_for_workers(job, ranks, registry, notices, now, out);
         };

@@ -10,7 +10,7 @@ mod statements;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Debugging, Failure, Layout};
+use stencil_model::{Debugging, Failure, Layout, Structure};
 use stencil_placement::{Footprint, Placement};
 use stencil_protocol::client::{InputFiles, JobSpec, Outcome, Receipt};
 use stencil_protocol::status::{EventKind, JobState, JobStatus, ScriptState, Traffic};
@@ -84,6 +84,8 @@ pub(crate) struct Job {
     /// When the core-time in `traffic` was logged.
     pub accounted_ms: u64,
     pub blame: Blame,
+    /// What its ranks held when it made way for another job, until it starts again.
+    held_bytes: u64,
     /// The furthest that any attempt has sequenced.
     sequenced_max: Mark,
     /// The status as the job ended.
@@ -139,9 +141,9 @@ impl Job {
         workers: impl Iterator<Item = &'a WorkerInfo>,
         reported: u64,
     ) -> bool {
-        let mut fields = self.history.base_structure.schema().fields.iter();
-        let has_lists = fields.any(|it| matches!(it.layout, Layout::List(_) | Layout::Messages));
-        let bytes = reported.max(if has_lists { self.checkpoints.saved_bytes } else { 0 });
+        let saved = self.checkpoints.saved_bytes;
+        let saved = if has_lists(&self.history.base_structure) { saved } else { 0 };
+        let bytes = reported.max(saved).max(self.held_bytes);
         // As in placement, zero means no limit.
         let memories = workers.map(|it| if it.memory_bytes == 0 { bytes } else { it.memory_bytes });
         memories.fold(0, u64::saturating_add) >= bytes
@@ -217,6 +219,7 @@ impl Job {
             JobOp::Reserve(spares) if self.is_running() => self.allocation.reserve(spares),
             JobOp::Reserve(_) => {}
             JobOp::Suspend { reason } => self.suspend(reason, cx),
+            JobOp::MakeWay { state_bytes } => self.make_way(state_bytes, cx),
             JobOp::Wake if self.phase == Phase::Suspended => self.phase = Phase::Queued,
             JobOp::Wake => {}
             JobOp::Fitted(declared) => self.fitted = declared,
@@ -422,4 +425,9 @@ impl Job {
         self.history = std::mem::take(&mut self.history).retire(false);
         self.exports = self.exports.retired();
     }
+}
+
+fn has_lists(structure: &Structure) -> bool {
+    let mut fields = structure.schema().fields.iter();
+    fields.any(|it| matches!(it.layout, Layout::List(_) | Layout::Messages))
 }

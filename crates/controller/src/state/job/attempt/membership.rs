@@ -10,6 +10,7 @@ use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::WorkerInfo;
 
 use super::{Batch, Joining, Run};
+use crate::state::job::has_lists;
 use crate::state::parts::allocation::capacity;
 use crate::state::{Applying, Effect, Job, Phase, PlannedPatch, Rollback};
 
@@ -25,7 +26,7 @@ impl Job {
             return;
         }
         (self.phase, self.started_ms) = (Phase::Running, cx.time_ms);
-        self.round_trip_us = round_trip_us;
+        (self.round_trip_us, self.held_bytes) = (round_trip_us, 0);
         self.note(EventKind::Started { workers: workers.len() as u32 }, cx);
         self.allocation.start(workers, spares);
         self.spec.workers.into_iter().for_each(|asked| self.allocation.aim_for(asked as usize));
@@ -120,6 +121,16 @@ impl Job {
             let reason = "it was suspended, and goes on from here when it has workers again";
             self.note_resumed(reason.into(), cx);
         }
+    }
+
+    /// Suspends a job that lacks workers. Its lists will grow back to the `state_bytes` that its ranks
+    /// held, so it starts again only on as many workers, or on fewer that have room for those.
+    pub fn make_way(&mut self, state_bytes: u64, cx: &mut Applying) {
+        if self.is_running() && has_lists(&self.run.structure) {
+            self.held_bytes = state_bytes;
+            self.allocation.aim_for(self.allocation.staying().count());
+        }
+        self.suspend("it and another job each had too few workers left".into(), cx);
     }
 
     /// Begins the next attempt, where the history begins.
