@@ -15,3 +15,4 @@ In real runs of 75 s, none was lost to 5% or 15% of packets being dropped, or to
 Tests of a link miss outages of under about 2 s, so such a machine returns after each probation, and is evicted again. The probations double.
 
 **Test.** `a_link_that_keeps_stalling_loses_one_end_with_no_rollback_if_that_makes_the_job_faster`, in `sim/tests/sim/stragglers.rs`, and the fault test `a_link_that_keeps_stalling_loses_one_end_with_no_rollback`.
+The eviction hid the planted bug `keep_a_machine_whose_link_is_broken` from all but two of 2,000 seeds, so that bug now turns it off too.

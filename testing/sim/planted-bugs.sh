@@ -69,6 +69,8 @@ never_hold_back() {
 keep_a_machine_whose_link_is_broken() {
     expected='stalled for' first_seed=2000000
     plant controller/src/leader/health/incidents.rs 'take(known.len() + 1)' 'take(known.len())'
+    # The eviction of one end of a link that stalls would otherwise hide it from nearly every seed.
+    plant controller/src/leader/health/stalls.rs 'if from != to {' 'if from != to && from == to {'
 }
 
 bear_with_a_stuck_task_for_long() {
