@@ -6,6 +6,7 @@ use stencil_protocol::{JobId, MachineName};
 use super::Health;
 use super::machine::STUTTER_WINDOWS;
 use crate::State;
+use crate::leader::cluster::allocator::would_admit;
 use crate::leader::recovery::could_go_on;
 use crate::leader::{Clock, Output, Registry};
 use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
@@ -13,7 +14,7 @@ use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
 /// A machine stutters if it loses this share of its time, beyond what a typical machine loses.
 const STUTTER_SHARE_MIN: f64 = 0.25;
 /// It is evicted only if that share also exceeds the cost of doing without it by this much.
-const STUTTER_MARGIN: f64 = 0.15;
+pub(super) const STUTTER_MARGIN: f64 = 0.15;
 /// A machine that loses less than this share is steady.
 const STEADY_SHARE_MAX: f64 = 0.1;
 /// The most machines to which one quarantined machine's links are tested.
@@ -24,6 +25,8 @@ const TESTED_PEERS_MAX: usize = 8;
 pub struct JobNeeds {
     pub state_bytes: u64,
     pub lacks_workers: bool,
+    /// Whether it last rolled back because a link broke during a replay.
+    pub was_replay_cut: bool,
 }
 
 /// What one review reads.
@@ -53,9 +56,13 @@ impl Health {
         self.next_review_ms = now.ms + self.tolerances.link_test_every_ms;
         // An operator can end a quarantine too.
         for (machine, record) in &mut self.machines {
-            record.is_cut_off &= state.is_quarantined(machine);
+            if !state.is_quarantined(machine) {
+                record.is_cut_off = false;
+                record.observe_health(false, now.ms);
+            }
         }
-        if let Some(op) = self.readmission(review, out).or_else(|| self.eviction(review)) {
+        let op = self.readmission(review, out).or_else(|| self.eviction(review));
+        if let Some(op) = op.or_else(|| self.eviction_for_stalls(review)) {
             (self.proposal, self.next_review_ms) = (out.propose(op), now.ms);
         }
     }
@@ -87,7 +94,7 @@ impl Health {
         if state.excluded.is_empty() || now.ms <= self.tolerances.reconnection_ms {
             return None;
         }
-        // A queued job counts only if none is running, since it may just be waiting its turn.
+        // A queued job counts at once only if none is running, since it may just be waiting its turn.
         let any_runs = state.live.values().any(|job| job.is_running());
         let would_help =
             |job: &Job| could_go_on(state, job, needs(job.id).state_bytes, registry, &[]);
@@ -103,46 +110,64 @@ impl Health {
         let is_wanted =
             state.live.values().any(|job| needs(job.id).lacks_workers && would_help(job));
         let has_vacancy = |job: &Job| job.allocation.staying().count() < job.allocation.strength;
-        let is_too_soon = (state.live.values())
-            .any(|job| job.is_making_up_lost_work() && (has_vacancy(job) || !is_wanted));
+        let at_risk = || state.live.values().filter(|job| has_vacancy(job) || !is_wanted);
+        let is_too_soon = at_risk().any(|job| job.is_making_up_lost_work());
+        // Once that has happened, no time of health shows that it would not happen again.
+        let has_happened = at_risk().any(|job| needs(job.id).was_replay_cut && job.is_replaying());
         // An end that is too far off was set by a clock that was ahead of this one.
         let to_come = now.wall_ms + 1..now.wall_ms + 2 * self.tolerances.quarantine_ms;
         let mut unsteady = self.excess_losses(1, review);
         unsteady.retain(|(_, lost)| *lost >= STEADY_SHARE_MAX);
+        let mut proven = Vec::new();
         for (machine, exclusion) in &state.excluded {
             let Exclusion::Quarantined(quarantine) = exclusion else { continue };
-            let ended = match &quarantine.until {
+            let is_steady = unsteady.iter().all(|(other, _)| *other != machine);
+            let (ended, so_far_ms) = match &quarantine.until {
                 QuarantineEnd::Time { wall_ms } => {
-                    (!to_come.contains(wall_ms)).then_some("its quarantine has run out")
+                    let is_healthy = is_steady && registry.usable_on(machine).is_some();
+                    let so_far_ms = self.record_of(machine).observe_health(is_healthy, now.ms);
+                    (
+                        (!to_come.contains(wall_ms)).then_some("its quarantine has run out"),
+                        so_far_ms,
+                    )
                 }
                 QuarantineEnd::Probation { healthy_ms, peers } => {
-                    let is_healthy = self.test_links(machine, peers, review, out)
-                        && unsteady.iter().all(|(other, _)| *other != machine);
+                    let is_healthy = self.test_links(machine, peers, review, out) && is_steady;
                     let so_far_ms = self.record_of(machine).observe_probation(is_healthy, now.ms);
-                    let must_wait = is_too_soon
-                        && !peers.is_empty()
-                        && so_far_ms < self.tolerances.probation_in_replay_ms;
-                    (so_far_ms >= *healthy_ms && !must_wait).then_some("it is healthy again")
+                    let must_wait = !peers.is_empty()
+                        && (has_happened
+                            || (is_too_soon && so_far_ms < self.tolerances.probation_in_replay_ms));
+                    match must_wait {
+                        true => (None, 0),
+                        false => {
+                            ((so_far_ms >= *healthy_ms).then_some("it is healthy again"), so_far_ms)
+                        }
+                    }
                 }
             };
             if let Some(reason) =
                 ended.or(is_needed.then_some("a job has too few workers without it"))
             {
-                self.on_readmitted(machine, now.ms);
-                return Some(Op::Readmit { machine: machine.clone(), reason: reason.into() });
+                return Some(self.readmit(machine, reason, now.ms));
+            }
+            if so_far_ms >= self.tolerances.probation_second_ms {
+                proven.push(machine);
             }
         }
-        None
+        let machine = proven.first()?;
+        (would_admit(state, registry, &proven, now) && !would_admit(state, registry, &[], now))
+            .then(|| self.readmit(machine, "it is healthy, and a queued job needs it", now.ms))
     }
 
-    /// Forgets the broken links that have been seen to work again.
-    fn on_readmitted(&mut self, machine: &MachineName, now_ms: u64) {
+    /// Ends a quarantine, and forgets the broken links that have been seen to work again.
+    fn readmit(&mut self, machine: &MachineName, reason: &str, now_ms: u64) -> Op {
         self.record_of(machine).is_cut_off = false;
         let mut incidents = std::mem::take(&mut self.incidents);
         incidents
             .iter_mut()
             .for_each(|it| it.links.retain(|(a, b)| !self.link_works(a, b, now_ms)));
         self.incidents = incidents;
+        Op::Readmit { machine: machine.clone(), reason: reason.into() }
     }
 
     /// Starts a test of each link between a machine and those of `peers` that may have work. Returns
@@ -181,7 +206,7 @@ impl Health {
 
 /// The share of its speed that a job would lose with a machine's cores, after replacements. It is
 /// all of it if the job would not fit in the memory that is left.
-fn cost_of_losing(machine: &MachineName, job: &Job, review: Review) -> f64 {
+pub(super) fn cost_of_losing(machine: &MachineName, job: &Job, review: Review) -> f64 {
     let Review { state, registry, needs, .. } = review;
     let stays = |worker: &&WorkerInfo| {
         worker.name.machine != *machine && !state.excluded.contains_key(&worker.name.machine)
