@@ -7,8 +7,7 @@ import subprocess
 import sys
 
 CAUSES = {
-    "a machine with a slow network stays in": [77996476, 173986619, 172999900, 172997825, 172998791],
-    # For the rest, the check or the simulator is thought to be wrong.
+    # For these, the check or the simulator is thought to be wrong.
     "the only machine has a slow network": [51981434],
     "the only workers stutter": [74992710, 72916187],
     "a tiny job stays on slow machines": [55000580, 56000373, 73987638, 77998618, 77999358, 98036790],

@@ -10,7 +10,7 @@ use super::Output;
 use super::checkpoint::Checkpointer;
 use super::checkpoint::record::RecordKeeper;
 use super::cluster::memory_admission::MemoryAdmission;
-use super::health::JobNeeds;
+use super::health::{DISTANT_MS, JobNeeds};
 use super::job::{Committer, Driver, Hosting, Notices, Ranks, Topic};
 use super::observe::ledger::Ledger;
 use super::observe::load_cache::LoadCache;
@@ -43,7 +43,20 @@ pub struct JobCoordinator {
 impl JobCoordinator {
     pub fn needs(&self) -> JobNeeds {
         let lacks_workers = self.notices.get(Topic::Workers).is_some();
-        JobNeeds { state_bytes: self.ranks.state_bytes(), lacks_workers }
+        let waiting_share = self.waiting_share();
+        JobNeeds { state_bytes: self.ranks.state_bytes(), lacks_workers, waiting_share }
+    }
+
+    /// The share of its time that the busiest rank spends waiting. No reports come while a grant
+    /// lasts, so the probes of a long one say more. Quick blocks cannot be waiting for a slow network.
+    fn waiting_share(&self) -> f64 {
+        let is_owed = self.ranks.is_sound() && self.ranks.watermark().is_some();
+        match self.recovery.is_any_rank_busy() {
+            _ if !is_owed => 0.0,
+            Some(is_busy) => f64::from(!is_busy),
+            None if self.committer.block_us() < DISTANT_MS * 1000 => 0.0,
+            None => f64::from(1.0 - self.ledger.busiest()).max(0.0),
+        }
     }
 
     /// Whether the job cannot be expected to get any further as things are.

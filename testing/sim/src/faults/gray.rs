@@ -37,8 +37,7 @@ const LASTING: &[Kind] = &[
     ("lasting: a link is down", |w| w.cut_any_link(FOR_EVER)),
     ("lasting: a machine's network is slow", |w| {
         let (host, delay) = (w.any_machine()?, w.dice.scale(10 * MS..=250 * MS));
-        w.note_fault(format!("delay h{host} by {delay} us"));
-        w.network.delays.insert(host, delay);
+        w.slow_network(host, delay);
         Some(())
     }),
     ("lasting: a controller is down", |w| {
@@ -74,6 +73,12 @@ impl World {
             world.cut(&others, &[host], false, off);
         };
         self.repeat(off + on, self.now + duration, Rc::new(strike));
+    }
+
+    /// Delays each packet from or to `host` by one to two times `delay`, until the next healing.
+    pub fn slow_network(&mut self, host: Host, delay: Micros) {
+        self.note_fault(format!("delay h{host} by {delay} us"));
+        self.network.delays.insert(host, delay);
     }
 
     /// Has something go wrong with tasks from now on. Healing does not end it.

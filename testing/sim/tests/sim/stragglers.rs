@@ -448,3 +448,42 @@ fn a_job_names_the_machines_that_it_needs_to_restart_a_stuck_task() {
     assert_eq!(rollbacks(&world), 0);
     assert_eq!(conclude(world)["a job waits for good, since every copy was destroyed"], 1);
 }
+
+/// Five machines, of which the first gets a delay of 240 ms a few iterations into a job.
+fn with_a_slow_network(seed: u64, task_time: Micros, iterations: u64) -> (World, Host) {
+    let mut world = World::new(Setup { task_time, cores_max: 1, ..setup(seed, 5) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(20, iterations), false);
+    wait_for_task(&mut world, 3);
+    let host = world.machine_hosts()[seed as usize % 5];
+    world.slow_network(host, 240 * MS);
+    (world, host)
+}
+
+#[test]
+fn a_machine_with_a_slow_network_is_left_out_until_that_is_quick_again() {
+    for seed in 0..3 {
+        let (mut world, host) = with_a_slow_network(seed, 10 * MS, 6000);
+        assert!(within(&mut world, 60 * SECOND, |world| !has_work(world, host)), "seed {seed}");
+        assert!(!within(&mut world, 30 * SECOND, |world| has_work(world, host)), "seed {seed}");
+        world.kill(world.leader().expect("a controller leads"));
+        assert!(!within(&mut world, 30 * SECOND, |world| has_work(world, host)), "seed {seed}");
+        world.heal();
+        assert!(within(&mut world, 15 * SECOND, |world| has_work(world, host)), "seed {seed}");
+        assert!(rollbacks(&world) <= 1, "seed {seed}");
+        conclude(world);
+    }
+}
+
+#[test]
+fn a_slow_network_is_put_up_with_if_tasks_hide_it_or_every_machine_has_it() {
+    for (task_time, is_everywhere) in [(SECOND, false), (10 * SECOND, false), (10 * MS, true)] {
+        let (mut world, _) = with_a_slow_network(0, task_time, 500);
+        if is_everywhere {
+            world.machine_hosts().into_iter().for_each(|host| world.slow_network(host, 240 * MS));
+        }
+        let is_evicted = |world: &mut World| !world.status().excluded.is_empty();
+        assert!(!within(&mut world, 200 * SECOND, is_evicted), "tasks of {task_time} us");
+        assert_eq!(rollbacks(&world), 0);
+    }
+}

@@ -23,7 +23,8 @@ impl Leader {
         let pause_ms = if let FromWorker::Paused { ms } = message { Some(ms) } else { None };
         self.health.on_heard(machine, pause_ms, now);
         let assignment = match &mut message {
-            FromWorker::Hello(_) | FromWorker::Pong | FromWorker::Paused { .. } => return,
+            FromWorker::Hello(_) | FromWorker::Paused { .. } => return,
+            FromWorker::Pong => return self.health.on_pong(machine, now),
             FromWorker::LinkWorks { address } => {
                 let to = self.registry.all_usable().find(|worker| worker.address == *address);
                 return to

@@ -1,11 +1,12 @@
 //! What the leader knows of one machine's health.
 //!
-//! Two things count as lost time: pauses that a worker measured in itself, and long gaps between
-//! a machine's messages. Waiting for a CPU is neither, so a machine that is only slow or crowded is
-//! left to the balancer.
+//! Three things count as lost time: pauses that a worker measured in itself, long gaps between
+//! a machine's messages, and its jobs' waits while its network is slow. Waiting for a CPU is none of
+//! them, so a machine that is only slow or crowded is left to the balancer.
 
 use std::collections::VecDeque;
 
+use super::round_trips::RoundTrips;
 use crate::leader::tolerances::Tolerances;
 
 /// A machine stutters only if it loses time in this many windows in a row, so that one bad moment
@@ -22,6 +23,10 @@ pub struct MachineRecord {
     was_pinged: bool,
     pauses: Intervals,
     gaps: Intervals,
+    delays: Intervals,
+    pub round_trips: RoundTrips,
+    /// Its least round trip of late, if that is far above a typical machine's.
+    pub distant_ms: Option<u64>,
     /// Whether this leader has quarantined it for its links.
     pub is_cut_off: bool,
     pub probations: Option<Probations>,
@@ -54,6 +59,11 @@ impl MachineRecord {
         }
     }
 
+    /// A job has just waited for this long, while the machine was distant.
+    pub fn on_delayed(&mut self, length_ms: u64, now_ms: u64, window_ms: u64) {
+        self.delays.add(length_ms, now_ms, window_ms);
+    }
+
     /// Returns true once for each time that the machine has been silent for `silence_ms`.
     pub fn take_ping(&mut self, silence_ms: u64, now_ms: u64) -> bool {
         self.heard_ms.is_some_and(|heard_ms| now_ms - heard_ms >= silence_ms)
@@ -66,7 +76,8 @@ impl MachineRecord {
         let share = |age| {
             let until = now_ms.saturating_sub(age * window_ms);
             let lost = |kind: &Intervals| kind.overlap_ms(until.saturating_sub(window_ms), until);
-            lost(&self.pauses).max(lost(&self.gaps) * GAP_WEIGHT) / window_ms as f64
+            let stalled = lost(&self.pauses).max(lost(&self.gaps) * GAP_WEIGHT);
+            stalled.max(lost(&self.delays)) / window_ms as f64
         };
         (0..windows).map(share).fold(1.0, f64::min)
     }

@@ -8,11 +8,13 @@
 //! - `machine`: what is known of one machine.
 //! - `incidents`: quarantines that follow from rollbacks. `links` chooses the end of a broken link.
 //! - `quarantine`: the periodic review, which evicts machines that stutter and ends quarantines.
+//! - `round_trips`: the time that jobs lose to a machine's slow network, which counts as a stutter.
 
 mod incidents;
 mod links;
 mod machine;
 mod quarantine;
+mod round_trips;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -21,6 +23,7 @@ use stencil_protocol::{MachineName, Timeouts};
 pub(super) use self::incidents::MachineActions;
 use self::machine::MachineRecord;
 pub(super) use self::quarantine::{JobNeeds, Review};
+pub(super) use self::round_trips::DISTANT_MS;
 use super::Proposal;
 use super::tolerances::Tolerances;
 
@@ -48,6 +51,7 @@ pub(super) struct Health {
     /// The latest quarantine or readmission.
     proposal: Proposal,
     next_review_ms: u64,
+    round_trips_reviewed_ms: u64,
 }
 
 impl Health {
@@ -74,7 +78,7 @@ impl Health {
         self.tested_links.insert((from.clone(), to.clone()), now_ms);
     }
 
-    /// The share of the latest window in which a machine did not run.
+    /// The share of the latest window in which a machine did not run, or kept its jobs waiting.
     pub fn lost_share(&self, machine: &MachineName, now_ms: u64) -> f64 {
         self.machines.get(machine).map_or(0.0, |it| it.lost_share(1, now_ms, &self.tolerances))
     }

@@ -24,6 +24,8 @@ const TESTED_PEERS_MAX: usize = 8;
 pub struct JobNeeds {
     pub state_bytes: u64,
     pub lacks_workers: bool,
+    /// The share of its time in which its workers have orders, and yet run no task.
+    pub waiting_share: f64,
 }
 
 /// What one review reads.
@@ -44,6 +46,7 @@ impl Health {
             if record.take_ping(self.tolerances.gap_allowance_ms, now.ms)
                 && let Some(worker) = registry.usable_on(machine)
             {
+                record.round_trips.on_ping(now.ms);
                 registry.tell_worker(out, worker, ToWorker::Ping);
             }
         }
@@ -51,6 +54,7 @@ impl Health {
             return;
         }
         self.next_review_ms = now.ms + self.tolerances.link_test_every_ms;
+        self.review_round_trips(review, out);
         // An operator can end a quarantine too.
         for (machine, record) in &mut self.machines {
             record.is_cut_off &= state.is_quarantined(machine);
@@ -75,7 +79,10 @@ impl Health {
         let losses = self.excess_losses(STUTTER_WINDOWS, review);
         let worst = losses.into_iter().rfind(is_worth_evicting);
         let (machine, lost) = worst.filter(|_| registry.quarantine_room(state) > 0)?;
-        let reason = format!("it keeps stalling, for {:.0}% of the time", lost * 100.0);
+        let reason = match self.machines[machine].distant_ms {
+            Some(ms) => format!("it keeps stalling its jobs, with round trips of {ms} ms or more"),
+            None => format!("it keeps stalling, for {:.0}% of the time", lost * 100.0),
+        };
         let healthy_ms = self.begin_probation(machine, now.ms);
         let until = QuarantineEnd::Probation { healthy_ms, peers: Vec::new() };
         Some(Op::Quarantine(machine.clone(), Quarantine { reason, until }))
@@ -117,6 +124,7 @@ impl Health {
                 }
                 QuarantineEnd::Probation { healthy_ms, peers } => {
                     let is_healthy = self.test_links(machine, peers, review, out)
+                        && self.record_of(machine).distant_ms.is_none()
                         && unsteady.iter().all(|(other, _)| *other != machine);
                     let so_far_ms = self.record_of(machine).observe_probation(is_healthy, now.ms);
                     let must_wait = is_too_soon

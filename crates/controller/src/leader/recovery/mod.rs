@@ -160,7 +160,7 @@ impl Recovery {
         now: Clock,
     ) -> Option<(MachineName, ToNode)> {
         self.overruns.on_probe_reply(rank, &reply, now.ms);
-        self.watchdog.on_reply(rank, reply);
+        self.watchdog.on_reply(rank, reply, job.allocation.iter().len());
         let tolerances = Tolerances::new(now.timeouts);
         if let Some(text) = self.overruns.take_notice(rank, tolerances) {
             notices.set(Topic::FirstLaunch, Some(&text));
@@ -210,6 +210,11 @@ impl Recovery {
     /// Whether the job should say which machines it needs, although its workers are left to run.
     pub fn is_thwarted(&self) -> bool {
         self.is_thwarted
+    }
+
+    /// Whether the latest probes found a rank busy. `None` if the job has advanced since.
+    pub fn is_any_rank_busy(&self) -> Option<bool> {
+        self.watchdog.is_any_busy()
     }
 
     /// Whether a probe has found a task running since the job last advanced.

@@ -28,11 +28,20 @@ pub struct Watchdog {
     replies: BTreeMap<RankId, ProbeReply>,
     earlier: BTreeMap<RankId, ProbeReply>,
     still_rounds: u64,
+    /// Whether the latest round that every rank answered found one of them busy.
+    is_any_busy: Option<bool>,
 }
 
 impl Watchdog {
-    pub fn on_reply(&mut self, rank: RankId, reply: ProbeReply) {
+    pub fn on_reply(&mut self, rank: RankId, reply: ProbeReply, ranks: usize) {
         self.replies.insert(rank, reply);
+        if self.replies.len() == ranks {
+            self.is_any_busy = Some(self.replies.values().any(|reply| reply.is_busy));
+        }
+    }
+
+    pub fn is_any_busy(&self) -> Option<bool> {
+        self.is_any_busy
     }
 
     /// Returns whether the job waits for nothing, or for something new. Probes then begin at `first_ms`.

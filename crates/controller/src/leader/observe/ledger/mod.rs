@@ -89,6 +89,11 @@ impl Ledger {
         self.accounts.get(&rank).map_or(0.0, |account| account.busy)
     }
 
+    /// The largest such share of any rank.
+    pub fn busiest(&self) -> f32 {
+        self.accounts.values().map(|account| account.busy).fold(0.0, f32::max)
+    }
+
     pub fn on_report(&mut self, report: &Report, cores: u32) {
         let account = self.accounts.entry(report.assignment.rank).or_insert_with(|| Account {
             cores,

@@ -1,0 +1,93 @@
+//! Finds the machines whose network is slow, and holds the time for which their jobs wait against
+//! them (`journal/bugs/simulator-slow-network-stays-in.md`).
+//!
+//! Only the quickest of a machine's recent answers counts, so load that comes and goes does not. A
+//! job that keeps a worker busy loses nothing, however slow the network is.
+
+use std::collections::VecDeque;
+
+use stencil_protocol::MachineName;
+use stencil_protocol::worker::ToWorker;
+
+use super::{Health, Review};
+use crate::leader::Output;
+use crate::state::Job;
+
+/// A machine is distant if its round trips all take this much longer than a typical machine's.
+pub const DISTANT_MS: u64 = 100;
+/// Round trips are timed only while a job waits for this share of its time, or a machine is quarantined.
+const TIMED_SHARE_MIN: f64 = 0.25;
+
+/// The pings of one machine. They carry no number, so a doubt always shortens a round trip.
+#[derive(Default)]
+pub struct RoundTrips {
+    unanswered: u32,
+    pinged_ms: u64,
+    /// When each recent one ended, and how long it took.
+    timed: VecDeque<(u64, u64)>,
+}
+
+impl RoundTrips {
+    pub fn on_ping(&mut self, now_ms: u64) {
+        (self.unanswered, self.pinged_ms) = (self.unanswered.saturating_add(1), now_ms);
+    }
+
+    fn on_pong(&mut self, now_ms: u64) {
+        if self.unanswered == 1 {
+            self.timed.push_back((now_ms, now_ms - self.pinged_ms));
+        }
+        self.unanswered = self.unanswered.saturating_sub(1);
+    }
+
+    /// Forgets what is older than a window, unanswered pings too. Returns the least of the rest,
+    /// unless there is only one.
+    fn review(&mut self, window_ms: u64, now_ms: u64) -> Option<u64> {
+        while self.timed.pop_front_if(|(at_ms, _)| *at_ms + window_ms < now_ms).is_some() {}
+        if self.pinged_ms + window_ms < now_ms {
+            self.unanswered = 0;
+        }
+        self.timed.iter().map(|&(_, ms)| ms).min().filter(|_| self.timed.len() > 1)
+    }
+}
+
+impl Health {
+    /// One of the machine's workers has answered a ping.
+    pub fn on_pong(&mut self, machine: &MachineName, now_ms: u64) {
+        self.record_of(machine).round_trips.on_pong(now_ms);
+    }
+
+    /// Judges the round trips so far, and starts the next if they matter.
+    pub(super) fn review_round_trips(&mut self, review: Review, out: &mut Output) {
+        let Review { state, registry, needs, now } = review;
+        let window_ms = self.tolerances.stutter_window_ms;
+        let elapsed_ms = now.ms - std::mem::replace(&mut self.round_trips_reviewed_ms, now.ms);
+        let shares = state.live.values().map(|job| (job, needs(job.id).waiting_share));
+        let waiting: Vec<_> = shares.filter(|&(_, share)| share >= TIMED_SHARE_MIN).collect();
+        let is_timing =
+            !waiting.is_empty() || state.excluded.keys().any(|name| state.is_quarantined(name));
+
+        let records = self.machines.values_mut();
+        let least: Vec<_> = records.map(|it| it.round_trips.review(window_ms, now.ms)).collect();
+        let mut known: Vec<_> = least.iter().flatten().copied().collect();
+        known.sort_unstable();
+        let typical_ms = known.get(known.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        for ((machine, record), least_ms) in self.machines.iter_mut().zip(least) {
+            record.distant_ms = least_ms.filter(|&ms| ms >= typical_ms + DISTANT_MS);
+            let is_held_up = |job: &Job| job.allocation.has_ranks_on(machine);
+            if record.distant_ms.is_some()
+                && let Some(share) =
+                    waiting.iter().filter(|it| is_held_up(it.0)).map(|it| it.1).reduce(f64::max)
+            {
+                let lost_ms = share * elapsed_ms.min(window_ms / 2) as f64;
+                record.on_delayed(lost_ms as u64, now.ms, window_ms);
+            }
+            if is_timing
+                && record.round_trips.unanswered == 0
+                && let Some(worker) = registry.usable_on(machine)
+            {
+                record.round_trips.on_ping(now.ms);
+                registry.tell_worker(out, worker, ToWorker::Ping);
+            }
+        }
+    }
+}
