@@ -135,8 +135,8 @@ The last 550,500 new seeds found three bugs in the system, after about one in 10
 ## Seeds that outlast the simulator's patience
 
 Seeds 55000580 and 56000373 fail with "never came to rest". In each, a job with two partitions has about 2,000 core-seconds of tasks, and
-is still committing when the fixed time for coming to rest runs out. No stall breaks promise 9. The limit should probably grow with a
-job's work, but we have not changed it.
+is still committing when the fixed time for coming to rest runs out. No stall breaks promise 9. The limit stays, but
+[the check expected the job to know of quicker machines](bugs/simulator-checks-that-asked-too-much.md#a-tiny-job-stays-on-slow-machines).
 
 Seed 182994324 commits nothing new for 153 s, because the simulator turns every patch of such a seed into a new start. The job has two machines, so it has saved nothing.
 At iteration 65 the balancer asks for two moves that would stall it for 0.3 s. The job instead repeats 44 s of work, and at iteration 65 the balancer asks again, four times in all.

@@ -1,8 +1,10 @@
 //! Tells the checker when each job is due to get further, which is what promise 9 is judged by.
 
+use std::collections::BTreeSet;
+
 use stencil_checker::JobFact;
-use stencil_protocol::JobId;
 use stencil_protocol::status::{JobState, JobStatus};
+use stencil_protocol::{JobId, MachineName};
 
 use crate::{Host, MS, Micros, SECOND, World};
 
@@ -21,6 +23,8 @@ pub(super) struct Obligation {
     paused: Micros,
     paused_until: Micros,
     looked_at: Micros,
+    /// The machines on which any look has found one of its partitions.
+    tried: BTreeSet<MachineName>,
 }
 
 impl World {
@@ -62,15 +66,19 @@ impl World {
     }
 
     /// How slow the machines are that this job has to use, if it has computed since `began`. A job
-    /// that may be balanced can use the quickest of its machines.
+    /// that may be balanced can use the quickest of its machines, but for those that it has never had
+    /// a partition on, since only tasks show a machine's speed.
     fn unavoidable_slowness(&self, job: &JobStatus, began: Micros) -> Option<u64> {
-        let is_used =
-            |host: &Host| job.workers.iter().any(|it| it.0.machine == host.machine_name());
+        let obligation = &self.audit.jobs[job.id.index()].obligation;
+        let is_used = |host: &Host| {
+            let name = host.machine_name();
+            obligation.tried.contains(&name) && job.workers.iter().any(|it| it.0.machine == name)
+        };
         let used = self.machines.iter().filter(|(host, _)| is_used(host));
         let slownesses = used.map(|(_, machine)| machine.slowness);
         let balances = self.jobs[&job.name].spec.balance;
         let slowness = if balances { slownesses.min() } else { slownesses.max() };
-        slowness.filter(|_| self.audit.jobs[job.id.index()].obligation.computes_until > began)
+        slowness.filter(|_| obligation.computes_until > began)
     }
 
     /// Whether other jobs hold every worker that is not drained, as they may once a job has lost all
@@ -102,6 +110,8 @@ impl World {
         let us = obligation.computes_until.min(self.now).saturating_sub(began);
         let us = us + std::mem::take(&mut obligation.paused);
         obligation.looked_at = self.now;
+        let holders = job.workers.iter().filter(|&&(_, partitions)| partitions > 0);
+        obligation.tried.extend(holders.map(|(worker, _)| worker.machine.clone()));
         if std::mem::replace(&mut obligation.is_due, is_due) != is_due {
             let due = JobFact::Due { within_us: STALL_MAX };
             self.note(job, if is_due { due } else { JobFact::Excused });

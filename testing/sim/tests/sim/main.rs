@@ -2,6 +2,7 @@
 
 mod commit_rules;
 mod costs;
+mod excuses;
 mod fetches;
 mod grain;
 mod hangs;

@@ -1,0 +1,13 @@
+# Checks of the simulator that asked too much
+
+No limit was raised, and no seed's course changed. Each excuse has a scenario in `testing/sim/tests/sim/excuses.rs`, which fails under the old check, beside a doctored run that must still fail.
+Most of these seeds had stopped failing because their course had moved, so the new checks were also run on commit c052d20, where they had failed. There the five seeds of
+[the system's own fault](simulator-slow-network-stays-in.md) still fail under the new checks.
+
+**Cost.** None to users.
+
+## A tiny job stays on slow machines
+
+Seeds 55000580, 56000373, 73987638, 77998618, 77999358 and 98036790 "never came to rest". A job of one or two partitions computed all the time, on machines that were two to four times slower than
+its empty ones. The check expected it to use the quickest, but only tasks show a machine's speed. It now expects the quickest on which the job has ever been seen to have a partition.
+A job that has left a quick machine for a slow one still fails, and so does one that would be late on a healthy machine.

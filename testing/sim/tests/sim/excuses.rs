@@ -1,0 +1,47 @@
+//! What the simulator does not hold against a job, each beside a run that it must still fail.
+
+use stencil_protocol::client::Request;
+
+use crate::*;
+
+/// The machine that holds a job's first partitions.
+fn home(world: &mut World) -> Host {
+    let mut workers = world.status().jobs.swap_remove(0).workers.into_iter();
+    let (worker, _) = workers.find(|&(_, partitions)| partitions > 0).expect("the job runs");
+    world.machine_hosts().into_iter().find(|it| it.machine_name() == worker.machine).unwrap()
+}
+
+fn drain(world: &mut World, host: Host, drained: bool) {
+    world.request(|key| Request::Drain { key, machine: host.machine_name(), drained });
+}
+
+/// Whether the run fails. If it does, that must be with these words.
+#[track_caller]
+fn fails_with(words: &str, world: World) -> bool {
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty() || problems.iter().any(|it| it.contains(words)), "{problems:?}");
+    !problems.is_empty()
+}
+
+#[test]
+fn a_job_is_not_expected_to_know_that_a_machine_which_it_never_used_is_quicker() {
+    let is_late = |iterations, has_used_both| {
+        let mut world = World::new(Setup { task_time: SECOND, cores_max: 1, ..setup(0, 2) });
+        world.run_for(2 * SECOND);
+        world.add_job(JobSpec { balance: true, ..spec(NAME) }, ring(1, iterations), false);
+        world.run_calmly(2 * SECOND);
+        if has_used_both {
+            let first = home(&mut world);
+            for drained in [true, false] {
+                drain(&mut world, first, drained);
+                world.run_calmly(20 * SECOND);
+            }
+        }
+        let host = home(&mut world);
+        world.slow_down(host, 4);
+        fails_with("never came to rest", world)
+    };
+    assert!(!is_late(500, false));
+    assert!(is_late(1300, false), "it would be late on a healthy machine too");
+    assert!(is_late(500, true), "it has been on the quick one");
+}
