@@ -140,4 +140,4 @@ is still committing when the fixed time for coming to rest runs out. No stall br
 
 Seed 182994324 commits nothing new for 153 s, because the simulator turns every patch of such a seed into a new start. The job has two machines, so it has saved nothing.
 At iteration 65 the balancer asks for two moves that would stall it for 0.3 s. The job instead repeats 44 s of work, and at iteration 65 the balancer asks again, four times in all.
-A real leader starts a job again only if that is quicker than the moves. The machine that keeps being cut off is not the cause: it is drained, and has no work after 10 s. We have not changed the simulator.
+A real leader starts a job again only if that is quicker than the moves. The machine that keeps being cut off is not the cause: it is drained, and has no work after 10 s. The check [now allows for this](bugs/simulator-checks-that-asked-too-much.md#the-simulator-forces-new-starts).

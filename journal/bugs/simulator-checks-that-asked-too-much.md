@@ -11,3 +11,8 @@ Most of these seeds had stopped failing because their course had moved, so the n
 Seeds 55000580, 56000373, 73987638, 77998618, 77999358 and 98036790 "never came to rest". A job of one or two partitions computed all the time, on machines that were two to four times slower than
 its empty ones. The check expected it to use the quickest, but only tasks show a machine's speed. It now expects the quickest on which the job has ever been seen to have a partition.
 A job that has left a quick machine for a slow one still fails, and so does one that would be late on a healthy machine.
+
+## The simulator forces new starts
+
+In seeds 173988710 and 182994324 the simulator turned patches into new starts of a job that had run for minutes, which no leader does. The check then counted the computing that each undid as a stall.
+The starts are still forced, but that computing keeps its credit. All waiting counts as before, a rollback still forfeits the credit, and a job that starts again for ever never comes to rest.

@@ -10,9 +10,6 @@ CAUSES = {
     # For these, the check or the simulator is thought to be wrong.
     "the only machine has a slow network": [51981434],
     "the only workers stutter": [74992710, 72916187],
-    # Found later, and explained in journal/simulator.md.
-    "the balancer's patches are turned into new starts": [182994324],
-    "a join is turned into a new start": [173988710],
 }  # fmt: skip
 
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stencil_checker::JobFact;
 use stencil_protocol::status::{JobState, JobStatus};
-use stencil_protocol::{JobId, MachineName};
+use stencil_protocol::{Attempt, JobId, MachineName};
 
 use crate::{Host, MS, Micros, SECOND, World};
 
@@ -23,6 +23,8 @@ pub(super) struct Obligation {
     paused: Micros,
     paused_until: Micros,
     looked_at: Micros,
+    /// How often the simulator has made it start again. What that undoes still counts as computing.
+    pub forced_starts: u32,
     /// The machines on which any look has found one of its partitions.
     tried: BTreeSet<MachineName>,
 }
@@ -116,7 +118,8 @@ impl World {
             let due = JobFact::Due { within_us: STALL_MAX };
             self.note(job, if is_due { due } else { JobFact::Excused });
         } else if is_due && us > 0 {
-            self.note(job, JobFact::Computed { attempt: job.attempt, us });
+            let attempt = Attempt(job.attempt.0.saturating_sub(obligation.forced_starts));
+            self.note(job, JobFact::Computed { attempt, us });
         }
     }
 }

@@ -18,7 +18,7 @@ use stencil_protocol::{Assignment, Attempt, JobId};
 
 use self::input_monitor::InputMonitor;
 use crate::cluster::new_controller;
-use crate::{Host, Micros, Moment, Pid, World};
+use crate::{Host, Micros, Moment, Pid, START_AGAIN_SEEDS, World};
 
 pub(crate) struct Audit {
     pub input_monitor: InputMonitor,
@@ -210,6 +210,11 @@ impl World {
         job.next_event = event.index + 1;
         job.work.note_event(&event);
         job.has_ended |= matches!(event.kind, EventKind::Finished | EventKind::Failed { .. });
+        if self.setup.seed >= START_AGAIN_SEEDS
+            && matches!(&event.kind, EventKind::Patched { reason, .. } if reason.contains("starts again"))
+        {
+            job.obligation.forced_starts += 1;
+        }
         let label = job_label(&job.name, id);
         self.trace(
             Pid(0),

@@ -1,6 +1,7 @@
 //! What the simulator does not hold against a job, each beside a run that it must still fail.
 
 use stencil_protocol::client::Request;
+use stencil_sim::START_AGAIN_SEEDS;
 
 use crate::*;
 
@@ -44,4 +45,27 @@ fn a_job_is_not_expected_to_know_that_a_machine_which_it_never_used_is_quicker()
     assert!(!is_late(500, false));
     assert!(is_late(1300, false), "it would be late on a healthy machine too");
     assert!(is_late(500, true), "it has been on the quick one");
+}
+
+/// Two machines save nothing, so the job is set back twice before it has made up 100 s of work.
+#[test]
+fn work_that_a_forced_start_undoes_is_no_stall_but_work_that_a_rollback_undoes_is() {
+    let stalls = |is_rollback| {
+        let slow = Setup { task_time: 100 * MS, cores_max: 1, ..setup(START_AGAIN_SEEDS, 2) };
+        let mut world = World::new(slow);
+        world.run_for(2 * SECOND);
+        world.add_job(spec(NAME), ring(4, 700), false);
+        world.run_calmly(100 * SECOND);
+        let host = home(&mut world);
+        drain(&mut world, host, true);
+        world.run_calmly(80 * SECOND);
+        match is_rollback {
+            true => world.pids(Role::Worker).into_iter().for_each(|worker| world.kill(worker)),
+            false => drain(&mut world, host, false),
+        }
+        world.run_calmly(300 * SECOND);
+        fails_with("stalled", world)
+    };
+    assert!(!stalls(false));
+    assert!(stalls(true));
 }
