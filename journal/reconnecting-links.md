@@ -40,6 +40,7 @@ At first each outage had the whole 12 s, so a link that was down for 14 s of eve
 liveness found that, and was changed to excuse it. The audit took the excuse out. Outages now draw on one allowance of 12 s, which refills at a quarter of the time
 for which the link has a connection (`net/src/mesh/allowance.rs`). Only time spent dialling is drawn, and not the 4 s of silence before it. That is what tells a dead link from a congested
 one, which also loses connections but gets new ones at once. So outages of under about 6 s never add up, and neither do rare ones.
+If short ones are frequent, [one end is evicted](bugs/leader-19-link-keeps-stalling.md).
 
 ## What it costs
 

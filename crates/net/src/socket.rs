@@ -50,8 +50,19 @@ pub(crate) fn tune(socket: &impl AsFd, silence_max: Duration) -> io::Result<()> 
 
 /// The shortest round trip that TCP has measured. The system times acknowledgements, so a busy
 /// process at either end does not lengthen it.
-#[allow(unsafe_code)]
 pub(crate) fn least_round_trip(socket: &impl AsRawFd) -> Option<Duration> {
+    let least_us = tcp_info(socket)?.tcpi_min_rtt;
+    (least_us != u32::MAX).then(|| Duration::from_micros(least_us.into()))
+}
+
+/// Whether TCP has timed out twice in a row on what it sent, with nothing acknowledged. A peer that
+/// is slow to read does not cause this, and a congested network seldom does.
+pub(crate) fn is_retransmitting(socket: &impl AsRawFd) -> bool {
+    tcp_info(socket).is_some_and(|info| info.tcpi_retransmits >= 2)
+}
+
+#[allow(unsafe_code)]
+fn tcp_info(socket: &impl AsRawFd) -> Option<libc::tcp_info> {
     let mut len = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` is all integers, so zeros are valid, and the system writes at most `len`
     // bytes of it.
@@ -60,8 +71,7 @@ pub(crate) fn least_round_trip(socket: &impl AsRawFd) -> Option<Duration> {
         let (fd, place) = (socket.as_raw_fd(), (&raw mut info).cast());
         (libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut len), info)
     };
-    let is_known = status == 0 && info.tcpi_min_rtt != u32::MAX;
-    is_known.then(|| Duration::from_micros(info.tcpi_min_rtt.into()))
+    (status == 0).then_some(info)
 }
 
 /// How many of the bytes written to a socket its peer has not acknowledged.

@@ -100,6 +100,14 @@ impl Link {
         self.broken.load(Acquire)
     }
 
+    /// Whether it has worked, and now waits for the network to deliver something or to let it
+    /// reconnect. One that a thread is writing to does not.
+    pub fn is_stalled(&self) -> bool {
+        self.is_established()
+            && !self.is_broken()
+            && self.outbound.try_lock().is_some_and(|outbound| outbound.is_stalled())
+    }
+
     /// How many records it has sent so far.
     pub(super) fn sent(&self) -> u64 {
         self.outbound.lock().sent()

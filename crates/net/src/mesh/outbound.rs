@@ -63,6 +63,11 @@ impl Outbound {
         }
     }
 
+    /// Whether it has no connection, or one on which nothing gets through.
+    pub fn is_stalled(&self) -> bool {
+        self.wire.as_ref().is_none_or(|wire| crate::socket::is_retransmitting(&wire.socket))
+    }
+
     pub fn take_written(&mut self) -> usize {
         std::mem::take(&mut self.written)
     }

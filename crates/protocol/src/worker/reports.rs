@@ -59,6 +59,13 @@ pub enum FromWorker {
         /// Where that worker listens.
         address: SocketAddr,
     },
+    /// A link has kept stalling for about half a minute, and is stalled now.
+    LinkStalls {
+        /// Where the worker at its other end listens.
+        address: SocketAddr,
+        /// For how much of the time, at least.
+        percent: u8,
+    },
 }
 
 /// A worker that is not busy, and whose probe reply stays the same, has done nothing in between.

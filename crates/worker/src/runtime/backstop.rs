@@ -10,14 +10,16 @@ use stencil_protocol::Timeouts;
 use stencil_protocol::worker::FromWorker;
 
 use super::shared::Shared;
+use crate::StallMeter;
 
 const INTERVAL: Duration = Duration::from_millis(25);
 
-/// Polls the network, reports the times for which the process was stopped, and frees cores from
-/// kernels that go on after the worker has left their job. A thread cannot be stopped, so for that
-/// the process ends, and the node starts another.
+/// Polls the network, reports links that keep stalling and the times for which the process was
+/// stopped, and frees cores from kernels that go on after the worker has left their job. A thread
+/// cannot be stopped, so for that the process ends, and the node starts another.
 pub fn run(shared: &Arc<Shared>, timeouts: Timeouts) -> ! {
     let (meter, mut overstay_began) = (PauseMeter::for_this_thread(), None);
+    let (mut stalls, began) = (StallMeter::new(timeouts), Instant::now());
     loop {
         // Shorter pauses make a machine slow rather than absent, which is for the balancer.
         let ms = meter.sleep(INTERVAL).as_millis() as u64;
@@ -25,6 +27,8 @@ pub fn run(shared: &Arc<Shared>, timeouts: Timeouts) -> ! {
             shared.tell_leader(FromWorker::Paused { ms });
         }
         shared.poll_network();
+        let reports = stalls.sample(began.elapsed().as_millis() as u64, || shared.stalled_links());
+        reports.into_iter().for_each(|report| shared.tell_leader(report));
         let assigned = shared.job();
         let job = shared.activity.jobs().find(|&job| Some(job) != assigned);
         overstay_began = job.map(|_| overstay_began.unwrap_or_else(Instant::now));

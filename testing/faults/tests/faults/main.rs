@@ -40,6 +40,7 @@ const NEED_NAMESPACES: &[Scenario] = scenarios![
     cuts::every_holder_is_cut_off_while_an_older_checkpoint_is_not,
     cuts::a_controller_with_an_old_disk_does_not_outvote_the_truth,
     shapes::an_old_machine_of_three_does_not_outvote_the_truth,
+    stragglers::a_link_that_keeps_stalling_loses_one_end_with_no_rollback,
     stragglers::a_link_that_is_mostly_down_counts_as_broken,
     stragglers::links_that_are_slow_reset_or_briefly_down_cost_no_rollback,
     stragglers::a_broken_link_costs_one_rollback_and_its_machine_returns,

@@ -76,6 +76,22 @@ pub fn a_link_that_is_mostly_down_counts_as_broken() {
     audit.conclude();
 }
 
+pub fn a_link_that_keeps_stalling_loses_one_end_with_no_rollback() {
+    let (audit, machine) = start();
+    let others = audit.others(&[&machine]);
+    let outage = |_: &u32| {
+        let cut = audit.cut(&[&machine], &others, Loss::Workers);
+        sleep(Duration::from_millis(2500));
+        audit.heal(cut);
+        sleep(Duration::from_secs(1));
+        has_work(&audit.long(), &machine)
+    };
+    assert!((0..30).take_while(outage).count() < 30, "{:?}", audit.events());
+    audit.await_progress();
+    assert_eq!(rollbacks(&audit), 0, "{:?}", audit.events());
+    audit.conclude();
+}
+
 pub fn a_stuttering_machine_is_evicted_and_returns() {
     let (audit, machine) = start();
     audit.note(&format!("stutter {machine}"));

@@ -8,7 +8,7 @@ use stencil_model::{KernelId, PartitionId};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{FromWorker, ToWorker, WorkerFault, WorkerInfo};
 use stencil_protocol::{Assignment, Incarnation, JobId, Timeouts, WorkerName};
-use stencil_worker::{Action, Core, Engine, TaskKind};
+use stencil_worker::{Action, Core, Engine, StallMeter, TaskKind};
 
 use super::store::Wanted;
 use crate::network::{ConnectionId, Incoming, Service, decode};
@@ -26,6 +26,7 @@ pub(crate) struct WorkerProcess {
     session: Option<(ConnectionId, bool)>,
     /// A link that breaks stays broken until the assignment is given up.
     links: BTreeMap<SocketAddr, ConnectionId>,
+    stalls: StallMeter,
     save: Option<Wanted>,
     restore: Option<Wanted>,
     /// How many tasks each kernel has begun in each partition, since it last joined a job.
@@ -82,6 +83,7 @@ impl World {
             leader: None,
             session: None,
             links: BTreeMap::new(),
+            stalls: StallMeter::new(Timeouts::default()),
             save: None,
             restore: None,
             tasks_begun: BTreeMap::new(),
@@ -172,6 +174,22 @@ impl World {
         let ms = pause / MS;
         if self.workers.contains_key(&pid) && ms >= Timeouts::default().heartbeat_ms() {
             self.perform_for_worker(pid, Action::Tell(FromWorker::Paused { ms }));
+        }
+    }
+
+    /// Has each worker that runs look for links that keep stalling.
+    pub(crate) fn sample_links(&mut self) {
+        if self.network.cuts.is_empty() {
+            return;
+        }
+        for pid in Vec::from_iter(self.workers.keys().copied().filter(|&pid| self.is_running(pid)))
+        {
+            let (network, worker) = (&self.network, self.workers.get_mut(&pid).expect("it runs"));
+            let stalled = worker.links.iter().filter(|(_, id)| network.is_stalled(**id));
+            let stalled = || stalled.map(|(&address, _)| address).collect();
+            for report in worker.stalls.sample(self.now / MS, stalled) {
+                self.perform_for_worker(pid, Action::Tell(report));
+            }
         }
     }
 

@@ -43,6 +43,7 @@ impl World {
                 self.sever(id);
             }
         }
+        self.sample_links();
         self.after(RETRANSMIT, Self::watch_connections);
     }
 

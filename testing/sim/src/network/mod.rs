@@ -104,6 +104,13 @@ impl Network {
         self.carries(a, b, is_mesh) && self.carries(b, a, is_mesh)
     }
 
+    /// Whether a cut holds up something that a link has sent.
+    pub fn is_stalled(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|Connection { ends: [near, far], .. }| {
+            !near.outgoing.is_empty() && !self.joins(near.host, far.host, true)
+        })
+    }
+
     pub fn all(&self) -> impl Iterator<Item = ConnectionId> {
         self.connections.keys().copied()
     }

@@ -337,6 +337,30 @@ fn a_link_that_is_mostly_down_counts_as_broken() {
     conclude(world);
 }
 
+#[test]
+fn a_link_that_keeps_stalling_loses_one_end_with_no_rollback_if_that_makes_the_job_faster() {
+    for (seed, off_ms, on_ms, seconds, is_evicted) in [
+        (0, 5000, 1000, 150, true),
+        (1, 3000, 500, 150, true),
+        (2, 4000, 2000, 150, true),
+        (3, 1000, 5000, 150, false),
+        (4, 5000, 1000, 15, false),
+    ] {
+        let mut world = running(seed, 0);
+        let hosts = world.machine_hosts();
+        world.flicker(hosts[1], vec![hosts[2]], [off_ms * MS, on_ms * MS], seconds * SECOND);
+        let is_whole = |world: &mut World| hosts.iter().all(|&host| has_work(world, host));
+        assert_eq!(within(&mut world, 60 * SECOND, |it| !is_whole(it)), is_evicted, "seed {seed}");
+        if is_evicted {
+            assert_eq!(world.status().excluded.len(), 1);
+            assert!(!within(&mut world, 80 * SECOND, is_whole), "seed {seed}");
+            assert!(within(&mut world, 90 * SECOND, is_whole), "seed {seed}");
+        }
+        assert_eq!(rollbacks(&world), 0, "seed {seed}");
+        conclude(world);
+    }
+}
+
 /// Two machines save nothing, so a rollback replays the whole job. It has run for 20 s.
 fn unsaved(seed: u64, iterations: u64) -> (World, Vec<Host>) {
     let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(seed, 2) });

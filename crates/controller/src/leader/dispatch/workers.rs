@@ -30,6 +30,12 @@ impl Leader {
                     .iter()
                     .for_each(|to| self.health.on_link_works(machine, &to.name.machine, now));
             }
+            FromWorker::LinkStalls { address, percent } => {
+                let to = self.registry.all_usable().find(|worker| worker.address == *address);
+                return to.iter().for_each(|to| {
+                    self.health.on_link_stalls(machine, &to.name.machine, *percent, now)
+                });
+            }
             FromWorker::Traced(number, trace) => {
                 return self.traces.on_traced(conn, *number, std::mem::take(trace), &mut self.out);
             }

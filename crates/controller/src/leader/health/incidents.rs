@@ -113,7 +113,12 @@ impl Health {
     }
 
     /// Puts a machine on probation until its links to `peers` work again.
-    fn cut_off(&mut self, name: &MachineName, peers: Vec<MachineName>, now: u64) -> QuarantineEnd {
+    pub(super) fn cut_off(
+        &mut self,
+        name: &MachineName,
+        peers: Vec<MachineName>,
+        now: u64,
+    ) -> QuarantineEnd {
         // Either end of a single link may be blamed for it, so the other's probations count too.
         let shared = if let [peer] = &peers[..] { self.record_of(peer).probations } else { None };
         let record = self.record_of(name);

@@ -2,17 +2,19 @@
 //! (`journal/stragglers.md`).
 //!
 //! A machine is quarantined for one of four reasons: it stutters, it has caused several rollbacks,
-//! its links are broken, or its checkpoints reach no store. The quarantine itself is in the log. The
-//! evidence for it is kept here, and is lost with the leader.
+//! its links are broken or keep stalling, or its checkpoints reach no store. The quarantine itself is
+//! in the log. The evidence for it is kept here, and is lost with the leader.
 //!
 //! - `machine`: what is known of one machine.
 //! - `incidents`: quarantines that follow from rollbacks. `links` chooses the end of a broken link.
 //! - `quarantine`: the periodic review, which evicts machines that stutter and ends quarantines.
+//! - `stalls`: the eviction of one end of a link that keeps stalling.
 
 mod incidents;
 mod links;
 mod machine;
 mod quarantine;
+mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -45,6 +47,9 @@ pub(super) struct Health {
     incidents: VecDeque<Incident>,
     /// When a test last got through from the first machine to the second.
     tested_links: BTreeMap<(MachineName, MachineName), u64>,
+    /// When the first machine last said that its link to the second keeps stalling, and for what
+    /// share of the time.
+    stalling_links: BTreeMap<(MachineName, MachineName), (u64, f64)>,
     /// The latest quarantine or readmission.
     proposal: Proposal,
     next_review_ms: u64,

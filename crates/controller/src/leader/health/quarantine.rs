@@ -14,7 +14,7 @@ use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
 /// A machine stutters if it loses this share of its time, beyond what a typical machine loses.
 const STUTTER_SHARE_MIN: f64 = 0.25;
 /// It is evicted only if that share also exceeds the cost of doing without it by this much.
-const STUTTER_MARGIN: f64 = 0.15;
+pub(super) const STUTTER_MARGIN: f64 = 0.15;
 /// A machine that loses less than this share is steady.
 const STEADY_SHARE_MAX: f64 = 0.1;
 /// The most machines to which one quarantined machine's links are tested.
@@ -61,7 +61,8 @@ impl Health {
                 record.observe_health(false, now.ms);
             }
         }
-        if let Some(op) = self.readmission(review, out).or_else(|| self.eviction(review)) {
+        let op = self.readmission(review, out).or_else(|| self.eviction(review));
+        if let Some(op) = op.or_else(|| self.eviction_for_stalls(review)) {
             (self.proposal, self.next_review_ms) = (out.propose(op), now.ms);
         }
     }
@@ -205,7 +206,7 @@ impl Health {
 
 /// The share of its speed that a job would lose with a machine's cores, after replacements. It is
 /// all of it if the job would not fit in the memory that is left.
-fn cost_of_losing(machine: &MachineName, job: &Job, review: Review) -> f64 {
+pub(super) fn cost_of_losing(machine: &MachineName, job: &Job, review: Review) -> f64 {
     let Review { state, registry, needs, .. } = review;
     let stays = |worker: &&WorkerInfo| {
         worker.name.machine != *machine && !state.excluded.contains_key(&worker.name.machine)

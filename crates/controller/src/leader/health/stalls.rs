@@ -1,0 +1,63 @@
+//! Evicts one end of a link that keeps stalling, each time too briefly to break.
+//!
+//! It may be dead or only congested. That need not be known, since the partitions move with no
+//! rollback, and only if the job would be faster.
+
+use std::collections::BTreeSet;
+
+use stencil_protocol::MachineName;
+use stencil_protocol::words::list;
+
+use super::Health;
+use super::links::BrokenLinks;
+use super::quarantine::{Review, STUTTER_MARGIN, cost_of_losing};
+use crate::state::{Op, Quarantine, QuarantineEnd};
+
+impl Health {
+    /// A worker says that its link to another has stalled for so much of the time.
+    pub fn on_link_stalls(
+        &mut self,
+        from: &MachineName,
+        to: &MachineName,
+        percent: u8,
+        now_ms: u64,
+    ) {
+        if from != to {
+            let share = f64::from(percent) / 100.0;
+            self.stalling_links.insert((from.clone(), to.clone()), (now_ms, share));
+        }
+    }
+
+    /// Quarantines the machine with the worst links, if its jobs would be faster without it and
+    /// without all the others that would have to follow.
+    pub(super) fn eviction_for_stalls(&mut self, review: Review) -> Option<Op> {
+        let Review { state, registry, now, .. } = review;
+        let is_in = |machine: &MachineName| !state.excluded.contains_key(machine);
+        self.stalling_links.retain(|(from, to), (at_ms, _)| {
+            *at_ms + self.tolerances.stutter_window_ms > now.ms && is_in(from) && is_in(to)
+        });
+        let links = BTreeSet::from_iter(self.stalling_links.keys().cloned());
+        let graph = BrokenLinks::around_latest([&links].into_iter());
+        let cover = graph.cover();
+        let &machine = cover.first().filter(|_| cover.len() <= registry.quarantine_room(state))?;
+        let own = links.iter().filter(|(from, to)| from == machine || to == machine);
+        let lost = own.map(|link| self.stalling_links[link].1).reduce(f64::max)?;
+        let hosted = state.live.values().filter(|job| job.allocation.has_ranks_on(machine));
+        let cost = hosted.map(|job| cost_of_losing(machine, job, review)).reduce(f64::max)?;
+        if lost < cost * cover.len() as f64 + STUTTER_MARGIN {
+            return None;
+        }
+        let peers = Vec::from_iter(graph.others(machine).iter().map(|&peer| peer.clone()));
+        let reason = format!(
+            "its links to {} keep stalling, for {:.0}% of the time",
+            list(&peers),
+            lost * 100.0
+        );
+        let mut until = self.cut_off(machine, peers, now.ms);
+        if let QuarantineEnd::Probation { healthy_ms, .. } = &mut until {
+            // A first probation would fit between two outages.
+            *healthy_ms = self.tolerances.probation_second_ms.max(*healthy_ms);
+        }
+        Some(Op::Quarantine(machine.clone(), Quarantine { reason, until }))
+    }
+}
