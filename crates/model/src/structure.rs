@@ -1,6 +1,7 @@
 //! A job's partitions and the links between them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -73,15 +74,23 @@ pub struct Edit {
     pub add_edges: Vec<Edge>,
 }
 
-/// Everything about a job but its data. A change costs time in proportion to its own size.
+/// The links of so many consecutive partitions share a page.
+const PAGE_IDS: u32 = 256;
+
+/// A link's owner, topology and neighbour.
+type LinkKey = (PartitionId, TopologyId, PartitionId);
+
+/// Everything about a job but its data. A change costs time in proportion to its own size. A clone
+/// shares what grows with the job, so that an edit of edges copies only the pages that it touches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Structure {
     schema: Schema,
-    partitions: BTreeSet<PartitionId>,
-    sets: Vec<BTreeSet<PartitionId>>,
-    /// The links of graphs, by owner, topology and neighbour. Those of grids are worked out.
-    graph_links: BTreeMap<(PartitionId, TopologyId, PartitionId), Link>,
-    cost_hints: BTreeMap<PartitionId, CostHint>,
+    partitions: Arc<BTreeSet<PartitionId>>,
+    sets: Vec<Arc<BTreeSet<PartitionId>>>,
+    /// The links of graphs, in pages of which none is empty. Those of grids are worked out.
+    graph_links: BTreeMap<u32, Arc<BTreeMap<LinkKey, Link>>>,
+    graph_link_count: usize,
+    cost_hints: Arc<BTreeMap<PartitionId, CostHint>>,
 }
 
 impl Structure {
@@ -97,17 +106,18 @@ impl Structure {
 
     /// The edges of every graph.
     pub fn edges(&self) -> impl Iterator<Item = Edge> {
-        let sent = self.graph_links.iter().filter(|(_, link)| link.sends);
+        let sent =
+            self.graph_links.values().flat_map(|page| page.iter()).filter(|(_, link)| link.sends);
         sent.map(|(&(from, topology, to), _)| Edge { topology, from, to })
     }
 
     /// How many links the graphs have. An edge has one at each end, which the opposite edge shares.
     pub(crate) fn graph_link_count(&self) -> usize {
-        self.graph_links.len()
+        self.graph_link_count
     }
 
     /// The declared sets, by [`SetId`](crate::SetId).
-    pub fn sets(&self) -> &[BTreeSet<PartitionId>] {
+    pub fn sets(&self) -> &[Arc<BTreeSet<PartitionId>>] {
         &self.sets
     }
 
@@ -146,7 +156,10 @@ impl Structure {
             Topology::Grid(_) => Vec::new(),
             Topology::Graph | Topology::Gather => {
                 let key = |neighbour| (partition, topology, PartitionId(neighbour));
-                self.graph_links.range(key(0)..=key(u32::MAX)).map(|(_, link)| *link).collect()
+                let Some(page) = self.graph_links.get(&(partition.0 / PAGE_IDS)) else {
+                    return Vec::new();
+                };
+                page.range(key(0)..=key(u32::MAX)).map(|(_, link)| *link).collect()
             }
         }
     }
@@ -155,12 +168,16 @@ impl Structure {
     pub fn apply(&mut self, change: &Change) {
         match change {
             Change::Declare(declaration) => self.schema.declare(declaration.clone()),
-            Change::Set(partitions) => self.sets.push(partitions.clone()),
-            Change::CostHints(hints) => self.cost_hints.extend(hints.iter().copied()),
+            Change::Set(partitions) => self.sets.push(Arc::new(partitions.clone())),
+            Change::CostHints(hints) => {
+                Arc::make_mut(&mut self.cost_hints).extend(hints.iter().copied())
+            }
             Change::Edit(edit) => {
                 edit.remove_edges.iter().for_each(|&edge| self.set_edge(edge, false));
                 edit.remove.iter().for_each(|&partition| self.remove(partition));
-                self.partitions.extend(&edit.add);
+                if !edit.add.is_empty() {
+                    Arc::make_mut(&mut self.partitions).extend(&edit.add);
+                }
                 edit.add_edges.iter().for_each(|&edge| self.set_edge(edge, true));
             }
         }
@@ -185,7 +202,8 @@ impl Structure {
             .chain(code.map(|(_, code)| Declaration::Code(code.clone())))
             .chain(labels.map(|(field, it)| Declaration::Labels(field.clone(), it.clone())))
             .chain(ours.kernels[theirs.kernels.len()..].iter().cloned().map(Declaration::Kernel));
-        let sets = self.sets[earlier.sets.len()..].iter().cloned().map(Change::Set);
+        let sets =
+            self.sets[earlier.sets.len()..].iter().map(|set| Change::Set(BTreeSet::clone(set)));
         declarations.map(Change::Declare).chain(sets).collect()
     }
 
@@ -196,18 +214,22 @@ impl Structure {
             .chain(fields.into_iter().map(Declaration::Field));
         let (add, add_edges) = (self.partitions.iter().copied().collect(), self.edges().collect());
         let edit = Change::Edit(Edit { add, add_edges, ..Edit::default() });
-        let hints = Change::CostHints(self.cost_hints.clone().into_iter().collect());
+        let hints = Change::CostHints(self.cost_hints.iter().map(|(&id, &it)| (id, it)).collect());
         declarations.map(Change::Declare).chain([edit, hints])
     }
 
     fn remove(&mut self, partition: PartitionId) {
         for topology in self.topologies() {
+            if matches!(self.schema.topology(topology), Topology::Grid(_)) {
+                continue;
+            }
             for Link { neighbour, .. } in self.links(partition, topology) {
-                self.graph_links.remove(&(partition, topology, neighbour));
-                self.graph_links.remove(&(neighbour, topology, partition));
+                for (from, to) in [(partition, neighbour), (neighbour, partition)] {
+                    self.set_edge(Edge { topology, from, to }, false);
+                }
             }
         }
-        self.partitions.remove(&partition);
+        Arc::make_mut(&mut self.partitions).remove(&partition);
     }
 
     fn set_edge(&mut self, Edge { topology, from, to }: Edge, present: bool) {
@@ -215,12 +237,19 @@ impl Structure {
         self.update_link((to, topology, from), |link| link.receives = present);
     }
 
-    fn update_link(&mut self, key: (PartitionId, TopologyId, PartitionId), f: impl Fn(&mut Link)) {
+    fn update_link(&mut self, key: LinkKey, f: impl Fn(&mut Link)) {
         let idle = Link { side: Side(0), neighbour: key.2, sends: false, receives: false };
-        let link = self.graph_links.entry(key).or_insert(idle);
+        let number = key.0.0 / PAGE_IDS;
+        let page = Arc::make_mut(self.graph_links.entry(number).or_default());
+        self.graph_link_count -= page.len();
+        let link = page.entry(key).or_insert(idle);
         f(link);
         if *link == idle {
-            self.graph_links.remove(&key);
+            page.remove(&key);
+        }
+        self.graph_link_count += page.len();
+        if page.is_empty() {
+            self.graph_links.remove(&number);
         }
     }
 }
@@ -262,5 +291,27 @@ mod tests {
             }
             assert_eq!(rebuilt, structure);
         }
+    }
+
+    #[test]
+    fn an_edit_of_a_clone_copies_only_the_links_near_it() {
+        let count = 100 * PAGE_IDS;
+        let edge = |from, step| Edge {
+            topology: TopologyId(0),
+            from: PartitionId(from),
+            to: PartitionId((from + step) % count),
+        };
+        let mut first = Structure::default();
+        first.apply(&Change::Declare(Declaration::Topology(Topology::Graph)));
+        let (add, add_edges) = (0..count).map(|id| (PartitionId(id), edge(id, 1))).unzip();
+        first.apply(&Change::Edit(Edit { add, add_edges, ..Edit::default() }));
+        let (mut second, edges) = (first.clone(), vec![edge(0, count / 2)]);
+        second.apply(&Change::Edit(Edit { add_edges: edges.clone(), ..Edit::default() }));
+        let pages = first.graph_links.values().zip(second.graph_links.values());
+        assert_eq!(pages.filter(|(a, b)| !Arc::ptr_eq(a, b)).count(), 2);
+        assert!(std::ptr::eq(first.partitions(), second.partitions()));
+        assert_eq!(second.graph_link_count(), 2 * count as usize + 2);
+        second.apply(&Change::Edit(Edit { remove_edges: edges, ..Edit::default() }));
+        assert_eq!(first, second);
     }
 }

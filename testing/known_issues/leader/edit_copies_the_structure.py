@@ -1,4 +1,4 @@
-"""An edit of one edge copies the job's whole structure while a planner shares it."""
+"""An edit that adds one partition copies the set of all partitions while a planner shares it."""
 
 from _cargo import judge
 

@@ -58,7 +58,7 @@ impl Job {
         partitions: impl IntoIterator<Item = PartitionId>,
     ) -> Result<SubsetRef> {
         let set = partitions.into_iter().collect();
-        let known = self.structure.sets().iter().position(|known| *known == set);
+        let known = self.structure.sets().iter().position(|known| **known == set);
         let id = SetId(known.unwrap_or(self.structure.sets().len()) as u32);
         if known.is_none() {
             self.change(Change::Set(set), "declare a subset")?;

@@ -71,7 +71,7 @@ pub(super) fn components(structure: &Structure, ranks: usize) -> Vec<Vec<Partiti
     let all = structure.partitions();
     let mut memberships: BTreeMap<_, _> = all.iter().map(|&p| (p, Vec::new())).collect();
     for (index, set) in structure.sets().iter().enumerate() {
-        for partition in set {
+        for partition in set.iter() {
             memberships.entry(*partition).and_modify(|sets| sets.push(index));
         }
     }
