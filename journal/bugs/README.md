@@ -112,6 +112,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | leader 15 | [A capped job that slowed down stalled, and lost far more than its cap](leader-15-capped-job-slows-down.md) |
 | leader 19 | [A link that kept failing briefly slowed a job for good](leader-19-link-keeps-stalling.md) |
 | leader 21 | [An edit copied the whole structure while a planner or a snapshot shared it](leader-21-edit-copies-the-structure.md) |
+| leader 22 | [A patch cost in proportion to the shares that it touched](leader-22-patch-walks-whole-shares.md) |
 | log 1, saved 14, driver 19 | [A resume from another export was accepted and ignored](log-1-named-export-ignored.md) |
 | log 2, driver 11 | [Ctrl-C in a replaced driver cancelled its successor's job](log-2-replaced-driver-cancels.md) |
 | log 3 | [Old logs went on without asking the witnesses](log-3-old-logs-go-on.md) |

@@ -8,6 +8,10 @@ use super::{Draft, Planned};
 use crate::graph::visit_nearby;
 use crate::{Move, PlacementError, Planner, RankId};
 
+/// A rank looks at this many partitions at each end of its share, beyond those that are to move. A
+/// larger share then costs no more. On a grid, its ends lie on its borders.
+const CANDIDATES_PER_END: usize = 512;
+
 /// A partition that a rank could give up, and the neighbour that has most links to it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Offer {
@@ -31,6 +35,7 @@ impl Planner<'_> {
         }
         let mut shuffle = Shuffle {
             draft: Draft::new(self),
+            count: count as usize,
             offers: BTreeMap::new(),
             met: BTreeSet::new(),
             turns: VecDeque::new(),
@@ -63,6 +68,8 @@ impl Planner<'_> {
 
 struct Shuffle<'a> {
     draft: Draft<'a>,
+    /// How many partitions are to move.
+    count: usize,
     /// What each rank has yet to give, the best last.
     offers: BTreeMap<RankId, Vec<Offer>>,
     /// The neighbours of those who have traded, and which of them have not had a turn.
@@ -91,7 +98,7 @@ impl Shuffle<'_> {
 
     fn offers(&mut self, rank: RankId) -> &mut Vec<Offer> {
         self.offers.entry(rank).or_insert_with(|| {
-            let offers = self.draft.planner.offers(rank);
+            let offers = self.draft.planner.offers(rank, self.count);
             let neighbours = offers.iter().filter_map(|offer| offer.to);
             self.met.insert(rank);
             self.turns.extend(neighbours.filter(|&neighbour| self.met.insert(neighbour)));
@@ -101,23 +108,25 @@ impl Shuffle<'_> {
 }
 
 impl Planner<'_> {
-    /// What `rank` could give, the best last.
-    fn offers(self, rank: RankId) -> Vec<Offer> {
-        let share: Vec<_> = self.placement.partitions(rank).iter().copied().collect();
+    /// What `rank` could give when `count` partitions are to move, the best last.
+    fn offers(self, rank: RankId, count: usize) -> Vec<Offer> {
+        let mut share = self.placement.partitions(rank).iter();
+        let mut candidates = Vec::from_iter(share.by_ref().take(CANDIDATES_PER_END + count));
+        candidates.extend(share.rev().take(CANDIDATES_PER_END + count));
         let mut owners = Vec::new();
         let offer = |&partition: &PartitionId| {
             let mut own = 0;
             owners.clear();
-            visit_nearby(self.structure, partition, |other| match share.binary_search(&other) {
-                Ok(_) => own += 1,
-                Err(_) => owners.extend(self.placement.owner(other)),
+            visit_nearby(self.structure, partition, |other| match self.placement.owner(other) {
+                Some(owner) if owner == rank => own += 1,
+                owner => owners.extend(owner),
             });
             owners.sort_unstable();
             let most =
                 owners.chunk_by(RankId::eq).max_by_key(|links| links.len()).unwrap_or_default();
             Offer { links_healed: most.len() as i64 - own, partition, to: most.first().copied() }
         };
-        let mut offers: Vec<_> = share.iter().map(offer).collect();
+        let mut offers: Vec<_> = candidates.into_iter().map(offer).collect();
         offers.sort_unstable();
         offers
     }

@@ -25,11 +25,17 @@ impl Audiences {
     pub fn set(&mut self, id: PartitionId, routes: &Routes) {
         self.remove(id);
         let near = routes.members.chunk_by(|a, b| a.0 == b.0).map(|some| Audience::Near(some[0].0));
-        let audiences: Vec<_> = near.chain([Audience::Everybody]).collect();
+        let audiences: Vec<_> = near.chain([Audience::Patched, Audience::Everybody]).collect();
         for &audience in &audiences {
             self.partitions.entry(audience).or_default().insert(id);
         }
         self.joined.insert(id, audiences);
+    }
+
+    /// Begins the audience of a patch with those of the `amended` that are here. Arrivals follow.
+    pub fn begin_patch(&mut self, amended: impl Iterator<Item = PartitionId>) {
+        let amended = amended.filter(|id| self.joined.contains_key(id)).collect();
+        self.partitions.insert(Audience::Patched, amended);
     }
 
     pub fn remove(&mut self, id: PartitionId) {

@@ -1,5 +1,5 @@
-//! Patches, and the arrivals and departures that they order. Each partition applies a patch when its
-//! own cursor reaches it.
+//! Patches, and the arrivals and departures that they order. Each partition that a patch concerns
+//! applies it when its own cursor reaches it.
 
 use std::collections::BTreeMap;
 
@@ -29,6 +29,7 @@ impl Run {
         amendments.extend(relinks.into_iter().map(|(id, routes)| (id, Amendment::Relink(routes))));
         let leaves = |(id, to): (_, Option<_>)| (id, to.map_or(Amendment::Remove, Amendment::Move));
         amendments.extend(departures.iter().copied().map(leaves));
+        self.unroller.audiences.begin_patch(amendments.keys().copied());
         let stamp = self.unroller.stamp;
         self.push(Work::Patch(amendments));
 
@@ -99,6 +100,7 @@ impl Run {
         };
         let (mut partition, here) =
             (Box::new(Partition::new(id, next.cursor)), self.context.assignment.rank);
+        partition.begin_patch(next.stamp.tick.position);
         if let Some(index) = incoming_partition_for(&next) {
             if slot.incoming_partitions.swap_remove(index).1.open(&mut partition).is_none() {
                 return self
@@ -120,5 +122,47 @@ impl Run {
         slot.times.on_moved();
         (slot.state, slot.partition) = (State::Woken, Some(partition));
         self.woken.push(id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use stencil_model::{Registry, Schema};
+    use stencil_placement::{Arrival, Routes};
+    use stencil_protocol::worker::Join;
+    use stencil_protocol::{Assignment, Attempt, JobId, Position, RankId};
+
+    use super::*;
+
+    #[test]
+    fn a_patch_wakes_only_the_partitions_that_it_concerns() {
+        let join = Join {
+            assignment: Assignment { job: JobId(0), attempt: Attempt(1), rank: RankId(0) },
+            position: Position(0),
+            schema: Schema::default(),
+            templates: Vec::new(),
+            restore: Vec::new(),
+            debugging: None,
+        };
+        let mut run = Run::new(join, 0, 1, Arc::new(Registry::default()));
+        let arrival =
+            |id| Arrival { partition: PartitionId(id), from: None, routes: Routes::default() };
+        let first = SharePatch { arrivals: (0..100).map(arrival).collect(), ..Default::default() };
+        let second = SharePatch {
+            arrivals: vec![arrival(100)],
+            departures: vec![(PartitionId(1), None)],
+            relinks: vec![(PartitionId(2), Routes::default())],
+            ..Default::default()
+        };
+        for (position, share, woken) in [(0, first, 100), (1, second, 3)] {
+            run.unroller.stamp.tick.position = Position(position);
+            run.unroll_patch(Patch { share, addresses: Vec::new(), refresh: Vec::new() });
+            assert_eq!(run.woken.len(), woken);
+            run.advance();
+            run.check_invariants();
+            assert!(run.tape.front().is_none());
+        }
     }
 }

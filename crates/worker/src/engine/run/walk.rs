@@ -26,7 +26,7 @@ impl Run {
         let mut partition = slot.partition.take().expect("a woken partition is here");
         let mut inbox = std::mem::take(&mut slot.inbox);
         let stop = loop {
-            let is_for_others = |step: &&TapeStep| !partition.is_in(step.work.audience());
+            let is_for_others = |step: &&TapeStep| !partition.is_in_audience_of(step);
             partition.cursor.0 +=
                 self.tape.from(partition.cursor).take_while(is_for_others).count() as u64;
             match self.take_step(&mut partition, &mut inbox) {
@@ -113,7 +113,7 @@ impl Run {
     fn take_step(&mut self, partition: &mut Partition, inbox: &mut Inbox) -> Result<(), Stop> {
         let (schema, here, id) =
             (&*self.context.schema, self.context.assignment.rank, partition.id);
-        let TapeStep { work, .. } =
+        let TapeStep { work, stamp, .. } =
             self.tape.get_mut(partition.cursor).ok_or(Stop::Wait(State::Idle))?;
         match work {
             Work::Mark(_) => {}
@@ -172,7 +172,7 @@ impl Run {
                 }
             }
             Work::Patch(amendments) => {
-                partition.forget_new_links();
+                partition.begin_patch(stamp.tick.position);
                 match amendments.get_mut(&id) {
                     None => {}
                     Some(&mut Amendment::Move(to)) => {
