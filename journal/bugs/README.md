@@ -106,8 +106,13 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | leader 12 | [A store behind a firewall that rejects could stop checkpoints](leader-12-rejecting-firewall.md) |
 | leader 13 | [Two jobs that each lacked a worker waited for each other](leader-13-jobs-wait-for-each-other.md) |
 | leader 14 | [A job that waited for workers lifted every quarantine](leader-14-waiting-job-lifts-quarantines.md) |
+| new | [A job stayed queued beside a quarantined machine that was healthy](new-long-probation.md) |
 | leader 18 | [A machine whose link was mostly down returned during the replay](leader-18-machine-returns-during-the-replay.md) |
+| new | [A link cut a long replay short again and again](new-replay-cut-again-and-again.md) |
 | leader 15 | [A capped job that slowed down stalled, and lost far more than its cap](leader-15-capped-job-slows-down.md) |
+| leader 19 | [A link that kept failing briefly slowed a job for good](leader-19-link-keeps-stalling.md) |
+| leader 21 | [An edit copied the whole structure while a planner or a snapshot shared it](leader-21-edit-copies-the-structure.md) |
+| leader 22 | [A patch cost in proportion to the shares that it touched](leader-22-patch-walks-whole-shares.md) |
 | log 1, saved 14, driver 19 | [A resume from another export was accepted and ignored](log-1-named-export-ignored.md) |
 | log 2, driver 11 | [Ctrl-C in a replaced driver cancelled its successor's job](log-2-replaced-driver-cancels.md) |
 | log 3 | [Old logs went on without asking the witnesses](log-3-old-logs-go-on.md) |
@@ -193,6 +198,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A file that was opened through another name for `open` was not flushed](new-alias-of-open.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
 | new | [No job made way for a queued one that had an unlike machine](new-no-way-made-beside-an-unlike-machine.md) |
+| new | [A job that had made way started again on too few workers for its lists](new-made-way-with-grown-lists.md) |
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
 | new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |
 | new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |
