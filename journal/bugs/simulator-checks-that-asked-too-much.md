@@ -1,8 +1,7 @@
 # Checks of the simulator that asked too much
 
 No limit was raised, and no seed's course changed. Each excuse has a scenario in `testing/sim/tests/sim/excuses.rs`, which fails under the old check, beside a doctored run that must still fail.
-All these seeds but 51981434, 77999358 and 98036790 had stopped failing only because their course had moved. So the new checks were also put into commit c052d20, and for 182994324 into 452dce8,
-where they had failed, and there they pass. On c052d20 the five seeds of
+Most of these seeds had stopped failing because their course had moved, so the new checks were also run on commit c052d20, where they had failed. There the five seeds of
 [the system's own fault](simulator-slow-network-stays-in.md) still fail under the new checks.
 
 **Cost.** None to users.
@@ -22,10 +21,3 @@ The starts are still forced, but that computing keeps its credit. All waiting co
 
 Seeds 74992710 and 72916187. A pause inside a task counted as computing only on a cluster's last machine. It now also does if other jobs run on every worker of the rest.
 A job with no task to run gets no credit, as before. Pauses between tasks are still not excused.
-
-## The only machine that the job can have has a slow network
-
-In seed 51981434 the job replays three iterations of loops on two workers of the last machine. The simulator delays even the frames between those, by twice 232 ms or more, and there is nowhere else to run.
-That least delay now counts as computing, for each frame that the job sends within the only machine that it can have. A job that sends nothing gets no credit.
-Its user would still wait for over a minute, so that stays a known issue, whose script measures the wait with no credit at all.
-The rest of each delay is not excused, so a seed with a longer replay can still fail. One did among some 1,400 whose lasting fault was made a delay of 150 to 250 ms. None failed that had a second machine.

@@ -69,16 +69,6 @@ impl World {
         }
     }
 
-    /// A job has sent a frame to a worker on the same machine. If it can have no other, the least
-    /// time that a slow network adds to that frame counts as computing.
-    pub(crate) fn note_local_frame(&mut self, job: JobId, host: Host) {
-        if let Some(&delay) = self.network.delays.get(&host)
-            && self.audit.jobs[job.index()].obligation.is_confined
-        {
-            self.note_computing(|index, _| index == job.index(), 2 * delay);
-        }
-    }
-
     /// Whether there is only one machine of which other jobs do not run on every worker.
     fn is_confined(&self, job: &JobStatus, all: &[JobStatus]) -> bool {
         let others = all.iter().filter(|it| it.id != job.id && it.state == JobState::Running);

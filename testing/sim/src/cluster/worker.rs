@@ -12,7 +12,7 @@ use stencil_worker::{Action, Core, Engine, StallMeter, TaskKind};
 
 use super::store::Wanted;
 use crate::network::{ConnectionId, Incoming, Service, decode};
-use crate::{Host, MS, Micros, Mishap, Moment, Pid, Role, SECOND, World};
+use crate::{MS, Micros, Mishap, Moment, Pid, Role, SECOND, World};
 
 const REDIAL: Micros = 50 * MS;
 
@@ -293,9 +293,6 @@ impl World {
         let link = known.unwrap_or_else(|| self.dial(pid, address, Service::Mesh));
         self.worker(pid).links.insert(address, link);
         let header = header_of(&frame);
-        if self.host_of(pid) == Host::of(address) {
-            self.note_local_frame(header.to.job, Host::of(address));
-        }
         if self.setup.trace_frames {
             self.trace(pid, format_args!("c{link} to {address}: {header:?}"));
         }

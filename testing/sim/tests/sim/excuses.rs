@@ -91,30 +91,3 @@ fn pauses_excuse_a_job_with_tasks_to_run_while_another_holds_the_sound_machine()
     assert!(!stalls(false));
     assert!(stalls(true));
 }
-
-/// Nothing is saved, and each of the iterations that are repeated waits for halos.
-#[test]
-fn the_slow_network_of_the_only_machine_excuses_a_job_only_while_it_sends_frames() {
-    let stalls = |has_no_controllers| {
-        let worlds = (0..).map(|seed| World::new(Setup { workers_max: 2, ..setup(seed, 1) }));
-        let has_two_workers = |mut world: World| {
-            world.run_for(2 * SECOND);
-            (world.pids(Role::Worker).len() == 2).then_some(world)
-        };
-        let mut world = worlds.take(20).find_map(has_two_workers).expect("half of them have");
-        world.add_job(spec(NAME), ring(2, 1000), false);
-        wait_for_task(&mut world, 130);
-        let host = home(&mut world);
-        world.slow_network(host, 240 * MS);
-        world.run_for(SECOND);
-        world.pids(Role::Worker).into_iter().for_each(|worker| world.kill(worker));
-        world.run_calmly(10 * SECOND);
-        if has_no_controllers {
-            world.controller_hosts().for_each(|host| world.power_off(host));
-        }
-        world.run_calmly(200 * SECOND);
-        fails_with("stalled", world)
-    };
-    assert!(!stalls(false));
-    assert!(stalls(true));
-}
