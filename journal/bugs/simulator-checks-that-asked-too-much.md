@@ -16,8 +16,3 @@ A job that has left a quick machine for a slow one still fails, and so does one 
 
 In seeds 173988710 and 182994324 the simulator turned patches into new starts of a job that had run for minutes, which no leader does. The check then counted the computing that each undid as a stall.
 The starts are still forced, but that computing keeps its credit. All waiting counts as before, a rollback still forfeits the credit, and a job that starts again for ever never comes to rest.
-
-## The only machine that the job can have stutters
-
-Seeds 74992710 and 72916187. A pause inside a task counted as computing only on a cluster's last machine. It now also does if other jobs run on every worker of the rest.
-A job with no task to run gets no credit, as before. Pauses between tasks are still not excused.

@@ -23,8 +23,6 @@ pub(super) struct Obligation {
     paused: Micros,
     paused_until: Micros,
     looked_at: Micros,
-    /// Whether it could have only one machine, at the last look.
-    is_confined: bool,
     /// How often the simulator has made it start again. What that undoes still counts as computing.
     pub forced_starts: u32,
     /// The machines on which any look has found one of its partitions.
@@ -57,27 +55,16 @@ impl World {
 
     /// A task that was due to end at `due` ends now, so its worker was paused in between.
     ///
-    /// On the only machine that the job can have, that counts as computing, since the task can go
-    /// nowhere else. With any other machine, the job is expected to get away from this one.
+    /// On the cluster's only machine that counts as computing, since the task can go nowhere else.
+    /// With any other machine, the job is expected to get away from this one.
     pub(crate) fn note_task_ended(&mut self, job: JobId, due: Micros) {
-        let obligation = &mut self.audit.jobs[job.index()].obligation;
-        if obligation.is_confined {
+        if self.machines.values().filter(|machine| !machine.is_scrapped).count() == 1 {
+            let obligation = &mut self.audit.jobs[job.index()].obligation;
             // The time since the last look is credited by the next one, like any other.
             let from = due.max(obligation.paused_until).max(obligation.computes_until);
             obligation.paused += obligation.looked_at.saturating_sub(from);
             obligation.paused_until = obligation.looked_at;
         }
-    }
-
-    /// Whether there is only one machine of which other jobs do not run on every worker.
-    fn is_confined(&self, job: &JobStatus, all: &[JobStatus]) -> bool {
-        let others = all.iter().filter(|it| it.id != job.id && it.state == JobState::Running);
-        let held = |host: &Host| {
-            let workers = others.clone().flat_map(|other| &other.workers);
-            workers.filter(|(worker, _)| worker.machine == host.machine_name()).count()
-        };
-        let present = self.machines.iter().filter(|(_, machine)| !machine.is_scrapped);
-        present.filter(|(host, machine)| held(host) < machine.workers as usize).count() == 1
     }
 
     /// How slow the machines are that this job has to use, if it has computed since `began`. A job
@@ -121,9 +108,7 @@ impl World {
             JobState::WaitingForMachines(_) => self.last_holders(job.id).is_empty(),
             _ => !self.are_all_workers_held(job, all),
         };
-        let is_confined = self.is_confined(job, all);
         let obligation = &mut self.audit.jobs[job.id.index()].obligation;
-        obligation.is_confined = is_confined;
         let us = obligation.computes_until.min(self.now).saturating_sub(began);
         let us = us + std::mem::take(&mut obligation.paused);
         obligation.looked_at = self.now;

@@ -69,25 +69,3 @@ fn work_that_a_forced_start_undoes_is_no_stall_but_work_that_a_rollback_undoes_i
     assert!(!stalls(false));
     assert!(stalls(true));
 }
-
-/// An iteration takes 12 s of the job's only core, which runs for a tenth of the time.
-#[test]
-fn pauses_excuse_a_job_with_tasks_to_run_while_another_holds_the_sound_machine() {
-    let stalls = |has_no_controllers| {
-        let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
-        world.run_for(2 * SECOND);
-        world.add_job(JobSpec { workers: Some(1), ..spec(NAME) }, ring(120, 3), false);
-        wait_for_task(&mut world, 0);
-        world.add_job(JobSpec { workers: Some(1), ..spec("other") }, ring(120, 80), false);
-        world.run_for(2 * SECOND);
-        let host = home(&mut world);
-        world.stutter(host, [2150 * MS, 200 * MS], 1000 * SECOND);
-        if has_no_controllers {
-            world.controller_hosts().for_each(|host| world.power_off(host));
-        }
-        world.run_calmly(600 * SECOND);
-        fails_with("`ring#0` stalled", world)
-    };
-    assert!(!stalls(false));
-    assert!(stalls(true));
-}
