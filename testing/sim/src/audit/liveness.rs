@@ -68,17 +68,20 @@ impl World {
     }
 
     /// How slow the machines are that this job has to use, if it has computed since `began`. A job
-    /// that may be balanced can use the quickest of its machines, but for those that it has never had
-    /// a partition on, since only tasks show a machine's speed.
+    /// that may be balanced can use the quickest of its machines. If it has too few partitions for
+    /// them all, only those that have had one count, since only tasks show a machine's speed.
     fn unavoidable_slowness(&self, job: &JobStatus, began: Micros) -> Option<u64> {
         let obligation = &self.audit.jobs[job.id.index()].obligation;
+        let balances = self.jobs[&job.name].spec.balance;
+        let partitions: usize = job.workers.iter().map(|it| it.1 as usize).sum();
+        let can_try_all = balances && partitions >= job.workers.len();
         let is_used = |host: &Host| {
             let name = host.machine_name();
-            obligation.tried.contains(&name) && job.workers.iter().any(|it| it.0.machine == name)
+            (can_try_all || obligation.tried.contains(&name))
+                && job.workers.iter().any(|it| it.0.machine == name)
         };
         let used = self.machines.iter().filter(|(host, _)| is_used(host));
         let slownesses = used.map(|(_, machine)| machine.slowness);
-        let balances = self.jobs[&job.name].spec.balance;
         let slowness = if balances { slownesses.min() } else { slownesses.max() };
         slowness.filter(|_| obligation.computes_until > began)
     }
