@@ -16,3 +16,9 @@ A job that has left a quick machine for a slow one still fails, and so does one 
 
 In seeds 173988710 and 182994324 the simulator turned patches into new starts of a job that had run for minutes, which no leader does. The check then counted the computing that each undid as a stall.
 The starts are still forced, but that computing keeps its credit. All waiting counts as before, a rollback still forfeits the credit, and a job that starts again for ever never comes to rest.
+
+## Two checks that were right
+
+In seed 51981434 the only machine has a slow network. In 74992710 and 72916187 the job's only machine stutters, and other jobs hold the rest.
+Counting the delay of frames, and those pauses, as computing made them pass. A review took both excuses out again: such a job is waiting, so it does miss the bound of promise 9.
+They stay known issues (*rest of simulator seeds*). The job has nowhere to go, and taking a worker from another job was not tried.

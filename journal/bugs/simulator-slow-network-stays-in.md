@@ -13,7 +13,10 @@ faster without it, and when to stop waiting for its partitions. It stays out whi
 Four of the seeds still failed just before this change. Each now quarantines the machine 22 to 35 s after the delay begins, and rolls back once. 172999900 had stopped failing only because its course had moved, and shows nothing.
 
 **Cost.** A ping a second for each machine, while a job waits like that or any machine is quarantined. No format changed. A machine whose link to the leader is full for 18 s on end
-looks distant too. If its job is idle meanwhile, that costs a move, or a rollback, which another job on that machine may share. The limits were tried only in the simulator.
+looks distant too. If its job is idle meanwhile, that costs a move, or a rollback, which another job on that machine may share.
+A slow network used to cost no rollback. It now costs one if the job commits nothing for 12 s while the machine hands over, since waiting longer could miss the bound of promise 9 (*slow network rollback*).
+
+With real processes on a busy host, a machine whose packets were held back for 150 or 240 ms was left out after about 20 s, with no rollback, and returned when that ended. A delay at the leader evicted none.
 
 **What remains.** A job that cannot do without the machine goes at its network's pace. A delay is not seen if it is only between workers, or if most machines have it.
 

@@ -7,7 +7,6 @@ import subprocess
 import sys
 
 CAUSES = {
-    # For these, the check or the simulator is thought to be wrong.
     "the only machine has a slow network": [51981434],
     "the only workers stutter": [74992710, 72916187],
 }  # fmt: skip
