@@ -114,6 +114,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 4 | [After an old log, a checkpoint id was used twice, and the answer was wrong](log-4-checkpoint-id-given-twice.md) |
 | log 5, safety 10 | [One oversized grid ended every controller, and again at each restart](log-5-one-grid-ends-every-controller.md) |
 | log 6, driver 30 | [Reruns piled up captured arrays, until no driver could open the job](log-6-reruns-pile-up-arrays.md) |
+| rest of log 6 | [A job hung if one step captured more than a frame holds](log-6-one-step-outgrows-a-frame.md) |
 | log 7, saved 22 | [After `stencil recover`, the undone record passed for the new one](log-7-stale-pages.md) |
 | log 8 | [An intact controller followed a cluster that had gone on from old copies](log-8-two-histories-mixed.md) |
 | log 9 | [A lone controller started silently on a damaged log](log-9-lone-log-damaged.md) |

@@ -12,7 +12,6 @@ Kernels' sources, the files of set-up calls and the marks of cached inputs stay.
 
 **Cost.** A new driver sends an array again if none of the steps that it repeats has used it.
 
-**What remains.** One block of such a loop can itself hold more than a frame, since a discard waits for its end. With four arrays of 70 MiB in one step, the leader tried without end to send them to the job's first worker, and also to one that replaced a killed worker. Only its own log said so. Mending that means sending a job's code in several frames, which was not tried. It is a known issue.
-A job also keeps every library whose kernels it has declared.
+One step could still [hold more than a frame](log-6-one-step-outgrows-a-frame.md), which was fixed later.
 
 **Tests.** `test_a_driver_discards_the_arrays_that_earlier_ones_left` in `python/tests/test_reruns.py`. `test_a_new_driver_leaves_the_files_of_a_set_up_call_in_the_job` and `test_a_rollback_finds_its_arrays_*` in `python/tests/test_input_files.py` guard what must stay.

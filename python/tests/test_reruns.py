@@ -194,6 +194,28 @@ def test_a_driver_discards_the_arrays_that_earlier_ones_left(cluster, monkeypatc
     assert held == [[], [0, 1, 4, 5, 8], [1, 2, 4, 6] if is_declared else [0, 1, 2, 4, 6, 8]]
 
 
+def test_a_step_may_capture_more_than_a_message_holds(tmp_path):
+    def drive(dies):
+        job = stencil.Job("large step", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(1, stencil.State()):
+            for hour in range(7):
+                table = np.arange(40 << 17) + hour / 8  # 40 MiB, with no piece like another.
+                job.launch(functools.partial(add_first, table), write(u))
+            assert not job._native.has_piece(np.arange(1 << 17, dtype=float).tobytes())
+            if dies:
+                job._native.wait_for_issued()
+                return abandon(job)
+        with job:
+            return u.fetch().tolist()
+
+    cluster = Cluster(tmp_path / "cluster", machines=1, cores=1)
+    cluster.size += ["--controllers", 1]
+    with cluster:
+        drive(dies=True)
+        assert drive(dies=False) == [21 / 8] * 4
+
+
 def in_a_copied_distribution():
     @dataclasses.dataclass
     class Settings:

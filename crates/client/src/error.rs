@@ -136,6 +136,11 @@ pub enum Misuse {
         crate::STATEMENT_BYTES_MAX
     )]
     TooLarge { what: String, bytes: u64 },
+    #[error(
+        "the job's libraries and captured data would take over {} MiB, which a new worker could not be sent; put data in a field or a shared file, or export the job and resume it to drop the libraries that it no longer uses",
+        crate::CODE_BYTES_MAX >> 20
+    )]
+    TooMuchCode,
     #[error("a job has one resumable loop; declare the state of its longest loop only")]
     SecondResumableLoop,
     #[error("a restart point belongs in a resumable loop; begin one first")]

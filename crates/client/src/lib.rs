@@ -71,3 +71,5 @@ pub use stencil_protocol::words;
 
 /// The most that one statement may carry, since each must fit in one entry of the controllers' log.
 pub const STATEMENT_BYTES_MAX: usize = 40 << 20;
+/// The most shipped code and data that a job can hold. It leaves room in a controller's frame.
+const CODE_BYTES_MAX: usize = 896 << 20;

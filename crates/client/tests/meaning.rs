@@ -242,3 +242,13 @@ fn an_interrupted_upload_is_made_whole_or_not_at_all() {
         assert_eq!(items, wanted.map(|item| vec![item; 3]));
     }
 }
+
+#[test]
+fn code_that_no_message_could_bring_to_a_new_worker_is_refused() {
+    let (mut job, zeros) = (job(), bytes::Bytes::from(vec![0; 32 << 20]));
+    let hashes = Vec::from_iter((0..28).map(|n| job.ship(zeros.slice(n..)).unwrap()));
+    assert_misuse(job.ship(zeros.slice(28..)), "over 896 MiB");
+    job.ship(zeros.clone()).unwrap();
+    job.discard(vec![hashes[0]]).unwrap();
+    job.ship(zeros.slice(28..)).unwrap();
+}

@@ -7,6 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_rustls::TlsStream;
 
+use crate::frame::CONTROLLER_FRAME_LIMIT;
 use crate::read_ahead::Socket;
 use crate::{Error, Receiver, Role, Sender, Service, halves, tls};
 
@@ -32,7 +33,12 @@ impl Connection {
         let (socket, session) = (stream.get_ref().0.writer().as_ref(), stream.get_ref().1);
         let (peer_addr, local_addr) = (socket.peer_addr()?, socket.local_addr()?);
         let role = tls::peer_role(session);
-        let (sender, receiver) = halves::split(stream);
+        let is_dialer = matches!(stream, TlsStream::Client(_));
+        let (mut sender, mut receiver) = halves::split(stream);
+        if matches!(service, Service::Client | Service::Worker) {
+            let limit = if is_dialer { &mut receiver.deframer.limit } else { &mut sender.limit };
+            *limit = CONTROLLER_FRAME_LIMIT;
+        }
         Ok(Self { sender, receiver, service, role, peer_addr, local_addr })
     }
 

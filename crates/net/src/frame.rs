@@ -8,6 +8,8 @@ use crate::Error;
 
 /// The longest payload that a connection carries unless told otherwise.
 pub const DEFAULT_FRAME_LIMIT: usize = 256 << 20;
+/// That from a controller to a client or a worker. One message brings those all of a job's code.
+pub(crate) const CONTROLLER_FRAME_LIMIT: usize = 1 << 30;
 
 pub(crate) const HEADER_BYTES: usize = 4;
 /// How far a buffer may run ahead of the first bytes received for it.

@@ -9,6 +9,8 @@ use crate::{FieldRef, Job, KernelRef, Misuse, Result, SubsetRef, TopologyRef};
 
 /// The most bytes that a partition's id takes in a statement.
 const PARTITION_ID_BYTES: u64 = 5;
+/// Data that is due to be discarded may take the job's code up to this. Then its block is cut.
+const CODE_BYTES_UNCUT_MAX: usize = 224 << 20;
 
 impl Job {
     /// Declares a grid, and makes each of its tiles a partition unless it is one already.
@@ -140,9 +142,32 @@ impl Job {
         let hash = CodeHash::of(&code);
         self.discarding.remove(&hash);
         if !self.structure.schema().code.contains_key(&hash) {
+            self.make_room_for_code(code.len())?;
             self.declare(Declaration::Code(code))?;
         }
         Ok(hash)
+    }
+
+    /// A new worker or driver is sent all of the job's code in one message, so that must fit.
+    fn make_room_for_code(&mut self, bytes: usize) -> Result<()> {
+        self.shipped_bytes += bytes;
+        if self.shipped_bytes <= CODE_BYTES_UNCUT_MAX {
+            return Ok(());
+        }
+        let held = |job: &Self, skips_discarded: bool| -> usize {
+            let is_skipped = |hash| skips_discarded && job.discarding.contains(hash);
+            let code = job.structure.schema().code.iter();
+            code.filter(|(hash, _)| !is_skipped(*hash)).map(|(_, code)| code.len()).sum()
+        };
+        let may_cut = !self.discarding.is_empty() && !self.block.is_in_loop();
+        if may_cut && held(self, false) + bytes > CODE_BYTES_UNCUT_MAX {
+            self.cut_to_discard()?;
+        }
+        // A driver that is catching up never sends what it discards.
+        match held(self, self.is_catching_up()) + bytes > crate::CODE_BYTES_MAX {
+            true => Err(Misuse::TooMuchCode.into()),
+            false => Ok(()),
+        }
     }
 
     /// Whether the job keeps `code`, from this driver or an earlier one.
@@ -153,7 +178,8 @@ impl Job {
     /// Drops shipped data that only earlier launches read. It cannot be a kernel's own source.
     pub fn discard(&mut self, hashes: Vec<CodeHash>) -> Result<()> {
         // A driver that skips to a restart point discards at other times, and must cut its blocks
-        // in the same places. So there the data goes only when the open block has ended.
+        // in the same places. So there the data goes only when the open block has ended, which an
+        // optional cut brings forward if room is needed.
         if self.has_resumable_loop && !self.block.is_empty() {
             self.discarding.extend(hashes);
             return Ok(());

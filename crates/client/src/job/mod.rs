@@ -70,6 +70,8 @@ pub struct Job {
     set_up: BTreeSet<PartitionId>,
     /// Shipped data to discard once the open block has been issued.
     discarding: BTreeSet<CodeHash>,
+    /// The size of the code that the job had when it was opened, and of all that was added since.
+    shipped_bytes: usize,
     /// Whether the last block that was issued ended an iteration.
     is_between_iterations: bool,
     /// Whether the next block may have a launch that can read files.
@@ -105,6 +107,7 @@ impl Job {
             has_resumable_loop: false,
             set_up: BTreeSet::new(),
             discarding: BTreeSet::new(),
+            shipped_bytes: past.on_demand.schema().code.values().map(Bytes::len).sum(),
             is_between_iterations: false,
             may_read_files: false,
             has_optional_cuts: false,
@@ -308,9 +311,16 @@ impl Job {
     }
 
     fn issue_block(&mut self, ends_iteration: bool) -> Result<()> {
+        self.issue_block_as(ends_iteration, false)
+    }
+
+    fn issue_block_as(&mut self, ends_iteration: bool, is_to_discard: bool) -> Result<()> {
         self.make_room()?;
         let mut block = self.block.close(ends_iteration);
         block.fingerprint = self.fingerprinter.finish(&block);
+        if is_to_discard || self.is_discard_recorded()? {
+            block.fingerprint.code = optional_cuts::CUT_TO_DISCARD;
+        }
         self.is_between_iterations = ends_iteration;
         if self.may_read_files {
             self.backend()?.announce_reader();
@@ -323,7 +333,7 @@ impl Job {
         }
         if !self.discarding.is_empty() {
             let hashes = std::mem::take(&mut self.discarding);
-            self.discard(hashes.into_iter().collect())?;
+            self.discard_inherited(hashes.into_iter().collect())?;
         }
         Ok(())
     }

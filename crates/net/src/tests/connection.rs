@@ -79,6 +79,26 @@ async fn both_ends_enforce_the_frame_limit() {
     assert!(too_large(b.recv_bytes().await.unwrap_err()));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_controller_may_send_a_frame_that_holds_all_of_a_jobs_code() {
+    let (access, large) = (cluster(), vec![0; crate::DEFAULT_FRAME_LIMIT + 1]);
+    let mut listener = Listener::bind(any_port(), &access).await.unwrap();
+    for service in [Service::Client, Service::Worker] {
+        let mut peer = connect(&listener.local_addr().to_string(), &access, service).await.unwrap();
+        let mut controller = listener.accept().await;
+        let (_, received) =
+            tokio::try_join!(controller.send_bytes(&large), peer.recv_bytes()).unwrap();
+        assert_eq!(received.len(), large.len());
+        assert!(matches!(peer.send_bytes(&large).await, Err(Error::FrameTooLarge { .. })));
+        peer.set_frame_limit(usize::MAX);
+        tokio::select! {
+            biased;
+            it = controller.recv_bytes() => assert!(matches!(it, Err(Error::FrameTooLarge { .. }))),
+            _ = peer.send_bytes(&large) => panic!("the controller has read it"),
+        }
+    }
+}
+
 #[tokio::test]
 async fn an_outbox_sends_everything_before_it_ends() {
     let (a, mut b) = pair().await;
