@@ -127,6 +127,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | lost save | [After a recovery, repeated kernels read a later input file](new-lost-save-reads-a-changed-file.md) |
 | log 16 | [Replacing a lone controller founded a second cluster](log-16-lone-replacement-founds-a-cluster.md) |
 | log 17 | [Exit codes 3 and 4 were not true for `export`, `resume` and `submit --wait`](log-17-exit-codes.md) |
+| early wait | [`stencil wait` gave up if it was started during an outage](new-early-wait.md) |
 | log 18, driver 38 | [`submit --resume-from --key` was applied twice](log-18-resumed-submission-twice.md) |
 | log 19, saved 31 | [A failed job was forgotten although its checkpoint was kept, and a replaced driver could take its job back](log-19-needed-jobs-and-keys-are-forgotten.md) |
 | log 20 | [A majority of old disks lost the commits of the last 400 ms](log-20-last-commits-lost.md) |

@@ -2,9 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use stencil_client::Cluster;
 use stencil_client::bar::Bar;
 use stencil_client::words::count;
+use stencil_client::{Cluster, Error};
+use stencil_protocol::client::Refusal;
 use stencil_protocol::status::{Event, EventKind};
 
 use super::events::{to_json, to_text};
@@ -12,9 +13,24 @@ use crate::{Context, Result};
 
 /// How often it asks for the job's length, which the driver says as each of its loops begins.
 const LENGTH_PERIOD: Duration = Duration::from_secs(3);
+/// If no controller has answered in this time, the addresses may well be wrong.
+const SEARCH_MAX: Duration = Duration::from_secs(60);
 
 pub(crate) fn run(cluster: &Cluster, name: &str, context: &Context) -> Result<()> {
-    Ok(follow(cluster, name, context)?)
+    let (began, mut has_answer, mut has_warned) = (Instant::now(), false, false);
+    loop {
+        // Once it has found the job, it waits for a leader by itself.
+        let error = match follow(cluster, name, context) {
+            Err(error @ (Error::Refused(Refusal::NotLeader(_)) | Error::Unreachable(_))) => error,
+            outcome => return Ok(outcome?),
+        };
+        has_answer |= matches!(error, Error::Refused(_));
+        if !has_answer && began.elapsed() >= SEARCH_MAX {
+            return Err(error.into());
+        } else if !std::mem::replace(&mut has_warned, true) {
+            context.note(format_args!("Still looking for {name}: {error}"));
+        }
+    }
 }
 
 pub(super) fn follow(

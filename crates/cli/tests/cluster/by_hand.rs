@@ -282,3 +282,31 @@ fn running_nodes_and_clients_find_controllers_that_all_have_new_addresses() {
     let mut submit = lab.command("submit --name k --wait --");
     json_lines(submit.arg(env!("CARGO_BIN_EXE_stencil")).args(SHORT_JOB.split(' ')));
 }
+
+#[test]
+fn wait_outlasts_an_outage_that_began_before_it_but_gives_up_on_a_wrong_address() {
+    let site = Site::new(3);
+    let controller =
+        |n: usize| site.start(&format!("controller --data c{n} --listen {}", site.addresses[n]));
+    let controllers = [0, 1, 2].map(controller);
+    let (folder, wrong) = (site.path("cluster"), site.client_folder());
+    eventually("a controller leads", || {
+        Lab(&folder).processes().iter().any(|it| it["leader"] == true)
+    });
+    Lab(&folder).ask("submit --name j -- true");
+    Lab(&folder).ask("cancel j");
+    drop(controllers);
+
+    let said = || std::fs::read_to_string(site.path("said")).unwrap();
+    let file = std::fs::File::create(site.path("said")).unwrap();
+    let waiter = Background::start(Lab(&folder).command("wait j").stderr(file));
+    eventually("it reports the outage", || said().contains("no controller answers"));
+    // One controller cannot lead, but it shows that the address is right.
+    let _first = controller(0);
+    let address = free_address();
+    std::fs::write(wrong.join("controllers"), &address).unwrap();
+    fails(&mut Lab(&wrong).command("wait j"), 3, &address);
+    let _others = [1, 2].map(controller);
+    assert_eq!(waiter.output().status.code(), Some(1), "{}", said());
+    assert!(said().contains("cancelled"), "{}", said());
+}
