@@ -257,6 +257,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |
 | new | [The Slurm script could delete the stores without having asked what they held](new-slurm-return-in-a-trap.md) |
 | new | [The logs of a first recovery could undo a second](new-second-recovery-undone.md) |
+| new | [The logs of a first recovery could shut out a second](new-second-recovery-shut-out.md) |
 | new | [The logs that a recovery had given up could lead again](new-old-logs-lead-after-a-recovery.md) |
 | new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
 | new | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |

@@ -6,7 +6,7 @@ Reports: found in the review of [the fix for logs that a recovery gave up](new-o
 
 **Cause.** A group's id names only the group that it came from, so neither recovery shut out the other.
 
-**Fix.** A witness keeps its records in the order of their last change. A recovery that has committed there gives up every group before it.
+**Fix.** A witness keeps its records in the order of their last change ([now, of their last commit](new-second-recovery-shut-out.md)). A recovery that has committed there gives up every group before it.
 A controller is told to move its log away only once the other group has a leader.
 
 **Cost.** A controller on the folder of an earlier cluster waits, and does not exit, while the present one has no leader. Only witnesses that have recorded both recoveries, and the group that the second came from, know their order.

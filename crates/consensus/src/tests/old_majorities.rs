@@ -6,8 +6,10 @@ use std::time::Duration;
 use super::cluster::{A_WHILE, Cluster};
 use super::disks::wait_until_waiting;
 use super::witnesses::{wait_for_reason, witnessed};
+use crate::raft::store::SmallFile;
 use crate::rejoin::{History, WitnessList};
-use crate::{Compaction, LogId, RunId, Waiting, recover};
+use crate::witness::WitnessRecord;
+use crate::{Compaction, GroupId, LogId, RunId, Waiting, WitnessId, recover};
 
 /// Copies every member's folder, and starts them again.
 async fn back_up_all(cluster: &mut Cluster) -> Vec<PathBuf> {
@@ -252,6 +254,59 @@ async fn a_second_recovery_from_the_same_cluster_gives_up_the_first() {
     cluster.start_all().await;
     cluster.converge().await;
     assert!(cluster.has(1, last.unwrap()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_votes_of_a_first_recoverys_logs_do_not_turn_a_witness_against_the_second() {
+    let mut cluster = witnessed(3, 3).await;
+    cluster.stop_all().await;
+    let copy_all =
+        |cluster: &mut Cluster| Vec::from_iter((0..3).map(|i| cluster.copy_folder_of(i)));
+    let (mut logs, mut group_id) = (vec![copy_all(&mut cluster)], GroupId(0));
+    // The first has more elections, so that its logs do not look old.
+    for (survivor, elections) in [(0, 5), (1, 0)] {
+        restore(&mut cluster, &[survivor], &logs[0]).await;
+        let config = &cluster.slots[survivor].config;
+        let command = postcard::to_stdvec(&(1_000u64, 0u64)).unwrap();
+        recover(&config.dir, config.access.cluster_id(), &command).await.unwrap();
+        for i in cluster.others(survivor) {
+            cluster.wipe(i).await;
+        }
+        *cluster.history.lock() = Default::default();
+        cluster.start_all().await;
+        cluster.add_witnesses(0).await;
+        for _ in 0..elections {
+            back_up_all(&mut cluster).await;
+        }
+        cluster.converge().await;
+        group_id = cluster.log(0).member.group_id().unwrap();
+        cluster.stop_all().await;
+        logs.push(copy_all(&mut cluster));
+    }
+
+    // One node is as if it had gone down between the second's election and its first commit.
+    let copy = cluster.witnesses[0].config.file.with_extension("copy");
+    std::fs::write(&copy, cluster.witnesses[0].back_up()).unwrap();
+    let (mut file, found) = SmallFile::open(&copy).unwrap();
+    let (id, mut marks): (WitnessId, Vec<(GroupId, WitnessRecord)>) = found.unwrap();
+    marks.retain(|(of, _)| *of != group_id);
+    marks.push((group_id, WitnessRecord::default()));
+    file.write(&(id, marks)).unwrap();
+    cluster.witnesses[0].restore(Some(&std::fs::read(&copy).unwrap()));
+
+    let history = std::mem::take(&mut *cluster.history.lock());
+    restore(&mut cluster, &[0, 1, 2], &logs[1]).await;
+    cluster.start_all().await;
+    let objects = |it: &_| matches!(it, Waiting::Contradicted(_) | Waiting::ForLostEntries(_));
+    wait_for_reason(&cluster, &[0, 1, 2], objects).await;
+    cluster.assert_no_leader_among(&[0, 1, 2]).await;
+
+    restore(&mut cluster, &[0, 1, 2], &logs[2]).await;
+    *cluster.history.lock() = history;
+    cluster.start_all().await;
+    cluster.until("every node", || cluster.log(0).member.witnesses.connected_count() == 3).await;
+    assert_eq!(cluster.log(0).member.objectors(), [""; 0]);
+    cluster.converge().await;
 }
 
 /// Old logs go on with this many `others` for witnesses, and then the witness that knows better returns.

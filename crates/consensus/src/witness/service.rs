@@ -127,7 +127,7 @@ impl Witness {
 #[derive(Clone, Serialize, Deserialize)]
 struct WitnessFile {
     id: WitnessId,
-    /// Oldest first.
+    /// Oldest first, by the last commit that each has recorded, or else by its first mark.
     marks: Vec<(GroupId, WitnessRecord)>,
 }
 
@@ -183,9 +183,15 @@ impl Records {
         let raised = known.merge(record);
         if raised != known {
             let mut new = self.stored.clone();
-            new.marks.retain(|(of, _)| *of != group_id);
-            new.marks.drain(..new.marks.len().saturating_sub(GROUP_IDS_MAX - 1));
-            new.marks.push((group_id, raised));
+            match new.marks.iter_mut().find(|(of, _)| *of == group_id) {
+                // Logs that were given up can still hold elections, and must not seem newer for that.
+                Some((_, record)) if raised.committed == known.committed => *record = raised,
+                _ => {
+                    new.marks.retain(|(of, _)| *of != group_id);
+                    new.marks.drain(..new.marks.len().saturating_sub(GROUP_IDS_MAX - 1));
+                    new.marks.push((group_id, raised));
+                }
+            }
             self.file.write(&new)?;
             self.stored = new;
         }
