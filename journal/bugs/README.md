@@ -125,6 +125,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 14 | [A controller that was killed at its first start kept the cluster from forming](log-14-killed-at-first-start.md) |
 | log 15 | [After recovery from a lagging log, a running driver hung](log-15-driver-hangs-after-recovery.md) |
 | lost save | [After a recovery, repeated kernels read a later input file](new-lost-save-reads-a-changed-file.md) |
+| new | [A job that waited for workers to join blamed their memory](new-false-notice-about-memory.md) |
 | log 16 | [Replacing a lone controller founded a second cluster](log-16-lone-replacement-founds-a-cluster.md) |
 | log 17 | [Exit codes 3 and 4 were not true for `export`, `resume` and `submit --wait`](log-17-exit-codes.md) |
 | early wait | [`stencil wait` gave up if it was started during an outage](new-early-wait.md) |

@@ -150,6 +150,21 @@ fn recover_unsaved_work(reads_files: bool) -> (World, Driver) {
     (world, driver)
 }
 
+#[test]
+fn a_rerun_that_comes_before_the_workers_is_not_told_that_memory_is_short() {
+    let (mut world, mut driver) = running(3, |_| ());
+    driver.say(&mut world, FromDriver::Fail("a mistake".into()));
+    world.order(|key| Request::Retry(key, "job".into())).unwrap();
+    let mut backup = world.controller.snapshot();
+    recover(&mut backup, 7);
+    world.machines.iter_mut().for_each(|machine| machine.is_up = false);
+    world.restore(&backup);
+    let mut driver = Driver::open(&mut world, spec("job"), 6);
+    world.run(10_000);
+    driver.listen(&mut world);
+    assert!(!driver.has_heard("memory") && driver.has_heard("waits for workers to join"));
+}
+
 fn iterations_run(world: &World) -> u64 {
     world.controller.snapshot().named("job").unwrap().run.sequenced.iteration.0
 }

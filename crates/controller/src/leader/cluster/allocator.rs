@@ -121,7 +121,11 @@ impl Review<'_> {
                     "the job needs {asked} workers and the cluster has {total}, so it waits until \
                      more join; add machines, or cancel it and ask for fewer"
                 ),
-                _ if is_too_large || asked > total => {
+                true => format!(
+                    "the job waits for workers to join, since it needs {asked} and the cluster has \
+                     {total}; add machines if none are on their way"
+                ),
+                _ if is_too_large => {
                     "the job waits for workers with enough memory; add machines".into()
                 }
                 _ => "the job is queued until other jobs free the workers that it needs".into(),
