@@ -5,6 +5,7 @@ import functools
 import json
 import os
 import random
+import subprocess
 from time import sleep
 
 import numpy as np
@@ -18,7 +19,7 @@ from test_restart import abandon
 
 import stencil
 from stencil import write
-from stencil._shipping import contents
+from stencil._shipping import contents, surroundings
 from stencil.launches import Launcher
 from stencil.state import _Pacer
 
@@ -278,6 +279,25 @@ def test_a_refusal_names_the_environment_as_a_cause(cluster, monkeypatch):
     with pytest.raises(stencil.Error, match=r"Another folder .* environment variable"):
         drive("second")
     assert drive("first") == 1
+
+
+def test_so_is_a_variable_of_the_login_that_only_a_shell_reads(cluster, monkeypatch):
+    def force(u):
+        u += len(subprocess.check_output("echo $INVOCATION_ID", shell=True))
+
+    def drive(login):
+        monkeypatch.setenv("INVOCATION_ID", login)
+        monkeypatch.setitem(surroundings._inherited(), "INVOCATION_ID", login)
+        job = stencil.Job("another login", cluster=cluster.folder)
+        try:
+            job.launch(force, write(u := job.grid((4,), (2,)).field("u")))
+            return u.fetch()[0]
+        finally:
+            abandon(job)
+
+    assert drive("first") == 6
+    with pytest.raises(stencil.Error, match="other code or settings"):
+        drive("second")
 
 
 @functools.cache

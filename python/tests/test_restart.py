@@ -682,6 +682,53 @@ def test_generators_and_subclasses_come_back_whole(cluster, every_step_is_saved)
         assert run_twice(cluster, "whole", loop) == wanted
 
 
+TABLE = np.arange(400.0).reshape(100, 4)
+FORMS = {
+    "row": lambda step: TABLE[step],
+    "column": lambda step: np.asfortranarray(TABLE * step)[::-2, 1],
+    "trimmed": lambda step: np.convolve(TABLE[step], [0.2, 0.5, 0.3])[1:-1],
+    "real": lambda step: np.fft.fft(TABLE[step]).real,
+    "broadcast": lambda step: np.broadcast_to(TABLE[step], (3, 4)),
+    "masked": lambda step: np.ma.array(TABLE[step], mask=[0, 1, 0, 0]),
+}
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_a_kernel_may_capture_any_form_of_array_in_the_state(cluster, monkeypatch, form):
+    def drive(job, shift=0):
+        u, state = job.grid((4,), (2,)).field("u"), stencil.State(profile=None)
+        for step in job.steps(8, state):
+            if step in (1, 6):
+                state.profile = FORMS[form](step + shift)
+            if step:
+                job.launch(lambda u: add(u, state.profile.sum()), write(u))
+        return u.fetch()[0]
+
+    monkeypatch.setattr(_Pacer, "is_due", lambda _, step: step == 3)
+    expected = drive(job := stencil.Job(f"form {form}", cluster=cluster.folder))
+    job.wait()
+    abandon(job)
+    refusal = pytest.raises(stencil.Error, match="in iteration 6")
+    with refusal, stencil.Job(f"form {form}", cluster=cluster.folder) as job:
+        drive(job, shift=1)
+    with stencil.Job(f"form {form}", cluster=cluster.folder) as job:
+        assert drive(job) == expected
+
+
+def test_a_view_of_a_locked_array_stays_writable(cluster, every_step_is_saved):
+    def loop(job, steps):
+        state = stencil.State(row=None)
+        for step in job.steps(steps, state):
+            if not step:
+                state.row = (table := np.zeros((2, 4)))[1]
+                table.setflags(write=False)
+                del table
+            state.row += 1
+        return state.row.tolist()
+
+    assert run_twice(cluster, "locked base", loop) == [40] * 4
+
+
 def test_a_power_in_the_state_is_read_as_before(cluster, every_step_is_saved):
     def loop(job, steps):
         state = stencil.State(root=None)
@@ -764,6 +811,40 @@ def test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches(
     job.finish()
 
 
+FORCING = """import functools, numpy as np
+_load = functools.cache(lambda path: float(np.load(path)))
+def load(path):
+    return _load(path)
+"""
+
+
+def test_or_the_cache_of_an_installed_package(cluster, tmp_path, every_step_is_saved, monkeypatch):
+    def drive(steps):
+        job = stencil.Job("cached by a package", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(steps, stencil.State()):
+            job.launch(functools.partial(blow, folder=str(tmp_path)), write(u))
+            job.launch(add, write(u), winds.load(tmp_path / "wind.npy"))
+            job.wait()
+        job.wait()
+        return job, u
+
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "site-packages/cached_winds.py").write_text(FORCING)
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+    winds = __import__("cached_winds")
+    np.save(tmp_path / "wind.npy", 2.0)
+    try:
+        abandon(job := drive(4)[0])
+        job._launcher.close()
+        sys.modules["cached_winds"]._load.cache_clear()
+        job, u = drive(6)
+    finally:
+        del sys.modules["cached_winds"]
+    assert u.fetch()[0] == 24
+    job.finish()
+
+
 BLOW = """#include <stdio.h>
 #include "stencil.h"
 int blow(stencil_task *task) {
@@ -824,6 +905,145 @@ def test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait(c
         drive(job, True)
     with stencil.Job("inside", cluster=cluster.folder) as job:
         assert drive(job, False).fetch()[0] == 3
+
+
+def exported(cluster, name, folder, drive):
+    """Makes the next job of that name resume from where `drive` has left this one."""
+    drive(job := stencil.Job(name, cluster=cluster.folder))
+    job.wait()
+    abandon(job)
+    cluster.run("export", name, folder)
+    cluster.run("cancel", name)
+    cluster.run("resume", folder)
+
+
+@pytest.mark.parametrize("period", [1, 3, 100])
+def test_a_resume_may_read_values_at_other_steps(cluster, tmp_path, capfd, period):
+    def drive(job, period=2, stop=None):
+        u, seen = job.grid((4,), (2,)).field("u"), []
+        for step in job.steps(10):
+            for amount in (1.0, 2.0)[: 1 if step == 6 else 2]:
+                job.launch(add, write(u), amount)
+                top = u.max()
+                if step % period == 0:
+                    seen.append(float(top))
+            if step == stop:
+                break
+        return u.fetch()[0] if stop is None else None, seen
+
+    exported(cluster, f"reads{period}", tmp_path, functools.partial(drive, stop=6))
+    with stencil.Job(reference=True) as job:
+        expected = drive(job, period)
+    with stencil.Job(f"reads{period}", cluster=cluster.folder) as job:
+        assert drive(job, period) == expected
+    assert "differs" not in capfd.readouterr().err
+
+
+@pytest.mark.parametrize(
+    "before, after",
+    [
+        ("max! sum!", "sum max"),
+        ("max sum", "sum! max!"),
+        ("min! max sum", "min sum max"),
+    ],
+)
+def test_but_it_may_not_swap_its_reductions_as_well(cluster, tmp_path, before, after):
+    def drive(job, reductions=before):
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(3):
+            job.launch(add, write(u), 1.0)
+            for word in reductions.split():
+                value = getattr(u, word[:3])()
+                if word.endswith("!"):
+                    float(value)
+
+    exported(cluster, name := f"swapped {len(before)}", tmp_path, drive)
+    refusal = pytest.raises(stencil.Error, match="diverged")
+    with refusal, stencil.Job(name, cluster=cluster.folder) as job:
+        drive(job, after)
+    with stencil.Job(name, cluster=cluster.folder) as job:
+        drive(job)
+
+
+def test_a_resume_still_reports_a_further_launch_and_refuses_a_further_wait(
+    cluster, tmp_path, capfd
+):
+    def drive(job, steps=3, amounts=(1.0,), waits_twice=False):
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(steps):
+            for amount in amounts:
+                job.launch(add, write(u), amount)
+                if waits_twice:
+                    job.wait()
+            job.wait()
+        return u
+
+    exported(cluster, "further", tmp_path, drive)
+    refusal = pytest.raises(stencil.Error, match="diverged")
+    with refusal, stencil.Job("further", cluster=cluster.folder) as job:
+        drive(job, 4, (1.0, 10.0), waits_twice=True)
+    with stencil.Job("further", cluster=cluster.folder) as job:
+        assert drive(job, 4, (1.0, 10.0)).fetch()[0] == 14
+    assert "differs from the exported one: it makes more launches" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize(
+    "before, after, last",
+    [
+        ("1 max! sum", "1 max 2 ! sum", 5),  # A launch comes between a reduction and its reading.
+        ("1 " * 1025 + "sum", "1 " * 1024 + "2 sum", 3076),  # A parameter beyond a full block.
+        ("1 wait 2", "1", 7),
+        ("1 wait 2 wait 4", "1 4", None),
+        ("1 wait 2", "2 1", None),
+        ("1 wait 2 sum", "1 sum", None),
+    ],
+    ids=["added", "full", "last dropped", "middle dropped", "swapped", "dropped before a sum"],
+)
+def test_other_launches_are_reported_or_refused(
+    cluster, tmp_path, capfd, request, before, after, last
+):
+    def drive(job, words=before, steps=2):
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(steps):
+            for word in words.replace("!", " !").split():
+                if word in ("max", "sum"):
+                    value = getattr(u, word)()
+                elif word == "!":
+                    float(value)
+                elif word == "wait":
+                    job.wait()
+                else:
+                    job.launch(add, write(u), float(word))
+        return u
+
+    exported(cluster, name := f"other launches {request.node.callspec.id}", tmp_path, drive)
+    outcome = nullcontext() if last else pytest.raises(stencil.Error, match="diverged")
+    with outcome, stencil.Job(name, cluster=cluster.folder) as job:
+        assert drive(job, after, 3).fetch()[0] == last
+    if last:
+        assert "differs from the exported one" in capfd.readouterr().err
+    else:
+        cluster.run("cancel", name)
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_resume_may_discard_captured_data_at_other_steps(cluster, tmp_path, monkeypatch, waits):
+    def add_first(table, u):
+        u += table[0]
+
+    def drive(job, steps=9, spare=40_000):
+        monkeypatch.setattr("stencil._shipping.snapshots._SPARE_BYTES", spare)
+        u = job.grid((4,), (2,)).field("u")
+        for step in job.steps(steps):
+            job.launch(add, write(u), 1.0)
+            job.launch(functools.partial(add_first, np.full(2000, step + 0.5)), write(u))
+            if waits:
+                job.wait()
+        return u
+
+    exported(cluster, f"discards{waits}", tmp_path, drive)
+    with stencil.Job(f"discards{waits}", cluster=cluster.folder) as job:
+        assert drive(job, 12, 20_000).fetch()[0] == 84
 
 
 def test_an_object_of_the_script_that_the_loop_puts_in_the_state_keeps_its_identity(cluster):
