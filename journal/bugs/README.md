@@ -194,6 +194,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
 | new | [A failed job's fallback did not outrank its earlier exports](new-fallback-export-had-no-descent.md) |
 | new | [A file that was opened through another name for `open` was not flushed](new-alias-of-open.md) |
+| new | [A kernel could not pickle `open`](new-pickled-open.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
 | new | [No job made way for a queued one that had an unlike machine](new-no-way-made-beside-an-unlike-machine.md) |
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
@@ -239,22 +240,30 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [An export that had lost its description was passed over](new-lost-description-passed-over.md) |
 | new | [An export with no declared state could not be resumed once its output was lost](new-export-needs-its-output.md) |
 | new | [An item that was added to a package's list under another name stayed behind](new-list-by-another-name.md) |
+| new | [A package's constant lost its identity if a helper compared it](new-constant-compared-by-a-helper.md) |
+| new | [A kernel missed a small change to an array in a package's tuple](new-tuple-printed-alike.md) |
 | new | [An unknown first bound was shown as the date of the units](new-unknown-bound-shown-as-a-date.md) |
 | new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |
 | new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |
 | new | [Choosing one of a package's presets, or adding a hook, gave a wrong answer](new-presets-and-hooks-of-a-package.md) |
+| new | [A kernel with an open NetCDF dataset was said to have changed in every run](new-dataset-notice.md) |
 | new | [Disks that paused together multiplied the copies of pages and constant fields](new-paused-disks-multiplied-copies.md) |
 | new | [Faces that were numbered like their cells were refused](new-numbered-faces-refused.md) |
 | new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |
 | new | [Hosts got the driver's descriptor for a file that a set-up call opened](new-descriptor-of-a-set-up-call.md) |
 | new | [Ctrl-C could be lost during a launch](new-guards-swallow-ctrl-c.md) |
+| new | [Hosts keep a cache of whole numbers that the driver has cleared](new-cache-of-whole-numbers.md) |
+| new | [What a handler of signals raised could be lost](new-ignored-interrupt.md) |
 | new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
 | new | [Hosts were sent the driver's handles within tuples](new-handles-in-tuples.md) |
 | new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
+| new | [A changing float costs seconds in a kernel that uses `is` (open)](new-shared-tuples.md) |
 | new | [Of two jobs that lacked workers, the wrong one made way](new-wrong-job-made-way.md) |
 | new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |
+| new | [A kernel could not use an object with a private slot](new-private-slot.md) |
 | new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
 | new | [Some subclasses and members of enumerations arrived incomplete](new-subclasses-and-enumerations.md) |
+| new | [A kernel cannot use an enumeration that inherits from a dataclass (open)](new-enum-with-a-dataclass.md) |
 | new | [Sound jobs failed over a log, or over an input that a kernel had restored](new-false-failures-over-input-files.md) |
 | new | [Sound loops were said to carry a value](new-false-alarms-about-carried-values.md) |
 | new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |
@@ -266,7 +275,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
+| new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |
 | new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
+| new | [A reused SQL cursor is taken for undeclared state (open)](new-reused-cursor.md) |
 | new | [Waits for files refused exports and reruns, and slowed other scripts](new-waits-for-files-changed-the-record.md) |
 | new | [With one thread, OpenMP code that counted on its team went wrong](new-openmp-team-was-counted-on.md) |

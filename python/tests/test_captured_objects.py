@@ -9,6 +9,7 @@ import fractions
 import math
 import mmap
 import sys
+import types
 import zlib
 
 import numpy as np
@@ -270,6 +271,66 @@ def test_a_dictionary_may_be_its_own_attributes():
 
     work = stencil.scratch(Bunch(heat=1))
     assert_like_plain_python(kernel)
+
+
+def same(first, second):
+    return first is second
+
+
+def test_a_helper_can_compare_with_a_packages_constant():
+    angle, other = math.pi, math.pi * 1.0
+    assert_like_plain_python(lambda: same(angle, math.pi) + 2 * same(other, math.pi))
+
+
+def test_a_packages_compared_tuple_has_the_arrays_that_the_script_gave_it(job, monkeypatch):
+    job.graph(1)
+    for first in 1.0, 1.0 + 1e-12:
+        monkeypatch.setattr(fractions, "TABLE", given := (np.array([first]),), raising=False)
+        kernel = lambda: fractions.TABLE[0][0] * (given is fractions.TABLE)  # noqa: E731
+        assert job.launch(kernel, reduce="max") == first
+
+
+def test_such_a_helper_leaves_other_variables_of_modules_alone():
+    settings = types.ModuleType("made_by_the_script")
+    settings.dt = 0.5
+    assert_like_plain_python(lambda: same(1, 2) + settings.dt)
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        try:
+            # These two are printed alike.
+            for first in 1.0, 1.0 + 1e-12:
+                fractions.TABLE = (np.array([first]),)
+                assert job.launch(lambda: same(1, 2) + fractions.TABLE[0][0], reduce="max") == first
+        finally:
+            del fractions.TABLE
+
+
+@pytest.mark.parametrize("names", [("__rate", "__unset"), "__rate"])
+def test_a_slot_may_have_a_private_name(job, names):
+    class Base:
+        __slots__ = names
+
+        def set(self, rate):
+            self.__rate = rate
+
+        def rate(self):
+            return getattr(self, "_Base__unset", self.__rate)
+
+    class Settings(Base):
+        __slots__ = ("__rate",)
+
+        def __init__(self):
+            self.__rate = 10.0
+
+        def rate(self):
+            return self.__rate + super().rate()
+
+    job.graph(1)
+    settings = Settings()
+    for rate in 1.0, 2.0:
+        settings.set(rate)
+        assert job.launch(lambda: settings.rate(), reduce="max") == 10 + rate
+    assert Base.__slots__ is names
 
 
 def test_the_members_of_an_enumeration_keep_their_attributes(job):
