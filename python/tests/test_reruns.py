@@ -5,6 +5,7 @@ import functools
 import json
 import os
 import random
+import shutil
 from time import sleep
 
 import numpy as np
@@ -195,25 +196,35 @@ def test_a_driver_discards_the_arrays_that_earlier_ones_left(cluster, monkeypatc
 
 
 def test_a_step_may_capture_more_than_a_message_holds(tmp_path):
-    def drive(dies):
-        job = stencil.Job("large step", cluster=cluster.folder)
+    def drive(name="large step", dies=False, is_edited=False):
+        job = stencil.Job(name, cluster=cluster.folder)
         u = job.grid((4,), (2,)).field("u")
         for _ in job.steps(1, stencil.State()):
+            if is_edited:
+                job.launch(functools.partial(add_first, np.zeros(1)), write(u))
             for hour in range(7):
                 table = np.arange(40 << 17) + hour / 8  # 40 MiB, with no piece like another.
                 job.launch(functools.partial(add_first, table), write(u))
-            assert not job._native.has_piece(np.arange(1 << 17, dtype=float).tobytes())
+            first = np.arange(1 << 17, dtype=float).tobytes()
+            assert is_edited or not job._native.has_piece(first)
             if dies:
                 job._native.wait_for_issued()
                 return abandon(job)
         with job:
             return u.fetch().tolist()
 
-    cluster = Cluster(tmp_path / "cluster", machines=1, cores=1)
+    cluster = Cluster(tmp_path / "cluster", machines=3, cores=1)
     cluster.size += ["--controllers", 1]
     with cluster:
         drive(dies=True)
-        assert drive(dies=False) == [21 / 8] * 4
+        cluster.run("export", "large step", export := tmp_path / "export")
+        assert drive() == [21 / 8] * 4
+        # The export lies at the cut. Were that placed by counting, a launch would be repeated.
+        cluster.run("resume", export, "--name", "resumed")
+        with pytest.raises(stencil.Refused, match="in iteration 0"):
+            drive("resumed", is_edited=True)
+        assert drive("resumed") == [21 / 8] * 4
+    shutil.rmtree(cluster.folder)
 
 
 def in_a_copied_distribution():

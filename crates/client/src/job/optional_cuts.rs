@@ -69,9 +69,11 @@ impl Job {
             writers == body.writers()
                 && entry.fingerprint().data == self.fingerprinter.so_far(body, args).data
         };
-        // No call of the script's shows where a cut to discard belongs, so its launches must.
+        // No call of the script's shows where a cut to discard belongs, so its launches must. Their
+        // count is enough only where the export holds the whole iteration, so that none is run.
         let is_marked = entry.fingerprint().code == CUT_TO_DISCARD;
-        let may_be_edited = may_be_edited && (!is_marked || writers == body.writers());
+        let is_placed = !is_marked || self.is_iteration_exported() && writers == body.writers();
+        let may_be_edited = may_be_edited && is_placed;
         Ok(entry.scalars().len() == body.registers as usize && (may_be_edited || is_same()))
     }
 }
