@@ -134,11 +134,13 @@ impl Job {
     /// The releases whose records count no writers made no optional cuts.
     fn is_cut_recorded(&mut self, may_be_edited: bool) -> Result<bool> {
         let entry = self.next_recorded_block()?.filter(|it| it.writers().is_some());
-        // No call of the script's shows where a cut to discard belongs, so its launches must.
-        let writers = Some(self.block.contents().0.writers());
-        let entry =
-            entry.filter(|it| it.fingerprint().code != CUT_TO_DISCARD || it.writers() == writers);
-        Ok(entry.is_some_and(|it| self.fits(&it) && (may_be_edited || self.is_same(&it))))
+        let Some(entry) = entry.filter(|it| self.fits(it)) else { return Ok(false) };
+        // No call of the script's shows where a cut to discard belongs, so its launches must. Their
+        // count is enough only where the export holds the whole iteration, so that none is run.
+        let is_marked = entry.fingerprint().code == CUT_TO_DISCARD;
+        let has_count = entry.writers() == Some(self.block.contents().0.writers());
+        let is_placed = !is_marked || self.is_iteration_exported() && has_count;
+        Ok(may_be_edited && is_placed || self.is_same(&entry))
     }
 
     fn next_recorded_block(&mut self) -> Result<Option<Entry>> {
