@@ -121,6 +121,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 4 | [After an old log, a checkpoint id was used twice, and the answer was wrong](log-4-checkpoint-id-given-twice.md) |
 | log 5, safety 10 | [One oversized grid ended every controller, and again at each restart](log-5-one-grid-ends-every-controller.md) |
 | log 6, driver 30 | [Reruns piled up captured arrays, until no driver could open the job](log-6-reruns-pile-up-arrays.md) |
+| rest of log 6 | [A job hung if one step captured more than a frame holds](log-6-one-step-outgrows-a-frame.md) |
 | log 7, saved 22 | [After `stencil recover`, the undone record passed for the new one](log-7-stale-pages.md) |
 | log 8 | [An intact controller followed a cluster that had gone on from old copies](log-8-two-histories-mixed.md) |
 | log 9 | [A lone controller started silently on a damaged log](log-9-lone-log-damaged.md) |
@@ -131,8 +132,10 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 14 | [A controller that was killed at its first start kept the cluster from forming](log-14-killed-at-first-start.md) |
 | log 15 | [After recovery from a lagging log, a running driver hung](log-15-driver-hangs-after-recovery.md) |
 | lost save | [After a recovery, repeated kernels read a later input file](new-lost-save-reads-a-changed-file.md) |
+| new | [A job that waited for workers to join blamed their memory](new-false-notice-about-memory.md) |
 | log 16 | [Replacing a lone controller founded a second cluster](log-16-lone-replacement-founds-a-cluster.md) |
 | log 17 | [Exit codes 3 and 4 were not true for `export`, `resume` and `submit --wait`](log-17-exit-codes.md) |
+| early wait | [`stencil wait` gave up if it was started during an outage](new-early-wait.md) |
 | log 18, driver 38 | [`submit --resume-from --key` was applied twice](log-18-resumed-submission-twice.md) |
 | log 19, saved 31 | [A failed job was forgotten although its checkpoint was kept, and a replaced driver could take its job back](log-19-needed-jobs-and-keys-are-forgotten.md) |
 | log 20 | [A majority of old disks lost the commits of the last 400 ms](log-20-last-commits-lost.md) |
@@ -276,6 +279,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |
 | new | [The Slurm script could delete the stores without having asked what they held](new-slurm-return-in-a-trap.md) |
 | new | [The logs of a first recovery could undo a second](new-second-recovery-undone.md) |
+| new | [The logs of a first recovery could shut out a second](new-second-recovery-shut-out.md) |
 | new | [The logs that a recovery had given up could lead again](new-old-logs-lead-after-a-recovery.md) |
 | new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
 | new | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |

@@ -3,6 +3,9 @@
 //! It may look only now and then, by the clock, and an earlier release did not wait there at all. So
 //! a driver that is catching up makes just those that its record has.
 //!
+//! The same goes for the cuts that let a resumable loop discard shipped data. The record marks those,
+//! so that no such loop is cut where an earlier script only waited.
+//!
 //! A script that repeats an export's record may also read values, or discard data, at other places
 //! than the exported one. In the iterations that the export holds whole, it follows that record too.
 
@@ -11,6 +14,10 @@ use stencil_protocol::client::Refusal;
 use stencil_protocol::record::{DIVERGED, Entry, Kind};
 
 use crate::{Job, Result};
+
+/// Takes the place of the code's digest in a block that was cut to discard data. A resumable loop may
+/// be run again with other code in any case.
+pub(super) const CUT_TO_DISCARD: u32 = u32::MAX;
 
 impl Job {
     /// Call this before the first launch that [`Job::end_block_if_free`] may follow.
@@ -30,10 +37,30 @@ impl Job {
         Ok(self.block.is_empty())
     }
 
+    /// Ends the block so that the data which waits for that is discarded, unless the record decides.
+    pub(super) fn cut_to_discard(&mut self) -> Result<()> {
+        self.make_room()?;
+        if self.is_catching_up() { Ok(()) } else { self.issue_block_as(false, true) }
+    }
+
+    /// Whether the record's next entry is such a block.
+    pub(super) fn is_discard_recorded(&mut self) -> Result<bool> {
+        let entry = self.backend()?.next_recorded_block();
+        Ok(entry
+            .is_some_and(|it| it.kind == Kind::Block && it.fingerprint().code == CUT_TO_DISCARD))
+    }
+
     /// Makes a cut that an earlier driver made here.
     pub(super) fn follow_recorded_cut(&mut self, ends_iteration: bool) -> Result<()> {
         if self.block.is_empty() || self.block.is_in_loop() {
             return Ok(());
+        }
+        if self.has_resumable_loop && self.is_catching_up() {
+            self.backend()?.make_room()?;
+            if self.is_discard_recorded()? {
+                let is_due = self.is_cut_recorded(self.is_import_pending())?;
+                return if is_due { self.issue_block(false) } else { Ok(()) };
+            }
         }
         // Where an export lies inside an iteration, further launches might belong before it or after.
         let is_exported = self.is_iteration_exported() || ends_iteration && self.repeats_export();
@@ -107,7 +134,13 @@ impl Job {
     /// The releases whose records count no writers made no optional cuts.
     fn is_cut_recorded(&mut self, may_be_edited: bool) -> Result<bool> {
         let entry = self.next_recorded_block()?.filter(|it| it.writers().is_some());
-        Ok(entry.is_some_and(|it| self.fits(&it) && (may_be_edited || self.is_same(&it))))
+        let Some(entry) = entry.filter(|it| self.fits(it)) else { return Ok(false) };
+        // No call of the script's shows where a cut to discard belongs, so its launches must. Their
+        // count is enough only where the export holds the whole iteration, so that none is run.
+        let is_marked = entry.fingerprint().code == CUT_TO_DISCARD;
+        let has_count = entry.writers() == Some(self.block.contents().0.writers());
+        let is_placed = !is_marked || self.is_iteration_exported() && has_count;
+        Ok(may_be_edited && is_placed || self.is_same(&entry))
     }
 
     fn next_recorded_block(&mut self) -> Result<Option<Entry>> {
