@@ -108,14 +108,20 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | leader 12 | [A store behind a firewall that rejects could stop checkpoints](leader-12-rejecting-firewall.md) |
 | leader 13 | [Two jobs that each lacked a worker waited for each other](leader-13-jobs-wait-for-each-other.md) |
 | leader 14 | [A job that waited for workers lifted every quarantine](leader-14-waiting-job-lifts-quarantines.md) |
+| new | [A job stayed queued beside a quarantined machine that was healthy](new-long-probation.md) |
 | leader 18 | [A machine whose link was mostly down returned during the replay](leader-18-machine-returns-during-the-replay.md) |
+| new | [A link cut a long replay short again and again](new-replay-cut-again-and-again.md) |
 | leader 15 | [A capped job that slowed down stalled, and lost far more than its cap](leader-15-capped-job-slows-down.md) |
+| leader 19 | [A link that kept failing briefly slowed a job for good](leader-19-link-keeps-stalling.md) |
+| leader 21 | [An edit copied the whole structure while a planner or a snapshot shared it](leader-21-edit-copies-the-structure.md) |
+| leader 22 | [A patch cost in proportion to the shares that it touched](leader-22-patch-walks-whole-shares.md) |
 | log 1, saved 14, driver 19 | [A resume from another export was accepted and ignored](log-1-named-export-ignored.md) |
 | log 2, driver 11 | [Ctrl-C in a replaced driver cancelled its successor's job](log-2-replaced-driver-cancels.md) |
 | log 3 | [Old logs went on without asking the witnesses](log-3-old-logs-go-on.md) |
 | log 4 | [After an old log, a checkpoint id was used twice, and the answer was wrong](log-4-checkpoint-id-given-twice.md) |
 | log 5, safety 10 | [One oversized grid ended every controller, and again at each restart](log-5-one-grid-ends-every-controller.md) |
 | log 6, driver 30 | [Reruns piled up captured arrays, until no driver could open the job](log-6-reruns-pile-up-arrays.md) |
+| rest of log 6 | [A job hung if one step captured more than a frame holds](log-6-one-step-outgrows-a-frame.md) |
 | log 7, saved 22 | [After `stencil recover`, the undone record passed for the new one](log-7-stale-pages.md) |
 | log 8 | [An intact controller followed a cluster that had gone on from old copies](log-8-two-histories-mixed.md) |
 | log 9 | [A lone controller started silently on a damaged log](log-9-lone-log-damaged.md) |
@@ -126,8 +132,10 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 14 | [A controller that was killed at its first start kept the cluster from forming](log-14-killed-at-first-start.md) |
 | log 15 | [After recovery from a lagging log, a running driver hung](log-15-driver-hangs-after-recovery.md) |
 | lost save | [After a recovery, repeated kernels read a later input file](new-lost-save-reads-a-changed-file.md) |
+| new | [A job that waited for workers to join blamed their memory](new-false-notice-about-memory.md) |
 | log 16 | [Replacing a lone controller founded a second cluster](log-16-lone-replacement-founds-a-cluster.md) |
 | log 17 | [Exit codes 3 and 4 were not true for `export`, `resume` and `submit --wait`](log-17-exit-codes.md) |
+| early wait | [`stencil wait` gave up if it was started during an outage](new-early-wait.md) |
 | log 18, driver 38 | [`submit --resume-from --key` was applied twice](log-18-resumed-submission-twice.md) |
 | log 19, saved 31 | [A failed job was forgotten although its checkpoint was kept, and a replaced driver could take its job back](log-19-needed-jobs-and-keys-are-forgotten.md) |
 | log 20 | [A majority of old disks lost the commits of the last 400 ms](log-20-last-commits-lost.md) |
@@ -187,6 +195,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | seed 76906134 | [One commit passed a cap that had just come back](seed-76906134-commit-behind-an-acknowledgement.md) |
 | subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
 | simulator seeds | [A new start could take another job's worker](simulator-new-start-takes-a-held-worker.md) |
+| simulator seeds | [A machine with a very slow network was never left out](simulator-slow-network-stays-in.md) |
+| simulator seeds | [Checks of the simulator asked too much](simulator-checks-that-asked-too-much.md) |
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
 | new | [A failed job's fallback did not outrank its earlier exports](new-fallback-export-had-no-descent.md) |
@@ -200,6 +210,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Maths that a kernel did not plainly name was not compared](new-hidden-maths.md) |
 | new | [The sign of a maximum of zeros depended on the machine](new-sign-of-a-maximum.md) |
 | new | [No job made way for a queued one that had an unlike machine](new-no-way-made-beside-an-unlike-machine.md) |
+| new | [A job that had made way started again on too few workers for its lists](new-made-way-with-grown-lists.md) |
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
 | new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |
 | new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |
@@ -274,6 +285,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |
 | new | [The Slurm script could delete the stores without having asked what they held](new-slurm-return-in-a-trap.md) |
 | new | [The logs of a first recovery could undo a second](new-second-recovery-undone.md) |
+| new | [The logs of a first recovery could shut out a second](new-second-recovery-shut-out.md) |
 | new | [The logs that a recovery had given up could lead again](new-old-logs-lead-after-a-recovery.md) |
 | new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
 | new | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |

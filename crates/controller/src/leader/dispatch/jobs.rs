@@ -284,12 +284,13 @@ impl Leader {
         });
         let Some((rollback, actions)) = planned else {
             if should_make_way {
-                let reason = "it and another job each had too few workers left".into();
-                return ranks.await_change(out.propose_for_job(job, JobOp::Suspend { reason }));
+                let make_way = JobOp::MakeWay { state_bytes: ranks.state_bytes() };
+                return ranks.await_change(out.propose_for_job(job, make_way));
             }
             return wait_for_workers(job, ranks, registry, notices, now, out);
         };
         notices.set(Topic::Workers, None);
+        recovery.on_rollback(job, &incident);
         self.health.record(incident, actions, state, now, out);
         ranks.await_change(out.propose_for_attempt(job, AttemptOp::Rollback(rollback.into())));
     }

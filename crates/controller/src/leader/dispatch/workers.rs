@@ -23,12 +23,19 @@ impl Leader {
         let pause_ms = if let FromWorker::Paused { ms } = message { Some(ms) } else { None };
         self.health.on_heard(machine, pause_ms, now);
         let assignment = match &mut message {
-            FromWorker::Hello(_) | FromWorker::Pong | FromWorker::Paused { .. } => return,
+            FromWorker::Hello(_) | FromWorker::Paused { .. } => return,
+            FromWorker::Pong => return self.health.on_pong(machine, now),
             FromWorker::LinkWorks { address } => {
                 let to = self.registry.all_usable().find(|worker| worker.address == *address);
                 return to
                     .iter()
                     .for_each(|to| self.health.on_link_works(machine, &to.name.machine, now));
+            }
+            FromWorker::LinkStalls { address, percent } => {
+                let to = self.registry.all_usable().find(|worker| worker.address == *address);
+                return to.iter().for_each(|to| {
+                    self.health.on_link_stalls(machine, &to.name.machine, *percent, now)
+                });
             }
             FromWorker::Traced(number, trace) => {
                 return self.traces.on_traced(conn, *number, std::mem::take(trace), &mut self.out);
