@@ -7,13 +7,15 @@ import os
 import random
 import shutil
 import subprocess
-from time import sleep
+from time import sleep, time
 
 import numpy as np
 import pytest
 import xarray
 import xarray as xr
 import zarr
+from numpy import random as chance
+from numpy.random import normal
 from scipy.stats import norm
 from support import Cluster, finish, run, start, wait_for
 from test_restart import abandon
@@ -247,6 +249,8 @@ DRAWS = {
     "scipy": lambda: drawn_into_a_cache(lambda: norm.rvs()),
     "numpy": lambda: drawn_into_a_cache(lambda: np.random.rand()),
     "python": lambda: drawn_into_a_cache(lambda: random.gauss(0, 1)),
+    "alias": lambda: drawn_into_a_cache(lambda: chance.normal()),
+    "method": lambda: drawn_into_a_cache(lambda: normal()),
 }
 
 
@@ -270,6 +274,24 @@ def test_a_rerun_is_refused_for_another_seed_of_a_global_generator(cluster, kind
     with pytest.raises(stencil.Error, match="diverged"):
         drive(2, seed=2)
     assert drive(2, seed=1)
+
+
+def test_but_not_for_a_time_beside_such_a_draw(cluster):
+    def drive(steps):
+        np.random.seed(1)
+        noise = drawn_into_a_cache(lambda: (chance.normal(), time()))
+        job = stencil.Job("timed draw", cluster=cluster.folder)
+        try:
+            u = job.grid((4,), (2,)).field("u")
+            for _ in job.steps(steps):
+                job.launch(lambda u: add(u, noise()[0]), write(u))
+            return u.fetch()[0] == 2 * noise()[0] if steps == 2 else job.wait()
+        finally:
+            job._launcher.close()
+            abandon(job)
+
+    drive(1)
+    assert drive(2)
 
 
 def test_a_refusal_names_the_environment_as_a_cause(cluster, monkeypatch):

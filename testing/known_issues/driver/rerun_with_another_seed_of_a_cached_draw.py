@@ -1,12 +1,12 @@
-"""A cached function draws from NumPy's global generator, by a name that does not show it."""
+"""A cached function draws from NumPy's global generator, inside an installed package."""
 
 from _kit import NoCase, is_wrong, loop, main
 
 SET_UP = """
 import functools
-import numpy.random as chance
+import pandas
 
-chance.seed(int(os.environ["SEED"]))
+np.random.seed(int(os.environ["SEED"]))
 
 @functools.cache
 def noise():
@@ -40,7 +40,7 @@ def find(case):
     case.up("--controllers", "1")
     if is_mixed(case, "control", "np.random.normal()"):
         raise NoCase("the control is wrong")
-    return ["the rerun mixed two seeds"] if is_mixed(case, "alias", "chance.normal()") else []
+    return ["the rerun mixed two seeds"] if is_mixed(case, "package", "float(pandas.Series(range(1000)).sample().iloc[0])") else []
 
 
 main(find)
