@@ -321,6 +321,22 @@ def test_so_does_one_to_an_integer(tmp_path, change):
     assert has_changed if change else done.returncode == 0, done.stderr
 
 
+CALLS_ITSELF = """import numba
+table = np.ones(3)
+@numba.njit
+def count(n): return table[1] if n == 0 else count(n - 1)
+kernel = lambda: count(2)
+"""
+
+
+@pytest.mark.parametrize("change", ["table[1] = 5", ""])
+def test_and_one_for_a_function_that_calls_itself(tmp_path, change):
+    (tmp_path / "model.py").write_text(EARLIER.format(CALLS_ITSELF, change))
+    done = subprocess.run([sys.executable, tmp_path / "model.py"], capture_output=True)
+    has_changed = b"has changed since it was compiled" in done.stderr
+    assert has_changed if change else done.returncode == 0, done.stderr
+
+
 def test_a_launch_does_not_repeat_what_jax_traced_before_the_import(tmp_path):
     check = "assert np.random.rand() == np.random.RandomState(1).rand(2)[1]"
     (tmp_path / "model.py").write_text(EARLIER.format(FOR_JAX, "") + check)

@@ -9,12 +9,12 @@ with stencil.Job(reference=True) as job:
     print(float(job.launch(kernel, reduce="max")) == kernel())
 """
 CASES = {
-    "a change for a function that calls itself, before Stencil is imported": """
+    "a change for a function that calls itself with two types, before Stencil is imported": """
 import numba, numpy as np
 table = np.ones(3)
 @numba.njit
 def count(n): return table[1] if n == 0 else count(n - 1)
-kernel = lambda: count(2)
+kernel = lambda: count(2) + count(2.0)
 kernel()
 table[1] = 5
 """,
