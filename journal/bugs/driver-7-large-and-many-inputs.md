@@ -17,6 +17,8 @@ Reports: rest of driver 7.
 
 Cached calls beyond 100,000 have no marks, since each new worker is sent all of those in one message. One digest for many calls does not serve, because a driver that skips steps holds other calls. `rerun_misjudges_its_inputs.py` shows these last two.
 
+To keep one more mark when the room runs out, and refuse each rerun that finds it, was tried and taken back. With the limit lowered to 8, an unchanged script that made 9 calls on an unchanged file was refused, which breaks promise 8.
+
 An exact way is left, and has not been tried: tasks could report digests of what they read, to be kept with the checkpoints and read again by a rerun.
 
 **Test.** `test_a_rerun_is_refused_for_one_other_number_among_many` and the two that follow it in `python/tests/test_reruns.py`.

@@ -12,4 +12,6 @@ A grid with `star=True` or no halo has no diagonal links, so a tile could not te
 
 **Cost.** A field's description gains `has_all_faces`. Faces that earlier exports left out cannot be recovered. A tile beside a removed one looks at each of its points in every reduction. Those further links take memory, and a graph that is declared after them has another number than in [earlier exports](new-earlier-graph-after-an-edit.md).
 
+**Tried, and undone.** To refuse an earlier export that has a staggered field and lacks a tile which the script sets up. It refused the export in `testing/known_issues/grids/earlier/faces` also for a script that uses nothing of the lost face, and that resumes rightly without the refusal. It would also bar the remedy, which is to upload those faces again. Earlier exports must still load (*rest of grids 9*).
+
 **Test.** `test_an_export_has_the_faces_beside_a_removed_tile`, `test_the_loops_edits_outlast_an_edited_mask_and_bind_the_tiles` and `test_a_corner_between_removed_tiles_counts_on_a_star_grid` in `python/tests/test_edited_resumes.py`. `test_a_face_beside_a_removed_tile_counts_once` in `python/tests/test_terms.py`.

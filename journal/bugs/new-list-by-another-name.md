@@ -10,4 +10,6 @@ Reports: list by another name.
 
 **Cost.** Only the items' classes are compared, as before, so one that replaces another of its class is not noticed. Nor is one that the script adds under another name to a list that a set-up function also reaches: hosts compare before they set up, so to include those refused the remedy itself (*rest of list by another name*). A kernel that goes through a list of log files which the driver has opened is refused even if it writes nothing (*list of log files*). At c052d20 it saw an empty list, and any lines that it wrote were silently lost; to pass over such files would lose them again.
 
+**Tried, and undone.** To compare the items' attributes too, as far as they can be pickled. That refused a sound script, which only took the length of a list whose stage notes the time at which it was made. Each process makes its own stage, and nothing tells such an attribute from a setting.
+
 **Test.** `test_and_in_a_list_that_goes_by_another_name` and the one after it in `python/tests/test_installed.py`.
