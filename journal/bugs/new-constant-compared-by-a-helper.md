@@ -6,7 +6,7 @@ Reports: new.
 
 **Cause.** Only the constants that were named on a line with `is` [kept their identity](driver-22-objects-change-on-the-way.md).
 
-**Fix.** If `is` may be given anything, all the numbers that the kernel's code names do.
+**Fix.** If `is` may be given anything, all the numbers that the kernel's code names do. A host compares its own with them by class and bits, since `repr` hides a subclass and the sign of a NaN, and fails for a huge integer. It never takes one object of its own for two of the driver's.
 
 **Tried and undone.** At first tuples did too. A host takes its package's own constant if that is printed alike, so any kernel with such a helper then missed a small change to an array in a package's tuple. And a module that the script had made was taken for a package, which failed the job.
 
@@ -14,4 +14,4 @@ Reports: new.
 
 **Cost.** Fingerprints are unchanged, but a job from before this fix may be told once, in its next rerun, that such a kernel has changed.
 
-**Test.** `test_a_helper_can_compare_with_a_packages_constant` and the one that follows it in `python/tests/test_captured_objects.py`.
+**Test.** `test_a_helper_can_compare_with_a_packages_constant` and the tests that follow it in `python/tests/test_captured_objects.py`.

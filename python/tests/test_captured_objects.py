@@ -290,6 +290,42 @@ def test_a_packages_compared_tuple_has_the_arrays_that_the_script_gave_it(job, m
         assert job.launch(kernel, reduce="max") == first
 
 
+class Metres(float):
+    pass
+
+
+@pytest.mark.parametrize(
+    ("values", "read"),
+    [
+        ((float("nan"), -float("nan")), lambda it: math.copysign(1, it)),
+        ((Metres(1.5), 1.5), lambda it: type(it) is float),
+        ((10**5000, 10**5000 + 1), lambda it: it % 7),
+    ],
+)
+def test_a_host_keeps_its_own_number_only_if_that_is_exactly_alike(job, values, read):
+    job.graph(1)
+    try:
+        for value in values:
+            fractions.LIMIT = value
+            assert job.launch(lambda: same(1, 2) + read(fractions.LIMIT), reduce="max") == read(
+                value
+            )
+    finally:
+        del fractions.LIMIT
+
+
+def test_equal_numbers_of_a_package_can_cease_to_be_one_object(job):
+    job.graph(1)
+    first, second = float("1.5"), float("1.5")
+    kernel = lambda: same(fractions.USUAL, fractions.CHOSEN)  # noqa: E731
+    try:
+        for chosen in first, second:
+            fractions.USUAL, fractions.CHOSEN = first, chosen
+            assert job.launch(kernel, reduce="max") == kernel()
+    finally:
+        del fractions.USUAL, fractions.CHOSEN
+
+
 def test_such_a_helper_leaves_other_variables_of_modules_alone():
     settings = types.ModuleType("made_by_the_script")
     settings.dt = 0.5

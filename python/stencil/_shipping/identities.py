@@ -47,7 +47,7 @@ def compared(codes: Collection[CodeType], variables: list[tuple[str, Any]]) -> H
     named = names.union(*(code.co_names for code in codes)) if _ANY in names else frozenset()
     # One that the script has made itself is sent, since hosts could not import it.
     for module in (it for it in modules if it.__name__ in sys.modules):
-        # A host tells by `repr` whether its own constant will do, which is exact for a number.
+        # A host can tell exactly whether its own number will do.
         found |= _constants(module, named, _NUMBERS) | _constants(module, names, _KINDS)
     return found
 
