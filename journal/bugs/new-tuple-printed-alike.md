@@ -6,10 +6,12 @@ Reports: new.
 
 **Cause.** To keep [its identity](driver-22-objects-change-on-the-way.md), a host takes the package's own tuple if that has the same `repr`, which leaves out digits and items.
 
-**Fix.** The tuple's arrays of numbers must have the same bytes too.
+**Fix.** The host also walks both tuples, through lists, dictionaries and arrays, and compares numbers by their bits. It never keeps one that holds a class of the script's, which would be an earlier snapshot's.
 
-**Cost.** A copy of those arrays as the kernel is loaded.
+**Cost.** That walk, and a copy of the arrays, as the kernel is loaded.
 
-**What remains.** Other items, such as a list of arrays, are still compared by `repr` (*tuple printed alike*). Comparing pickles was not tried: equal objects can have different ones, and would then lose their identity.
+**What remains.** A library's objects, such as pandas series, are still compared by `repr` (*tuple printed alike*).
 
-**Test.** `test_a_packages_compared_tuple_has_the_arrays_that_the_script_gave_it` in `python/tests/test_captured_objects.py`.
+**Tried.** Comparing their pickles. A package's unchanged tuple then lost its identity once the driver had filled a cached property of an object in it, which is one wrong answer for another.
+
+**Test.** `test_a_packages_compared_tuple_has_the_arrays_that_the_script_gave_it` and `test_a_packages_compared_tuple_has_what_repr_leaves_out` in `python/tests/test_captured_objects.py`.

@@ -326,6 +326,28 @@ def test_equal_numbers_of_a_package_can_cease_to_be_one_object(job):
         del fractions.USUAL, fractions.CHOSEN
 
 
+@pytest.mark.parametrize(
+    ("make", "read"),
+    [
+        (lambda x: [np.array([x])], lambda it: it[0][0]),
+        (lambda x: {"a": np.array([x])}, lambda it: it["a"][0]),
+        (lambda x: np.ma.array([x]), lambda it: it[0]),
+        (lambda x: np.array([(1, x)], "i1,f8"), lambda it: it[0][1]),
+        (lambda x: np.array([{0: np.array([x])}]), lambda it: it[0][0][0]),
+        (lambda x: type("Rates", (), {"first": x}), lambda it: it.first),
+    ],
+)
+def test_a_packages_compared_tuple_has_what_repr_leaves_out(job, make, read):
+    job.graph(1)
+    try:
+        for first in 1.0, 1.0 + 1e-12:
+            given = fractions.TABLE = (make(first),)
+            kernel = lambda: read(fractions.TABLE[0]) * (given is fractions.TABLE)  # noqa: B023, E731
+            assert job.launch(kernel, reduce="max") == first
+    finally:
+        del fractions.TABLE
+
+
 def test_such_a_helper_leaves_other_variables_of_modules_alone():
     settings = types.ModuleType("made_by_the_script")
     settings.dt = 0.5

@@ -21,14 +21,14 @@ with stencil.Job() as job:
     print("ANSWER", float(job.launch(kernel, reduce="max")), float(kernel()))
 """
 ALIKE = """
-import fractions, numpy as np, stencil
+import fractions, pandas as pd, stencil
 
-kernel = lambda: fractions.TABLE[0][0][0] * (given is fractions.TABLE)
+kernel = lambda: fractions.TABLE[0][0] * (given is fractions.TABLE)
 
 with stencil.Job() as job:
     job.graph(1)
     for first in 1.0, 1.0 + 1e-12:
-        given = fractions.TABLE = ([np.array([first])],)
+        given = fractions.TABLE = (pd.Series([first]),)
         got = float(job.launch(kernel, reduce="max"))
     print("ANSWER", got, float(kernel()))
 """
