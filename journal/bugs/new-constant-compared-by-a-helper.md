@@ -6,11 +6,11 @@ Reports: new.
 
 **Cause.** Only the constants that were named on a line with `is` [kept their identity](driver-22-objects-change-on-the-way.md).
 
-**Fix.** If `is` may be given anything, all the numbers that the kernel's code names do. A host compares its own with them by class and bits, since `repr` hides a subclass and the sign of a NaN, and fails for a huge integer. It never takes one object of its own for two of the driver's.
+**Fix.** If `is` may be given anything, all the numbers that the kernel's code names do, and the tuples that hold only numbers and installed classes. A host compares its own with them by class and bits, since `repr` hides a subclass and the sign of a NaN, and fails for a huge integer. It never takes one object of its own for two of the driver's.
 
-**Tried and undone.** At first tuples did too. A host takes its package's own constant if that is printed alike, so any kernel with such a helper then missed a small change to an array in a package's tuple. And a module that the script had made was taken for a package, which failed the job.
+**Tried and undone.** At first all tuples did. A host takes its package's own constant if that is printed alike, so any kernel with such a helper then missed a small change to an array in a package's tuple. And a module that the script had made was taken for a package, which failed the job.
 
-**What remains.** A package's tuple still loses its identity if only a helper compares it (*package's tuple*).
+**What remains.** Any other tuple can still lose its identity if only a helper compares it, since a host cannot always tell that its own is alike, and its own would not hold the strings or other items that the kernel has captured too (*package's tuple*).
 
 **Cost.** Fingerprints are unchanged, but a job from before this fix may be told once, in its next rerun, that such a kernel has changed.
 

@@ -8,6 +8,7 @@ import enum
 import fractions
 import math
 import mmap
+import pickle
 import sys
 import types
 import zlib
@@ -300,6 +301,7 @@ class Metres(float):
         ((float("nan"), -float("nan")), lambda it: math.copysign(1, it)),
         ((Metres(1.5), 1.5), lambda it: type(it) is float),
         ((10**5000, 10**5000 + 1), lambda it: it % 7),
+        (((10**5000,), (10**5000, 1), (10**5000, 1)), len),
     ],
 )
 def test_a_host_keeps_its_own_number_only_if_that_is_exactly_alike(job, values, read):
@@ -344,6 +346,25 @@ def test_a_packages_compared_tuple_has_what_repr_leaves_out(job, make, read):
             given = fractions.TABLE = (make(first),)
             kernel = lambda: read(fractions.TABLE[0]) * (given is fractions.TABLE)  # noqa: B023, E731
             assert job.launch(kernel, reduce="max") == first
+    finally:
+        del fractions.TABLE
+
+
+def test_a_helper_can_compare_with_a_packages_tuple():
+    given, other = pickle.bytes_types, (*pickle.bytes_types,)
+    assert_like_plain_python(
+        lambda: same(given, pickle.bytes_types) + 2 * same(other, pickle.bytes_types)
+    )
+
+
+@pytest.mark.parametrize("item", [1.5, "upwind", (1.5,)])
+def test_a_helper_can_compare_with_an_item_of_a_packages_tuple(job, item):
+    job.graph(1)
+    try:
+        for step in range(2):
+            fractions.TABLE = (item, 2)
+            kernel = lambda: [step, same(item, fractions.TABLE[0])][1]  # noqa: B023, E731
+            assert job.launch(kernel, reduce="max") == 1
     finally:
         del fractions.TABLE
 

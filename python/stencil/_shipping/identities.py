@@ -8,15 +8,15 @@ import itertools
 import math
 import pickle
 import sys
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import lru_cache
-from types import CodeType, ModuleType
+from types import CodeType, ModuleType, NoneType
 from typing import Any
 
 import numpy as np
 
 from stencil._capture import code_names
-from stencil._capture.origin import is_users
+from stencil._capture.origin import is_importable, is_users
 
 Homes = dict[int, tuple[str, ...]]
 """By the id of an object, the installed module that holds it and its name there, or nothing."""
@@ -46,10 +46,25 @@ def compared(codes: Collection[CodeType], variables: list[tuple[str, Any]]) -> H
             modules[value] = None
     named = names.union(*(code.co_names for code in codes)) if _ANY in names else frozenset()
     # One that the script has made itself is sent, since hosts could not import it.
-    for module in (it for it in modules if it.__name__ in sys.modules):
-        # A host can tell exactly whether its own number will do.
-        found |= _constants(module, named, _NUMBERS) | _constants(module, names, _KINDS)
+    installed = [it for it in modules if it.__name__ in sys.modules]
+    held = {*found, *CONSTANTS}.union(*(_constants(it, named, lambda _: True) for it in installed))
+    for module in installed:
+        found |= _constants(module, named, lambda it: _is_fixed(it, held))
+        found |= _constants(module, names, lambda _: True)
     return found
+
+
+def _is_fixed(value: Any, held: Collection[int]) -> bool:
+    """Whether a host can tell exactly that its own number or tuple will do, and lose nothing.
+
+    Its own tuple would not have those items in it whose ids are `held`, nor the strings that
+    the kernel has captured.
+    """
+    if type(value) is tuple:
+        return all(id(it) not in held and _is_fixed(it, held) for it in value)
+    if type(value) in (*_NUMBERS, bool, NoneType):
+        return True
+    return issubclass(type(value), type) and is_importable(value)
 
 
 def _shared_items(values: Iterable[Any]) -> Iterator[int]:
@@ -65,13 +80,15 @@ def _shared_items(values: Iterable[Any]) -> Iterator[int]:
             yield id(thing)
 
 
-def _constants(module: ModuleType, names: frozenset[str], kinds: tuple[type, ...]) -> Homes:
+def _constants(
+    module: ModuleType, names: frozenset[str], is_wanted: Callable[[Any], bool]
+) -> Homes:
     found: Homes = {}
     for name in sorted(names):
-        if _can_be_copied(member := vars(module).get(name)) and type(member) in kinds:
+        if _can_be_copied(member := vars(module).get(name)) and is_wanted(member):
             found[id(member)] = module.__name__, name
         elif type(member) is ModuleType and member.__name__ == f"{module.__name__}.{name}":
-            found |= _constants(member, names, kinds)
+            found |= _constants(member, names, is_wanted)
     return found
 
 

@@ -1,4 +1,4 @@
-"""An installed package's tuple loses its identity if only a helper compares it with `is`.
+"""A package's tuple of strings loses its identity if only a helper compares it with `is`.
 
 With `alike`, a kernel that compares it misses a change that `repr` does not show.
 """
@@ -8,13 +8,13 @@ import sys
 from _kit import STENCIL, main
 
 SCRIPT = """
-import pickle, stencil
+import dis, stencil
 
 def same(first, second):
     return first is second
 
-given = pickle.bytes_types
-kernel = lambda: same(given, pickle.bytes_types)
+given = dis.cmp_op
+kernel = lambda: same(given, dis.cmp_op)
 
 with stencil.Job() as job:
     job.graph(1)
