@@ -3,6 +3,7 @@
 import array
 import collections
 import ctypes
+import dataclasses
 import datetime
 import enum
 import fractions
@@ -425,6 +426,24 @@ def test_the_members_of_an_enumeration_keep_their_attributes(job):
     job.graph(1)
     for Planet.EARTH.mass in 6.0, 8.0:
         assert job.launch(lambda: Planet.EARTH.gravity(), reduce="max") == Planet.EARTH.mass / 4
+
+
+@pytest.mark.parametrize("default", [dataclasses.MISSING, 5.0])
+def test_an_enumeration_that_inherits_from_a_dataclass_is_told_the_remedy(default):
+    @dataclasses.dataclass
+    class Body:
+        mass: float
+        radius: float = dataclasses.field(default=default)
+
+    class Mixed(Body, enum.Enum):
+        EARTH = 1.0, 2.0
+
+    class Plain(enum.Enum):
+        EARTH = Body(1.0, 2.0)
+
+    with pytest.raises(stencil.Error, match=r"enum `Mixed`.* each member's value"):
+        assert_like_plain_python(lambda: Mixed.EARTH.radius)
+    assert_like_plain_python(lambda: Plain.EARTH.value.radius)
 
 
 ANNOTATED = """

@@ -31,7 +31,7 @@ def find(case):
     member = "Plain.EARTH.value" if "control" in sys.argv else "Mixed.EARTH"
     script = case.write("model.py", SCRIPT.replace("MEMBER", member))
     result = case.command(STENCIL, "run", script, "--reference")
-    assert result.answer == ["2.0"] or "_make_skeleton_enum" in result.err, result.err
+    assert result.answer == ["2.0"] or "from a dataclass" in result.err, result.err
     return [f"the enum could not be made: {result}"] if result.code else []
 
 
