@@ -11,7 +11,7 @@ Reports: new.
 **Tried and undone.** At first all tuples did. A host takes its package's own constant if that is printed alike, so any kernel with such a helper then missed a small change to an array in a package's tuple. And a module that the script had made was taken for a package, which failed the job.
 
 **What remains.** Any other tuple can still lose its identity if only a helper compares it, since a host cannot always tell that its own is alike, and its own would not hold the strings or other items that the kernel has captured too (*package's tuple*).
-With or without a helper, a package's own string or number can also stand for an equal one of the driver's (*equal constants*). No fix was tried for that.
+With or without a helper, a package's own string or number can also stand for an equal one of the driver's ([*equal constants*](new-equal-constants.md)).
 
 **Cost.** Fingerprints are unchanged, but a job from before this fix may be told once, in its next rerun, that such a kernel has changed.
 
