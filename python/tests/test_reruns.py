@@ -5,6 +5,8 @@ import functools
 import json
 import os
 import random
+import shutil
+import subprocess
 from time import sleep
 
 import numpy as np
@@ -18,7 +20,7 @@ from test_restart import abandon
 
 import stencil
 from stencil import write
-from stencil._shipping import contents
+from stencil._shipping import contents, surroundings
 from stencil.launches import Launcher
 from stencil.state import _Pacer
 
@@ -194,6 +196,38 @@ def test_a_driver_discards_the_arrays_that_earlier_ones_left(cluster, monkeypatc
     assert held == [[], [0, 1, 4, 5, 8], [1, 2, 4, 6] if is_declared else [0, 1, 2, 4, 6, 8]]
 
 
+def test_a_step_may_capture_more_than_a_message_holds(tmp_path):
+    def drive(name="large step", dies=False, is_edited=False):
+        job = stencil.Job(name, cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(1, stencil.State()):
+            if is_edited:
+                job.launch(functools.partial(add_first, np.zeros(1)), write(u))
+            for hour in range(7):
+                table = np.arange(40 << 17) + hour / 8  # 40 MiB, with no piece like another.
+                job.launch(functools.partial(add_first, table), write(u))
+            first = np.arange(1 << 17, dtype=float).tobytes()
+            assert is_edited or not job._native.has_piece(first)
+            if dies:
+                job._native.wait_for_issued()
+                return abandon(job)
+        with job:
+            return u.fetch().tolist()
+
+    cluster = Cluster(tmp_path / "cluster", machines=3, cores=1)
+    cluster.size += ["--controllers", 1]
+    with cluster:
+        drive(dies=True)
+        cluster.run("export", "large step", export := tmp_path / "export")
+        assert drive() == [21 / 8] * 4
+        # The export lies at the cut. Were that placed by counting, a launch would be repeated.
+        cluster.run("resume", export, "--name", "resumed")
+        with pytest.raises(stencil.Refused, match="in iteration 0"):
+            drive("resumed", is_edited=True)
+        assert drive("resumed") == [21 / 8] * 4
+    shutil.rmtree(cluster.folder)
+
+
 def in_a_copied_distribution():
     @dataclasses.dataclass
     class Settings:
@@ -256,6 +290,25 @@ def test_a_refusal_names_the_environment_as_a_cause(cluster, monkeypatch):
     with pytest.raises(stencil.Error, match=r"Another folder .* environment variable"):
         drive("second")
     assert drive("first") == 1
+
+
+def test_so_is_a_variable_of_the_login_that_only_a_shell_reads(cluster, monkeypatch):
+    def force(u):
+        u += len(subprocess.check_output("echo $INVOCATION_ID", shell=True))
+
+    def drive(login):
+        monkeypatch.setenv("INVOCATION_ID", login)
+        monkeypatch.setitem(surroundings._inherited(), "INVOCATION_ID", login)
+        job = stencil.Job("another login", cluster=cluster.folder)
+        try:
+            job.launch(force, write(u := job.grid((4,), (2,)).field("u")))
+            return u.fetch()[0]
+        finally:
+            abandon(job)
+
+    assert drive("first") == 6
+    with pytest.raises(stencil.Error, match="other code or settings"):
+        drive("second")
 
 
 @functools.cache

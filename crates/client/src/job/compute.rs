@@ -75,7 +75,13 @@ impl Job {
     pub fn read(&mut self, value: Value) -> Result<Scalar> {
         let value = self.value_id(value)?;
         if self.block.makes(value) {
+            if let Some(scalar) = self.exported_value(value)? {
+                return Ok(scalar);
+            }
             self.cut("read a value that is still being made")?;
+        } else if self.block.is_newest(value) && self.block.contents().0.registers == 0 {
+            // The script would have cut here, so the values that follow begin a block for it too.
+            self.is_block_recut = false;
         }
         self.block.on_awaited(value);
         self.backend.as_mut().ok_or(Misuse::Closed)?.read(value)
@@ -145,7 +151,10 @@ impl Job {
 
     pub(super) fn before_op(&mut self) -> Result<()> {
         self.backend()?;
-        self.follow_recorded_cut()?;
-        if self.block.is_full() { self.issue_block(false) } else { Ok(self.block.check_room()?) }
+        if self.block.is_full() {
+            return self.issue_block(false);
+        }
+        self.follow_recorded_cut(false)?;
+        Ok(self.block.check_room()?)
     }
 }

@@ -9,6 +9,8 @@ use crate::{FieldRef, Job, KernelRef, Misuse, Result, SubsetRef, TopologyRef};
 
 /// The most bytes that a partition's id takes in a statement.
 const PARTITION_ID_BYTES: u64 = 5;
+/// Data that is due to be discarded may take the job's code up to this. Then its block is cut.
+const CODE_BYTES_UNCUT_MAX: usize = 224 << 20;
 
 impl Job {
     /// Declares a grid, and makes each of its tiles a partition unless it is one already.
@@ -58,7 +60,7 @@ impl Job {
         partitions: impl IntoIterator<Item = PartitionId>,
     ) -> Result<SubsetRef> {
         let set = partitions.into_iter().collect();
-        let known = self.structure.sets().iter().position(|known| *known == set);
+        let known = self.structure.sets().iter().position(|known| **known == set);
         let id = SetId(known.unwrap_or(self.structure.sets().len()) as u32);
         if known.is_none() {
             self.change(Change::Set(set), "declare a subset")?;
@@ -140,9 +142,32 @@ impl Job {
         let hash = CodeHash::of(&code);
         self.discarding.remove(&hash);
         if !self.structure.schema().code.contains_key(&hash) {
+            self.make_room_for_code(code.len())?;
             self.declare(Declaration::Code(code))?;
         }
         Ok(hash)
+    }
+
+    /// A new worker or driver is sent all of the job's code in one message, so that must fit.
+    fn make_room_for_code(&mut self, bytes: usize) -> Result<()> {
+        self.shipped_bytes += bytes;
+        if self.shipped_bytes <= CODE_BYTES_UNCUT_MAX {
+            return Ok(());
+        }
+        let held = |job: &Self, skips_discarded: bool| -> usize {
+            let is_skipped = |hash| skips_discarded && job.discarding.contains(hash);
+            let code = job.structure.schema().code.iter();
+            code.filter(|(hash, _)| !is_skipped(*hash)).map(|(_, code)| code.len()).sum()
+        };
+        let may_cut = !self.discarding.is_empty() && !self.block.is_in_loop();
+        if may_cut && held(self, false) + bytes > CODE_BYTES_UNCUT_MAX {
+            self.cut_to_discard()?;
+        }
+        // A driver that is catching up never sends what it discards.
+        match held(self, self.is_catching_up()) + bytes > crate::CODE_BYTES_MAX {
+            true => Err(Misuse::TooMuchCode.into()),
+            false => Ok(()),
+        }
     }
 
     /// Whether the job keeps `code`, from this driver or an earlier one.
@@ -153,12 +178,18 @@ impl Job {
     /// Drops shipped data that only earlier launches read. It cannot be a kernel's own source.
     pub fn discard(&mut self, hashes: Vec<CodeHash>) -> Result<()> {
         // A driver that skips to a restart point discards at other times, and must cut its blocks
-        // in the same places. So there the data goes only when the open block has ended.
-        if self.has_resumable_loop && !self.block.is_empty() {
+        // in the same places. So there the data goes only when the open block has ended. So it does if
+        // the exported job discarded at another time, as the length of a comment can make it.
+        // An optional cut brings that end forward if room is needed.
+        if (self.has_resumable_loop && !self.block.is_empty())
+            || self.longer_exported_block()?.is_some()
+        {
             self.discarding.extend(hashes);
             return Ok(());
         }
+        let is_unasked = !self.block.is_empty() && self.is_iteration_exported();
         self.cut("discard data")?;
+        self.unasked_cuts += u32::from(is_unasked);
         self.declare(Declaration::Discard(hashes))
     }
 

@@ -18,6 +18,7 @@ use stencil_protocol::export::{
 };
 use stencil_protocol::record::decode_scalars;
 
+use crate::session::OTHER_LAUNCHES;
 use crate::{DriverState, Job, Misuse, Param, Result};
 
 const DIFFERS: &str = "the script differs from the exported one";
@@ -304,6 +305,17 @@ impl Job {
         self.pending_import().is_some()
     }
 
+    /// Whether the driver is repeating its export's record.
+    pub(super) fn repeats_export(&self) -> bool {
+        self.pending_import().is_some_and(|it| it.origin.contents.description.record.is_some())
+    }
+
+    /// Whether that record also holds the end of the present iteration.
+    pub(super) fn is_iteration_exported(&self) -> bool {
+        let is_later = |it: &Origin| self.iteration.0 < it.contents.description.iteration;
+        self.repeats_export() && self.origin().is_some_and(is_later)
+    }
+
     /// Lets the field with this name begin empty, or as zeros, where the export's record ends.
     pub fn begin_after_export(&mut self, name: String) {
         if let Some(import) = &mut self.import {
@@ -326,7 +338,19 @@ impl Job {
             let schema = self.structure.schema();
             let compared = self.import.as_ref().map(|import| import.compare(schema)).transpose();
             let mut compared = compared.inspect_err(|_| self.detach())?.unwrap_or_default();
-            compared.changes.extend(changes);
+            let is_python = |it: &KernelSpec| matches!(it.source, KernelSource::Python(_));
+            let is_unknown = self.structure.schema().kernels.iter().any(is_python)
+                && self.origin().is_some_and(|it| it.contents.description.author.is_none());
+            for change in changes {
+                match change.strip_prefix(OTHER_LAUNCHES).filter(|_| is_unknown) {
+                    Some(place) => self.monitor.notify(format!(
+                        "the export is from an earlier version of Stencil, which described some \
+                         captured data in another way. That, or an edit, has given the script's \
+                         launches other fingerprints{place}"
+                    )),
+                    None => compared.changes.push(change),
+                }
+            }
             let declarations = self.structure.changes().map(Statement::Change).collect();
             self.load(declarations, compared, None)?;
             self.backend()?.make_room()?;
@@ -407,6 +431,13 @@ impl Job {
                  exported one did; keep the fields' order, shapes and tiles",
                 ours.name
             ))),
+        }
+    }
+
+    pub(super) fn report_other_launches(&mut self) {
+        let change = "it makes more launches before a wait";
+        if self.import.as_mut().is_some_and(|import| import.reported.insert(change.into())) {
+            self.report_change(format!("{change}, first in iteration {}", self.iteration));
         }
     }
 

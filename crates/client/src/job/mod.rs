@@ -70,11 +70,17 @@ pub struct Job {
     set_up: BTreeSet<PartitionId>,
     /// Shipped data to discard once the open block has been issued.
     discarding: BTreeSet<CodeHash>,
+    /// The size of the code that the job had when it was opened, and of all that was added since.
+    shipped_bytes: usize,
     /// Whether the last block that was issued ended an iteration.
     is_between_iterations: bool,
     /// Whether the next block may have a launch that can read files.
     may_read_files: bool,
     has_optional_cuts: bool,
+    /// Whether an export's record, and not the script, has decided where the open block lies.
+    is_block_recut: bool,
+    /// The cuts in an export's present iteration that have taken an entry unasked.
+    unasked_cuts: u32,
     /// The names of the kernels that earlier drivers declared, until this driver declares them.
     inherited_kernels: BTreeSet<String>,
     /// If the job was resumed from an export.
@@ -105,9 +111,12 @@ impl Job {
             has_resumable_loop: false,
             set_up: BTreeSet::new(),
             discarding: BTreeSet::new(),
+            shipped_bytes: past.on_demand.schema().code.values().map(Bytes::len).sum(),
             is_between_iterations: false,
             may_read_files: false,
             has_optional_cuts: false,
+            is_block_recut: false,
+            unasked_cuts: 0,
             inherited_kernels: kernels.map(|kernel| kernel.name.clone()).collect(),
             import: past.origin.clone().map(Import::new),
             backend: Some(backend),
@@ -185,7 +194,7 @@ impl Job {
     pub fn end_iteration(&mut self) -> Result<()> {
         self.outside_loops("end an iteration")?;
         self.check_import_is_ahead(false)?;
-        self.follow_recorded_cut()?;
+        self.follow_recorded_cut(true)?;
         self.issue_block(true)?;
         self.scratch.on_end_of_iteration();
         self.iteration = self.iteration.next();
@@ -308,14 +317,25 @@ impl Job {
     }
 
     fn issue_block(&mut self, ends_iteration: bool) -> Result<()> {
+        self.issue_block_as(ends_iteration, false)
+    }
+
+    fn issue_block_as(&mut self, ends_iteration: bool, is_to_discard: bool) -> Result<()> {
         self.make_room()?;
+        self.check_recut_block()?;
+        let is_remainder = self.is_remainder(ends_iteration)?;
         let mut block = self.block.close(ends_iteration);
         block.fingerprint = self.fingerprinter.finish(&block);
+        if is_to_discard || self.is_discard_recorded()? {
+            block.fingerprint.code = optional_cuts::CUT_TO_DISCARD;
+        }
         self.is_between_iterations = ends_iteration;
         if self.may_read_files {
             self.backend()?.announce_reader();
         }
-        self.backend()?.issue(Statement::Block(block))?;
+        if !is_remainder {
+            self.backend()?.issue(Statement::Block(block))?;
+        }
         if self.may_read_files {
             self.backend()?.note_readers();
             // Any other block may have been cut between the note and its launch.
@@ -323,7 +343,7 @@ impl Job {
         }
         if !self.discarding.is_empty() {
             let hashes = std::mem::take(&mut self.discarding);
-            self.discard(hashes.into_iter().collect())?;
+            self.discard_inherited(hashes.into_iter().collect())?;
         }
         Ok(())
     }

@@ -24,6 +24,9 @@ use super::values::Values;
 /// How much of the record is read ahead of the driver.
 const BUFFER_BYTES: usize = 8 << 20;
 
+/// How the notice begins that blocks have other fingerprints than an export's.
+pub(crate) const OTHER_LAUNCHES: &str = "its launches or their arguments differ";
+
 /// Why a replay cannot go on.
 #[derive(Debug)]
 pub(super) enum Stop {
@@ -131,9 +134,9 @@ impl Replay {
         self.next.is_some() || self.is_import_due() || self.is_over()
     }
 
-    /// The next entry, if it is a block that ends inside an iteration.
-    pub fn next_cut(&self) -> Option<Entry> {
-        self.next.as_ref().filter(|entry| entry.kind == Kind::Block).cloned()
+    /// The next entry, if it is a block.
+    pub fn next_block(&self) -> Option<Entry> {
+        self.next.as_ref().filter(|it| matches!(it.kind, Kind::Block | Kind::Iteration)).cloned()
     }
 
     /// Whether the driver has caught up.
@@ -159,9 +162,10 @@ impl Replay {
         }
         self.imported = None;
         self.look_ahead()?;
-        let launches = self.lenient.first_other_launch.map(|iteration| {
-            format!("its launches or their arguments differ, first in iteration {iteration}")
-        });
+        let launches = self
+            .lenient
+            .first_other_launch
+            .map(|iteration| format!("{OTHER_LAUNCHES}, first in iteration {iteration}"));
         let uploads = self.lenient.first_other_upload.map(|iteration| {
             format!(
                 "what it uploads differs, first in iteration {iteration}; the exported fields stand"
