@@ -16,3 +16,4 @@ Tests of a link miss outages of under about 2 s, so such a machine returns after
 
 **Test.** `a_link_that_keeps_stalling_loses_one_end_with_no_rollback_if_that_makes_the_job_faster`, in `sim/tests/sim/stragglers.rs`, and the fault test `a_link_that_keeps_stalling_loses_one_end_with_no_rollback`.
 The eviction hid the planted bug `keep_a_machine_whose_link_is_broken` from all but two of 2,000 seeds, so that bug now turns it off too.
+A second reader found that as strict: both plants fail 15 of 700 seeds, as the first did alone before the eviction, and the second alone fails none of 2,000.
