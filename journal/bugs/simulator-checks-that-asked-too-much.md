@@ -11,6 +11,7 @@ Most of these seeds had stopped failing because their course had moved, so the n
 Seeds 55000580, 56000373, 73987638, 77998618, 77999358 and 98036790 "never came to rest". A job of one or two partitions computed all the time, on machines that were two to four times slower than
 its empty ones. The check expected it to use the quickest, but only tasks show a machine's speed. Of a job with fewer partitions than workers, it now expects the quickest on which it has ever been seen to have one.
 A job that has left a quick machine for a slow one still fails, and so does one that would be late on a healthy machine.
+A job with a partition for each worker must still find the quickest, which a test in `sim/src/audit/liveness.rs` shows.
 
 ## The simulator forces new starts
 

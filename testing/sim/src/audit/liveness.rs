@@ -126,3 +126,35 @@ impl World {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stencil_client::job_spec;
+    use stencil_protocol::client::JobSpec;
+
+    use super::*;
+    use crate::{Setup, ring};
+
+    /// No sound leader leaves a worker of such a job empty for long, so the status is doctored.
+    #[test]
+    fn a_balanced_job_with_a_partition_for_each_worker_is_expected_to_find_the_quickest() {
+        let slowness = |balance, partitions| {
+            let small = Setup { machines: 2, workers_max: 1, task_time: SECOND, ..Setup::new(0) };
+            let mut world = World::new(small);
+            world.run_for(5 * SECOND);
+            world.add_job(JobSpec { balance, ..job_spec("ring") }, ring(1, 100), false);
+            world.run_calmly(10 * SECOND);
+            let mut job = world.status().jobs.swap_remove(0);
+            assert_eq!(job.workers.len(), 2);
+            let (home, held) = job.workers.iter_mut().find(|it| it.1 > 0).expect("the job runs");
+            *held = partitions;
+            for host in world.machine_hosts() {
+                world.slow_down(host, if host.machine_name() == home.machine { 4 } else { 1 });
+            }
+            world.unavoidable_slowness(&job, 0)
+        };
+        assert_eq!(slowness(true, 2), Some(1));
+        assert_eq!(slowness(true, 1), Some(4), "it has no partition to try the other with");
+        assert_eq!(slowness(false, 2), Some(4), "it may not move");
+    }
+}
