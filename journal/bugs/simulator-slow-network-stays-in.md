@@ -14,7 +14,7 @@ Four of the seeds still failed just before this change. Each now quarantines the
 
 **Cost.** A ping a second for each machine, while a job waits like that or any machine is quarantined. No format changed. A machine whose link to the leader is full for 18 s on end
 looks distant too. If its job is idle meanwhile, that costs a move, or a rollback, which another job on that machine may share.
-A slow network used to cost no rollback. It now costs one if the job commits nothing for 12 s while the machine hands over, since waiting longer could miss the bound of promise 9 (*slow network rollback*).
+A slow network used to cost no rollback. It now costs one if the job commits nothing for 12 s while the machine hands over, since waiting longer could miss the bound of promise 9 ([*slow network rollback*](slow-network-rollback.md)).
 
 With real processes on a busy host, a machine whose packets were held back for 150 or 240 ms was left out after about 20 s, with no rollback, and returned when that ended. A delay at the leader evicted none.
 

@@ -544,3 +544,19 @@ fn a_slow_network_is_put_up_with_if_tasks_hide_it_or_every_machine_has_it() {
         assert_eq!(rollbacks(&world), 0);
     }
 }
+
+/// Its workers hold grants for many quick iterations, each of which now waits for the network.
+#[test]
+fn a_machine_with_a_slow_network_costs_no_rollback_while_its_job_commits() {
+    for (machines, task_time) in [(5, 200), (5, 2 * MS), (2, 200)] {
+        let mut world = World::new(Setup { task_time, cores_max: 1, ..setup(0, machines) });
+        world.run_for(2 * SECOND);
+        world.add_job(spec(NAME), ring(10, 3000), false);
+        wait_for_task(&mut world, 1000);
+        let host = world.machine_hosts()[0];
+        world.slow_network(host, 240 * MS);
+        assert!(within(&mut world, 600 * SECOND, |world| !has_work(world, host)));
+        assert_eq!(rollbacks(&world), 0, "{machines} machines, tasks of {task_time} us");
+        conclude(world);
+    }
+}

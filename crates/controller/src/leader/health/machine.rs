@@ -75,11 +75,17 @@ impl MachineRecord {
         let window_ms = tolerances.stutter_window_ms;
         let share = |age| {
             let until = now_ms.saturating_sub(age * window_ms);
-            let lost = |kind: &Intervals| kind.overlap_ms(until.saturating_sub(window_ms), until);
-            let stalled = lost(&self.pauses).max(lost(&self.gaps) * GAP_WEIGHT);
-            stalled.max(lost(&self.delays)) / window_ms as f64
+            let delayed = self.delays.overlap_ms(until.saturating_sub(window_ms), until);
+            self.stalled_share(until, tolerances).max(delayed / window_ms as f64)
         };
         (0..windows).map(share).fold(1.0, f64::min)
+    }
+
+    /// The share that it has lost to pauses or gaps, of the window that ends at `until`.
+    pub fn stalled_share(&self, until: u64, tolerances: &Tolerances) -> f64 {
+        let window_ms = tolerances.stutter_window_ms;
+        let lost = |kind: &Intervals| kind.overlap_ms(until.saturating_sub(window_ms), until);
+        lost(&self.pauses).max(lost(&self.gaps) * GAP_WEIGHT) / window_ms as f64
     }
 
     /// Returns how many probations in a row this makes.

@@ -88,6 +88,11 @@ impl Health {
         self.machines.get(machine).map_or(0.0, |it| it.lost_share(1, now_ms, &self.tolerances))
     }
 
+    /// The part of that share in which it did not run, or was not heard from.
+    pub fn stalled_share(&self, machine: &MachineName, now_ms: u64) -> f64 {
+        self.machines.get(machine).map_or(0.0, |it| it.stalled_share(now_ms, &self.tolerances))
+    }
+
     /// Whether recent tests got through in both directions.
     fn link_works(&self, one: &MachineName, other: &MachineName, now_ms: u64) -> bool {
         [(one, other), (other, one)].into_iter().all(|(from, to)| {

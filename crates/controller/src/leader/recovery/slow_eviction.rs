@@ -6,6 +6,8 @@
 //!
 //! That wait grows with the unsaved work, and promise 9 bounds a stall whatever is unsaved. So the
 //! job also gives up once it has lost a fixed time with no commit, beside the time to move the data.
+//!
+//! A slow network is promised to cost no rollback. So only that bound ends a wait for one.
 
 use stencil_model::Iteration;
 use stencil_protocol::{ASSUMED_BYTES_PER_MS, MachineName};
@@ -28,7 +30,7 @@ struct Wait {
     /// The work that a rollback would have undone when the wait began.
     unsaved_ms: u64,
     lost_ms: f64,
-    /// The latest committed iteration, and the part of `lost_ms` that has been lost since.
+    /// The latest committed iteration, and the time that has been lost since.
     committed: Iteration,
     stalled_ms: f64,
     reviewed_ms: u64,
@@ -57,10 +59,13 @@ impl SlowEviction {
         let first =
             Wait { unsaved_ms, lost_ms: 0.0, committed, stalled_ms: 0.0, reviewed_ms: now.ms };
         let wait = self.0.get_or_insert(first);
-        let lost_ms = share * (now.ms - std::mem::replace(&mut wait.reviewed_ms, now.ms)) as f64;
+        let elapsed_ms = (now.ms - std::mem::replace(&mut wait.reviewed_ms, now.ms)) as f64;
         let has_committed = std::mem::replace(&mut wait.committed, committed) != committed;
-        wait.lost_ms += lost_ms;
-        wait.stalled_ms = if has_committed { 0.0 } else { wait.stalled_ms + lost_ms };
+        // The commits of a replay end no stall, so a slow network counts against it too.
+        let is_replay = job.run.committed_mark.statement < job.committed.statement;
+        let counted = if is_replay { share } else { health.stalled_share(machine, now.ms) };
+        wait.lost_ms += counted * elapsed_ms;
+        wait.stalled_ms = if has_committed { 0.0 } else { wait.stalled_ms + share * elapsed_ms };
 
         let rollback_ms = wait.unsaved_ms + ROLLBACK_OVERHEAD_MS;
         let hosted = job.allocation.ranks_on(machine);
