@@ -560,3 +560,21 @@ fn a_machine_with_a_slow_network_costs_no_rollback_while_its_job_commits() {
         conclude(world);
     }
 }
+
+/// An iteration takes 12 s of the job's only core, which runs for a tenth of the time. Another job
+/// holds the sound machine.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_job_whose_only_available_machine_stutters_commits_within_the_bound() {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
+    world.run_for(2 * SECOND);
+    world.add_job(JobSpec { workers: Some(1), ..spec(NAME) }, ring(120, 3), false);
+    wait_for_task(&mut world, 0);
+    world.add_job(JobSpec { workers: Some(1), ..spec("other") }, ring(120, 80), false);
+    world.run_for(2 * SECOND);
+    let host = world.machine_hosts().into_iter().find(|&host| has_work(&mut world, host)).unwrap();
+    world.stutter(host, [2150 * MS, 200 * MS], 1000 * SECOND);
+    world.run_calmly(600 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{problems:?}");
+}
