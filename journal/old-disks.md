@@ -34,7 +34,8 @@ vote before anyone can catch up.) There are two ways to get a floor:
    it, and the vote can do no harm. This is how five controllers with one dead take a restart.
 
 The entry behind a floor may have been uncommitted and may vanish, so a waiting member lowers its
-floor to that of any later complete round of reports.
+floor to that of any later complete round of reports. The log of a member that is no voter
+[counts only as far as it is committed](bugs/new-learner-ahead.md), since that member cannot be elected.
 
 ## What it costs
 

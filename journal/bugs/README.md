@@ -194,6 +194,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
 | new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |
 | new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |
+| new | [A joining controller's log could keep the others from ever leading](new-learner-ahead.md) |
 | new | [A kernel with a progress bar leaked threads, or was refused](new-thread-of-a-progress-bar.md) |
 | new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
 | new | [A long history could leave a saved job to depend on one machine](new-long-history-rested-on-one-machine.md) |

@@ -34,6 +34,18 @@ pub struct Report {
 }
 
 impl Report {
+    /// How far a candidate's log must reach on account of this one.
+    ///
+    /// A learner, or a voter that has been replaced, may have entries that no voter has written. It
+    /// cannot be elected, so to wait for those would be to wait for ever. Nor is there need to, since
+    /// a promise counts only once a quorum of voters has made it.
+    fn binding_log_id(&self) -> Option<LogId> {
+        match self.membership.voter_ids().any(|id| id == self.id) {
+            true => self.last_log_id,
+            false => self.committed.map(|it| it.log_id),
+        }
+    }
+
     /// Whether neither log can be made a copy of the other without undoing commits.
     fn has_forked_from(&self, other: &Self) -> bool {
         let lacks = |a: &Self, b: &Self| b.committed.is_some_and(|it| a.history.lacks(it));
@@ -95,7 +107,7 @@ impl PeerReports {
     pub fn catch_up_point(&self) -> CatchUpPoint {
         CatchUpPoint {
             raft_term: self.kin().map(|report| report.raft_term).max().unwrap_or(0),
-            last_log_id: self.kin().filter_map(|report| report.last_log_id).max(),
+            last_log_id: self.kin().filter_map(Report::binding_log_id).max(),
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::rejoin::{CatchUpPoint, PeerReports, Report};
-use crate::{GroupId, LogId, MemberId, Membership, Seat};
+use crate::rejoin::{CatchUpPoint, PeerReports, Position, Report};
+use crate::{GroupId, LogId, MemberId, Membership, RunId, Seat};
 
 fn report(raft_term: u64, last: (u64, u64), voters: &[&str]) -> Report {
     let nodes = voters.iter().zip(0..).map(|(at, id)| (MemberId::from(id), Seat::new(at)));
@@ -43,6 +43,18 @@ fn the_catch_up_point_takes_the_highest_term_and_the_newest_log_of_our_group_id(
         gather_reports(at(1, (1, 5)), foreign, at(3, (3, 8))).catch_up_point(),
         catch_up_point(3, 3, 8)
     );
+}
+
+#[test]
+fn a_replaced_voter_names_its_successor_and_binds_the_others_only_to_its_commits() {
+    let old = report(1, (1, 5), &["a", "b", "c"]);
+    let log_id = LogId::new_term_index(1, 8);
+    let committed = Some(Position { log_id, run: RunId(1) });
+    let replaced = Report { id: 9.into(), committed, ..report(2, (2, 9), &["a", "b", "d"]) };
+    let peer_reports = gather_reports(old.clone(), old, replaced);
+    assert_eq!(peer_reports.absent(), ["d"]);
+    let expected = CatchUpPoint { raft_term: 2, last_log_id: Some(log_id) };
+    assert_eq!(peer_reports.catch_up_point(), expected);
 }
 
 #[test]

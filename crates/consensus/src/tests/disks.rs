@@ -1,8 +1,11 @@
 //! Members that come back with empty or old disks.
 
-use super::cluster::Cluster;
+use std::path::Path;
+
+use super::cluster::{A_WHILE, Cluster};
 use super::owner::Command;
-use crate::{Compaction, ReplaceError, Role, Waiting};
+use super::witnesses::witnessed;
+use crate::{Compaction, ReplaceError, Role, Seat, Waiting};
 
 pub async fn wait_until_waiting(cluster: &Cluster, i: usize, reason: Waiting) {
     let what = reason.to_string();
@@ -38,6 +41,77 @@ async fn every_member_in_turn_can_be_wiped() {
         );
         assert!(cluster.has(i, first));
     }
+}
+
+/// Wipes member 2, and keeps it a learner until the links are healed. Returns the leader.
+async fn make_learner(cluster: &mut Cluster) -> usize {
+    cluster.wipe(2).await;
+    cluster.cut_one_way(2, 0);
+    cluster.cut_one_way(2, 1);
+    cluster.start(2).await;
+    let (id, seat) = (cluster.log(2).member.id(), Seat::new(cluster.address(2)));
+    loop {
+        let raft = cluster.log(cluster.leader().await).member.raft().cloned().unwrap();
+        if raft.add_learner(id, seat.clone(), false).await.is_ok() {
+            break;
+        }
+    }
+    let x = cluster.commit(1, 0).await;
+    cluster.until("all to have it", || (0..3).all(|i| cluster.has(i, x))).await;
+    cluster.leader().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_learner_with_an_entry_that_no_voter_wrote_keeps_nobody_from_leading() {
+    for witnesses in [0, 4] {
+        let mut cluster = witnessed(3, witnesses).await;
+        let x = cluster.commit(1, 0).await;
+        make_learner(&mut cluster).await;
+        // The leader sends an entry while it writes it. Here its disk is put back instead.
+        let (leader, copy) = loop {
+            let leader = cluster.leader().await;
+            cluster.stop(1 - leader).await;
+            // It may be noting its last commit, so a copy can be torn.
+            let log_in = |dir: &Path| std::fs::read(dir.join("log.redb")).unwrap();
+            let copy = std::iter::repeat_with(|| cluster.copy_folder_of(leader))
+                .find(|copy| log_in(copy) == log_in(&cluster.slots[leader].config.dir))
+                .unwrap();
+            let last = cluster.log(leader).member.last_log_id();
+            let raft = cluster.log(leader).member.raft().cloned().unwrap();
+            let _ = tokio::time::timeout(A_WHILE / 3, raft.write_blank()).await;
+            if cluster.log(2).member.last_log_id() > last {
+                break (leader, copy);
+            }
+            cluster.start(1 - leader).await;
+            cluster.commit(1, 0).await;
+        };
+        cluster.restore(leader, &copy).await;
+        cluster.heal();
+        cluster.start_all().await;
+        cluster.converge().await;
+        assert!((0..3).all(|i| cluster.has(i, x)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn voters_wait_for_a_commit_that_only_a_learner_remembers() {
+    let mut cluster = Cluster::running(3).await;
+    make_learner(&mut cluster).await;
+    let old = [cluster.back_up(0).await, cluster.back_up(1).await];
+    cluster.start_all().await;
+    let x = cluster.commit(1, 0).await;
+    cluster.until("the learner to have it", || cluster.has(2, x)).await;
+    let intact = [cluster.back_up(0).await, cluster.back_up(1).await];
+    cluster.heal();
+    for (i, copy) in old.iter().enumerate() {
+        cluster.restore(i, copy).await;
+    }
+    cluster.start_all().await;
+    cluster.assert_no_leader_among(&[0, 1, 2]).await;
+    cluster.restore(0, &intact[0]).await;
+    cluster.start(0).await;
+    cluster.converge().await;
+    assert!(cluster.has(1, x));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

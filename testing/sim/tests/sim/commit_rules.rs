@@ -24,6 +24,8 @@ const OLD_MAJORITY_SEEDS: u64 = 2_000_000;
 /// From this seed on, any members come back on old disks at any moment, and nobody goes on without
 /// the witnesses. Before it, they always do so when all voters answer, as if no node were in reach.
 const ANY_OLD_SEEDS: u64 = 3_000_000;
+/// From this seed on, those four kinds of run come again with a learner, which reports too.
+const LEARNER_SEEDS: u64 = 4_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
@@ -36,6 +38,7 @@ enum Flaw {
     UnanimousCommitsAreNotMarked,
     UnanimousCommitsDoNotWaitForWitnesses,
     WitnessesAreNotReadIfAllReport,
+    LearnersReportAsVoters,
 }
 
 #[derive(Clone, PartialEq)]
@@ -146,10 +149,15 @@ struct Model {
     leaders: BTreeMap<u64, (usize, u64)>,
     committed: Vec<Entry>,
     witnessed_restarts: usize,
+    learner: Option<Disk>,
+    /// The newest entry that any voter has ever written.
+    written: Option<LogId>,
 }
 
 impl Model {
     fn new(seed: u64, flaw: Option<Flaw>) -> Self {
+        let (random, has_learner) = (StdRng::seed_from_u64(seed), seed >= LEARNER_SEEDS);
+        let seed = seed % LEARNER_SEEDS;
         let size = match seed % 4 {
             3 => 5,
             2 if seed >= ANY_OLD_SEEDS => 1,
@@ -157,7 +165,7 @@ impl Model {
         };
         let nodes = (0..size).map(|i| (MemberId::from(i as u64), Seat::new(format!("c{i}"))));
         let mut model = Self {
-            random: StdRng::seed_from_u64(seed),
+            random,
             flaw,
             membership: Membership::new(None, nodes.collect::<BTreeMap<_, _>>().into()),
             disks: Vec::new(),
@@ -177,11 +185,15 @@ impl Model {
             leaders: BTreeMap::new(),
             committed: Vec::new(),
             witnessed_restarts: 0,
+            learner: None,
+            written: None,
         };
         let lists = WitnessLists { log_id: None, current: model.random_list(), next: None };
         let log = vec![Entry { raft_term: 0, value: 0, lists }];
         model.disks = vec![Disk { raft_term: 0, voted_for: None, log }; size];
         model.backups = model.disks.clone();
+        model.learner = has_learner.then(|| model.disks[0].clone());
+        model.written = model.disks[0].last();
         model
     }
 
@@ -229,9 +241,10 @@ impl Model {
             14..=16 => self.is_cut_off[size + w] = self.random.random_bool(0.3),
             17..=19 => self.campaign(i),
             20..=31 => self.lead(i),
-            32..=61 => self.seek_admission(i, w),
+            32..=61 => return self.seek_admission(i, w),
             62..=71 => self.begin_recording(i),
             76..=85 if size == 1 => return self.count_alone(),
+            92..=99 if self.learner.is_some() => self.teach(i, w == 0),
             _ => return self.deliver(),
         }
         Ok(())
@@ -239,6 +252,24 @@ impl Model {
 
     fn restart(&mut self, i: usize) {
         self.memories[i] = Memory { run: self.memories[i].run + 1, ..Memory::default() };
+    }
+
+    /// The leader sends its log to the learner. If it `dies`, it has not written the last entry itself.
+    fn teach(&mut self, i: usize, dies: bool) {
+        let (before, written) = (self.disks[i].clone(), self.written);
+        let is_heeded = self.learner.as_ref().is_some_and(|it| it.raft_term <= before.raft_term);
+        if !self.memories[i].is_leading || self.is_cut_off[i] || !is_heeded {
+            return;
+        }
+        self.learner = Some(before.clone());
+        if dies {
+            let sent = self.network.len();
+            self.lead(i);
+            self.network.truncate(sent);
+            self.learner = Some(std::mem::replace(&mut self.disks[i], before));
+            self.written = written;
+            self.restart(i);
+        }
     }
 
     /// The leader tells its witnesses how far the log is committed. Nothing waits for that.
@@ -298,8 +329,7 @@ impl Model {
         }
     }
 
-    fn report(&self, i: usize) -> Report {
-        let disk = &self.disks[i];
+    fn report(&self, i: usize, disk: &Disk) -> Report {
         Report {
             id: MemberId::from(i as u64),
             group_id: Some(GroupId(1)),
@@ -312,13 +342,19 @@ impl Model {
     }
 
     /// Hears one more member and some more witnesses, and is admitted if that is enough.
-    fn seek_admission(&mut self, i: usize, w: usize) {
+    fn seek_admission(&mut self, i: usize, w: usize) -> Result<(), String> {
         let size = self.disks.len();
         if self.memories[i].catch_up_point.is_some() || self.is_cut_off[i] {
-            return;
+            return Ok(());
         }
         let other = (i + 1 + w % (size - 1).max(1)) % size;
-        let (own, report) = (self.report(i), self.report(other));
+        let (own, report) =
+            (self.report(i, &self.disks[i]), self.report(other, &self.disks[other]));
+        if let Some(learner) = self.learner.as_ref().filter(|_| w < 6) {
+            let id = if self.flaw == Some(Flaw::LearnersReportAsVoters) { i } else { size };
+            let report = self.report(id, learner);
+            self.memories[i].reports.insert("learner".into(), report);
+        }
         let memory = &mut self.memories[i];
         if other != i && !self.is_cut_off[other] {
             memory.reports.insert(format!("c{other}"), report);
@@ -347,7 +383,11 @@ impl Model {
             if catch_up_point.raft_term > disk.raft_term {
                 (disk.raft_term, disk.voted_for) = (catch_up_point.raft_term, Some(i));
             }
+            if catch_up_point.last_log_id > self.written {
+                return Err("a member waits for an entry that no voter has written".into());
+            }
         }
+        Ok(())
     }
 
     fn broadcast(&mut self, from: usize, message: &Message) {
@@ -391,6 +431,7 @@ impl Model {
         }
         let disk = &mut self.disks[i];
         disk.log.push(Entry { raft_term: disk.raft_term, value: self.random.random(), lists });
+        self.written = self.written.max(disk.last());
         let append = Message::Append { raft_term: disk.raft_term, log: disk.log.clone() };
         self.broadcast(i, &append);
     }
@@ -578,6 +619,13 @@ fn nor_do_any_old_disks_while_the_witnesses_are_in_reach() {
     assert!(check_seeds_from(ANY_OLD_SEEDS) as u64 > runs());
 }
 
+#[test]
+fn a_learner_neither_undoes_a_commit_nor_holds_up_the_voters() {
+    for kind in [0, EXCUSING_SEEDS, OLD_MAJORITY_SEEDS, ANY_OLD_SEEDS] {
+        check_seeds_from(LEARNER_SEEDS + kind);
+    }
+}
+
 /// Returns how often a majority came back on old disks.
 fn check_seeds_from(first: u64) -> usize {
     let (mut commits, mut terms, mut restarts, mut old_majorities) = (0, 0, 0, 0);
@@ -609,6 +657,7 @@ fn the_check_fails_without_any_one_rule() {
         (UnanimousCommitsAreNotMarked, OLD_MAJORITY_SEEDS + 13),
         (UnanimousCommitsDoNotWaitForWitnesses, ANY_OLD_SEEDS + 32),
         (WitnessesAreNotReadIfAllReport, ANY_OLD_SEEDS + 614),
+        (LearnersReportAsVoters, LEARNER_SEEDS),
     ] {
         let violation = (first_seed..first_seed + 100_000).find_map(|seed| {
             let mut model = Model::new(seed, Some(flaw));

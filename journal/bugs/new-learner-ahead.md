@@ -1,0 +1,17 @@
+# A joining controller's log could keep the others from ever leading
+
+Reports: *learner ahead*, from [the fourteenth audit](../audits.md#the-fourteenth-audit). Commit c052d20 has the same rule.
+
+**How it showed.** The leader was killed while a controller joined on an empty folder. All three then waited for good to copy the log, although two logs were intact.
+
+**Cause.** A leader sends an entry while it writes it, so a learner can have one that no voter has. Restarted voters took [their floor](../old-disks.md) from the newest of all logs, and elected nobody below it.
+The learner reached it, but cannot stand. A voter that has been replaced and still runs could do the same.
+
+**Fix.** A log whose holder is no voter, by that log, raises the floor only to the last entry that it knows to be committed. A promise counts only once a quorum of voters has made it, so the voters' reports and the witnesses bound it.
+Such a log still counts for the term, and still names the voters and witnesses to ask. Otherwise two old logs would not hear of a replaced voter's successor.
+
+**Cost.** One case that used to wait now goes on: most voters come back on old or empty disks, no witness in reach has their last commit, and a learner has the entry but not yet the news of its commit.
+That cannot be told from this bug, and such a commit is [beyond the guarantee](../witnesses.md#while-the-nodes-are-away).
+
+**Test.** `a_learner_with_an_entry_that_no_voter_wrote_keeps_nobody_from_leading` and `voters_wait_for_a_commit_that_only_a_learner_remembers`, in `consensus/src/tests/disks.rs`, and one of a replaced voter in `admission.rs`.
+The model check (`sim/tests/sim/commit_rules.rs`) now has a learner, and fails if a member waits for an entry that no voter has written.
