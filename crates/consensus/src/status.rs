@@ -37,7 +37,8 @@ pub enum Waiting {
     ToForm(Vec<Address>),
     /// It has restarted, and only these could tell whether its disk is an old copy.
     ForControllers(Vec<Address>),
-    /// It has restarted, and too few witnesses answer to stand in for the absent controllers.
+    /// It has restarted, and too few witnesses answer to stand in for the absent controllers,
+    /// or to show that an entry which only a learner has was never committed.
     ForWitnesses {
         /// The controllers that have not reported.
         controllers: Vec<Address>,
@@ -74,10 +75,11 @@ pub enum Waiting {
 const PUT_BACK_OR_RECOVER: &str = "put the newest folders back, or if those commits are gone for \
     good, stop this controller and run `stencil recover` on its folder";
 
-fn or_nodes(machines: &[String]) -> String {
-    match machines {
-        [] => String::new(),
-        _ => format!(", or for the nodes on {}", machines.join(", ")),
+fn or_nodes(controllers: &[Address], machines: &[String]) -> String {
+    match (controllers, machines) {
+        (_, []) => controllers.join(", "),
+        ([], _) => format!("the nodes on {}", machines.join(", ")),
+        _ => format!("{}, or for the nodes on {}", controllers.join(", "), machines.join(", ")),
     }
 }
 
@@ -99,10 +101,9 @@ impl fmt::Display for Waiting {
             ),
             Self::ForWitnesses { controllers, machines } => write!(
                 f,
-                "waiting for {}{} to show that this disk is not an old copy; if that cannot be, and \
+                "waiting for {} to show that this disk is not an old copy; if that cannot be, and \
                  the disk was never restored, start this controller once with --trust-disk",
-                controllers.join(", "),
-                or_nodes(machines)
+                or_nodes(controllers, machines)
             ),
             Self::ForNodes(machines) => write!(
                 f,
@@ -135,10 +136,9 @@ impl fmt::Display for Waiting {
             ),
             Self::ToRecord { controllers, machines } => write!(
                 f,
-                "waiting for {}{}: a commit needs either all controllers or a quorum of witnesses; \
+                "waiting for {}: a commit needs either all controllers or a quorum of witnesses; \
                  if none can return, start the other controllers once with --trust-disk",
-                controllers.join(", "),
-                or_nodes(machines)
+                or_nodes(controllers, machines)
             ),
             Self::ForRecovery => write!(
                 f,

@@ -144,8 +144,13 @@ impl PeerReports {
             |id: &MemberId| membership.get_node(id).is_some_and(|it| self.has_heard(&it.addr));
         let absent: Vec<_> = membership.voter_ids().filter(|id| !has_reported(id)).collect();
         let machines = witnesses.absent_machines(|id| witness_replies.contains_key(&id));
+        // If every voter's disk is old, a learner may have the last copy of a commit that it takes for
+        // a mere proposal. Only the witnesses of that commit can tell.
+        let may_drop_a_commit = catch_up_point.last_log_id < *last_log_id
+            && !machines.is_empty()
+            && witnesses.is_write_quorum(|id| !witness_replies.contains_key(&id));
         match witnesses.is_read_quorum(witness_replies, &absent, own_machine) {
-            false if !has_heard_all => {
+            false if !has_heard_all || may_drop_a_commit => {
                 Err(Waiting::ForWitnesses { controllers: self.absent(), machines })
             }
             false if more_may_answer => Err(Waiting::ForNodes(machines)),

@@ -1,6 +1,6 @@
 //! Members that come back with empty or old disks.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::cluster::{A_WHILE, Cluster};
 use super::owner::Command;
@@ -61,36 +61,71 @@ async fn make_learner(cluster: &mut Cluster) -> usize {
     cluster.leader().await
 }
 
+/// Stops the follower, and sends a learner one more entry. Returns the leader, and a copy of its folder
+/// from before that, which stands for a leader that was killed before it had written the entry.
+async fn put_learner_ahead(cluster: &mut Cluster) -> (usize, PathBuf) {
+    make_learner(cluster).await;
+    loop {
+        let leader = cluster.leader().await;
+        cluster.stop(1 - leader).await;
+        // It may be noting its last commit, so a copy can be torn.
+        let log_in = |dir: &Path| std::fs::read(dir.join("log.redb")).unwrap();
+        let copy = std::iter::repeat_with(|| cluster.copy_folder_of(leader))
+            .find(|copy| log_in(copy) == log_in(&cluster.slots[leader].config.dir))
+            .unwrap();
+        let last = cluster.log(leader).member.last_log_id();
+        let raft = cluster.log(leader).member.raft().cloned().unwrap();
+        let _ = tokio::time::timeout(A_WHILE / 3, raft.write_blank()).await;
+        if cluster.log(2).member.last_log_id() > last {
+            break (leader, copy);
+        }
+        cluster.start(1 - leader).await;
+        cluster.commit(1, 0).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_learner_with_an_entry_that_no_voter_wrote_keeps_nobody_from_leading() {
-    for witnesses in [0, 4] {
+    for (witnesses, away) in [(0, 0), (4, 0), (3, 1)] {
         let mut cluster = witnessed(3, witnesses).await;
         let x = cluster.commit(1, 0).await;
-        make_learner(&mut cluster).await;
-        // The leader sends an entry while it writes it. Here its disk is put back instead.
-        let (leader, copy) = loop {
-            let leader = cluster.leader().await;
-            cluster.stop(1 - leader).await;
-            // It may be noting its last commit, so a copy can be torn.
-            let log_in = |dir: &Path| std::fs::read(dir.join("log.redb")).unwrap();
-            let copy = std::iter::repeat_with(|| cluster.copy_folder_of(leader))
-                .find(|copy| log_in(copy) == log_in(&cluster.slots[leader].config.dir))
-                .unwrap();
-            let last = cluster.log(leader).member.last_log_id();
-            let raft = cluster.log(leader).member.raft().cloned().unwrap();
-            let _ = tokio::time::timeout(A_WHILE / 3, raft.write_blank()).await;
-            if cluster.log(2).member.last_log_id() > last {
-                break (leader, copy);
-            }
-            cluster.start(1 - leader).await;
-            cluster.commit(1, 0).await;
-        };
+        let (leader, copy) = put_learner_ahead(&mut cluster).await;
+        cluster.witnesses[..away].iter_mut().for_each(|it| it.stop());
         cluster.restore(leader, &copy).await;
         cluster.heal();
         cluster.start_all().await;
         cluster.converge().await;
         assert!((0..3).all(|i| cluster.has(i, x)));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_learners_last_entry_is_kept_while_the_witnesses_of_its_commit_are_away() {
+    let mut cluster = witnessed(3, 3).await;
+    let (leader, copy) = put_learner_ahead(&mut cluster).await;
+    let old = [(leader, copy), (1 - leader, cluster.copy_folder_of(1 - leader))];
+    // The entry is committed, and the learner does not hear of that.
+    cluster.stop(2).await;
+    cluster.start(1 - leader).await;
+    let x = cluster.commit(1, 0).await;
+    let intact = [cluster.back_up(0).await, cluster.back_up(1).await];
+    cluster.witnesses.iter_mut().for_each(|it| it.stop());
+    cluster.heal();
+    for (i, copy) in &old {
+        cluster.restore(*i, copy).await;
+    }
+    cluster.start_all().await;
+    let has_decided = |i| {
+        let waits = matches!(cluster.status(i).waiting, Some(Waiting::ForWitnesses { .. }));
+        waits || cluster.term_led_by(i).is_some()
+    };
+    cluster.until("a leader, or the wait for witnesses", || (0..2).any(has_decided)).await;
+    cluster.assert_no_leader_among(&[0, 1, 2]).await;
+    cluster.witnesses.iter_mut().for_each(|it| it.start());
+    cluster.restore(0, &intact[0]).await;
+    cluster.start(0).await;
+    cluster.converge().await;
+    assert!((0..3).all(|i| cluster.has(i, x)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
