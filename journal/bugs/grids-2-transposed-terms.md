@@ -14,7 +14,7 @@ What the trial cannot show stays a known issue:
 - A copy that a helper makes gives no sign. Trying every kernel does find it, but then each ordinary reduction on a coast forks, whatever libraries it uses. That was not kept. C and Fortran kernels have no trial.
 - A kernel that was seen not to move its axes is not tried again with other numbers, since a step count would make every launch fork. It is tried again for other arguments that are `True` or `False`, which are few. To keep a verdict for each choice of them was tried, and forgot that a number had moved the axes under another choice.
 
-In these cases one process may find what another does not. That changes only totals which were wrong in all of them before.
+In these cases one process may find what another does not, and one that replaces another between two launches knows nothing of the earlier calls. So if a number chooses, the same script can be right in one run on a cluster and wrong in the next. All those totals were wrong before the fix.
 
 **Cost.** One fork, and a call for each axis and two more, for each such kernel, process and choice of those arguments. A kernel that does move its axes is tried again whenever its numbers change.
 
