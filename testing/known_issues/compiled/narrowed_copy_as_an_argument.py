@@ -1,4 +1,4 @@
-"""JAX's 32-bit copy of an array outlives a change, also for a function that it has not traced."""
+"""JAX's 32-bit copy of an array outlives a change, also where that array is an argument."""
 
 import _kit as kit
 
@@ -6,10 +6,10 @@ MODEL = """
 import stencil, jax, numpy as np
 table = np.ones(3)
 first = jax.jit(lambda x: (x * table).sum())
-second = jax.jit(lambda x: (x * table).max())
+second = jax.jit(lambda x: x.max())
 first(1.0)
 table[1] = 5
-kernel = lambda: float(second(1.0))
+kernel = lambda: float(second(table))
 with stencil.Job(reference=True) as job:
     job.graph(1)
     print(float(job.launch(kernel, reduce="max")) == kernel())
