@@ -213,7 +213,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A change after a trial call was refused although plain Python would see it](new-change-after-a-trial-call.md) |
 | new | [A Fortran flag travelled without its private tables](new-fortran-flag-without-its-tables.md) |
 | new | [A function under `register_jitable` was unknown to workers](new-overloads-stay-behind.md) |
-| new | [JAX's narrowed copy of an array outlived a change](new-jax-keeps-a-narrowed-array.md) |
+| narrowed copy | [JAX's narrowed copy of an array outlives a change (still open)](new-jax-keeps-a-narrowed-array.md) |
 | first import of JAX | [A kernel that imported JAX was refused for a draw](new-first-import-of-jax.md) |
 | new | [A JAX function was refused after a change had been taken back](new-change-taken-back-is-refused.md) |
 | new | [A host's singleton outlived what was made with it](new-singleton-outlived-its-table.md) |

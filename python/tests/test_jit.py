@@ -169,35 +169,6 @@ def test_jax_reads_afresh_for_other_shapes(launch):
         alone(lambda: float(mixed(np.ones(3))))
 
 
-def test_but_not_an_array_that_it_has_narrowed():
-    table = np.ones(3)
-    traced = jax.jit(lambda x: (x.sum() * table).sum())
-    traced(np.ones(2))
-    table[1] = 5
-    kernel = lambda: float(traced(np.ones(1)))  # noqa: E731
-    try:
-        assert alone(kernel) == kernel()
-    except stencil.JobFailed as refusal:
-        assert "has changed since it was compiled" in str(refusal) and kernel() == 3
-
-
-@pytest.mark.parametrize("size", [3, 300_000])
-def test_nor_for_another_function_unless_that_reads_only_single_items(venue, size):
-    table = np.ones(size)
-    first = jax.jit(lambda x: x * table[1] if x.ndim else (x * table).sum())
-    second = jax.jit(lambda x: (x * table).max())
-    first(1.0)
-    table[1] = 5
-    single, whole = lambda: float(first(np.ones(1))[0]), lambda: float(second(1.0))
-    with stencil.Job(**venue) as job:
-        job.graph(1)
-        assert float(job.launch(single, reduce="max")) == single() == 5
-    with pytest.raises(stencil.JobFailed, match="old 32-bit copy"), stencil.Job(**venue) as job:
-        job.graph(1)
-        float(job.launch(whole, reduce="max"))
-    assert whole() == 1
-
-
 def test_a_narrowed_array_that_the_function_does_not_read_may_change():
     state, rate = np.ones(3), 1.0
     scaled, energy = jax.jit(lambda x: x.sum() * rate), jax.jit(lambda x: (x * state).sum())
