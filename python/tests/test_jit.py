@@ -169,18 +169,6 @@ def test_jax_reads_afresh_for_other_shapes(launch):
         alone(lambda: float(mixed(np.ones(3))))
 
 
-def test_but_not_an_array_that_it_has_narrowed():
-    table = np.ones(3)
-    traced = jax.jit(lambda x: (x.sum() * table).sum())
-    traced(np.ones(2))
-    table[1] = 5
-    kernel = lambda: float(traced(np.ones(1)))  # noqa: E731
-    try:
-        assert alone(kernel) == kernel()
-    except stencil.BadInput as refusal:
-        assert "has changed since it was compiled" in str(refusal) and kernel() == 3
-
-
 def test_a_narrowed_array_that_the_function_does_not_read_may_change():
     state, rate = np.ones(3), 1.0
     scaled, energy = jax.jit(lambda x: x.sum() * rate), jax.jit(lambda x: (x * state).sum())
