@@ -240,7 +240,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A resumed script that failed by `raise SystemExit(1)` dropped the earlier run's later records](new-failing-exit-drops-records.md) |
 | new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |
 | new | [A row of results in the place of `None` crashed a block, or was not carried](new-row-of-results-in-a-block.md) |
-| new | [A block looked for its last round's result in an empty entry (fixed in part)](new-empty-entries-in-a-block.md) |
+| new | [A block looked for its last round's result in an empty entry (fix undone)](new-empty-entries-in-a-block.md) |
 | new | [A script that started a manager first ignored `--resume-from`](new-resume-ignored-after-a-manager.md) |
 | new | [A script that was run again after its job deleted that job's output](new-rerun-clears-a-finished-output.md) |
 | new | [A script that was run again deleted its output through `os.popen`](new-rerun-clears-through-popen.md) |

@@ -17,8 +17,8 @@ So the trace was removed, and with it the trust in [a store on an earlier line](
 
 To count every `in` on the dictionary as a read was tried too. It refused a sound cache: `if "area" not in kept: kept["area"] = mask.sum()`.
 
-**What is refused now.** Only a block whose own lines leave no doubt. Its first mention of the dictionary is `"key" in last`, on every path. If that is true it reads the item at once, and it then stores a result there on every path. No other variable or attribute in its reach holds that dictionary. The cost is one scan of each block's code.
+So was a narrower rule, for a block that tests a constant key, reads the item at once, and then stores a result there on every path. It caught the report's script, but was undone, since a sound cache can have the same form: `kept["area"] = kept["area"] if "area" in kept else mask.sum()`. Only whether the next round would store the same value tells the two apart.
 
-**What remains.** Both reports are open in all other forms. The older trace of doubtful attributes, in `_lints/first_reads.py`, [no longer reads `f_locals`](new-traced-locals.md).
+**What remains.** Both reports are open. The older trace of doubtful attributes, in `_lints/first_reads.py`, [no longer reads `f_locals`](new-traced-locals.md).
 
-**Test.** `result_found_with_in.py` and `row_read_indirectly.py` in `testing/known_issues/driver`, which are expected to fail. The cases with `kept` in `test_state_that_the_workers_cannot_carry_is_refused` in `python/tests/test_repeat.py`.
+**Test.** `result_found_with_in.py` and `row_read_indirectly.py` in `testing/known_issues/driver`, which are expected to fail.

@@ -8,6 +8,6 @@ Reports: new, from the [fix of false alarms](new-false-alarms-about-carried-valu
 
 **Fix.** It asks only dictionaries for a key, and a subscript that comes before any store counts as a read.
 
-**Cost.** Only the constant keys of dictionaries are [told apart](new-row-beside-a-setting.md). A result that is put under a new key, and looked for with `in`, is [seldom noticed](new-empty-entries-in-a-block.md) (*result found with in*), nor is a row that is read other than by a plain subscript (*row read indirectly*).
+**Cost.** Only the constant keys of dictionaries are [told apart](new-row-beside-a-setting.md). A result that is put under a new key, and looked for with `in`, is still not noticed (*result found with in*), nor is a row that is read other than by a plain subscript (*row read indirectly*).
 
 **Test.** The cases with `last` in `test_state_that_the_workers_cannot_carry_is_refused` in `python/tests/test_repeat.py`.

@@ -132,14 +132,7 @@ BODIES = {
     "job.launch(add, write(a), getattr(options, 't', 1.0)); old.t = a.max()": None,
     "job.launch(add, write(a), other.previous is None); model.previous = (a.max(), 1)": None,
     "lines.seek(0); job.launch(add, write(a), len(lines.read()))": None,
-    "job.launch(add, write(a), kept['t'] if 't' in kept else 1); kept['t'] = a.max()": "`kept`",
-    "if 't' in kept: job.launch(add, write(a), kept['t'])\n    kept['t'] = a.max()": "`kept`",
-    "if 't' not in kept: kept['t'] = b.sum()\n    job.launch(add, write(a), kept['t'])": None,
-    "if 't' in kept: area = kept['t']\n    else: area = kept['t'] = b.sum()": None,
-    "kept.clear(); top = kept['t'] if 't' in kept else 1; kept['t'] = a.max()": None,
-    "top = kept['t'] if not first and 't' in kept else 1; kept['t'] = a.max()": None,
-    "top = kept['t'] if 't' in kept and not first else 1; kept['t'] = a.max()": None,
-    "top = kept['u'] if 'u' in kept else 1; kept['t'] = a.max()": None,
+    "nested['t'] = nested['t'] if 't' in nested else b.sum()": None,
     "last[0] = (a.max(), nested.get('r', 1))": None,
     "last[0] = (a.max(), 1); job.launch(add, write(a), last[0][0])": None,
     "job.launch(add, write(a), last[0][0] if last[0] else 0); last[0] = (a.max(), 1)": "`last`",
@@ -175,7 +168,7 @@ chance, counter, rates = np.random.default_rng(0), itertools.count(), iter([1, 2
 seen, large, series = set(), np.zeros(300_000), pandas.Series([0.0])
 turns, mapped = itertools.cycle([1, 2]), map(float, [1, 2])
 import collections, csv, random
-sums, other, last, kept = collections.defaultdict(float), Model(job, a, b), [None], {}
+sums, other, last = collections.defaultdict(float), Model(job, a, b), [None]
 old, new, n, lines = Solver(), Solver(), 0, stack.enter_context(open(os.__file__))
 normal = np.random.default_rng(0).normal
 ps, rows, _ = [old, new], csv.reader("12"), next(lines)

@@ -18,8 +18,6 @@ from stencil._lints import frames
 
 _NEVER_FALLS_THROUGH = re.compile(r"JUMP_(FORWARD|BACKWARD)|RETURN_(VALUE|CONST)|RAISE|RERAISE")
 
-_TESTS_A_KEY = re.compile(r"LOAD_CONST LOAD_\w+ CONTAINS_OP POP_JUMP_(FORWARD_)?IF_FALSE")
-
 _LAUNCHES = (".launch", ".map_overlap")
 
 
@@ -89,44 +87,6 @@ def with_block(code: CodeType, entered_at: int) -> list[dis.Instruction]:
     # The block is the code whose exceptions reach the handler that calls `__exit__`.
     own = handlers(later[0].offset)[:1]
     return [each for each in later if not own or own[0] in handlers(each.offset)]
-
-
-@lru_cache(maxsize=4096)
-def handed_on(code: CodeType, entered_at: int) -> frozenset[tuple[str, Any]]:
-    """The variables and constant keys whose items each round of a block surely takes from the last.
-
-    The block first names the variable in `key in variable`, reads the item as soon as that is true,
-    and then stores it whether or not it was found, as a cache does not.
-    """
-    variables = code_names.variables(code)
-    steps = [it for it in with_block(code, entered_at) if it.offset in variables]
-    jumps = [(it.offset, it.argval) for it in steps if it.opcode in dis.hasjrel]
-
-    def is_sure(at: int) -> bool:
-        return not any(start < steps[at].offset < end for start, end in jumps)
-
-    def uses(at: int, opname: str, name: str, key: Any) -> bool:
-        if at < 2 or steps[at].opname != opname or steps[at - 1].opname != "LOAD_CONST":
-            return False
-        holder = variables[steps[at - 2].offset][-1:]
-        return holder == [(True, name)] and steps[at - 1].argval == key
-
-    firsts: dict[str, int] = {}
-    for at, step in enumerate(steps):
-        for _, name in variables[step.offset]:
-            firsts.setdefault(name, at)
-    found = set()
-    for name, at in firsts.items():
-        shape = " ".join(it.opname for it in steps[max(at - 1, 0) : at + 3])
-        if not _TESTS_A_KEY.fullmatch(shape) or steps[at + 1].arg or not is_sure(at):
-            continue
-        key, later = steps[at - 1].argval, range(at + 3, len(steps))
-        straight = itertools.takewhile(lambda it: steps[it].opcode not in dis.hasjrel, later)
-        stores = [it for it in later if uses(it, "STORE_SUBSCR", name, key)]
-        reads = [it for it in straight if uses(it, "BINARY_SUBSCR", name, key)]
-        if reads and any(map(is_sure, stores)) and reads[0] < stores[0]:
-            found.add((name, key))
-    return frozenset(found)
 
 
 @lru_cache(maxsize=4096)

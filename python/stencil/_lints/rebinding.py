@@ -69,7 +69,6 @@ class Bindings:
         self._package = frame.f_globals.get("__name__", "").partition(".")[0]
         self._names = bytecode.Names()
         self._doubtful: set[str] = set()
-        self._handed_on = bytecode.handed_on(frame.f_code, frame.f_lasti)
         self._trace: first_reads.Trace | None = None
         self._blocks = [*_driver_frames(frame)]
         self._places: list[_Place] = []
@@ -179,8 +178,6 @@ class Bindings:
             # A number that is made when it is first needed may be a constant.
             is_constant = isinstance(now, Number) and "getattr" not in self._names.read_first
             return self._is_result(now) and not is_constant and self._is_looked_up(place, now)
-        if before is ABSENT and self._is_handed_on(place, now):
-            return True
         if before is ABSENT:
             # A new entry is a cache or a result, unless it is a count.
             has_default = not self._names.read_first.isdisjoint((".get", ".setdefault"))
@@ -194,15 +191,6 @@ class Bindings:
                 and (self._is_indexed(place, now) or self._is_looked_up(place, now))
             )
         return True
-
-    def _is_handed_on(self, place: _Place, now: Any) -> bool:
-        """Whether the next round would find this result with `in`, whatever helpers do."""
-        if place.name or type(place.owner) is not dict or not isinstance(now, self._value_class):
-            return False
-        holders = [it.name for it in self._places if it.before is place.owner]
-        return any(
-            holders == [name] and place.owner.get(key) is now for name, key in self._handed_on
-        )
 
     def _is_indexed(self, place: _Place, now: Any) -> bool:
         """Whether the block may read this item by a subscript before it has stored one."""

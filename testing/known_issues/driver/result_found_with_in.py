@@ -1,4 +1,4 @@
-"""A repeat block looks with `in`, by a computed key, for the result that its last round has put in a dictionary."""
+"""A repeat block looks with `in` for the result that its last round has put in a dictionary."""
 
 from _kit import is_wrong, main
 
@@ -9,10 +9,10 @@ def add(u, x):
     u += x
 
 with stencil.Job() as job:
-    u, last, key = job.grid((4, 4), tiles=(2, 2)).field("u"), {}, "top"
+    u, last = job.grid((4, 4), tiles=(2, 2)).field("u"), {}
     with job.repeat() as loop:
-        job.launch(add, stencil.write(u), last[key] if key in last else 1.0)
-        last[key] = u.max()
+        job.launch(add, stencil.write(u), last["top"] if "top" in last else 1.0)
+        last["top"] = u.max()
         loop.until(u.max() > 5)
     print("ANSWER", u.fetch().mean())
 """
