@@ -19,4 +19,4 @@ No fix was tried, since telling the two apart would need more in the export's de
 
 **Cost.** A restart point can be 1 MiB larger, and the driver walks through the state once more to make it. Earlier versions cannot load one with such a masked array.
 
-**Test.** `test_a_kernel_may_capture_any_form_of_array_in_the_state` in `python/tests/test_restart.py`, which also sees that other items are refused, and the one that follows it.
+**Test.** `test_a_kernel_may_capture_any_form_of_array_in_the_state` in `python/tests/test_restart.py`, which also sees that other items are refused, and the two that follow it.

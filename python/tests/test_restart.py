@@ -729,6 +729,24 @@ def test_a_view_of_a_locked_array_stays_writable(cluster, every_step_is_saved):
     assert run_twice(cluster, "locked base", loop) == [40] * 4
 
 
+def test_a_view_that_is_saved_by_name_does_not_pay_for_its_base(cluster, monkeypatch):
+    def drive(job):
+        u = job.grid((4,), (2,)).field("u")
+        # Either base would fit in the allowance, but not both.
+        state = stencil.State(declared=np.zeros(1 << 17)[:1], profile=None)
+        for step in job.steps(6, state):
+            if not step:
+                state.profile = np.arange(8.0)[1:3]
+            job.launch(lambda u, profile=state.profile: add(u, profile.sum()), write(u))
+        return u.fetch()[0]
+
+    monkeypatch.setattr(_Pacer, "is_due", lambda _, step: step == 3)
+    drive(job := stencil.Job("view by name", cluster=cluster.folder))
+    abandon(job)
+    with stencil.Job("view by name", cluster=cluster.folder) as job:
+        assert drive(job) == 18
+
+
 def test_a_power_in_the_state_is_read_as_before(cluster, every_step_is_saved):
     def loop(job, steps):
         state = stencil.State(root=None)
