@@ -9,12 +9,11 @@ Reports: driver 31.
 **Fix.** A restart point restores a view as the same view of a copy of its base, and leaves an unset fill value unset. Fingerprints are as they were, so no further change is accepted.
 Taking only an array's items for its fingerprint was not tried: a kernel can reach the base, and strides can change the order of a sum.
 
-**What remains.** The base is a copy, so a kernel that also captures the original is refused. So is one whose view is beyond the state's first 1,000 objects, or beyond the allowance below. A writable view of a read-only base comes back as a copy, so that it stays writable. Earlier exports hold copies, as before.
+**What remains.** Unless the script's own array is found, the base is a copy, so a kernel that also captures the original is refused. So is one whose view is beyond the state's first 1,000 objects, or beyond the allowance below. A writable view of a read-only base comes back as a copy, so that it stays writable. Earlier exports hold copies, as before.
 
-A view of an undeclared array is no longer tied to that array, as was so with plain copies too. If either is first written after the restart point, the answer is wrong; that is a known issue, *restored view*.
-It was found too late for a fix, and none was tried. Making no restart point there would take them from every loop that keeps `table[month]`; saving the view by its base's path is the likely fix.
+A view of an undeclared array was not tied to that array, as was so with plain copies too. [That has its own page](restored-view.md).
 
-A resume can say that an unchanged kernel differs, if it captures such a view, or a part of the state that changes; that is a known issue, *state notice*. The export knows a kernel by hashes of its code and of the data that it was first sent with.
+A resume can say that an unchanged kernel differs, if it captures a part of the state that changes; that is a known issue, *state notice*. The export knows a kernel by hashes of its code and of the data that it was first sent with.
 No fix was tried, since telling the two apart would need more in the export's description.
 
 **Cost.** A restart point can be 1 MiB larger, and the driver walks through the state once more to make it. Earlier versions cannot load one with such a masked array.

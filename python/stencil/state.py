@@ -12,7 +12,7 @@ import sys
 import time
 import warnings
 from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cache, partial
 from types import FrameType, SimpleNamespace
@@ -255,6 +255,41 @@ def _views(variables: Iterable[tuple[str, Any]], by_name: set[int]) -> dict[int,
     return found
 
 
+class _Reduced:
+    """Pickles as what a `__reduce__` has returned."""
+
+    def __init__(self, made: Any) -> None:
+        self._made = made
+
+    def __reduce__(self) -> Any:
+        return self._made
+
+
+class _Path(str):
+    """Is restored as the script's object at this path, or as None."""
+
+
+def _layout(base: Any) -> tuple[Any, ...]:
+    return base.shape, base.dtype, base.strides
+
+
+def _tied(own: Any, layout: Any, place: tuple[Any, ...], saved: Any) -> Any:
+    """The view that `saved` was, of this driver's array `own`, if that has the same items there.
+
+    Otherwise the script has been edited or differs from run to run, and what was saved stands.
+    Exports hold this function's name.
+    """
+    if type(own) is not np.ndarray or _layout(base := root(own)) != layout:
+        return saved
+    dtype, offset, strides, is_writable = place
+    if is_writable and not base.flags.writeable:
+        return saved
+    view = np.ndarray(saved.shape, dtype, base, offset, strides)
+    if not is_writable:
+        view.setflags(write=False)
+    return view if view.tobytes() == saved.astype(dtype).tobytes() else saved
+
+
 def _set_without_fill(array: Any, state: Any) -> None:
     """NumPy would choose a fill value here. Exports hold this function's name."""
     array.__setstate__(state)
@@ -299,6 +334,11 @@ class _Codec:
         self._outside = self._find_outside()
         """The script's other objects, by path. They are as they were, so the path is saved."""
         self._outside_paths = {id(item): path for path, item in self._outside.items()}
+        self._bases: dict[int, list[str]] = {}
+        """The paths of those that are arrays, by the ids of the arrays that own their memory."""
+        for path, item in self._outside.items():
+            if type(item) is np.ndarray and is_flat(base := root(item)):
+                self._bases.setdefault(id(base), []).append(path)
         self._shared_paths = {id(item): path for path, item in self._shared.items()}
         self._subclassed = [name for name, it in self.holders.items() if _has_attributes_too(it)]
         plain = [name for name, holder in self.holders.items() if _is_plain_object(holder)]
@@ -340,6 +380,25 @@ class _Codec:
             for name, it in changed.items()
         }
 
+    def _ties(
+        self, views: dict[int, tuple[Any, ...]], outside_now: Callable[[], dict[str, Any]]
+    ) -> dict[int, tuple[Any, ...]]:
+        """Like `views`, for those in the state that must stay views of the script's own arrays."""
+        found: dict[int, tuple[Any, ...]] = {}
+        if not self._bases:
+            return found
+        for _, item in itertools.islice(_objects(self._named()), _PARTS_MAX):
+            if type(item) is not np.ndarray or not item.size or item.dtype.hasobject:
+                continue
+            base = root(item)
+            paths = () if base is item else self._bases.get(id(base), ())
+            if path := next((it for it in paths if outside_now().get(it) is self._outside[it]), ""):
+                offset = item.ctypes.data - base.ctypes.data
+                place = item.dtype, offset, item.strides, item.flags.writeable
+                saved = _Reduced(views.get(id(item)) or item.__reduce_ex__(_PICKLE_PROTOCOL))
+                found[id(item)] = _tied, (_Path(path), _layout(base), place, saved)
+        return found
+
     def encode(self, step: int) -> tuple[bytes, list[Any]]:
         """Raises `_SharedMemory` if a pickle would turn views of one array into separate ones."""
         scalars: list[Any] = []
@@ -348,6 +407,8 @@ class _Codec:
         outside_now = cache(self._find_outside)
 
         def reference(item: Any) -> tuple[Any, ...] | None:
+            if type(item) is _Path:
+                return "base", str(item)
             if isinstance(item, np.ndarray) and id(item) not in saved_views:
                 arrays[id(item)] = item
             if id(item) in self._names:
@@ -395,7 +456,7 @@ class _Codec:
         data = io.BytesIO()
         try:
             views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
-            _StatePickler(data, reference, views).dump(saved)
+            _StatePickler(data, reference, views | self._ties(views, outside_now)).dump(saved)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
         copied = _shares_memory(arrays.values()) - self._names.keys() - self._outside_paths.keys()
@@ -421,6 +482,8 @@ class _Codec:
             if kind == "shared":
                 own = self._shared.get(key)
                 return own if _digest(own) == more[0] else more[1]
+            if kind == "base":
+                return self._outside.get(key)
             if kind == "code":
                 return self._code.resolve(key, *more)
             places = {"declared": self._restorable, "outside": self._outside}

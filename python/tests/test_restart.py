@@ -747,6 +747,42 @@ def test_a_view_that_is_saved_by_name_does_not_pay_for_its_base(cluster, monkeyp
         assert drive(job) == 18
 
 
+@pytest.mark.parametrize(
+    "rows, index", [(40_000, 1), (4, np.s_[::-1, 2]), (4, np.s_[:])], ids=["row", "column", "all"]
+)
+def test_a_view_stays_tied_to_the_scripts_array(cluster, every_step_is_saved, request, rows, index):
+    def loop(job, steps):
+        model = SimpleNamespace(table=np.arange(rows * 4.0).reshape(rows, 4))
+        state = stencil.State(view=None, again=None)
+        for step in job.steps(steps, state):
+            if not step:
+                state.view = state.again = model.table[index]
+            if step == 35:
+                state.view += 1
+            if step == 37:
+                model.table *= 2
+        return model.table[1, 2], state.view.sum(), state.view is state.again
+
+    with stencil.Job(reference=True) as job, warnings.catch_warnings(action="ignore"):
+        wanted = loop(job, 40)
+        assert run_twice(cluster, f"tied {request.node.callspec.id}", loop) == wanted
+
+
+@pytest.mark.parametrize("edit", ["items", "shape", "kind"])
+def test_but_keeps_its_items_if_that_array_differs(cluster, every_step_is_saved, edit):
+    def loop(job, steps):
+        table = np.ones((2, 4))
+        if steps == 40:
+            table = {"items": table * 2, "shape": table[:1].copy(), "kind": [[1]]}[edit]
+        state = stencil.State(row=None)
+        for step in job.steps(steps, state):
+            if not step:
+                state.row = table[1]
+        return state.row.tolist(), table[0][0]
+
+    assert run_twice(cluster, f"untied {edit}", loop) == ([1] * 4, 1 + (edit == "items"))
+
+
 def test_a_power_in_the_state_is_read_as_before(cluster, every_step_is_saved):
     def loop(job, steps):
         state = stencil.State(root=None)

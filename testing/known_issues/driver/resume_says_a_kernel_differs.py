@@ -8,8 +8,7 @@ def force(u):
     u += state.profile.sum() + %s
 """
 STEPS = {
-    "control": ("0", "if not step: state.profile = table[1]"),
-    "view_and_its_base": ("table[0, 1]", "if not step: state.profile = table[1]"),
+    "control": ("table[0, 1]", "if not step: state.profile = table[1]"),
     "changing_array": ("0", "state.profile = np.ma.array(table[step // 5], mask=[0, 1, 0, 0])"),
 }
 
