@@ -3,11 +3,13 @@
 import array
 import collections
 import ctypes
+import dataclasses
 import datetime
 import enum
 import fractions
 import math
 import mmap
+import pickle
 import sys
 import types
 import zlib
@@ -290,6 +292,84 @@ def test_a_packages_compared_tuple_has_the_arrays_that_the_script_gave_it(job, m
         assert job.launch(kernel, reduce="max") == first
 
 
+class Metres(float):
+    pass
+
+
+@pytest.mark.parametrize(
+    ("values", "read"),
+    [
+        ((float("nan"), -float("nan")), lambda it: math.copysign(1, it)),
+        ((Metres(1.5), 1.5), lambda it: type(it) is float),
+        ((10**5000, 10**5000 + 1), lambda it: it % 7),
+        (((10**5000,), (10**5000, 1), (10**5000, 1)), len),
+    ],
+)
+def test_a_host_keeps_its_own_number_only_if_that_is_exactly_alike(job, values, read):
+    job.graph(1)
+    try:
+        for value in values:
+            fractions.LIMIT = value
+            assert job.launch(lambda: same(1, 2) + read(fractions.LIMIT), reduce="max") == read(
+                value
+            )
+    finally:
+        del fractions.LIMIT
+
+
+def test_equal_numbers_of_a_package_can_cease_to_be_one_object(job):
+    job.graph(1)
+    first, second = float("1.5"), float("1.5")
+    kernel = lambda: same(fractions.USUAL, fractions.CHOSEN)  # noqa: E731
+    try:
+        for chosen in first, second:
+            fractions.USUAL, fractions.CHOSEN = first, chosen
+            assert job.launch(kernel, reduce="max") == kernel()
+    finally:
+        del fractions.USUAL, fractions.CHOSEN
+
+
+@pytest.mark.parametrize(
+    ("make", "read"),
+    [
+        (lambda x: [np.array([x])], lambda it: it[0][0]),
+        (lambda x: {"a": np.array([x])}, lambda it: it["a"][0]),
+        (lambda x: np.ma.array([x]), lambda it: it[0]),
+        (lambda x: np.array([(1, x)], "i1,f8"), lambda it: it[0][1]),
+        (lambda x: np.array([{0: np.array([x])}]), lambda it: it[0][0][0]),
+        (lambda x: type("Rates", (), {"first": x}), lambda it: it.first),
+    ],
+)
+def test_a_packages_compared_tuple_has_what_repr_leaves_out(job, make, read):
+    job.graph(1)
+    try:
+        for first in 1.0, 1.0 + 1e-12:
+            given = fractions.TABLE = (make(first),)
+            kernel = lambda: read(fractions.TABLE[0]) * (given is fractions.TABLE)  # noqa: B023, E731
+            assert job.launch(kernel, reduce="max") == first
+    finally:
+        del fractions.TABLE
+
+
+def test_a_helper_can_compare_with_a_packages_tuple():
+    given, other = pickle.bytes_types, (*pickle.bytes_types,)
+    assert_like_plain_python(
+        lambda: same(given, pickle.bytes_types) + 2 * same(other, pickle.bytes_types)
+    )
+
+
+@pytest.mark.parametrize("item", [1.5, "upwind", (1.5,)])
+def test_a_helper_can_compare_with_an_item_of_a_packages_tuple(job, item):
+    job.graph(1)
+    try:
+        for step in range(2):
+            fractions.TABLE = (item, 2)
+            kernel = lambda: [step, same(item, fractions.TABLE[0])][1]  # noqa: B023, E731
+            assert job.launch(kernel, reduce="max") == 1
+    finally:
+        del fractions.TABLE
+
+
 def test_such_a_helper_leaves_other_variables_of_modules_alone():
     settings = types.ModuleType("made_by_the_script")
     settings.dt = 0.5
@@ -346,6 +426,24 @@ def test_the_members_of_an_enumeration_keep_their_attributes(job):
     job.graph(1)
     for Planet.EARTH.mass in 6.0, 8.0:
         assert job.launch(lambda: Planet.EARTH.gravity(), reduce="max") == Planet.EARTH.mass / 4
+
+
+@pytest.mark.parametrize("default", [dataclasses.MISSING, 5.0])
+def test_an_enumeration_that_inherits_from_a_dataclass_is_told_the_remedy(default):
+    @dataclasses.dataclass
+    class Body:
+        mass: float
+        radius: float = dataclasses.field(default=default)
+
+    class Mixed(Body, enum.Enum):
+        EARTH = 1.0, 2.0
+
+    class Plain(enum.Enum):
+        EARTH = Body(1.0, 2.0)
+
+    with pytest.raises(stencil.Error, match=r"enum `Mixed`.* each member's value"):
+        assert_like_plain_python(lambda: Mixed.EARTH.radius)
+    assert_like_plain_python(lambda: Plain.EARTH.value.radius)
 
 
 ANNOTATED = """

@@ -1,7 +1,7 @@
-"""A script that uses Numba or JAX soundly fails. The options are `import`, `warm-up` and `jitclass`.
+"""A script that uses Numba soundly fails. The options are `warm-up` and `jitclass`.
 
-Its kernel is the first to import JAX. Or it changes a global after a call with other types than the
-kernel's, for which Numba compiles afresh. Or a jitclass that a function defines names itself.
+It changes a global after a call with other types than the kernel's, for which Numba compiles
+afresh. Or a jitclass that a function defines names itself through another compiled function.
 """
 
 import sys
@@ -14,11 +14,6 @@ with stencil.Job(reference=True) as job:
     print(float(job.launch(kernel, reduce="max")))
 """
 CASES = {
-    "import": """
-def kernel():
-    import jax
-    return float(jax.numpy.ones(5).sum())
-""",
     "warm-up": """
 import numba
 rate = 1.0
@@ -30,17 +25,18 @@ kernel = lambda: scaled(1.0)
     "jitclass": """
 import numba
 def define():
+    make = numba.njit(lambda x: Cell(x))
     @numba.experimental.jitclass([("x", numba.float64)])
     class Cell:
         def __init__(self, x): self.x = x
-        def next(self): return Cell(self.x + 1)
+        def next(self): return make(self.x + 1)
     return Cell
 Cell = define()
 kernel = lambda: Cell(4.0).next().x
 """,
 }
 
-kit.need("jax" if sys.argv[1] == "import" else "numba")
+kit.need("numba")
 with kit.folder():
     kit.write("plain.py", CASES[sys.argv[1]] + "print(kernel())")
     kit.write("model.py", "import stencil" + CASES[sys.argv[1]] + LAUNCH)

@@ -1,4 +1,4 @@
-"""An installed package's tuple loses its identity if only a helper compares it with `is`.
+"""A package's tuple of strings loses its identity if only a helper compares it with `is`.
 
 With `alike`, a kernel that compares it misses a change that `repr` does not show.
 """
@@ -8,27 +8,27 @@ import sys
 from _kit import STENCIL, main
 
 SCRIPT = """
-import pickle, stencil
+import dis, stencil
 
 def same(first, second):
     return first is second
 
-given = pickle.bytes_types
-kernel = lambda: same(given, pickle.bytes_types)
+given = dis.cmp_op
+kernel = lambda: same(given, dis.cmp_op)
 
 with stencil.Job() as job:
     job.graph(1)
     print("ANSWER", float(job.launch(kernel, reduce="max")), float(kernel()))
 """
 ALIKE = """
-import fractions, numpy as np, stencil
+import fractions, pandas as pd, stencil
 
-kernel = lambda: fractions.TABLE[0][0][0] * (given is fractions.TABLE)
+kernel = lambda: fractions.TABLE[0][0] * (given is fractions.TABLE)
 
 with stencil.Job() as job:
     job.graph(1)
     for first in 1.0, 1.0 + 1e-12:
-        given = fractions.TABLE = ([np.array([first])],)
+        given = fractions.TABLE = (pd.Series([first]),)
         got = float(job.launch(kernel, reduce="max"))
     print("ANSWER", got, float(kernel()))
 """

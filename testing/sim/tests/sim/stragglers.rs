@@ -337,6 +337,30 @@ fn a_link_that_is_mostly_down_counts_as_broken() {
     conclude(world);
 }
 
+#[test]
+fn a_link_that_keeps_stalling_loses_one_end_with_no_rollback_if_that_makes_the_job_faster() {
+    for (seed, off_ms, on_ms, seconds, is_evicted) in [
+        (0, 5000, 1000, 150, true),
+        (1, 3000, 500, 150, true),
+        (2, 4000, 2000, 150, true),
+        (3, 1000, 5000, 150, false),
+        (4, 5000, 1000, 15, false),
+    ] {
+        let mut world = running(seed, 0);
+        let hosts = world.machine_hosts();
+        world.flicker(hosts[1], vec![hosts[2]], [off_ms * MS, on_ms * MS], seconds * SECOND);
+        let is_whole = |world: &mut World| hosts.iter().all(|&host| has_work(world, host));
+        assert_eq!(within(&mut world, 60 * SECOND, |it| !is_whole(it)), is_evicted, "seed {seed}");
+        if is_evicted {
+            assert_eq!(world.status().excluded.len(), 1);
+            assert!(!within(&mut world, 80 * SECOND, is_whole), "seed {seed}");
+            assert!(within(&mut world, 90 * SECOND, is_whole), "seed {seed}");
+        }
+        assert_eq!(rollbacks(&world), 0, "seed {seed}");
+        conclude(world);
+    }
+}
+
 /// Two machines save nothing, so a rollback replays the whole job. It has run for 20 s.
 fn unsaved(seed: u64, iterations: u64) -> (World, Vec<Host>) {
     let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(seed, 2) });
@@ -408,6 +432,39 @@ fn a_replay_keeps_out_no_machine_that_is_needed_or_has_long_been_healthy() {
     }
 }
 
+/// The link works for 150 s at a time, and the replay takes longer than that on both machines. `run`
+/// runs the world until the job has got further.
+fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros)) -> World {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(4, 2000), false);
+    world.run_for(320 * SECOND);
+    let hosts = world.machine_hosts();
+    world.flicker(hosts[0], vec![hosts[1]], [25 * SECOND, 150 * SECOND], FOR_EVER);
+    run(&mut world, 30 * SECOND);
+    let (reached, deadline) = (world.status().jobs[0].iteration, world.now + 3000 * SECOND);
+    while world.status().jobs[0].iteration == reached {
+        assert!(world.now < deadline);
+        run(&mut world, SECOND);
+    }
+    world
+}
+
+#[test]
+fn a_link_that_has_cut_a_replay_short_does_not_do_so_again() {
+    let world = replay_beside_a_link_that_seldom_fails(World::run_for);
+    assert!(rollbacks(&world) <= 2, "{}", rollbacks(&world));
+    conclude(world);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_link_that_seldom_fails_cuts_no_replay_short() {
+    let world = replay_beside_a_link_that_seldom_fails(World::run_calmly);
+    assert_eq!(rollbacks(&world), 1, "the replay began again");
+    conclude(world);
+}
+
 /// Drained machines keep their work when no others can take it. A network partition among them must
 /// still end with one side gone, and not with rollback after rollback.
 #[test]
@@ -447,4 +504,77 @@ fn a_job_names_the_machines_that_it_needs_to_restart_a_stuck_task() {
     wait_for_event(&mut world, |kind| matches!(kind, EventKind::Waiting { .. }));
     assert_eq!(rollbacks(&world), 0);
     assert_eq!(conclude(world)["a job waits for good, since every copy was destroyed"], 1);
+}
+
+/// Five machines, of which the first gets a delay of 240 ms a few iterations into a job.
+fn with_a_slow_network(seed: u64, task_time: Micros, iterations: u64) -> (World, Host) {
+    let mut world = World::new(Setup { task_time, cores_max: 1, ..setup(seed, 5) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(20, iterations), false);
+    wait_for_task(&mut world, 3);
+    let host = world.machine_hosts()[seed as usize % 5];
+    world.slow_network(host, 240 * MS);
+    (world, host)
+}
+
+#[test]
+fn a_machine_with_a_slow_network_is_left_out_until_that_is_quick_again() {
+    for seed in 0..3 {
+        let (mut world, host) = with_a_slow_network(seed, 10 * MS, 6000);
+        assert!(within(&mut world, 60 * SECOND, |world| !has_work(world, host)), "seed {seed}");
+        assert!(!within(&mut world, 30 * SECOND, |world| has_work(world, host)), "seed {seed}");
+        world.kill(world.leader().expect("a controller leads"));
+        assert!(!within(&mut world, 30 * SECOND, |world| has_work(world, host)), "seed {seed}");
+        world.heal();
+        assert!(within(&mut world, 15 * SECOND, |world| has_work(world, host)), "seed {seed}");
+        assert!(rollbacks(&world) <= 1, "seed {seed}");
+        conclude(world);
+    }
+}
+
+#[test]
+fn a_slow_network_is_put_up_with_if_tasks_hide_it_or_every_machine_has_it() {
+    for (task_time, is_everywhere) in [(SECOND, false), (10 * SECOND, false), (10 * MS, true)] {
+        let (mut world, _) = with_a_slow_network(0, task_time, 500);
+        if is_everywhere {
+            world.machine_hosts().into_iter().for_each(|host| world.slow_network(host, 240 * MS));
+        }
+        let is_evicted = |world: &mut World| !world.status().excluded.is_empty();
+        assert!(!within(&mut world, 200 * SECOND, is_evicted), "tasks of {task_time} us");
+        assert_eq!(rollbacks(&world), 0);
+    }
+}
+
+/// Its workers hold grants for many quick iterations, each of which now waits for the network.
+#[test]
+fn a_machine_with_a_slow_network_costs_no_rollback_while_its_job_commits() {
+    for (machines, task_time) in [(5, 200), (5, 2 * MS), (2, 200)] {
+        let mut world = World::new(Setup { task_time, cores_max: 1, ..setup(0, machines) });
+        world.run_for(2 * SECOND);
+        world.add_job(spec(NAME), ring(10, 3000), false);
+        wait_for_task(&mut world, 1000);
+        let host = world.machine_hosts()[0];
+        world.slow_network(host, 240 * MS);
+        assert!(within(&mut world, 600 * SECOND, |world| !has_work(world, host)));
+        assert_eq!(rollbacks(&world), 0, "{machines} machines, tasks of {task_time} us");
+        conclude(world);
+    }
+}
+
+/// An iteration takes 12 s of the job's only core, which runs for a tenth of the time. Another job
+/// holds the sound machine.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_job_whose_only_available_machine_stutters_commits_within_the_bound() {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
+    world.run_for(2 * SECOND);
+    world.add_job(JobSpec { workers: Some(1), ..spec(NAME) }, ring(120, 3), false);
+    wait_for_task(&mut world, 0);
+    world.add_job(JobSpec { workers: Some(1), ..spec("other") }, ring(120, 80), false);
+    world.run_for(2 * SECOND);
+    let host = world.machine_hosts().into_iter().find(|&host| has_work(&mut world, host)).unwrap();
+    world.stutter(host, [2150 * MS, 200 * MS], 1000 * SECOND);
+    world.run_calmly(600 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{problems:?}");
 }

@@ -34,12 +34,14 @@ const RESTART_MS: u64 = 700;
 /// How often a recovery that lacks machines or workers looks again.
 const RETRY_MS: u64 = 100;
 
-/// What has gone wrong in a job's attempt. Only the first two fields outlast it.
+/// What has gone wrong in a job's attempt. Only the first three fields outlast it.
 #[derive(Default)]
 pub(super) struct Recovery {
     overruns: Overruns,
     /// How many attempts in a row have committed nothing.
     futile_attempts: u32,
+    /// Whether the latest rollback was for a link that broke while the job was making up lost work.
+    was_replay_cut: bool,
     watchdog: Watchdog,
     /// Whether a hang or a stuck task would be ended by a rollback, if the checkpoint were in reach.
     is_thwarted: bool,
@@ -78,8 +80,18 @@ impl Recovery {
         *self = Self {
             overruns: std::mem::take(&mut self.overruns),
             futile_attempts,
+            was_replay_cut: self.was_replay_cut,
             ..Self::default()
         };
+    }
+
+    /// A rollback is being proposed for `incident`.
+    pub fn on_rollback(&mut self, job: &Job, incident: &Incident) {
+        self.was_replay_cut = job.is_replaying() && !incident.links.is_empty();
+    }
+
+    pub fn was_replay_cut(&self) -> bool {
+        self.was_replay_cut
     }
 
     pub fn on_fault(
@@ -160,7 +172,7 @@ impl Recovery {
         now: Clock,
     ) -> Option<(MachineName, ToNode)> {
         self.overruns.on_probe_reply(rank, &reply, now.ms);
-        self.watchdog.on_reply(rank, reply);
+        self.watchdog.on_reply(rank, reply, job.allocation.iter().len());
         let tolerances = Tolerances::new(now.timeouts);
         if let Some(text) = self.overruns.take_notice(rank, tolerances) {
             notices.set(Topic::FirstLaunch, Some(&text));
@@ -210,6 +222,11 @@ impl Recovery {
     /// Whether the job should say which machines it needs, although its workers are left to run.
     pub fn is_thwarted(&self) -> bool {
         self.is_thwarted
+    }
+
+    /// Whether the latest probes found a rank busy. `None` if the job has advanced since.
+    pub fn is_any_rank_busy(&self) -> Option<bool> {
+        self.watchdog.is_any_busy()
     }
 
     /// Whether a probe has found a task running since the job last advanced.
