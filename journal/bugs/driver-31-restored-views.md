@@ -13,7 +13,8 @@ Taking only an array's items for its fingerprint was not tried: a kernel can rea
 
 A view of an undeclared array was not tied to that array, as was so with plain copies too. [That has its own page](restored-view.md).
 
-A resume could say that an unchanged kernel differs, if it captured a part of the state that changes. [That has one too](state-notice.md).
+A resume can say that an unchanged kernel differs, if it captures a part of the state that changes; that is a known issue, *state notice*. The export knows a kernel by hashes of its code and of the data that it was first sent with.
+[A fix was tried, and undone](state-notice.md).
 
 **Cost.** A restart point can be 1 MiB larger, and the driver walks through the state once more to make it. Earlier versions cannot load one with such a masked array.
 

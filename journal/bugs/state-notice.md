@@ -1,15 +1,13 @@
-# A resume said that an unchanged kernel differs
+# A resume says that an unchanged kernel differs (fix undone)
 
 Reports: state notice.
 
-**How it showed.** A kernel captured a part of the `State` that changes. The resumed script was told that it "has other code, or captures other data".
+**How it shows.** A kernel captures a part of the `State` that changes. The resumed script is told that it "has other code, or captures other data". The job goes on rightly.
 
-**Cause.** A kernel is declared as its first image, with the places of the words that have changed since, which travel as parameters. A driver that had skipped steps began with a later image.
+**Cause.** A kernel is declared as its first image, with the places of the words that have changed since, which travel as parameters. A driver that has skipped steps begins with a later image.
 
-**Fix.** A restart point holds those places, and the first image's words there. The next driver puts them into its own first image, and so declares the same kernel unless another word differs. Launches carry the true words for those places, so no result depends on this.
+**What was tried.** A restart point held those places, and the first image's words there, so that the next driver declared the same kernel.
+That ended the false notice, but hid a true one. A loop that launches both `scaled(0.1)` and `scaled(0.7)` varies the word of that constant, so after an edit to `scaled(0.3)` the resume no longer named the kernel.
+A resume promises to print which kernels differ, and a false notice does less harm than a missing one, so the fix was undone.
 
-**What remains.** A word that first changes after the restart point, or an image of a new length, declares another kernel, which looks like an edit. That is *rest of state notice*. Only the last 32 images are described, and none in earlier exports.
-
-**Cost.** A restart point grows by about 14 bytes for each such word, of which an image has at most 600. This notice no longer reports an edit that alters only words which the loop was changing anyway.
-
-**Test.** `test_a_resume_tells_an_edit_from_a_change_in_the_state` in `python/tests/test_restart.py`.
+**Test.** `testing/known_issues/driver/resume_says_a_kernel_differs.py`, which is expected to fail.

@@ -450,7 +450,6 @@ class _Codec:
             "early cuts": files.cuts_early(self._job._native),
             "read": files.readers(self._job._native),
             "prepared": files.save_prepared(self._job._native),
-            "varying": self._job._launcher._shipper.varying(),
             "outputs": {output._id: output._counts for output in self._job._outputs},
             "starts": [output._start for output in self._job._outputs if output._is_mean],
         }
@@ -518,7 +517,7 @@ class _Codec:
             random.setstate(python)
             np.random.set_state(numpy)
         # What the launcher believes that the job holds dates from before the skipped steps.
-        self._job._launcher = self._job._launcher.after_skipping(saved.get("varying", {}))
+        self._job._launcher = self._job._launcher.after_skipping()
         # The driver must wait for kernels that use files where its predecessor did.
         files.forget(native)
         files.restore_prepared(native, saved.get("prepared", {}))

@@ -971,29 +971,6 @@ def exported(cluster, name, folder, drive):
     cluster.run("resume", folder)
 
 
-@pytest.mark.filterwarnings("ignore:the loop changes `capfd`")
-@pytest.mark.parametrize("edit", [0.0, 0.5])
-@pytest.mark.parametrize("form", ["float", "row", "masked"])
-def test_a_resume_tells_an_edit_from_a_change_in_the_state(
-    cluster, tmp_path, capfd, every_step_is_saved, form, edit
-):
-    def drive(job, steps=6, more=0.0):
-        u, state = job.grid((4,), (2,)).field("u"), stencil.State(part=None)
-        for step in job.steps(steps, state):
-            state.part = FORMS.get(form, float)(step % 4 + 1)
-            job.launch(lambda u: add(u, np.sum(state.part) + more), write(u))
-        return u
-
-    # In this thread, the changes to `capfd` would prevent restart points.
-    with ThreadPoolExecutor(1) as pool:
-        pool.submit(exported, cluster, name := f"notice {form} {edit}", tmp_path, drive).result()
-    with stencil.Job(reference=True) as job:
-        expected = drive(job, 8).fetch()[0] + 2 * edit
-    with stencil.Job(name, cluster=cluster.folder) as job:
-        assert drive(job, 8, edit).fetch()[0] == expected
-    assert ("has other code" in capfd.readouterr().err) == bool(edit)
-
-
 @pytest.mark.parametrize("period", [1, 3, 100])
 def test_a_resume_may_read_values_at_other_steps(cluster, tmp_path, capfd, period):
     def drive(job, period=2, stop=None):
