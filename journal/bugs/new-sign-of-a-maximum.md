@@ -15,4 +15,7 @@ Python's own `max` does not count, nor does `abs(u).max()` or `np.max(abs(u))`, 
 unless the driver is started with `NPY_DISABLE_CPU_FEATURES` or `STENCIL_COMPARE_MACHINES=0`. As with inexact kernels, a driver that is run again with other instructions has changed,
 and the resume of an earlier export says that the kernel has other code, and goes on.
 
+**What it made worse.** That rerun is refused even if its processor picks the same zeros, because the fact also holds the instructions to which workers are held, and all of it is in the fingerprint.
+That is *rerun of a maximum*. Leaving the instructions out of the fingerprint was not tried. The fix is kept, since the old bug was a silent wrong answer, and this job is unharmed.
+
 **Tests.** `test_a_maximum_picks_the_zero_that_the_drivers_does` and `test_only_numpys_choice_of_a_zero_is_compared` in `python/tests/test_unlike_machines.py`.
