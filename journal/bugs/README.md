@@ -217,6 +217,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
 | new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |
 | new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |
+| new | [A joining controller's log could keep the others from ever leading](new-learner-ahead.md) |
 | new | [A kernel with a progress bar leaked threads, or was refused](new-thread-of-a-progress-bar.md) |
 | new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
 | new | [A long history could leave a saved job to depend on one machine](new-long-history-rested-on-one-machine.md) |
@@ -233,7 +234,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A change after a trial call was refused although plain Python would see it](new-change-after-a-trial-call.md) |
 | new | [A Fortran flag travelled without its private tables](new-fortran-flag-without-its-tables.md) |
 | new | [A function under `register_jitable` was unknown to workers](new-overloads-stay-behind.md) |
-| new | [JAX's narrowed copy of an array outlived a change](new-jax-keeps-a-narrowed-array.md) |
+| narrowed copy | [JAX's narrowed copy of an array outlives a change (still open)](new-jax-keeps-a-narrowed-array.md) |
 | first import of JAX | [A kernel that imported JAX was refused for a draw](new-first-import-of-jax.md) |
 | new | [A JAX function was refused after a change had been taken back](new-change-taken-back-is-refused.md) |
 | new | [A host's singleton outlived what was made with it](new-singleton-outlived-its-table.md) |
