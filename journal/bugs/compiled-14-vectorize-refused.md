@@ -10,6 +10,10 @@ Reports: compiled 14.
 
 **Cost.** A call of one with no signature checks its arguments' types.
 
-**Still open.** Overloads [travel with the user's own functions](new-overloads-stay-behind.md) only. Those of a library's function would have to enter the host's table, from which a later snapshot could not remove them. They work if a set-up function registers them. To send them, and replace hosts when they change, has not been tried: a change to what they read would also have to be refused.
+**Still open.** Overloads [travel with the user's own functions](new-overloads-stay-behind.md) only. Those of a library's function would have to enter the host's table, from which a later snapshot could not remove them. They work if a set-up function registers them.
+
+**Tried and undone.** A kernel was sent the script's overloads of each library function that it names, with a stamp that replaces hosts when they change. That mended the example, and broke two other scripts.
+After a trial call and a change to a global that the overload reads, the kernel silently gave 20 where plain Python gives 4. And a plain Python kernel that calls the library's function, and works today, could not be launched, since the overload held a lock.
+To also watch what overloads read, and send them only to kernels that compile, was not tried.
 
 **Test.** `test_vectorize_needs_no_signature` and the two that follow it in `python/tests/test_jit.py`.

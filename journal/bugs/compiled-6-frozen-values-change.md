@@ -8,7 +8,11 @@ Reports: compiled 6.
 
 **Fix.** `_driver/compilers.py` follows Numba's `compile` and `recompile`, and JAX's traces, once the script has imported them. `_shipping/frozen.py` then notes what the function reads. It covers those other kinds too. A function is current again only when it is itself recompiled, after its callees. JAX's `clear_cache` cannot be followed, so it still goes by the script's words, but not if those name only other functions.
 
-**Cost.** One digest for each function that the driver compiles. `import stencil` adds a finder to `sys.meta_path`. A change after a trial call is refused even if Numba would have compiled again for the tiles' types, or if only object mode reads the value. [Other such refusals](new-change-after-a-trial-call.md) are gone. To refuse only the task that meets the trial call's types, as for JAX, has not been tried. It would fail the job and not just the launch, and a tile's type need not be that of the array which plain Python would pass.
+**Cost.** One digest for each function that the driver compiles. `import stencil` adds a finder to `sys.meta_path`. A change after a trial call is refused even if Numba would have compiled again for the tiles' types, or if only object mode reads the value. [Other such refusals](new-change-after-a-trial-call.md) are gone.
+
+To refuse only the task that meets the trial call's types, as for JAX, was tried and taken back (*Numba warm-up*). The snapshot listed those signatures, and the host refused to compile them. That mended the example.
+But a tile's type need not be that of the array which plain Python would pass. After a trial call on a whole array and a change to a factor, a kernel that summed a field silently gave 80, where the same function gives 16 for the whole array. Today that launch is refused.
+And where the types did match, the refusal failed the job, and not just the launch.
 
 A function that Numba compiled before `import stencil`, and that reads an array, a tuple or a module of the user's, is compiled once more at its first launch. It is refused if the two have other floating-point constants or arrays, or if their instructions have other operations or integers.
 
