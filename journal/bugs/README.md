@@ -95,6 +95,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | hangs 5 | [Three kills from outside failed a Python job](hangs-5-three-kills-fail-a-job.md) |
 | hangs 6, leader 17 | [Tasks that stuck on two workers took five minutes](hangs-6-stuck-on-several-workers.md) |
 | hangs 7, leader 16 | [A task that stuck in its first launch waited for an operator](hangs-7-stuck-in-a-first-launch.md) |
+| hangs 8 | [A cluster waits after losing a controller with most witnesses (open)](hangs-8-controller-lost-with-witnesses.md) |
 | killed script | [A submitted script that was killed after its job never wrote its results](log-10-script-killed-after-its-job.md) |
 | leader 2 | [A join to a job of many unlinked partitions stalled the cluster](leader-2-join-stalls-the-cluster.md) |
 | leader 3 | [A machine that had been undrained was never quarantined again](leader-3-undrained-machine-stays-in.md) |
@@ -113,6 +114,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A link cut a long replay short again and again](new-replay-cut-again-and-again.md) |
 | leader 15 | [A capped job that slowed down stalled, and lost far more than its cap](leader-15-capped-job-slows-down.md) |
 | leader 19 | [A link that kept failing briefly slowed a job for good](leader-19-link-keeps-stalling.md) |
+| leader 20 | [A capped job goes past its cap while no checkpoint can be saved (open)](leader-20-cap-while-nothing-is-saved.md) |
 | leader 21 | [An edit copied the whole structure while a planner or a snapshot shared it](leader-21-edit-copies-the-structure.md) |
 | leader 22 | [A patch cost in proportion to the shares that it touched](leader-22-patch-walks-whole-shares.md) |
 | log 1, saved 14, driver 19 | [A resume from another export was accepted and ignored](log-1-named-export-ignored.md) |
@@ -141,6 +143,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 20 | [A majority of old disks lost the commits of the last 400 ms](log-20-last-commits-lost.md) |
 | log 21 (its keys), safety 11 | [A second request under a used key was reported as accepted, and never applied](log-21-one-key-for-two-requests.md) |
 | log 21 (its replacements) | [A replacement that was never made was reported as accepted](log-21-replacement-not-made.md) |
+| log 22 | [A cluster of four machines waits after losing two at once (open)](log-22-half-of-four-witnesses.md) |
 | safety 1 | [Another account could plant a node's folder](safety-1-planted-data-folder.md) |
 | safety 2 | [A requeued Slurm job deleted the keys to its own kept checkpoints](safety-2-requeue-deletes-kept-work.md) |
 | safety 3 | [A recovery that looked in the wrong scratch folder deleted the keys to kept checkpoints](safety-3-wrong-recovery-deletes-kept-work.md) |
