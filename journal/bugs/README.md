@@ -261,7 +261,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [An item that was added to a package's list under another name stayed behind](new-list-by-another-name.md) |
 | new | [A package's constant lost its identity if a helper compared it](new-constant-compared-by-a-helper.md) |
 | new | [A kernel missed a small change to an array in a package's tuple](new-tuple-printed-alike.md) |
-| new | [`is` can confuse equal constants in a kernel (partly open)](new-equal-constants.md) |
+| new | [`is` can confuse equal constants in a kernel (open)](new-equal-constants.md) |
 | new | [An unknown first bound was shown as the date of the units](new-unknown-bound-shown-as-a-date.md) |
 | new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |
 | new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |

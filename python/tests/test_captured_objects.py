@@ -7,7 +7,6 @@ import dataclasses
 import datetime
 import enum
 import fractions
-import hashlib
 import math
 import mmap
 import pickle
@@ -283,15 +282,6 @@ def same(first, second):
 def test_a_helper_can_compare_with_a_packages_constant():
     angle, other = math.pi, math.pi * 1.0
     assert_like_plain_python(lambda: same(angle, math.pi) + 2 * same(other, math.pi))
-
-
-def test_a_string_from_a_packages_tuple_is_that_item():
-    first, copy = hashlib.__all__[0], hashlib.__all__[0].encode().decode()
-    assert_like_plain_python(
-        lambda: (
-            (first is hashlib.__all__[0]) + 2 * (copy is hashlib.__all__[0]) + 4 * (first is copy)
-        )
-    )
 
 
 def test_a_packages_compared_tuple_has_the_arrays_that_the_script_gave_it(job, monkeypatch):

@@ -18,11 +18,8 @@ import numpy as np
 from stencil._capture import code_names
 from stencil._capture.origin import is_importable, is_users
 
-Homes = dict[int, tuple[Any, ...]]
-"""By the id of an object, the installed module that holds it and its name there, or nothing.
-
-A string has those of a tuple that holds it, and then its index.
-"""
+Homes = dict[int, tuple[str, ...]]
+"""By the id of an object, the installed module that holds it and its name there, or nothing."""
 
 CONSTANTS: Homes = {
     id(getattr(it, name)): (it.__name__, name) for it in (math, np) for name in ("nan", "inf")
@@ -54,19 +51,6 @@ def compared(codes: Collection[CodeType], variables: list[tuple[str, Any]]) -> H
     for module in installed:
         found |= _constants(module, named, lambda it: _is_fixed(it, held))
         found |= _constants(module, names, lambda _: True)
-    strings = {id(value) for name, value in variables if type(value) is str and name in names}
-    for module in installed:
-        found |= _items(module, names, strings)
-    return found
-
-
-def _items(module: ModuleType, names: frozenset[str], wanted: Collection[int]) -> Homes:
-    """Those of the `wanted` objects that are in the tuples which a module has under `names`."""
-    found: Homes = {}
-    for name in sorted(names) if wanted else ():
-        if type(items := vars(module).get(name)) is tuple:
-            places = ((id(it), at) for at, it in enumerate(items))
-            found |= {key: (module.__name__, name, at) for key, at in places if key in wanted}
     return found
 
 
@@ -108,9 +92,9 @@ def _constants(
     return found
 
 
-def label(thing: Any, serial: int, home: tuple[Any, ...]) -> bytes:
-    """What tells a host which object `thing` is, and its value if it is a number or a string."""
-    return pickle.dumps((serial, home, thing if type(thing) in (*_NUMBERS, str) else None), 5)
+def label(thing: Any, serial: int, home: tuple[str, ...]) -> bytes:
+    """What tells a host which object `thing` is, and its value if it is a number."""
+    return pickle.dumps((serial, home, thing if type(thing) in _NUMBERS else None), 5)
 
 
 def _can_be_copied(value: Any) -> bool:

@@ -1,6 +1,6 @@
-"""`is` sees a package's own number where the driver has an equal one.
+"""`is` sees a package's own string or number where the driver has an equal one.
 
-With `scalars`, it takes two equal NumPy scalars for one. With `helper`, a helper misses that a string is the package's.
+With `scalars`, it takes two equal NumPy scalars for one.
 """
 
 import sys
@@ -15,8 +15,7 @@ SCRIPT = """
 import ocean, stencil
 
 scheme, ocean.STEP = ocean.SCHEMES[0], float("0.5")
-same = lambda first, second: first is second
-kernel = lambda: {test}
+kernel = lambda: (scheme is ocean.SCHEMES[0]) + 2 * (ocean.STEP is ocean.USUAL_STEP)
 
 with stencil.Job() as job:
     job.graph(1)
@@ -36,8 +35,7 @@ with stencil.Job() as job:
 
 def find(case):
     case.write("site-packages/ocean.py", OCEAN)
-    test = "same(scheme, ocean.SCHEMES[0])" if "helper" in sys.argv else "ocean.STEP is ocean.USUAL_STEP"
-    script = case.write("model.py", SCALARS if "scalars" in sys.argv else SCRIPT.format(test=test))
+    script = case.write("model.py", SCALARS if "scalars" in sys.argv else SCRIPT)
     env = {"PYTHONPATH": str(case.folder / "site-packages")}
     got, wanted = case.command(STENCIL, "run", script, "--reference", env=env).answer[0].split()
     return [] if got == wanted else [f"the kernel gave {got}, and plain Python gives {wanted}"]
