@@ -9,6 +9,7 @@ Report: a review of [the eviction for a slow network](simulator-slow-network-sta
 **Fix.** The delay no longer counts towards the first, except in a replay, whose commits end no stall. A job that keeps committing new iterations now waits for the machine to hand over.
 
 **Cost.** It first finishes its grants at the network's pace. In that scenario the machine is gone after 164 s, where the rollback took 65 s.
+The quicker its iterations were, the longer that is: with tasks of 50 µs it took over five minutes, where the rollback took under 90 s.
 
 **Tried, and failed.** The second limit was lifted too, and then only lengthened, on the four seeds that the eviction had mended.
 
@@ -22,4 +23,7 @@ Report: a review of [the eviction for a slow network](simulator-slow-network-sta
 Grants [cannot be recalled](../lost-work-cap.md#slow-start), so where one iteration takes over a minute at that pace, only a rollback keeps the bound. The stall is the worse bug: it has no limit,
 whereas the rollback changes no answer and loses only unsaved work. So the 12 s stay. That is a poor bargain for a long job on two machines, which has saved nothing, and for a delay that would soon have ended.
 
-**Test.** `a_machine_with_a_slow_network_costs_no_rollback_while_its_job_commits`. What remains is `leader/slow_network_costs_a_rollback` among the known issues.
+**In a replay.** The first limit shortens the stall of one scenario from 150 s to 84 s, as it did before this change. That still misses the bound of promise 9 (*slow network in a replay*):
+the quarantine comes after 31 s, and the limit takes that time for unsaved work, and waits for as long again and 15 s more. No fix was tried, since a last review found it.
+
+**Test.** `a_machine_with_a_slow_network_costs_no_rollback_while_its_job_commits`, and `a_replay_gives_up_on_a_machine_with_a_slow_network`. What remains is `leader/slow_network_costs_a_rollback` and `leader/slow_network_stalls_a_replay` among the known issues.
