@@ -236,6 +236,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A script that started a manager first ignored `--resume-from`](new-resume-ignored-after-a-manager.md) |
 | new | [A script that was run again after its job deleted that job's output](new-rerun-clears-a-finished-output.md) |
 | new | [A script that was run again deleted its output through `os.popen`](new-rerun-clears-through-popen.md) |
+| deleted output | [A script that was run again deleted its output through `ctypes` or a package](new-rerun-clears-through-ctypes.md) |
 | new | [A script's own list was taken for a package's of the same name](new-own-list-taken-for-a-packages.md) |
 | new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
 | new | [A set-up call found the Fortran variables of the launch](new-set-up-call-finds-later-fortran-variables.md) |

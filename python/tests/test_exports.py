@@ -538,12 +538,21 @@ def test_a_submitted_script_that_keeps_being_killed_after_its_job_fails(cluster,
     assert "keeps being killed" in cluster.run(*line, code=1)[1]
 
 
+AS_A_PACKAGE = """
+code = "lambda *words, **options: __import__('subprocess').run(*words, **options)"
+eval(compile(code, f"{os.path.dirname(os.__file__)}/site-packages/tidy.py", "eval"))"""
+
+
 @pytest.mark.parametrize(
     "start",
     [
         "shutil.rmtree(out, ignore_errors=True)",
         "os.system(f'rm -rf {out}')",
         "os.popen(f'rm -rf {out}').close()",
+        "import ctypes; ctypes.CDLL(None).system(f'rm -rf {out}'.encode())",
+        "import ctypes; ctypes.CDLL('libc.so.6').unlink(log.encode())",
+        f"{AS_A_PACKAGE}(['rm', '-rf', out])",
+        f"{AS_A_PACKAGE}(f'rm -rf {{out}}/*', shell=True)",
         "os.path.exists(out) and os.rename(out, f'{out}.old')",
         "open(log, 'w').close()",
     ],
@@ -570,6 +579,19 @@ with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile(), open("l
     Path("model.py").write_text(f"{start}{EPILOGUE}os.system(f'rm {{folder}}/runs')")
     cluster.run("submit", "model.py", "--name", name, "--wait", "--", tmp_path, 1)
     assert not Path("runs").exists()
+
+
+def test_packages_may_start_harmless_programs_in_a_script_that_is_run_again(
+    cluster, name, tmp_path
+):
+    start = f"""
+import ctypes.util, os, platform, tempfile
+platform.processor(), ctypes.CDLL(ctypes.util.find_library("c")).getpid()
+{AS_A_PACKAGE}(["rm", "-r", tempfile.mkdtemp()])
+"""
+    Path("model.py").write_text(f"{start}{EPILOGUE}")
+    cluster.run("submit", "model.py", "--name", name, "--wait", "--", tmp_path, 1)
+    assert Path("runs").read_text() == "21.0 6.0\n" * 2
 
 
 def test_a_whole_command_is_not_run_again_after_its_job(cluster, name, tmp_path):

@@ -2,11 +2,11 @@
 
 The options are `compiled`, `package` and `control`, which say what clears it.
 """
-import sys
+import subprocess, sys
 from _kit import *
 
 CLEARS = {
-    "compiled": 'ctypes.CDLL(None).system(b"rm -rf out")',
+    "compiled": 'ctypes.CDLL("./tidy.so").clear()',
     "package": 'sys.path.append(os.path.abspath("site-packages")); import tidy; tidy.clear("out")',
     "control": 'shutil.rmtree("out", ignore_errors=True)',
 }
@@ -29,7 +29,10 @@ def records(folder):
 
 def case():
     os.mkdir("site-packages")
-    script("site-packages/tidy.py", 'import subprocess\ndef clear(it): subprocess.run(["rm", "-rf", it])')
+    script("site-packages/tidy.py", 'import subprocess\ndef clear(it): subprocess.run(["sh", "tidy.sh", it])')
+    script("tidy.sh", 'rm -rf "$1"')
+    script("tidy.c", '#include <stdlib.h>\nint clear(void) { return system("rm -rf out"); }')
+    subprocess.run(["cc", "-shared", "-fPIC", "tidy.c", "-o", "tidy.so"], check=True)
     done = Cluster()("submit", script("model.py", MODEL % CLEARS[sys.argv[1]]), "--wait", "--", os.getcwd())
     need(done.returncode != 124 and records("killed"), done.text)
     if records("out") != records("killed"):
