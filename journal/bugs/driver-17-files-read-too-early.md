@@ -15,4 +15,7 @@ Python announces neither `os.stat` nor what `netCDF4`, `h5py` and `zarr` open, s
 **What remains.** Another thread cannot wait, since it would end a block at whatever launch the driver has reached. Other compiled readers pass nothing that could be wrapped for all of them.
 Waiting after every launch that can write would end running ahead for every library that has a log.
 
+**Tried, and undone.** Three answers were coded for another thread that looks at a name which a pending kernel may write: to refuse, to wait for what has been issued, and to end the block and wait. The second still found no files, since the launch had not been issued.
+All three broke a script that is right today, in which a pool reads the last step's file while the next step writes its own. The names cannot be told apart, so the first refused it. The other two failed it, since its two threads then used the job at once.
+
 **Test.** `test_the_driver_waits_for_files_that_kernels_write` and `test_the_driver_waits_although_python_announces_nothing`, in `python/tests/test_input_files.py`. `h5py` was tried by hand.

@@ -16,4 +16,8 @@ That is waived for a call whose function is called again later, as one that load
 **What remains.** Reads through an installed library or another program pass no replacement. Failing whenever a named file has changed would refuse every library whose kernels read changing forcing.
 Nor is a change noticed in a file that was absent, in a folder that the library does not name, or between the pages of a checksum.
 
+**Tried, and undone.** A repeated call was told that a file is absent if its library names it and its folder's list lacks it. That mended the case `absent`. But it failed a job whose set-up has a program make a file, reads it, and removes it, which is right today.
+Checksums were made to cover whole files. The case `between` then failed by name. But so did a job whose set-up reads the head of a large file in which the driver changes a later record, which is right today.
+To hide only the files that the driver is heard to create was not tried: it needs another kind of piece, and cannot tell them from files that something else had removed.
+
 **Test.** `test_a_set_up_call_that_is_made_again_finds_its_files_as_they_were`, the two tests after it, and `test_a_set_up_call_may_read_a_stream_or_a_log_that_grows`, in `python/tests/test_input_files.py`.

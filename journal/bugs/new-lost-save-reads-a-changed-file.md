@@ -13,6 +13,7 @@ A new driver writes the files again as it catches up, and the job then goes on. 
 
 **What remains.** A rerun cannot bring back contents that the script never wrote. A job does not wait if it has a restart point or a withheld answer after its checkpoint, or its driver was catching up with uncommitted statements: a rerun would skip the writes, or need the workers.
 Those could only be failed, and nothing shows which should be. The stores' packs were considered, and not tried: a checkpoint that the log has as pending may or may not have been saved, one may write no pack, and its holders may be away.
-Two more ways were considered, and not tried. Failing every such job would fail sound ones after a recovery that lost nothing, which the log cannot tell from one that did. Logging what each launch's files hold would need their names and a hash at every launch, and computed names would still escape.
+To fail every such job at the recovery, with the remedy, was coded, and undone. It failed a job with a `State` and an input that never changed, after a recovery from a whole log, which is right today. The log cannot tell that from one that lagged. And the known issue's script still gave 120 for 111, since its job does wait.
+Logging what each launch's files hold was not tried. It would need their names and a hash at every launch, and computed names would still escape.
 
 **Test.** `recovered_kernels_that_read_files_*`, in `controller/src/tests/old_logs.rs`, and `every_connection_hears_that_kernels_read_files_*`, in `client/src/session/tests.rs`.
