@@ -197,18 +197,26 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
 | simulator seeds | [A new start could take another job's worker](simulator-new-start-takes-a-held-worker.md) |
 | simulator seeds | [A machine with a very slow network was never left out](simulator-slow-network-stays-in.md) |
+| slow network rollback | [A slow network cost a rollback](slow-network-rollback.md) |
 | simulator seeds | [Checks of the simulator asked too much](simulator-checks-that-asked-too-much.md) |
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
 | new | [A failed job's fallback did not outrank its earlier exports](new-fallback-export-had-no-descent.md) |
+| new | [A field that began as a number filled the driver](new-constant-field.md) |
 | new | [A file that was opened through another name for `open` was not flushed](new-alias-of-open.md) |
 | new | [A kernel could not pickle `open`](new-pickled-open.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
+| new | [A package that only a kernel imported was not compared](new-package-of-a-kernel.md) |
+| new | [A preloaded maths library was not compared](new-preloaded-maths.md) |
+| new | [A program that a kernel waited for outlived its job](new-program-of-a-kernel.md) |
+| new | [Maths that a kernel did not plainly name was not compared](new-hidden-maths.md) |
+| new | [The sign of a maximum of zeros depended on the machine](new-sign-of-a-maximum.md) |
 | new | [No job made way for a queued one that had an unlike machine](new-no-way-made-beside-an-unlike-machine.md) |
 | new | [A job that had made way started again on too few workers for its lists](new-made-way-with-grown-lists.md) |
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
 | new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |
 | new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |
+| new | [A joining controller's log could keep the others from ever leading](new-learner-ahead.md) |
 | new | [A kernel with a progress bar leaked threads, or was refused](new-thread-of-a-progress-bar.md) |
 | new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
 | new | [A long history could leave a saved job to depend on one machine](new-long-history-rested-on-one-machine.md) |
@@ -225,7 +233,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A change after a trial call was refused although plain Python would see it](new-change-after-a-trial-call.md) |
 | new | [A Fortran flag travelled without its private tables](new-fortran-flag-without-its-tables.md) |
 | new | [A function under `register_jitable` was unknown to workers](new-overloads-stay-behind.md) |
-| new | [JAX's narrowed copy of an array outlived a change](new-jax-keeps-a-narrowed-array.md) |
+| narrowed copy | [JAX's narrowed copy of an array outlives a change (still open)](new-jax-keeps-a-narrowed-array.md) |
 | first import of JAX | [A kernel that imported JAX was refused for a draw](new-first-import-of-jax.md) |
 | new | [A JAX function was refused after a change had been taken back](new-change-taken-back-is-refused.md) |
 | new | [A host's singleton outlived what was made with it](new-singleton-outlived-its-table.md) |
@@ -254,6 +262,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [An item that was added to a package's list under another name stayed behind](new-list-by-another-name.md) |
 | new | [A package's constant lost its identity if a helper compared it](new-constant-compared-by-a-helper.md) |
 | new | [A kernel missed a small change to an array in a package's tuple](new-tuple-printed-alike.md) |
+| new | [`is` can confuse equal constants in a kernel (open)](new-equal-constants.md) |
 | new | [An unknown first bound was shown as the date of the units](new-unknown-bound-shown-as-a-date.md) |
 | new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |
 | new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |

@@ -2,13 +2,21 @@
 
 import ctypes
 import importlib
+import math
+import operator
 import os
+import py_compile
+import random
 import signal
+import subprocess
+import sys
+from enum import Enum
 from pathlib import Path
 
 import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
+from numpy.linalg import solve
 from support import Cluster, wait_for
 
 import stencil
@@ -34,6 +42,14 @@ def install(folder, gravity):
     """A package of the laboratory's own, whose version number says nothing."""
     (folder / "site-packages").mkdir(parents=True)
     (folder / "site-packages/constants.py").write_text(f"def gravity(): return {gravity}")
+    (folder / "site-packages/tides.py").write_text(f"def gravity(): return {gravity}")
+    # Of this one, only the distribution's version tells, and that has another name.
+    (about := folder / f"site-packages/lab_waves-{gravity}.dist-info").mkdir()
+    (about / "METADATA").write_text(f"Name: lab-waves\nVersion: {gravity}\n")
+    (about / "top_level.txt").write_text("waves\n")
+    source = folder / "waves.py"
+    source.write_text(f"def gravity(): return {gravity}")
+    py_compile.compile(source, folder / "site-packages/waves.pyc")
     return str(folder / "site-packages")
 
 
@@ -98,6 +114,94 @@ def test_numpy_is_held_to_the_instructions_of_the_driver(mixed):
     assert machines == {"m0", "m1", "m2"}
 
 
+NAME, MATRIX = "exp", np.eye(64) + np.arange(4096).reshape(64, 64) % 7 / 9
+times, call = MATRIX.dot, operator.methodcaller("dot", MATRIX)
+HIDDEN = {
+    "getattr": lambda u: getattr(np, NAME)(u),
+    "vars": lambda u: vars(np)[NAME](u),
+    "chosen power": lambda u: u ** (1.37 if len(u) else 2),
+    "power by name": lambda u: u.__pow__(1.37),
+    "draw": lambda u: [random.Random(x).lognormvariate(0, 1) for x in u.tolist()],
+    "partition": lambda u: np.partition(u * 777.7 % 1, 100),
+    "sort": lambda u: np.sort(np.where(u * 1000 % 2 < 1, 0.0, -0.0)),
+    "imported": lambda u: solve(MATRIX, u.reshape(64, 64)).ravel(),
+    "bound": lambda u: times(u.reshape(64, 64)).ravel(),
+    "methodcaller": lambda u: call(u.reshape(64, 64)).ravel(),
+}
+
+
+@pytest.mark.parametrize("name", HIDDEN)
+def test_maths_that_a_kernel_does_not_plainly_name_is_compared_too(mixed, name):
+    function = HIDDEN[name]
+    result, machines = run(mixed, lambda u: np.copyto(u, function(u)))
+    assert result.tobytes() == np.array([*map(function, START.reshape(16, -1))]).tobytes()
+    assert machines == {"m0", "m1", "m2"}
+
+
+EXTREMES = {
+    "method": lambda row: row.max(),
+    "function": lambda row: np.nanmin(row),
+    "held": np.min,
+    "after abs": lambda row: abs(row).__mul__(row).max(),
+    "beside abs": lambda row: np.max(np.abs(row) * row),
+    "or abs": lambda row: (row if len(row) else np.abs(row)).max(),
+    "reduce": lambda row: np.maximum.reduce(row),
+    "literal": lambda row: getattr(row, "max")(),  # noqa: B009
+    "of two": lambda row: np.signbit(np.fmax(row, row[::-1].copy())).sum(),
+}
+
+
+def picking_zeros(pick):
+    def kernel(u):
+        signed = np.where(u * 777777 % 2 < 1, 0.0, -0.0)
+        u[:] = [pick(signed[at : at + 1 + at % 99]) for at in range(len(u))]
+
+    return kernel
+
+
+@pytest.mark.parametrize("name", EXTREMES)
+def test_a_maximum_picks_the_zero_that_the_drivers_does(mixed, name):
+    kernel, wanted = picking_zeros(EXTREMES[name]), START.copy()
+    for tile in wanted.reshape(16, -1):
+        kernel(tile)
+    result, machines = run(mixed, kernel)
+    assert result.tobytes() == wanted.tobytes()
+    assert machines == {"m0", "m1", "m2"}
+
+
+def test_only_numpys_choice_of_a_zero_is_compared(mixed, monkeypatch):
+    measure = platform._measure
+
+    def pretend(kind, subject):
+        return (0, "") if kind == "zeros" else measure(kind, subject)
+
+    monkeypatch.setattr(platform, "_measure", pretend)
+    run(mixed, picking_zeros(lambda row: max(np.maximum(row, 0).tolist())))
+    run(mixed, picking_zeros(lambda row: np.abs(row - np.sum(row)).max() + np.min(abs(row))))
+    with pytest.raises(stencil.JobFailed, match=r"which of 0\.0 and -0\.0"):
+        run(mixed, picking_zeros(np.max))
+
+
+def test_plain_lookups_and_a_tasks_partition_are_exact(mixed, monkeypatch):
+    class Model:
+        scheme = Enum("Scheme", "UPWIND").UPWIND
+
+        def __init__(self, **rates):
+            self.__dict__.update(rates)
+
+        def rate(self, name):
+            return getattr(self, name) + getattr(self.scheme, "value", 0)
+
+    def step(u, task):
+        u += Model(heat=2).rate("heat") + 0 * abs(task.partition)
+
+    monkeypatch.setattr(platform, "_measure", lambda kind, _: "2" if "major" in kind else "other")
+    with stencil.Job(cluster=mixed.folder) as job:
+        u = job.grid((4,), (1,)).field("u")
+        job.launch(step, write(u), stencil.TASK)
+        assert u.fetch().tolist() == [3] * 4
+
+
 def test_a_machine_with_another_package_is_left_out(mixed):
     constants = importlib.import_module("constants")
 
@@ -107,6 +211,53 @@ def test_a_machine_with_another_package_is_left_out(mixed):
     result, machines = run(mixed, fall)
     np.testing.assert_array_equal(result, START * 9.81)
     assert machines == {"m0", "m1"}
+
+
+def with_tides(u):
+    import tides
+
+    u *= tides.gravity()
+
+
+def with_waves(u):
+    import waves
+
+    u *= waves.gravity()
+
+
+@pytest.mark.parametrize("kernel", [with_tides, with_waves])
+def test_so_is_one_with_another_package_that_only_a_kernel_imports(mixed, kernel):
+    result, machines = run(mixed, kernel)
+    np.testing.assert_array_equal(result, START * 9.81)
+    assert machines == {"m0", "m1"}
+
+
+def test_the_same_source_need_not_be_installed_in_the_same_way(mixed, tmp_path, monkeypatch):
+    (about := tmp_path / "lab_tides-1.0.dist-info").mkdir()
+    (about / "METADATA").write_text("Name: lab-tides\nVersion: 1.0\n")
+    (about / "top_level.txt").write_text("tides\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    platform._measure.cache_clear()
+    try:
+        result, machines = run(mixed, with_tides)
+    finally:
+        platform._measure.cache_clear()
+    np.testing.assert_array_equal(result, START * 9.81)
+    assert machines == {"m0", "m1"}
+
+
+def test_a_kernel_may_find_its_package_by_itself(mixed, tmp_path, monkeypatch):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "winds.py").write_text("SPEED = 3")
+    monkeypatch.syspath_prepend(path := str(folder))
+
+    def blow(u):
+        sys.path.append(path)
+        import winds
+
+        u *= winds.SPEED
+
+    np.testing.assert_array_equal(run(mixed, blow)[0], START * 3)
 
 
 def test_a_job_that_no_machine_suits_is_refused_unless_it_is_exact(mixed, monkeypatch):
@@ -126,6 +277,23 @@ def test_a_job_that_no_machine_suits_is_refused_unless_it_is_exact(mixed, monkey
         np.testing.assert_allclose(run(mixed, grow)[0], np.exp(START))
     finally:
         platform._measure.cache_clear()
+
+
+def test_a_machine_that_preloads_other_maths_is_left_out(tmp_path):
+    def grow(u):
+        u[:] = [*map(math.exp, u)]
+
+    other = tmp_path / "other.c"
+    other.write_text("#include <math.h>\ndouble exp(double x) { return expm1(x) + 1; }")
+    subprocess.run(["cc", "-shared", "-fPIC", other, "-o", f"{other}.so", "-lm"], check=True)
+    with Cluster(tmp_path / "cluster", machines=2, cores=1) as cluster:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("LD_PRELOAD", f"{other}.so")
+            cluster.run("up", "--machines", 3, "--cores", 1)
+        for kernel in grow, in_c(tmp_path, "exp"):
+            result, machines = run(cluster, kernel)
+            assert result.tolist() == [*map(math.exp, START)]
+            assert machines == {"m0", "m1"}
 
 
 SUBMITTED = """

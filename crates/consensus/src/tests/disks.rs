@@ -1,8 +1,11 @@
 //! Members that come back with empty or old disks.
 
-use super::cluster::Cluster;
+use std::path::{Path, PathBuf};
+
+use super::cluster::{A_WHILE, Cluster};
 use super::owner::Command;
-use crate::{Compaction, ReplaceError, Role, Waiting};
+use super::witnesses::witnessed;
+use crate::{Compaction, ReplaceError, Role, Seat, Waiting};
 
 pub async fn wait_until_waiting(cluster: &Cluster, i: usize, reason: Waiting) {
     let what = reason.to_string();
@@ -38,6 +41,112 @@ async fn every_member_in_turn_can_be_wiped() {
         );
         assert!(cluster.has(i, first));
     }
+}
+
+/// Wipes member 2, and keeps it a learner until the links are healed. Returns the leader.
+async fn make_learner(cluster: &mut Cluster) -> usize {
+    cluster.wipe(2).await;
+    cluster.cut_one_way(2, 0);
+    cluster.cut_one_way(2, 1);
+    cluster.start(2).await;
+    let (id, seat) = (cluster.log(2).member.id(), Seat::new(cluster.address(2)));
+    loop {
+        let raft = cluster.log(cluster.leader().await).member.raft().cloned().unwrap();
+        if raft.add_learner(id, seat.clone(), false).await.is_ok() {
+            break;
+        }
+    }
+    let x = cluster.commit(1, 0).await;
+    cluster.until("all to have it", || (0..3).all(|i| cluster.has(i, x))).await;
+    cluster.leader().await
+}
+
+/// Stops the follower, and sends a learner one more entry. Returns the leader, and a copy of its folder
+/// from before that, which stands for a leader that was killed before it had written the entry.
+async fn put_learner_ahead(cluster: &mut Cluster) -> (usize, PathBuf) {
+    make_learner(cluster).await;
+    loop {
+        let leader = cluster.leader().await;
+        cluster.stop(1 - leader).await;
+        // It may be noting its last commit, so a copy can be torn.
+        let log_in = |dir: &Path| std::fs::read(dir.join("log.redb")).unwrap();
+        let copy = std::iter::repeat_with(|| cluster.copy_folder_of(leader))
+            .find(|copy| log_in(copy) == log_in(&cluster.slots[leader].config.dir))
+            .unwrap();
+        let last = cluster.log(leader).member.last_log_id();
+        let raft = cluster.log(leader).member.raft().cloned().unwrap();
+        let _ = tokio::time::timeout(A_WHILE / 3, raft.write_blank()).await;
+        if cluster.log(2).member.last_log_id() > last {
+            break (leader, copy);
+        }
+        cluster.start(1 - leader).await;
+        cluster.commit(1, 0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_learner_with_an_entry_that_no_voter_wrote_keeps_nobody_from_leading() {
+    for (witnesses, away) in [(0, 0), (4, 0), (3, 1)] {
+        let mut cluster = witnessed(3, witnesses).await;
+        let x = cluster.commit(1, 0).await;
+        let (leader, copy) = put_learner_ahead(&mut cluster).await;
+        cluster.witnesses[..away].iter_mut().for_each(|it| it.stop());
+        cluster.restore(leader, &copy).await;
+        cluster.heal();
+        cluster.start_all().await;
+        cluster.converge().await;
+        assert!((0..3).all(|i| cluster.has(i, x)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_learners_last_entry_is_kept_while_the_witnesses_of_its_commit_are_away() {
+    let mut cluster = witnessed(3, 3).await;
+    let (leader, copy) = put_learner_ahead(&mut cluster).await;
+    let old = [(leader, copy), (1 - leader, cluster.copy_folder_of(1 - leader))];
+    // The entry is committed, and the learner does not hear of that.
+    cluster.stop(2).await;
+    cluster.start(1 - leader).await;
+    let x = cluster.commit(1, 0).await;
+    let intact = [cluster.back_up(0).await, cluster.back_up(1).await];
+    cluster.witnesses.iter_mut().for_each(|it| it.stop());
+    cluster.heal();
+    for (i, copy) in &old {
+        cluster.restore(*i, copy).await;
+    }
+    cluster.start_all().await;
+    let has_decided = |i| {
+        let waits = matches!(cluster.status(i).waiting, Some(Waiting::ForWitnesses { .. }));
+        waits || cluster.term_led_by(i).is_some()
+    };
+    cluster.until("a leader, or the wait for witnesses", || (0..2).any(has_decided)).await;
+    cluster.assert_no_leader_among(&[0, 1, 2]).await;
+    cluster.witnesses.iter_mut().for_each(|it| it.start());
+    cluster.restore(0, &intact[0]).await;
+    cluster.start(0).await;
+    cluster.converge().await;
+    assert!((0..3).all(|i| cluster.has(i, x)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn voters_wait_for_a_commit_that_only_a_learner_remembers() {
+    let mut cluster = Cluster::running(3).await;
+    make_learner(&mut cluster).await;
+    let old = [cluster.back_up(0).await, cluster.back_up(1).await];
+    cluster.start_all().await;
+    let x = cluster.commit(1, 0).await;
+    cluster.until("the learner to have it", || cluster.has(2, x)).await;
+    let intact = [cluster.back_up(0).await, cluster.back_up(1).await];
+    cluster.heal();
+    for (i, copy) in old.iter().enumerate() {
+        cluster.restore(i, copy).await;
+    }
+    cluster.start_all().await;
+    cluster.assert_no_leader_among(&[0, 1, 2]).await;
+    cluster.restore(0, &intact[0]).await;
+    cluster.start(0).await;
+    cluster.converge().await;
+    assert!(cluster.has(1, x));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
