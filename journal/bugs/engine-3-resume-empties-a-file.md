@@ -1,16 +1,17 @@
-# A resumed job emptied a file that had stayed open
+# A resumed job empties a file that had stayed open
 
-Reports: rest of engine 3.
+Reports: rest of engine 3. It is still open.
 
-**How it showed.** A kernel kept a file open that it had opened with `"w"`. Its job was exported after three steps, and resumed. The job succeeded, and the file lacked those steps.
+**How it shows.** A kernel keeps a file open that it has opened with `"w"`. Its job is exported after three steps, and resumed. The job succeeds, and the file lacks those steps.
 
 **Cause.** [The file's mark](engine-3-buffers-of-libraries.md) names a job, and a resume makes a new one.
 
-**Fix.** Such a kernel is also told which job wrote the export, and at which iteration. If that job's mark names a task of an earlier iteration, the resumed job takes the mark over, and goes on at the file's end.
+**Tried, and undone.** Kernels were told which job wrote the export, and at which iteration, and the resumed job took that job's mark over and went on at the file's end. That mended plain lines, but turned well-formed files that lack steps into wrong ones:
 
-**Cost.** Two more words in each launch of such a kernel. Lines that the first job wrote after its export stay in the file, as after a rollback (*repeated lines*), and a header that is written on opening is there twice.
+- A header that is written on opening came again in the middle. A binary file of 77, 0, 1, 2 went on with 77, 3, 4, 5, and a file of `wave` showed none of the resumed steps.
+- If the first job had gone beyond its export, and the resumed one had another rate, the file had both jobs' values for the same steps.
+- A reference run that rewrote the file in between left the mark, so the resumed job went on after that run's lines.
 
-**What remains.** A second resume of one export finds the first one's mark, and empties the file, since it holds another continuation (`testing/known_issues/grids/resume_empties_a_file_that_stays_open.py`).
-So does any resume if the mark names no task, or if the file is a tar archive, in which nothing after the first end would be read.
+A fix would need the export to hold the file's length and checksum, and could still not tell a header from a step's data.
 
-**Test.** `test_a_resumed_job_goes_on_in_a_file_that_stayed_open`, in `python/tests/test_open_files.py`.
+**Test.** `testing/known_issues/grids/resume_empties_a_file_that_stays_open.py`, which is expected to fail.

@@ -236,49 +236,6 @@ def test_a_file_that_stays_open_is_emptied_once_in_each_job(tmp_path, monkeypatc
             assert (tmp_path / "last.txt").read_text() == f"{name}3\n"
 
 
-RESUMED = """
-import functools, subprocess, sys, stencil
-
-series = functools.cache(lambda: open("series.txt", "w"))
-late = functools.cache(lambda: open("late.txt", "w"))
-end, first_late, more = map(int, sys.argv[1:])
-
-def report(task, first_late):
-    print(task.iteration, file=series())
-    if task.iteration >= first_late:
-        print(task.iteration, file=late())
-
-with stencil.Job(workers=1) as job:
-    job.graph(1)
-    for step in job.steps(end + max(more, 1), stencil.State()):
-        if step == end:
-            job.wait()
-            export = "export", job.name, f"at{end}"
-            subprocess.run([sys.executable, "-m", "stencil", *export], check=True)
-        if step < end + more:
-            job.launch(report, stencil.TASK, first_late)
-"""
-
-
-def test_a_resumed_job_goes_on_in_a_file_that_stayed_open(cluster, tmp_path, monkeypatch):
-    def drive(end, first_late, *options, more=0):
-        run("run", "model.py", *options, "--", end, first_late, more)
-        return ["".join((tmp_path / it).read_text().split()) for it in ("series.txt", "late.txt")]
-
-    monkeypatch.chdir(tmp_path)
-    skip_without_attributes()
-    (tmp_path / "model.py").write_text(RESUMED)
-    monkeypatch.setenv("STENCIL_CLUSTER", str(cluster.folder))
-    assert drive(3, 1) == ["012", "12"]
-    assert drive(5, 1, "--resume-from", "at3") == ["01234", "1234"]
-    assert drive(7, 1, "--resume-from", "at5") == ["0123456", "123456"]
-    # The lines of another continuation of that export are not this one's.
-    assert drive(6, 1, "--resume-from", "at3") == ["345", "345"]
-    # Nor are those of a file that was opened only after the export.
-    assert drive(2, 3, more=4) == ["012345", "345"]
-    assert drive(4, 2, "--resume-from", "at2")[1] == "23"
-
-
 def test_an_archive_that_stays_open_has_one_stream(tmp_path):
     (tmp_path / "model.py").write_text("""
 import functools, tarfile, stencil

@@ -6,7 +6,7 @@ are synced. Any others are whole only once closed.
 
 Plain Python would open such a file once, and here each process does. So a file that was emptied
 and is kept open bears its job's mark, and the job's next process goes on at its end, unless it
-repeats the very task that emptied the file. So does a job that is resumed from a later export.
+repeats the very task that emptied the file.
 """
 
 import atexit
@@ -43,8 +43,6 @@ _searched: set[tuple[int, int]] = set()
 """The files, by device and inode, that were open for writing when those were last looked for."""
 _MARK = "user.stencil.kept-open-by"
 _job = b""
-_exported = b"", 0
-"""The job from whose export this one was resumed, and how many iterations that held."""
 _Place = tuple[str, int, int]
 """A task's kernel, partition and iteration."""
 _marks: dict[str, tuple[weakref.ref[Any], bool, _Place | None]] = {}
@@ -89,11 +87,10 @@ class _Streams:
         return bytes(held)
 
 
-def serve_job(number: int, exporter: int = 0, iterations: int = 0) -> None:
+def serve_job(number: int) -> None:
     """Says which job this process works for. 0 stands for one that has no other process."""
-    global _job, _exported
+    global _job
     _job = b"%d" % number if number else b""
-    _exported = b"%d" % exporter, iterations
 
 
 def _emptied_path(file: Any = None, mode: str = "r", *more: Any, **options: Any) -> str | None:
@@ -105,15 +102,9 @@ def _emptied_path(file: Any = None, mode: str = "r", *more: Any, **options: Any)
 
 
 def _is_kept(path: str, place: _Place) -> bool:
-    """Whether another of this job's tasks has emptied a file, and has not closed it. Those that its
-    export held count too, and their file becomes this job's."""
+    """Whether another of this job's tasks has emptied a file, and has not closed it."""
     with suppress(OSError):
         job, _, emptier = os.getxattr(path, _MARK).partition(b" ")
-        iteration = re.search(rb"(\d+)\)$", emptier)
-        is_exported = job == _exported[0] and iteration and int(iteration[1]) < _exported[1]
-        # Nothing that follows the end of an archive would be read.
-        if is_exported and not (path.endswith(".tar") or _ARCHIVE.search(path)):
-            os.setxattr(path, _MARK, b"%s %s" % (job := _job, emptier))
         return job == _job and emptier != b"%a" % (place,)
     return False
 

@@ -1,4 +1,4 @@
-"""A Python kernel keeps a file open that it has opened with "w". A second resume of its job's export empties it again."""
+"""A Python kernel keeps a file open that it has opened with "w". A resume of its job's export empties it again."""
 
 from pathlib import Path
 
@@ -31,9 +31,8 @@ def find_faults():
     with cluster() as folder:
         export(folder, "model.py", "saved", "hold")
         assert Path("series.txt").read_text().split() == [*"012"]
-        for name in ("second", "third"):
-            done = command("run", "model.py", "--cluster", folder, "--name", name, "--resume-from", "saved")
-            assert done.returncode == 0, done.stderr
+        done = command("run", "model.py", "--cluster", folder, "--resume-from", "saved")
+    assert done.returncode == 0, done.stderr
     if (found := sorted({*Path("series.txt").read_text().split()})) != [*"012345"]:
         yield f"the resumed job succeeded, and its file of steps 0 to 5 gave {found}"
 
