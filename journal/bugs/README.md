@@ -65,6 +65,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | engine 1 | [A fused task showed land through `halo` on a grid with one axis](engine-1-land-across-bands.md) |
 | engine 2, engine 5 | [A worker with output, or with lists that move, grew to many times its state](engine-2-memory-of-messages.md) |
 | rest of engine 3 | [A killed worker lost what libraries had buffered](engine-3-buffers-of-libraries.md) |
+| rest of engine 3 | [A resumed job empties a file that had stayed open (still open)](engine-3-resume-empties-a-file.md) |
 | engine 3 | [What kernels wrote to files that they kept open was lost](engine-3-open-files-not-flushed.md) |
 | engine 4 | [Audits leaked a library's allocations twice for each kernel](engine-4-audits-leak-tables.md) |
 | engine 6 | [A counted loop over a subset locked up the other workers](engine-6-loop-holds-the-lock.md) |
@@ -249,6 +250,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A script that started a manager first ignored `--resume-from`](new-resume-ignored-after-a-manager.md) |
 | new | [A script that was run again after its job deleted that job's output](new-rerun-clears-a-finished-output.md) |
 | new | [A script that was run again deleted its output through `os.popen`](new-rerun-clears-through-popen.md) |
+| deleted output | [A script that was run again deleted its output through `ctypes` or a package](new-rerun-clears-through-ctypes.md) |
 | new | [A script's own list was taken for a package's of the same name](new-own-list-taken-for-a-packages.md) |
 | new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
 | new | [A set-up call found the Fortran variables of the launch](new-set-up-call-finds-later-fortran-variables.md) |
