@@ -127,6 +127,30 @@ fn a_suspended_job_holds_no_workers_and_goes_on_from_its_checkpoint() {
 }
 
 #[test]
+fn a_job_without_a_driver_saves_although_another_waits_unless_a_machine_is_lost() {
+    for (has_hung_up, is_lost) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut world, driver) = running(3, |spec| {
+            (spec.checkpoint_every_ms, spec.driver_grace_ms) = (Some(50_000), Some(1000));
+        });
+        if has_hung_up {
+            world.controller.on_closed(driver.conn);
+        }
+        let next = JobSpec { workers: Some(if is_lost { 2 } else { 3 }), ..spec("next") };
+        let mut next = Driver::open(&mut world, next, 6);
+        assert_eq!(
+            (world.job("next").state, world.job("job").checkpoint),
+            (JobState::Queued, None)
+        );
+        world.machines[2].is_up = !is_lost;
+        next.run(&mut world, 10_000);
+        next.finish(&mut world);
+        let job = world.job("job");
+        let saved = (!is_lost).then_some(job.iteration);
+        assert_eq!((job.state, job.checkpoint), (JobState::Suspended, saved));
+    }
+}
+
+#[test]
 fn only_the_last_two_failed_jobs_keep_their_checkpoints() {
     let mut world = World::new(3);
     for name in ["a", "b", "c"] {
