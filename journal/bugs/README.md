@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that was fixed after commit c052d20: how it showed, its cause, its fix, what that cost, and its test.
+One file for each bug that was fixed after commit c052d20: how it showed, its cause, its fix, what that cost, and its test. Bugs whose fix failed have one too, which says what was tried.
 Reviews of that commit named each report by an area and a number. [The known issues](../../README.md#known-issues) are those still open.
 
 | Reports | Bug |
