@@ -115,9 +115,10 @@ async fn a_learners_last_entry_is_kept_while_the_witnesses_of_its_commit_are_awa
         cluster.restore(*i, copy).await;
     }
     cluster.start_all().await;
-    let has_decided = |i| {
-        let waits = matches!(cluster.status(i).waiting, Some(Waiting::ForWitnesses { .. }));
-        waits || cluster.term_led_by(i).is_some()
+    // One that asked before the others were up waits for them too, which shows nothing.
+    let has_decided = |i| match cluster.status(i).waiting {
+        Some(Waiting::ForWitnesses { controllers, .. }) => controllers.is_empty(),
+        _ => cluster.term_led_by(i).is_some(),
     };
     cluster.until("a leader, or the wait for witnesses", || (0..2).any(has_decided)).await;
     cluster.assert_no_leader_among(&[0, 1, 2]).await;
