@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that was fixed after commit c052d20: how it showed, its cause, its fix, what that cost, and its test.
+One file for each bug that was fixed after commit c052d20: how it showed, its cause, its fix, what that cost, and its test. Bugs whose fix failed have one too, which says what was tried.
 Reviews of that commit named each report by an area and a number. [The known issues](../../README.md#known-issues) are those still open.
 
 | Reports | Bug |
@@ -53,6 +53,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 28 | [A kernel with `scipy.stats.norm` makes a rerun diverge (still open)](driver-28-global-generator.md) |
 | driver 29 | [A library differed from build to build, so its job refused the next driver](driver-29-library-differs-by-build.md) |
 | driver 31 | [A rerun was refused for a view or a masked array in its state](driver-31-restored-views.md) |
+| restored view | [A restored view was no longer tied to its array](restored-view.md) |
+| state notice | [A resume says that an unchanged kernel differs (fix undone)](state-notice.md) |
 | driver 32 | [A rerun with a wrong argument failed the job](driver-32-wrong-argument-fails-the-job.md) |
 | driver 33 | [A rerun's refusal did not mention the login or the folder](driver-33-refusal-names-no-cause.md) |
 | driver 34 | [A forked child that used its parent's job hung](driver-34-forked-child-hangs.md) |
@@ -63,6 +65,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | engine 1 | [A fused task showed land through `halo` on a grid with one axis](engine-1-land-across-bands.md) |
 | engine 2, engine 5 | [A worker with output, or with lists that move, grew to many times its state](engine-2-memory-of-messages.md) |
 | rest of engine 3 | [A killed worker lost what libraries had buffered](engine-3-buffers-of-libraries.md) |
+| rest of engine 3 | [A resumed job empties a file that had stayed open (still open)](engine-3-resume-empties-a-file.md) |
 | engine 3 | [What kernels wrote to files that they kept open was lost](engine-3-open-files-not-flushed.md) |
 | engine 4 | [Audits leaked a library's allocations twice for each kernel](engine-4-audits-leak-tables.md) |
 | engine 6 | [A counted loop over a subset locked up the other workers](engine-6-loop-holds-the-lock.md) |
@@ -95,6 +98,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | hangs 5 | [Three kills from outside failed a Python job](hangs-5-three-kills-fail-a-job.md) |
 | hangs 6, leader 17 | [Tasks that stuck on two workers took five minutes](hangs-6-stuck-on-several-workers.md) |
 | hangs 7, leader 16 | [A task that stuck in its first launch waited for an operator](hangs-7-stuck-in-a-first-launch.md) |
+| hangs 8 | [A cluster waits after losing a controller with most witnesses (open)](hangs-8-controller-lost-with-witnesses.md) |
 | killed script | [A submitted script that was killed after its job never wrote its results](log-10-script-killed-after-its-job.md) |
 | leader 2 | [A join to a job of many unlinked partitions stalled the cluster](leader-2-join-stalls-the-cluster.md) |
 | leader 3 | [A machine that had been undrained was never quarantined again](leader-3-undrained-machine-stays-in.md) |
@@ -113,6 +117,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A link cut a long replay short again and again](new-replay-cut-again-and-again.md) |
 | leader 15 | [A capped job that slowed down stalled, and lost far more than its cap](leader-15-capped-job-slows-down.md) |
 | leader 19 | [A link that kept failing briefly slowed a job for good](leader-19-link-keeps-stalling.md) |
+| leader 20 | [A capped job goes past its cap while no checkpoint can be saved (open)](leader-20-cap-while-nothing-is-saved.md) |
 | leader 21 | [An edit copied the whole structure while a planner or a snapshot shared it](leader-21-edit-copies-the-structure.md) |
 | leader 22 | [A patch cost in proportion to the shares that it touched](leader-22-patch-walks-whole-shares.md) |
 | log 1, saved 14, driver 19 | [A resume from another export was accepted and ignored](log-1-named-export-ignored.md) |
@@ -141,6 +146,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 20 | [A majority of old disks lost the commits of the last 400 ms](log-20-last-commits-lost.md) |
 | log 21 (its keys), safety 11 | [A second request under a used key was reported as accepted, and never applied](log-21-one-key-for-two-requests.md) |
 | log 21 (its replacements) | [A replacement that was never made was reported as accepted](log-21-replacement-not-made.md) |
+| log 22 | [A cluster of four machines waits after losing two at once (open)](log-22-half-of-four-witnesses.md) |
 | safety 1 | [Another account could plant a node's folder](safety-1-planted-data-folder.md) |
 | safety 2 | [A requeued Slurm job deleted the keys to its own kept checkpoints](safety-2-requeue-deletes-kept-work.md) |
 | safety 3 | [A recovery that looked in the wrong scratch folder deleted the keys to kept checkpoints](safety-3-wrong-recovery-deletes-kept-work.md) |
@@ -244,6 +250,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A script that started a manager first ignored `--resume-from`](new-resume-ignored-after-a-manager.md) |
 | new | [A script that was run again after its job deleted that job's output](new-rerun-clears-a-finished-output.md) |
 | new | [A script that was run again deleted its output through `os.popen`](new-rerun-clears-through-popen.md) |
+| deleted output | [A script that was run again deleted its output through `ctypes` or a package](new-rerun-clears-through-ctypes.md) |
 | new | [A script's own list was taken for a package's of the same name](new-own-list-taken-for-a-packages.md) |
 | new | [A script's second job was refused without cause](new-false-refusals-of-a-second-job.md) |
 | new | [A set-up call found the Fortran variables of the launch](new-set-up-call-finds-later-fortran-variables.md) |
@@ -296,6 +303,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
 | new | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
+| new | [The tests of suspension have races](new-suspension-tests-raced.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
 | new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |
