@@ -12,10 +12,15 @@ Nothing else is compared for it. A process that differs is held to the driver's 
 Python's own `max` does not count, nor does `abs(u).max()` or `np.max(abs(u))`, where no zero is negative.
 
 **Cost.** Names do not show whether both zeros occur. So such a kernel, even one of integers or of Numba's, no longer runs on a machine with narrower vectors than the driver's,
-unless the driver is started with `NPY_DISABLE_CPU_FEATURES` or `STENCIL_COMPARE_MACHINES=0`. As with inexact kernels, a driver that is run again with other instructions has changed,
+unless the driver is started with `NPY_DISABLE_CPU_FEATURES` or `STENCIL_COMPARE_MACHINES=0`. A driver that is run again where other zeros are picked has changed,
 and the resume of an earlier export says that the kernel has other code, and goes on.
 
-**What it made worse.** That rerun is refused even if its processor picks the same zeros, because the fact also holds the instructions to which workers are held, and all of it is in the fingerprint.
-That is *rerun of a maximum*. Leaving the instructions out of the fingerprint was not tried. The fix is kept, since the old bug was a silent wrong answer, and this job is unharmed.
+**What it made worse.** At first a rerun was refused even on a processor that picks the same zeros. The fact also holds the instructions to which workers are held, and all of it was in the fingerprint.
+Now only the sample is (`without_remedies`). The instructions still travel with the kernel, so workers are held, and messages name them, as before.
 
-**Tests.** `test_a_maximum_picks_the_zero_that_the_drivers_does` and `test_only_numpys_choice_of_a_zero_is_compared` in `python/tests/test_unlike_machines.py`.
+**What remains.** A rerun on a processor that really picks other zeros is refused, even if no zero in the job is negative. That is *rerun of a maximum*. Two promises conflict there:
+that a job has the bits of its driver's machine, and that a driver which does the same is not refused. The record does not show whether both zeros have met in a maximum, or will,
+so accepting that driver could mix the picks of two machines. Holding it to the first driver's picks was not tried. The refusal is kept, since the old bug was a silent wrong answer, and this job is unharmed.
+
+**Tests.** `test_a_maximum_picks_the_zero_that_the_drivers_does`, `test_only_numpys_choice_of_a_zero_is_compared`
+and `test_a_rerun_is_refused_only_if_its_processor_picks_other_zeros` in `python/tests/test_unlike_machines.py`.

@@ -18,6 +18,7 @@ import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
 from numpy.linalg import solve
 from support import Cluster, wait_for
+from test_restart import abandon
 
 import stencil
 from stencil import write
@@ -180,6 +181,33 @@ def test_only_numpys_choice_of_a_zero_is_compared(mixed, monkeypatch):
     run(mixed, picking_zeros(lambda row: np.abs(row - np.sum(row)).max() + np.min(abs(row))))
     with pytest.raises(stencil.JobFailed, match=r"which of 0\.0 and -0\.0"):
         run(mixed, picking_zeros(np.max))
+
+
+def test_a_rerun_is_refused_only_if_its_processor_picks_other_zeros(mixed, monkeypatch):
+    measure = platform._measure
+    sample, dispatch = measure("zeros", "numpy")
+
+    def drive(steps, *zeros):
+        def pretend(kind, subject):
+            return zeros if kind == "zeros" else measure(kind, subject)
+
+        monkeypatch.setattr(platform, "_measure", pretend)
+        job = stencil.Job("peak", cluster=mixed.folder)
+        u = job.grid((4,), (2,)).field("u")
+        try:
+            for _ in job.steps(steps):
+                job.launch(lambda u: u.fill(u.max() + 1), write(u))
+            return u.fetch().tolist() if steps == 8 else job.wait()
+        finally:
+            abandon(job)
+
+    drive(5, sample, f"{dispatch} NEWER")
+    try:
+        with pytest.raises(stencil.Error, match="diverged"):
+            drive(6, sample + 1, f"{dispatch} NEWER")
+        assert drive(8, sample, dispatch) == [8] * 4
+    finally:
+        mixed.run("cancel", "peak")
 
 
 def test_plain_lookups_and_a_tasks_partition_are_exact(mixed, monkeypatch):

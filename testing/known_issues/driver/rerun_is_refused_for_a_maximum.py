@@ -1,4 +1,4 @@
-"""A kernel takes a maximum, and its driver is run again on a processor with other instructions.
+"""A kernel takes a maximum, and its driver is run again on a processor that picks other zeros.
 
 It is refused although no zero is negative. With --control, the processors are alike.
 """
@@ -17,7 +17,7 @@ def rise(u):
 def find(case):
     if not (used := [name for name in __cpu_dispatch__ if __cpu_features__[name]]):
         raise NoCase("NumPy uses no optional instructions here")
-    env = {} if "--control" in sys.argv else {"NPY_DISABLE_CPU_FEATURES": used[-1]}
+    env = {} if "--control" in sys.argv else {"NPY_DISABLE_CPU_FEATURES": " ".join(used)}
     case.up("--controllers", "1")
     script = case.write("model.py", loop(KERNEL, None, "job.launch(rise, write(u))"))
     wanted = case.plain(script)
