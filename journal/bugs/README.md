@@ -216,6 +216,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A program that a kernel waited for outlived its job](new-program-of-a-kernel.md) |
 | new | [Maths that a kernel did not plainly name was not compared](new-hidden-maths.md) |
 | new | [The sign of a maximum of zeros depended on the machine](new-sign-of-a-maximum.md) |
+| rerun on an unlike processor | [A rerun with declared state mixes the bits of two processors (open)](new-rerun-on-an-unlike-processor.md) |
 | new | [No job made way for a queued one that had an unlike machine](new-no-way-made-beside-an-unlike-machine.md) |
 | new | [A job that had made way started again on too few workers for its lists](new-made-way-with-grown-lists.md) |
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |

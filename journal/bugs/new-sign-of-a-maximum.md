@@ -21,6 +21,7 @@ Now only the sample is (`without_remedies`). The instructions still travel with 
 **What remains.** A rerun on a processor that really picks other zeros is refused, even if no zero in the job is negative. That is *rerun of a maximum*. Two promises conflict there:
 that a job has the bits of its driver's machine, and that a driver which does the same is not refused. The record does not show whether both zeros have met in a maximum, or will,
 so accepting that driver could mix the picks of two machines. Holding it to the first driver's picks was not tried. The refusal is kept, since the old bug was a silent wrong answer, and this job is unharmed.
+With a `State`, such a rerun is [accepted with a notice](new-rerun-on-an-unlike-processor.md). One with other instructions and the same zeros gets that notice too, falsely, and goes on rightly.
 
 **Tests.** `test_a_maximum_picks_the_zero_that_the_drivers_does`, `test_only_numpys_choice_of_a_zero_is_compared`
 and `test_a_rerun_is_refused_only_if_its_processor_picks_other_zeros` in `python/tests/test_unlike_machines.py`.
