@@ -13,7 +13,7 @@ and 4,130 checkpoints were on three disks. Ten times, all or most controllers go
 - **44 were one new bug, which stopped seed 30047 for good** after 12 minutes. The leader was killed while a controller joined on an empty folder. Two logs were intact, but all three controllers then waited to copy the log, at a load of 244.
   A restarted voter elects nobody whose log is behind any that it has heard of, and that includes a learner's, which cannot stand. The run's disks were not kept, but a script that puts a learner ahead gives the same wait every time. It is called *learner ahead*, and has since been [fixed](bugs/new-learner-ahead.md).
 - Eleven were stalls that the documents admit: X1 twice, X2 five times, X4 twice and X5 twice.
-- In seed 30050 a new job was queued for 65 s beside a quarantined machine, at a load of 243. That is the known issue *long probation*.
+- In seed 30050 a new job was queued for 65 s beside a quarantined machine, at a load of 243. That is *long probation*, which has since been [fixed](bugs/new-long-probation.md).
 - One was the false alarm of [the twelfth audit](#the-twelfth-audit). In seed 30050 a job that reads files rolled back to 40 with 37 saved. It had waited at 40 with only two machines up, which makes a provisional checkpoint. Its values and its export were right. The check stays as it was.
 
 No job had to wait for a lost copy, so the check of promise 19 was not reached. For about a minute, *constant field* (below) took most of the host's memory.

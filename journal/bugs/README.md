@@ -226,7 +226,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A kernel with a progress bar leaked threads, or was refused](new-thread-of-a-progress-bar.md) |
 | new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
 | new | [A long history could leave a saved job to depend on one machine](new-long-history-rested-on-one-machine.md) |
-| new | [A new object keeps the cached property of an equal, earlier one (open)](new-stale-cached-property.md) |
+| stale property | [A new object keeps the cached property of an equal, earlier one (open)](new-stale-cached-property.md) |
 | new | [A package's flag reached hosts without what it stands for](new-first-use-flag-of-a-package.md) |
 | new | [A replaced driver could fail its successor's job](new-replaced-driver-fails-the-job.md) |
 | new | [A rerun did not notice another `bytearray`](new-bytearray-not-compared.md) |
@@ -282,7 +282,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |
 | new | [Hosts got the driver's descriptor for a file that a set-up call opened](new-descriptor-of-a-set-up-call.md) |
 | new | [Ctrl-C could be lost during a launch](new-guards-swallow-ctrl-c.md) |
-| new | [Hosts keep a cache of whole numbers that the driver has cleared](new-cache-of-whole-numbers.md) |
+| cache of whole numbers | [Hosts keep a cache of whole numbers that the driver has cleared (open)](new-cache-of-whole-numbers.md) |
 | new | [What a handler of signals raised could be lost](new-ignored-interrupt.md) |
 | new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
 | new | [Hosts were sent the driver's handles within tuples](new-handles-in-tuples.md) |
@@ -293,7 +293,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A kernel could not use an object with a private slot](new-private-slot.md) |
 | new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
 | new | [Some subclasses and members of enumerations arrived incomplete](new-subclasses-and-enumerations.md) |
-| new | [A kernel cannot use an enumeration that inherits from a dataclass (open)](new-enum-with-a-dataclass.md) |
+| enum with a dataclass | [A kernel cannot use an enumeration that inherits from a dataclass (open)](new-enum-with-a-dataclass.md) |
 | new | [Sound jobs failed over a log, or over an input that a kernel had restored](new-false-failures-over-input-files.md) |
 | new | [Sound loops were said to carry a value](new-false-alarms-about-carried-values.md) |
 | new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |
@@ -302,13 +302,13 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The logs of a first recovery could shut out a second](new-second-recovery-shut-out.md) |
 | new | [The logs that a recovery had given up could lead again](new-old-logs-lead-after-a-recovery.md) |
 | new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
-| new | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
+| settings by a helper | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [The tests of suspension have races](new-suspension-tests-raced.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
 | new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |
 | new | [Two refusals hid how to reach kept work](new-refusals-without-a-remedy.md) |
-| new | [A reused SQL cursor is taken for undeclared state (open)](new-reused-cursor.md) |
+| reused cursor | [A reused SQL cursor is taken for undeclared state (open)](new-reused-cursor.md) |
 | new | [Waits for files refused exports and reruns, and slowed other scripts](new-waits-for-files-changed-the-record.md) |
 | new | [With one thread, OpenMP code that counted on its team went wrong](new-openmp-team-was-counted-on.md) |

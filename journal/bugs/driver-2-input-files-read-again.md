@@ -17,7 +17,7 @@ earlier steps read the newest file. The answer was wrong, and the exit code was 
   A retried job has no live state to save, so it runs nothing until its driver has caught up.
 - A loop that overwrites an input makes no more restart points, since a driver that skipped those steps would find another file. Writers that cannot be heard are found by looking at the inputs after a wait, and again at the next launch.
 
-**Cost.** A checkpoint for each such wait, even if the file never changes, unless a saved one already holds those launches. It cannot be skipped when every disk is full, so the driver then waits, and is told why.
+**Cost.** A checkpoint for each such wait, even if the file never changes, unless a saved one already holds those launches. It cannot be skipped when every disk is full, so the driver then waits, and is told why (*full disks*).
 `stencil run --name` first asks for the cluster's status, which takes 2 s if a controller is silent. The log, the driver's protocol and a job's status have new fields.
 
 **What remains.** A driver that is run again can still harm its job by writing other contents to an input. It may do so before it opens the job, if it is not run by `stencil run --name`, or its predecessor still lives, or the job was retried.

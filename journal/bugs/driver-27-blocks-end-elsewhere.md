@@ -12,7 +12,7 @@ An edit that adds launches before a wait was accepted with a notice, and still i
 
 At first two edits that had been accepted were refused: a launch added between a reduction and its reading, and a parameter changed beyond a full block. A cut that the script would make anyway now asks for no exact fingerprint.
 
-Always putting off discards was not tried, since it would give every job the hang of *rest of log 6*.
+Always putting off discards was not tried, since it would then have given every job [the hang of a step that captures too much](log-6-one-step-outgrows-a-frame.md).
 
 **What remains.** Fingerprints differ if parameters have changed too, and for some kernels in exports of commit c052d20, so such a script must read values where it did. In an export's last, partial iteration, a cut is followed only where the script ends that iteration,
 since further launches might belong before the export or after it. A discard that moves before a wait can give a false notice that launches differ.

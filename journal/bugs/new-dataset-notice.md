@@ -11,5 +11,6 @@ Reports: new.
 **Cost.** Up to 80 more parameters in each launch of such a kernel: about 18 for one file. If a job from before this fix has a kernel that can read files and holds a fixed id of that form, its next rerun gets the notice once.
 
 **What remains.** With more than a dozen files, the ids stay in the kernel, and the notice with them (*rest of dataset notice*). Every launch would otherwise carry and log them all.
+Its case does not show in every run, since its driver can exit before the notice is printed.
 
 **Test.** `test_nor_is_one_that_captures_an_open_dataset` in `python/tests/test_caches.py`.

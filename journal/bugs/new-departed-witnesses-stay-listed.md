@@ -9,7 +9,7 @@ nodes did not help. Before the fix they had gone on.
 
 **Fix.** The list is emptied once they have all been silent for a hundred failure timeouts.
 
-**What remains.** A controller that is lost within those five minutes makes the others wait, and after them a restart needs every controller.
+**What remains.** A controller that is lost within those five minutes makes the others wait, and after them a restart needs every controller (*last nodes*).
 [One of the two waits is unavoidable](../witnesses.md#what-must-wait) at any moment.
 
 **Test.** `a_majority_goes_on_without_nodes_that_left_long_ago`, in `consensus/src/tests/old_majorities.rs`.

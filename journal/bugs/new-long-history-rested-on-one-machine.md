@@ -11,6 +11,6 @@ If that machine was then lost, the job waited for good, although the other two w
 Such a job is also held back if its provisional checkpoints fail, so that the controllers' memory stays bounded.
 
 **What remains.** With one sound disk, that driver waits for a second. The controllers cannot keep more history, and one disk cannot keep it safely.
-If both machines with a provisional checkpoint are lost, the saved one must be exported and resumed.
+If both machines with a provisional checkpoint are lost, the saved one must be exported and resumed (*provisional holders*).
 
 **Test.** `a_long_history_never_leaves_a_job_that_has_saved_to_depend_on_one_machine`, in `controller/src/tests/stores.rs`.
