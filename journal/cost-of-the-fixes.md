@@ -11,13 +11,19 @@
 | A value read in each step, with three controllers, later (b4638e9) | 20.58, 20.23, 19.61 | 29.02, 24.53, 26.41 | 1.31 |
 | Two tiny Python kernels on 16 tiles, with a sum read in each of 2,000 steps (892d665) | 13.14, 16.06, 13.79 | 18.82, 21.51, 20.13 | 1.46 |
 | The same for 10,000 steps, with only the last sum read | 9.82, 15.05, 11.47 | 15.73, 15.48, 15.91 | 1.37 |
-| The ocean with three checkpoints, after the last fix (82ef023) | 19.52, 19.31, 19.10 | 19.19, 19.26, 19.22 | 1.00 |
-| A value read in each step, with three controllers, after the last fix (82ef023) | 16.15, 17.45, 15.41 | 22.69, 21.89, 18.60 | 1.35 |
+| The ocean with three checkpoints, later still (82ef023) | 19.52, 19.31, 19.10 | 19.19, 19.26, 19.22 | 1.00 |
+| A value read in each step, with three controllers, later still (82ef023) | 16.15, 17.45, 15.41 | 22.69, 21.89, 18.60 | 1.35 |
+| The ocean with three checkpoints, on a host that grew busy (2846587) | 19.63, 19.40, 19.48 | 19.31, 20.66, 22.68 | 1.06 |
+| A value read in each step, with three controllers, on that host (2846587) | 17.40, 17.45, 19.29 | 23.78, 28.34, 37.53 | 1.62 |
+| The ocean with three checkpoints, at the end (826a7f5) | 19.53, 19.13, 19.20 | 19.27, 19.23, 19.30 | 1.00 |
+| A value read in each step, with three controllers, at the end (826a7f5) | 17.42, 16.22, 17.94 | 21.48, 21.19, 22.43 | 1.23 |
 
     stencil bench ocean --grid 16x12 --steps 400 --state-mib 4 --checkpoint-every 5 --machines 3 --cores 8
     stencil bench ocean --grid 4x3 --steps 3000 --task-us 50 --read --lag 1 --machines 3 --cores 2 --controllers 3
 
-A driver that waits for every step pays about 2 ms more for each, since [every commit is now witnessed](bugs/log-20-last-commits-lost.md). One with native kernels that runs ahead pays nothing that we could measure.
+In the runs of 2846587 the host was not quiet: its virtual CPUs waited 9, 54 and 126 s for real ones, and 9, 15 and 26 s in those of c052d20. In the last two rows they waited under 4 s.
+
+A driver that waits for every step pays up to about 2 ms more for each, since [every commit is now witnessed](bugs/log-20-last-commits-lost.md). One with native kernels that runs ahead pays nothing that we could measure.
 The Python loop, a five-point mean of 256 by 256 cells on a cluster of its own, pays about 0.4 ms a step even so. Its runs at c052d20 vary widely, and we did not find which fix costs that.
 Slow disks under the witnesses slow every commit: with syncs of 1.2 s, a job that read a value in every fifth step fell from about 100 steps a second to one.
 
@@ -27,3 +33,4 @@ Nor was [the checkpoint that `job.wait()` takes](bugs/driver-2-input-files-read-
 The log, its snapshots, the witnesses' files and the messages have new formats, so export your jobs before you upgrade. Packs are as they were, and earlier exports and outputs still load.
 Each file in [bugs](bugs/README.md) gives its own fix's other costs.
 For one, a capped job whose blocks never recur [waits for the log at each](bugs/leader-15-capped-job-slows-down.md), which made 1,000 tiny blocks ten times as slow or more.
+A kernel that takes NumPy's `max` or `min` [can use fewer unlike machines](bugs/new-sign-of-a-maximum.md), as can one that [sorts or looks a function up by name](bugs/new-hidden-maths.md).
