@@ -20,14 +20,14 @@ mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use stencil_protocol::{MachineName, Timeouts};
+use stencil_protocol::{JobId, MachineName, Timeouts};
 
 pub(super) use self::incidents::MachineActions;
 use self::machine::MachineRecord;
-pub(super) use self::quarantine::{JobNeeds, Review};
 pub(super) use self::round_trips::DISTANT_MS;
-use super::Proposal;
 use super::tolerances::Tolerances;
+use super::{Clock, Proposal, Registry};
+use crate::State;
 
 /// One rollback, and the machines that had a part in it.
 pub(super) struct Incident {
@@ -57,6 +57,28 @@ pub(super) struct Health {
     proposal: Proposal,
     next_review_ms: u64,
     round_trips_reviewed_ms: u64,
+}
+
+/// What a job needs of the cluster, beyond what the log says.
+#[derive(Default)]
+pub struct JobNeeds {
+    pub state_bytes: u64,
+    pub lacks_workers: bool,
+    /// The share of its time in which its workers have orders, and yet run no task.
+    pub waiting_share: f64,
+    /// Whether it last rolled back because a link broke during a replay.
+    pub was_replay_cut: bool,
+}
+
+/// What one review reads.
+#[derive(Clone, Copy)]
+pub struct Review<'a> {
+    pub state: &'a State,
+    pub registry: &'a Registry,
+    pub needs: &'a dyn Fn(JobId) -> JobNeeds,
+    /// Whether a queued job could start, if these machines' quarantines ended.
+    pub would_admit: &'a dyn Fn(&[&MachineName]) -> bool,
+    pub now: Clock,
 }
 
 impl Health {

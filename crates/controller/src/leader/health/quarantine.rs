@@ -1,14 +1,12 @@
 //! The periodic review, which evicts machines that stutter and ends quarantines.
 
+use stencil_protocol::MachineName;
 use stencil_protocol::worker::{ToWorker, WorkerInfo};
-use stencil_protocol::{JobId, MachineName};
 
-use super::Health;
 use super::machine::STUTTER_WINDOWS;
-use crate::State;
-use crate::leader::cluster::allocator::would_admit;
+use super::{Health, Review};
+use crate::leader::Output;
 use crate::leader::recovery::could_go_on;
-use crate::leader::{Clock, Output, Registry};
 use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
 
 /// A machine stutters if it loses this share of its time, beyond what a typical machine loses.
@@ -19,26 +17,6 @@ pub(super) const STUTTER_MARGIN: f64 = 0.15;
 const STEADY_SHARE_MAX: f64 = 0.1;
 /// The most machines to which one quarantined machine's links are tested.
 const TESTED_PEERS_MAX: usize = 8;
-
-/// What a job needs of the cluster, beyond what the log says.
-#[derive(Default)]
-pub struct JobNeeds {
-    pub state_bytes: u64,
-    pub lacks_workers: bool,
-    /// The share of its time in which its workers have orders, and yet run no task.
-    pub waiting_share: f64,
-    /// Whether it last rolled back because a link broke during a replay.
-    pub was_replay_cut: bool,
-}
-
-/// What one review reads.
-#[derive(Clone, Copy)]
-pub struct Review<'a> {
-    pub state: &'a State,
-    pub registry: &'a Registry,
-    pub needs: &'a dyn Fn(JobId) -> JobNeeds,
-    pub now: Clock,
-}
 
 impl Health {
     /// Quarantines or readmits at most one machine, since each decision bears on the next.
@@ -97,7 +75,7 @@ impl Health {
 
     /// Tests the machines that are on probation, and finds a quarantine that should end.
     fn readmission(&mut self, review: Review, out: &mut Output) -> Option<Op> {
-        let Review { state, registry, needs, now, .. } = review;
+        let Review { state, registry, needs, would_admit, now } = review;
         if state.excluded.is_empty() || now.ms <= self.tolerances.reconnection_ms {
             return None;
         }
@@ -163,7 +141,7 @@ impl Health {
             }
         }
         let machine = proven.first()?;
-        (would_admit(state, registry, &proven, now) && !would_admit(state, registry, &[], now))
+        (would_admit(&proven) && !would_admit(&[]))
             .then(|| self.readmit(machine, "it is healthy, and a queued job needs it", now.ms))
     }
 

@@ -58,7 +58,7 @@ impl Health {
 
     /// Judges the round trips so far, and starts the next if they matter.
     pub(super) fn review_round_trips(&mut self, review: Review, out: &mut Output) {
-        let Review { state, registry, needs, now } = review;
+        let Review { state, registry, needs, now, .. } = review;
         let window_ms = self.tolerances.stutter_window_ms;
         let elapsed_ms = now.ms - std::mem::replace(&mut self.round_trips_reviewed_ms, now.ms);
         let shares = state.live.values().map(|job| (job, needs(job.id).waiting_share));

@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use stencil_protocol::MachineName;
 use stencil_protocol::words::list;
 
-use super::Health;
 use super::links::BrokenLinks;
-use super::quarantine::{Review, STUTTER_MARGIN, cost_of_losing};
+use super::quarantine::{STUTTER_MARGIN, cost_of_losing};
+use super::{Health, Review};
 use crate::state::{Op, Quarantine, QuarantineEnd};
 
 impl Health {
