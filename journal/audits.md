@@ -4,6 +4,38 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The fifteenth audit
+
+It ran on 826a7f5, for 17 minutes, with storms and all twenty lasting faults, on all five shapes (seeds 30051 to 30055), on one host of 32 CPUs with a load average of up to 313.
+**In 1,730 faults among 350 jobs, no answer was wrong, no checkpoint was lost, and no commit was undone.** 257 finished jobs, 129,769 values, 3,248 fetches and 663 exports were NumPy's,
+and 4,309 checkpoints were on three disks. Controllers came back on 22 empty and 69 old disks, and *learner ahead* did not recur. Seed 30052 held every check. The others reported 135 breaks, and the load explains none.
+
+- **Seven were a new bug, *slow leader*,** although the checker files them under X7. In seeds 30054 and 30055 the leader's own machine got a delay of 230 ms each way, and no controller led for the 90 s that it lasted.
+  The leader stopped serving at once, but nobody was elected, and in 30054 it led again in the same Raft term. From the code, its quorum's answers are too old for `has_quorum`, while its heartbeats keep the followers loyal.
+  A script showed it in three runs of three, and held with the delay at a follower. It breaks promises 44, 46 and 50. No fix was tried, and earlier commits were not compared.
+- **One was a new bug, *driver on an unlike node*.** In seed 30051 a submitted driver's machine was cut off, its successor on the only other machine in reach was refused, and the job failed, against promises 40 and 47.
+  The audit's nodes differ in one environment variable, and its library calls `getenv`, so this is the cause of *rest of driver 33* with a worse end. Other such jobs went from node to node until they were back on their first. No fix was tried.
+- Eight were stalls that the documents admit: X1 once, X2 five times, X4 once and X5 once.
+- A hundred came from one partition of the network in seed 30051, which left the controllers with one machine. Two jobs' records were out of reach, so ten answers of `status` showed no checkpoint for them, [as documented](../docs/checkpoints.md).
+  One then replaced its checkpoint of iteration 138 by an unannounced one of 142, as it may for an export at a restart point, and the check reported 90 deletions. The new packs had been whole on three disks for 11 s, and their export was right.
+- Nine were the false alarm of [the eleventh audit](#the-eleventh-audit), in seed 30055. A checkpoint inherited a provisional one's packs, which were on three disks before the older ones went.
+- Ten were the audit's own fault, and cost seed 30055 its last four minutes. A loss of power everywhere found every host busy, and nftables refused its empty list and every later change, so a cut among the controllers was never lifted. The audit stays as it was.
+
+All of 50,000 new simulator seeds, from 99,000,000, passed on 2846587, with assertions on: 966 simulated hours, 4,146 evictions and 8,818 probations that ended well.
+Between that commit and 826a7f5 only tests changed in Rust. Commit 1d7581a then moved code within the leader's review of health. On it, the first 1,000 seeds have the same fingerprint, and the audit was not repeated.
+
+On 2846587, 193 of the 205 cases that first showed bugs held. The twelfth audit ran 87 of them, and of its eight that did not hold, leader 19 now does. One more was left out, since the suites have its successor.
+
+| Cases that did not hold | Why |
+|---|---|
+| Driver 28, rest of driver 33, hangs 8, log 11, log 22, and log 16 without `--join` | As in the twelfth audit |
+| Hangs 7, leader 16, and the prints of driver 23 | Known issues, which were open then too |
+| Leader 20, with no verdict | Nodes now refuse its data folders, which are open to other accounts. With private ones it shows its known issue |
+| Saved 30, with no verdict | As in the twelfth audit. A copy that pauses at the first connection held |
+| The case of crowded checkpoints, with no verdict | Its set-up waits for a lone controller to list no witnesses, and so races with their choice. It held in the three runs that got past that |
+
+38 of the driver's cases ran again on 826a7f5, with the same verdicts. Promises 12, 42, 43, 55 to 58, 61, 63 to 66, 69 and 70 were not checked, but for what those cases touch.
+
 ## The fourteenth audit
 
 It ran on 971bc8e, with storms and all twenty lasting faults, on all five shapes (seeds 30046 to 30050), on one host of 32 CPUs with a load average of up to 326.
