@@ -223,6 +223,8 @@ is_pending() { [[ $(squeue --noheader --jobs="$id" --format=%T) == PENDING ]]; }
 requeue() {
     scontrol requeue "$id"
     eventually is_pending
+    # Slurm does not launch a job in the second in which it revoked that job's last credential.
+    sleep 2
     scontrol update JobId="$id" StartTime=now "$@"
 }
 

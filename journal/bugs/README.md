@@ -304,6 +304,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The rule for folders refused ordinary set-ups, and missed a link in a chain](new-sound-folders-refused.md) |
 | settings by a helper | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
+| new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
+| slow leader | [No controller leads while the leader's network is slow (open)](new-slow-leader.md) |
+| driver on an unlike node | [A submitted job fails if its driver moves to a node with another environment (open)](new-driver-on-an-unlike-node.md) |
 | new | [The tests of suspension have races](new-suspension-tests-raced.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
 | new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |
