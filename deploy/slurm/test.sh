@@ -47,9 +47,12 @@ finish() {
 }
 
 start_slurm() {
-    # Nothing holds a port between its choice and its use, so one can be chosen twice.
+    # Nothing holds a port between its choice and its use, so these lie below all that clusters choose.
     local -A chosen=()
-    while ((${#chosen[@]} < 5)); do chosen[$("$STENCIL" free-port)]=1; done
+    while ((${#chosen[@]} < 5)); do
+        local port=$((2000 + RANDOM % 4000))
+        (: <"/dev/tcp/127.0.0.1/$port") 2>/dev/null || chosen[$port]=1
+    done
     local ports=("${!chosen[@]}") n
     mkdir -p "$root"/{state,scratch,work,n1,n2,n3,n4}
     chmod 755 "$root"

@@ -6,6 +6,8 @@ Reports: slow leader.
 
 **Cause.** From the code, its quorum's answers are too old for `has_quorum`, so it does not serve. Its heartbeats still arrive, so no follower stands.
 
+It shows on 971bc8e too, and by reading c052d20 has the same rule.
+
 **Fix.** None was tried.
 
 **Test.** `log/leaders_network_is_slow.py` among the known issues.
