@@ -11,7 +11,7 @@ Also, a class that had `os.stat` as an attribute could not call it while kernels
 
 **Cost.** A digest for each snapshot that a host loads.
 
-**What remains.** A task is known only by its kernel, partition and iteration. So the mark names it only from the next iteration on, and not if its iteration had two such tasks; repeated lines are then appended (`testing/known_issues/engine/rollback_repeats_a_files_lines.py`). That script was right before files had marks, but the old behaviour lost saved lines, which is worse.
+**What remains.** A task was known only by its kernel, partition and iteration, [which was not enough](new-repeated-lines.md).
 A header that is written on opening comes again with each new process (`testing/known_issues/engine/new_process_repeats_a_files_header.py`). No fix was tried: a host cannot tell a header from a task's data.
 A kernel whose captured values change, or a second kernel, still empties the file again, as it always did (`testing/known_issues/engine/changed_kernel_empties_its_file.py`). No fix was tried: a host cannot tell that from a script that means to empty it.
 

@@ -8,6 +8,8 @@ import os
 import pickle
 import shutil
 import signal
+import subprocess
+import sys
 import tarfile
 
 import netCDF4
@@ -278,9 +280,56 @@ def test_a_file_is_emptied_again_only_by_the_task_that_emptied_it(
                 os.kill(cluster.pids("worker")[0], signal.SIGKILL)
                 wait_for(lambda: cluster.events(job.name, "resumed"))
             job.launch(report, stencil.write(u), step)
-    # Without iterations, a new process cannot tell the first task from a later one.
-    wanted = "0123" if ends_iterations else "0120123"
-    assert (tmp_path / "series.txt").read_text().split() == [*wanted]
+    assert (tmp_path / "series.txt").read_text().split() == [*"0123"]
+
+
+def kill_the_worker(cluster, job):
+    os.kill(cluster.pids("worker")[0], signal.SIGKILL)
+    wait_for(lambda: cluster.events(job.name, "resumed"))
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_task_is_told_from_its_twins_in_one_iteration(tmp_path, monkeypatch, is_saved):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    series = functools.cache(lambda: open("series.txt", "w"))  # noqa: SIM115
+
+    def report(u):
+        u += 1
+        print(u[0], file=series())
+        return u
+
+    with (
+        Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster,
+        stencil.Job(cluster=cluster.folder) as job,
+    ):
+        u = job.grid((1,), (1,)).field("u", dtype="int64")
+        for last in (3, 6):
+            with job.repeat() as loop:
+                loop.until(job.launch(report, stencil.write(u), reduce="max") >= last)
+            if last == 3:
+                job.wait() if is_saved else u.fetch()
+                kill_the_worker(cluster, job)
+    assert (tmp_path / "series.txt").read_text().split() == [*"123456"]
+
+
+def test_a_file_is_not_emptied_again_once_an_earlier_task_has_written_to_it(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    host = """
+import sys
+from stencil._hosting import open_files
+open_files.serve_job(1)
+open_files.watch(lambda: task)
+file = None
+for block in sys.argv[1:]:
+    task = int(block), 0, 0
+    print(block, file=(file := file or open("series.txt", "w")))
+    open_files.flush(task)
+"""
+    for blocks, wanted in (("57", "57"), ("53", "53"), ("5", "535")):
+        subprocess.run([sys.executable, "-c", host, *blocks], check=True)
+        assert (tmp_path / "series.txt").read_text().split() == [*wanted]
 
 
 def test_a_file_stays_open_when_the_driver_changes_an_input(cluster, tmp_path, monkeypatch):

@@ -50,6 +50,7 @@ impl SavedTask {
             part: self.part.as_ref(),
             is_in_place: false,
             iteration: self.iteration,
+            serial: None,
             params: &self.params,
             reads: &self.reads,
             writes: &mut self.writes.clone(),

@@ -67,3 +67,12 @@ id_type! {
     /// A count of finished iterations; equally, the number of the one in progress, from zero.
     Iteration(u64)
 }
+
+/// One run of a launch. It is the same after any rollback, and no other in its job shares it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Serial {
+    /// Where its block's entry begins in the job's record.
+    pub block: u64,
+    /// How many launches that block has run before it, with loops unrolled.
+    pub launch: u64,
+}

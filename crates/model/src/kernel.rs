@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crate::{
     Accumulator, Buffer, FieldId, Halo, Iteration, KernelError, KernelSource, KernelSpec, Launch,
-    Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema, Tile,
+    Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema, Serial, Tile,
 };
 
 /// The name of the built-in kernel that hashes a field before it leaves the job, so that a replay
@@ -27,6 +27,8 @@ pub struct Task<'a> {
     pub is_in_place: bool,
     /// When it runs.
     pub iteration: Iteration,
+    /// Which run of a launch it belongs to, if a rollback can repeat it.
+    pub serial: Option<Serial>,
     /// The launch's parameters.
     pub params: &'a [Scalar],
     /// The fields that it only reads.

@@ -32,6 +32,9 @@ pub struct Host {
     /// The land in the current task's tile.
     coast: Option<Coast>,
     cells: Option<Rectangle>,
+    /// The current task's serial and partition, which no other task of its job has.
+    #[pyo3(get)]
+    identity: Option<(u64, u64, u32)>,
 }
 
 /// What a kernel has returned for one reduction.
@@ -72,7 +75,15 @@ impl Host {
             classes: py.import("stencil.task")?.unbind(),
         };
         let (reductions, bins, coast, cells) = Default::default();
-        Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions, bins, coast, cells })
+        Ok(Self {
+            mailbox: Mailbox::open(mailbox)?,
+            views,
+            reductions,
+            bins,
+            coast,
+            cells,
+            identity: None,
+        })
     }
 
     /// Makes this process end when its worker does, or says so. If it is idle, it calls `close` first.
@@ -112,6 +123,7 @@ impl Host {
         let arguments = request.arguments.iter().map(|given| self.views.of(py, given, &request));
         let arguments = PyTuple::new(py, arguments.collect::<PyResult<Vec<_>>>()?)?;
         (self.coast, self.cells) = (request.coast.take(), request.cells.take());
+        self.identity = request.serial.map(|it| (it.block, it.launch, request.partition.0));
         let is_sized =
             |&i: &usize| matches!(request.arguments[i], Given::List(_) | Given::Outbox(..));
         let sized: Vec<usize> = (0..request.arguments.len()).filter(is_sized).collect();

@@ -71,7 +71,7 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
             _native.reset_float_modes()
             if printer.unfinished:
                 printer.write("\n")
-        open_files.flush(printer.place)
+        open_files.flush(host.identity or ())
         outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]
         uses_of_sea = (
             [each._has_shown_sea for each in arguments if type(each) is Task] if bins else []
@@ -181,7 +181,7 @@ def main(serve: Callable[[_native.Host, Labelled], None] = serve) -> None:
     host.follow_worker(open_files.close)
     sys.stdin = io.StringIO()
     sys.stdout = sys.stderr = printer = Labelled()
-    open_files.watch(lambda: printer.place)
+    open_files.watch(lambda: host.identity or ())
     logging.root.addHandler(Sender(lambda: printer.place))
     serve(host, printer)
 

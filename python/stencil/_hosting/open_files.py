@@ -27,6 +27,7 @@ import weakref
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any
 
 from stencil._capture.introspect import CACHED_FUNCTION
@@ -43,11 +44,23 @@ _searched: set[tuple[int, int]] = set()
 """The files, by device and inode, that were open for writing when those were last looked for."""
 _MARK = "user.stencil.kept-open-by"
 _job = b""
-_Place = tuple[str, int, int]
-"""A task's kernel, partition and iteration."""
-_marks: dict[str, tuple[weakref.ref[Any], bool, _Place | None]] = {}
-"""The files with mode `w` that were open after the last task, or were opened since, whether each is
-marked, and the task that emptied it, if the mark may yet name that."""
+_Task = tuple[int, ...]
+"""A launch's serial, in two numbers, and a partition. It is empty if the task is not known."""
+
+
+@dataclass
+class _Kept:
+    """A file with mode `w` that was open after the last task, or was opened since."""
+
+    file: weakref.ref[Any]
+    is_marked: bool
+    emptier: _Task
+    """The task that emptied it, if repeating that would write again all that it holds."""
+    end: int
+    """Its offset after the last task."""
+
+
+_marks: dict[str, _Kept] = {}
 
 
 class _Streams:
@@ -101,12 +114,12 @@ def _emptied_path(file: Any = None, mode: str = "r", *more: Any, **options: Any)
     return None
 
 
-def _is_kept(path: str, place: _Place) -> bool:
-    """Whether another of this job's tasks has emptied a file, and has not closed it."""
-    with suppress(OSError):
-        job, _, emptier = os.getxattr(path, _MARK).partition(b" ")
-        return job == _job and emptier != b"%a" % (place,)
-    return False
+def _emptier(path: str) -> _Task | None:
+    """What the mark says, if one of this job's tasks has emptied a file, and has not closed it."""
+    with suppress(OSError, ValueError):
+        job, *emptier = os.getxattr(path, _MARK).split()
+        return tuple(map(int, emptier)) if job == _job else None
+    return None
 
 
 def _open_at_end(path: str, flags: int) -> int:
@@ -115,22 +128,22 @@ def _open_at_end(path: str, flags: int) -> int:
     return file
 
 
-def _update_marks(place: _Place) -> None:
+def _update_marks(task: _Task) -> None:
     """Marks the files that have stayed open, where the file system has extended attributes."""
-    for path, (reference, is_marked, emptier) in [*_marks.items()]:
-        with suppress(OSError):
-            if (file := reference()) is None or file not in _written:
+    for path, kept in [*_marks.items()]:
+        with suppress(OSError, ValueError):
+            if (file := kept.file()) is None or file not in _written:
                 del _marks[path]
-                if is_marked:
+                if kept.is_marked:
                     os.removexattr(path, _MARK)
-            elif not is_marked:
-                _marks[path] = reference, True, emptier
-                os.setxattr(path, _MARK, _job)
-            elif emptier and (place == emptier or place[2] > emptier[2]):
-                _marks[path] = reference, True, None
-                # Only now is it known whether that place stands for just one task.
-                if place != emptier:
-                    os.setxattr(path, _MARK, b"%s %a" % (_job, emptier))
+                continue
+            before, kept.end = kept.end, os.lseek(file.fileno(), 0, os.SEEK_CUR)
+            # A partition may lag, and a checkpoint could then hold its task but not the emptier.
+            if kept.end != before and task[:2] < kept.emptier[:2]:
+                kept.is_marked, kept.emptier = False, ()
+            if not kept.is_marked:
+                kept.is_marked = True
+                os.setxattr(path, _MARK, b" ".join([_job, *(b"%d" % it for it in kept.emptier)]))
 
 
 class _Open(functools.partial[Any]):
@@ -143,17 +156,20 @@ class _Open(functools.partial[Any]):
         return "open"
 
 
-def watch(place: Callable[[], _Place]) -> None:
+def watch(task: Callable[[], _Task]) -> None:
     """Notes each file that is opened for writing from now on."""
     plain = io.open
 
     def noting(*arguments: Any, **options: Any) -> Any:
         path = _emptied_path(*arguments, **options)
-        if is_kept := path is not None and path not in _marks and _is_kept(path, place()):
+        emptier = _emptier(path) if path and path not in _marks else None
+        if is_kept := emptier is not None and not (emptier and emptier == task()):
             options["opener"] = _open_at_end
         file = plain(*arguments, **options)
         if path and path not in _marks:
-            _marks[path] = weakref.ref(file), is_kept, None if is_kept else place()
+            _marks[path] = _Kept(
+                weakref.ref(file), is_kept, task() if emptier is None else emptier, 0
+            )
         if file.writable():
             _written.add(file)
         return file
@@ -164,7 +180,7 @@ def watch(place: Callable[[], _Place]) -> None:
     vars(sys.modules["_io"])["open"] = io.open
 
 
-def flush(place: _Place) -> None:
+def flush(task: _Task) -> None:
     """Writes out what tasks have left in the buffers of those files."""
     has_binary = _written and any(type(it) is not io.TextIOWrapper for it in _written)
     if has_binary or "netCDF4" in sys.modules or "h5py" in sys.modules:
@@ -178,7 +194,7 @@ def flush(place: _Place) -> None:
             # It has been closed, or detached from its buffer.
             _written.discard(file)
     if _marks:
-        _update_marks(place)
+        _update_marks(task)
 
 
 def _find_outer_layers() -> None:

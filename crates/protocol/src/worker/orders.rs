@@ -149,6 +149,8 @@ pub struct Instance {
     pub first_value: ValueId,
     /// The iteration that it belongs to.
     pub iteration: Iteration,
+    /// Where its entry begins in the job's record.
+    pub record: u64,
 }
 
 /// Where a block's steps are found.

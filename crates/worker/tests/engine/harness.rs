@@ -114,6 +114,7 @@ impl Harness {
             fixups: Vec::new(),
             first_value: ValueId(0),
             iteration: Iteration(iteration),
+            record: iteration,
         };
         (0..count).map(instance).map(Order::Instantiate).collect()
     }

@@ -106,6 +106,7 @@ impl KernelCall {
             part: band,
             is_in_place: band.is_some(),
             iteration: bound.iteration,
+            serial: Some(bound.serial),
             params: &bound.params,
             reads: &self.reads,
             writes: &mut self.writes,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use stencil_model::{
-    Accumulator, Buffer, Halo, Iteration, KernelId, Launch, PartitionId, Place, Scalar,
+    Accumulator, Buffer, Halo, Iteration, KernelId, Launch, PartitionId, Place, Scalar, Serial,
 };
 use stencil_protocol::peer::Content;
 use stencil_protocol::worker::WorkerFault;
@@ -41,6 +41,7 @@ struct Bound {
     launch: Arc<Launch>,
     params: SmallVec<[Scalar; 4]>,
     iteration: Iteration,
+    serial: Serial,
 }
 
 /// One task, and the scratch memory that one thread reuses from task to task.
@@ -233,8 +234,8 @@ impl Core {
                 self.fused_name.extend([separator, &context.schema.kernel(launch.kernel).name]);
             }
             let params = params.iter().map(|cell| cell.get().expect("its values are known"));
-            let (launch, iteration) = (launch.clone(), step.iteration);
-            self.launches.push(Bound { launch, params: params.collect(), iteration });
+            let (launch, iteration, serial) = (launch.clone(), step.iteration, step.serial);
+            self.launches.push(Bound { launch, params: params.collect(), iteration, serial });
             cursor = cursor.next();
         }
         partition.sent_until = self.sends.list(tape, cursor);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stencil_model::{Arg, Failure, Iteration, Launch, Operand, Scalar, Until, ValueId};
+use stencil_model::{Arg, Failure, Iteration, Launch, Operand, Scalar, Serial, Until, ValueId};
 use stencil_placement::Branch;
 use stencil_protocol::worker::{Entry, Grant, Instance, Order, Plan, WorkerFault};
 use stencil_protocol::{Position, Tick};
@@ -27,6 +27,8 @@ pub struct Unroller {
     /// The stamp of the next step.
     pub stamp: Stamp,
     pub iteration: Iteration,
+    /// That of the next launch.
+    serial: Serial,
     pub audiences: Audiences,
     pub branch: Branch,
     queue: VecDeque<Queued>,
@@ -71,6 +73,7 @@ impl Unroller {
             granted,
             stamp: Stamp::default(),
             iteration: Iteration::default(),
+            serial: Serial::default(),
             audiences: Audiences::default(),
             branch: Branch::Outside,
             queue: VecDeque::new(),
@@ -117,7 +120,7 @@ impl Run {
 
     /// Appends a step, and wakes the idle partitions of its audience.
     pub(super) fn push(&mut self, work: Work) {
-        let Unroller { stamp, iteration, .. } = self.unroller;
+        let Unroller { stamp, iteration, serial, .. } = self.unroller;
         let (audience, awake) = (work.audience(), self.woken.len());
         let partitions = self.unroller.audiences.partitions(audience);
         match audience {
@@ -133,7 +136,14 @@ impl Run {
         let remaining = partitions.len() as u32;
         // A tick must be the same on every worker, and marks are not, so they take no tick.
         self.unroller.stamp.tick.step += u64::from(!matches!(work, Work::Mark(_)));
-        self.tape.push(TapeStep { stamp, iteration, remaining, busy: Duration::ZERO, work });
+        self.tape.push(TapeStep {
+            stamp,
+            iteration,
+            serial,
+            remaining,
+            busy: Duration::ZERO,
+            work,
+        });
     }
 
     /// Pushes whole exchanges: every send, then every receive.
@@ -213,6 +223,7 @@ impl Run {
             Plan::Once(template) => template,
         };
         self.unroller.iteration = instance.iteration;
+        self.unroller.serial = Serial { block: instance.record, launch: 0 };
         let frame = &mut self.unroller.frame;
         (frame.next_step, frame.first_value) = (0, instance.first_value);
         frame.rounds_without_launch = 0;
@@ -292,6 +303,7 @@ impl Run {
         }
         let cursor = self.tape.end();
         self.push(Work::Launch(launch.clone(), params));
+        self.unroller.serial.launch += 1;
         if let Some(step) = self.tape.get(cursor).filter(|step| step.reduces()) {
             self.reductions.open(step, &self.unroller.branch, results);
             if step.remaining == 0 {

@@ -189,7 +189,8 @@ impl Job {
             Plan::Once(_) => self.traffic.blocks_sent += 1,
         }
         let (first_value, iteration) = (self.run.sequenced.value, self.run.sequenced.iteration);
-        let instance = Instance { plan, args, fixups, first_value, iteration };
+        let record = self.run.sequenced.record;
+        let instance = Instance { plan, args, fixups, first_value, iteration, record };
         batch.push_common(epoch, Order::Instantiate(instance));
     }
 
