@@ -12,4 +12,12 @@ Reports: rest of driver 8.
 
 **Cost.** A script that is given a name is parsed once more. A name that ends in a hyphen and six hexadecimal digits is taken for random. The log and the wire have one more field.
 
+**Why the rest has no fix.** Take the script `if member(1) < 10: member(100)`, where `member` opens an unnamed job and returns its result, and an export of `member(100)` at step 3.
+
+1. This script wrote the export, in its second job. Its first job must not take it.
+2. A script with only `member(100)` wrote it, and was then edited into this one. Its first job must take it, since an edited script can resume any export.
+
+The two exports have the same fields, kernels and record. Their names are random, and their ids depend on what else the cluster had run. So the resume has the same inputs in both, and must do opposite things. That the launches differ from the record is true of both.
+It serves the second, which makes the first give 302 for 5. It then opens no second job, so nothing is refused (`testing/known_issues/saved/first_job_runs_from_a_later_jobs_export.py silent`). Only the user can say which it is, with `--job-number`.
+
 **Test.** `test_an_earlier_releases_export_of_an_unnamed_job_is_not_given_to_one_of_several` and the next in `python/tests/test_exports.py`.
