@@ -11,4 +11,9 @@ A run's processes also share a random word now, not a process id, so that an ear
 
 **Cost.** Those scripts fail as they did before, with their files whole (*rest of killed script*). To skip the removal would hide it from a script that then makes the folder anew. The hook does not hear compiled code or a spawned process (*deleted output*). The wire has one more field.
 
+**Tried, and undone** (*rest of killed script*). The node gave the rerun its job's identity. The script's own `shutil.rmtree` was then skipped, once, for a store that this job had made and that held only its arrays. The case `killed_script_that_clears_its_output` held.
+But a script that adds 273 to its output in place after the block, and is then killed, exited with 0 and left 546. It is safe to run twice only because it clears the output, and today it fails by name.
+A digest of the store at the job's end would catch that. It was not tried, since the script would still see a folder that it has just removed.
+Nothing was tried for a fetch that no disk takes. Its answer is then only in the killed process, unless the job is kept from finishing for as long as the disks are full.
+
 **Test.** `test_a_script_that_is_run_again_after_its_job_*` and `test_a_whole_command_is_not_run_again_after_its_job`.
