@@ -10,4 +10,6 @@ Reports: rest of saved 2.
 
 **Cost.** An unchanged script needs that variable too, once, if the export has no declared state and neither output's last record is on disk.
 
+**Not tried.** The record's fingerprints depend on the order, but are digests of that release's own kernels and of the stores' full paths, so this release cannot compute them. To match each sum with the level that it is nearest to would be a guess, and a wrong one would silently swap two means.
+
 **Test.** `test_outputs_from_before_manifests_that_nothing_tells_apart_are_refused`.
