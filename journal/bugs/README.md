@@ -212,7 +212,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A kernel could not pickle `open`](new-pickled-open.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
 | repeated lines | [A rollback to before a file was opened left its lines there twice](new-repeated-lines.md) |
-| repeated header | [A new process wrote a file's header again](new-repeated-header.md) |
+| repeated header | [A new process writes a file's header again](new-repeated-header.md) |
 | new | [A package that only a kernel imported was not compared](new-package-of-a-kernel.md) |
 | new | [A preloaded maths library was not compared](new-preloaded-maths.md) |
 | new | [A program that a kernel waited for outlived its job](new-program-of-a-kernel.md) |

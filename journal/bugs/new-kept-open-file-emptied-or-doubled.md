@@ -12,7 +12,7 @@ Also, a class that had `os.stat` as an attribute could not call it while kernels
 **Cost.** A digest for each snapshot that a host loads.
 
 **What remains.** A task was known only by its kernel, partition and iteration, [which was not enough](new-repeated-lines.md).
-A header that was written on opening [came again with each new process](new-repeated-header.md).
+A header that is written on opening [comes again with each new process](new-repeated-header.md).
 A kernel whose captured values change, or a second kernel, still empties the file again, as it always did (`testing/known_issues/engine/changed_kernel_empties_its_file.py`). No fix was tried: a host cannot tell that from a script that means to empty it.
 
 **Test.** `test_a_file_stays_open_when_the_driver_changes_an_input` and `test_a_file_is_emptied_again_only_by_the_task_that_emptied_it`, in `python/tests/test_open_files.py`, and `test_stat_does_not_become_a_method_while_kernels_write` and `test_stat_keeps_its_name_while_kernels_write`, in `python/tests/test_input_files.py`.

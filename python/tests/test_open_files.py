@@ -1,7 +1,6 @@
 """What kernels write to files that they keep open is not lost."""
 
 import bz2
-import csv
 import functools
 import gzip
 import lzma
@@ -12,7 +11,6 @@ import signal
 import subprocess
 import sys
 import tarfile
-from pathlib import Path
 
 import netCDF4
 import numpy as np
@@ -313,69 +311,6 @@ def test_a_task_is_told_from_its_twins_in_one_iteration(tmp_path, monkeypatch, i
                 job.wait() if is_saved else u.fetch()
                 kill_the_worker(cluster, job)
     assert (tmp_path / "series.txt").read_text().split() == [*"123456"]
-
-
-def test_a_new_process_does_not_repeat_a_header(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    skip_without_attributes()
-
-    @functools.cache
-    def files():
-        plain, other = open("plain", "w"), open("other", "w")  # noqa: SIM115
-        table = csv.writer(Path("table").open("w", newline=""))  # noqa: SIM115
-        print("head", file=plain)
-        table.writerow(["head"])
-        other.writelines(["after ", str(os.path.exists("killed")), "\n"])
-        return plain, table, other
-
-    def report(task):
-        # These lines are like the header, but are not part of it.
-        print("head", task.iteration, file=files()[0])
-        files()[1].writerow(["head"])
-
-    with (
-        Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster,
-        stencil.Job(cluster=cluster.folder) as job,
-    ):
-        job.graph(1)
-        for step in job.steps(3):
-            if step == 2:
-                job.wait()
-                Path("killed").touch()
-                kill_the_worker(cluster, job)
-            job.launch(report, stencil.TASK)
-    assert Path("plain").read_text() == "head\nhead 0\nhead 1\nhead 2\n"
-    assert Path("table").read_text() == "head\n" * 4
-    assert Path("other").read_text() == "after False\nafter True\n"
-
-
-@pytest.mark.parametrize(
-    ("body", "lines"),
-    [
-        ("held[0] = open(path, 'w')\n print('tick', file=held[0])", 1),
-        ("held[0] = held[0] or open(path, 'w')\n print('tick', file=held[0])", 2),
-        ("try: held[0].name\n except: held[0] = open(path, 'w')\n print('tick', file=held[0])", 2),
-        ("held[0] = open(path, 'w')\n while 1: yield print('tick', file=held[0])", 2),
-    ],
-)
-def test_but_it_keeps_text_that_plain_python_may_add(tmp_path, monkeypatch, body, lines):
-    monkeypatch.chdir(tmp_path)
-    skip_without_attributes()
-    host = f"""
-import functools
-from stencil._hosting import open_files
-open_files.serve_job(1)
-open_files.watch(tuple)
-path, held = "series.txt", [None]
-@functools.cache
-def report(step):
- {body}
-next(report(0) or iter([0]))
-open_files.flush(())
-"""
-    for _ in range(2):
-        subprocess.run([sys.executable, "-c", host], check=True)
-    assert Path("series.txt").read_text() == "tick\n" * lines
 
 
 def test_a_file_is_not_emptied_again_once_an_earlier_task_has_written_to_it(tmp_path, monkeypatch):

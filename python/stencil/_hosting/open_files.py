@@ -31,7 +31,6 @@ from dataclasses import dataclass
 from typing import Any
 
 from stencil._capture.introspect import CACHED_FUNCTION
-from stencil._hosting import headers
 
 _INNER_LAYERS = (io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _COMPRESSED = (gzip.GzipFile, bz2.BZ2File, lzma.LZMAFile)
@@ -167,8 +166,6 @@ def watch(task: Callable[[], _Task]) -> None:
         if is_kept := emptier is not None and not (emptier and emptier == task()):
             options["opener"] = _open_at_end
         file = plain(*arguments, **options)
-        if path and is_kept:
-            headers.drop_repeat(file, path, sys._getframe(1))
         if path and path not in _marks:
             _marks[path] = _Kept(
                 weakref.ref(file), is_kept, task() if emptier is None else emptier, 0
@@ -185,7 +182,6 @@ def watch(task: Callable[[], _Task]) -> None:
 
 def flush(task: _Task) -> None:
     """Writes out what tasks have left in the buffers of those files."""
-    headers.end_task()
     has_binary = _written and any(type(it) is not io.TextIOWrapper for it in _written)
     if has_binary or "netCDF4" in sys.modules or "h5py" in sys.modules:
         _find_outer_layers()

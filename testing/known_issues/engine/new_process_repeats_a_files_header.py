@@ -1,4 +1,4 @@
-"""A kernel writes a header as it opens a binary file, and keeps that open. Its worker is killed, and the header comes twice.
+"""A kernel writes a header as it opens a file, and keeps that open. Its worker is killed, and the header comes twice.
 
 With the option `control`, no worker is killed.
 """
@@ -12,13 +12,13 @@ import stencil
 
 @functools.cache
 def series():
-    file = open("series.txt", "wb")
-    file.write(b"header\n")
+    file = open("series.txt", "w")
+    print("header", file=file)
     return file
 
 
 def report(task):
-    series().write(b"%d\n" % task.iteration)
+    print(task.iteration, file=series())
 
 
 def case():
