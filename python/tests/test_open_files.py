@@ -332,6 +332,27 @@ for block in sys.argv[1:]:
         assert (tmp_path / "series.txt").read_text().split() == [*wanted]
 
 
+@pytest.mark.parametrize("mode", ["w", "a", "r+"])
+def test_nor_once_another_process_has_opened_it(tmp_path, monkeypatch, mode):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    host = """
+import sys
+from stencil._hosting import open_files
+task = int(sys.argv[1]), 0, 0
+open_files.serve_job(1)
+open_files.watch(lambda: task)
+file = open("series.txt", sys.argv[2])
+file.seek(0, 2)
+print(task[0], file=file)
+open_files.flush(task)
+"""
+    # After a rollback, a later task can run again before the one that emptied the file does.
+    for words in (("5", "w"), ("7", mode), ("5", "w")):
+        subprocess.run([sys.executable, "-c", host, *words], check=True)
+    assert (tmp_path / "series.txt").read_text().split() == [*"575"]
+
+
 def test_a_file_stays_open_when_the_driver_changes_an_input(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     series = functools.cache(lambda: open("series.txt", "w"))  # noqa: SIM115

@@ -6,7 +6,7 @@ are synced. Any others are whole only once closed.
 
 Plain Python would open such a file once, and here each process does. So a file that was emptied
 and is kept open bears its job's mark, and the job's next process goes on at its end, unless it
-repeats the very task that emptied the file.
+repeats the very task that emptied the file, and no other task has opened that since.
 """
 
 import atexit
@@ -55,7 +55,7 @@ class _Kept:
     file: weakref.ref[Any]
     is_marked: bool
     emptier: _Task
-    """The task that emptied it, if repeating that would write again all that it holds."""
+    """The task that opened it. The mark names that only if it emptied the file."""
     end: int
     """Its offset after the last task."""
 
@@ -114,7 +114,7 @@ def _emptied_path(file: Any = None, mode: str = "r", *more: Any, **options: Any)
     return None
 
 
-def _emptier(path: str) -> _Task | None:
+def _emptier(path: str | int) -> _Task | None:
     """What the mark says, if one of this job's tasks has emptied a file, and has not closed it."""
     with suppress(OSError, ValueError):
         job, *emptier = os.getxattr(path, _MARK).split()
@@ -163,15 +163,17 @@ def watch(task: Callable[[], _Task]) -> None:
     def noting(*arguments: Any, **options: Any) -> Any:
         path = _emptied_path(*arguments, **options)
         emptier = _emptier(path) if path and path not in _marks else None
-        if is_kept := emptier is not None and not (emptier and emptier == task()):
+        if emptier is not None and not (emptier and emptier == task()):
             options["opener"] = _open_at_end
         file = plain(*arguments, **options)
         if path and path not in _marks:
-            _marks[path] = _Kept(
-                weakref.ref(file), is_kept, task() if emptier is None else emptier, 0
-            )
+            _marks[path] = _Kept(weakref.ref(file), emptier is not None, task(), 0)
         if file.writable():
             _written.add(file)
+            # After a rollback, this task could run again before the emptier does.
+            if _job and (other := _emptier(file.fileno())) and other != task():
+                with suppress(OSError):
+                    os.setxattr(file.fileno(), _MARK, _job)
         return file
 
     builtins.open = io.open = functools.update_wrapper(_Open(noting), plain)
