@@ -19,5 +19,6 @@ Reports: rest of driver 8.
 
 The two exports have the same fields, kernels and record. Their names are random, and their ids depend on what else the cluster had run. So the resume has the same inputs in both, and must do opposite things. That the launches differ from the record is true of both.
 It serves the second, which makes the first give 302 for 5. It then opens no second job, so nothing is refused (`testing/known_issues/saved/first_job_runs_from_a_later_jobs_export.py silent`). Only the user can say which it is, with `--job-number`.
+To refuse both would prevent the wrong answer, but would break the second, which is right today. This rests on what such an export holds, and only one of the pair was exported with that release.
 
 **Test.** `test_an_earlier_releases_export_of_an_unnamed_job_is_not_given_to_one_of_several` and the next in `python/tests/test_exports.py`.
