@@ -8,6 +8,14 @@
 
 **Cost.** Some 200 bytes for each such call. A rerun is refused if such a function also returns an `np.empty` buffer that is not declared as scratch. The same goes for a time, even beside a generator of its own, and for draws inside the loop that no kernel uses (*beside a cached draw*). A draw through an alias is spared this only if the clock or the buffer has a usual name, so not after `from time import perf_counter as clock`. The fix stays, since the old bug gave a wrong answer in silence.
 
-**What remains.** A draw that is made inside an installed package, as by `sample` of pandas. So does one through an alias, in a function that also names a clock or `np.empty`: its result may differ with the same seed, and such a rerun is not to be refused. It is a known issue. Marks for every cached function would refuse each script that keeps an unset work array in a cache.
+**A second fix.** That missed a draw inside an installed package, as by `sample` of pandas, and one through an alias beside a clock. Names cannot find those, and marks for every cached function would refuse each script that keeps an unset work array in a cache.
+So `_shipping/cached_draws.py` asks the generators. Once a global one is in use, the job marks the first 256 results of every cached function of each kernel, and the generators' states when a kernel first reached each. A rerun is refused if the result and the state both differ.
+Skipped steps move a generator, and an import can draw from an unseeded one. So for a function that names a clock or an unset array, only a seeded generator counts, before any step is skipped.
 
-**Test.** `test_a_rerun_is_refused_for_another_seed_of_a_global_generator` and the one after it in `python/tests/test_reruns.py`.
+**Its cost.** Up to some 800 bytes for each of those calls, and one more pickling of their results in each snapshot. A rerun is refused if a cached result differs for another reason, such as an edit, while the generators differ too (*beside a cached draw*).
+
+**What remains.** A script that gives the generator a fixed seed after the draw leaves nothing but the result, which then looks just like a package's unset work array. And a function that names a clock is spared if its seed is set only in a loop that skips steps, or by `set_state` (*rest of cached draw*).
+
+**Tried and undone, for that.** `seed` and `set_state` were wrapped, to note each state before it is lost. That refused the rerun. But Numba knows those functions by their identity, so a compiled call of `np.random.seed` then failed to compile if Numba had loaded its generators first.
+
+**Test.** `test_a_rerun_is_refused_for_another_seed_of_a_global_generator` and the five after it in `python/tests/test_reruns.py`.

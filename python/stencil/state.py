@@ -603,6 +603,7 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
             # This declares a topology on first use, which must not lie in steps that are skipped.
             _ = grid._neighbours
     files.before_loop(native)
+    job._launcher.before_loop()
     if not (is_rerun := native.is_catching_up()) and around.has_caches():
         # The loop's first driver decides this for all that follow it.
         files.cut_early(native, ["python"])

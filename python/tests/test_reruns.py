@@ -7,9 +7,13 @@ import os
 import random
 import shutil
 import subprocess
+from pathlib import PurePath
+from time import perf_counter as clock
 from time import sleep, time
+from types import SimpleNamespace
 
 import numpy as np
+import pandas
 import pytest
 import xarray
 import xarray as xr
@@ -244,6 +248,22 @@ def drawn_into_a_cache(draw):
     return cached
 
 
+def sampled():
+    return float(pandas.Series(range(1000)).sample().iloc[0])
+
+
+def first_of(cached):
+    return lambda: cached()[0]
+
+
+def gain_of(cached):
+    return lambda: cached().gain
+
+
+def in_base_36(cached):
+    return lambda: int(cached(), 36)
+
+
 DRAWS = {
     "copied": in_a_copied_distribution,
     "scipy": lambda: drawn_into_a_cache(lambda: norm.rvs()),
@@ -251,6 +271,10 @@ DRAWS = {
     "python": lambda: drawn_into_a_cache(lambda: random.gauss(0, 1)),
     "alias": lambda: drawn_into_a_cache(lambda: chance.normal()),
     "method": lambda: drawn_into_a_cache(lambda: normal()),
+    "package": lambda: drawn_into_a_cache(sampled),
+    "timed": lambda: first_of(drawn_into_a_cache(lambda: (chance.normal(), time()))),
+    "object": lambda: gain_of(drawn_into_a_cache(lambda: SimpleNamespace(gain=sampled()))),
+    "word": lambda: in_base_36(drawn_into_a_cache(lambda: np.base_repr(int(sampled()), 36))),
 }
 
 
@@ -292,6 +316,91 @@ def test_but_not_for_a_time_beside_such_a_draw(cluster):
 
     drive(1)
     assert drive(2)
+
+
+@pytest.fixture
+def every_step_is_saved(monkeypatch):
+    monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
+
+
+def drive_past_a_cache(cluster, steps, seed, body, is_lazy=False):
+    """The loop draws, so a driver that skips steps meets the cache with other generators."""
+    np.random.seed(seed)
+    cached = functools.cache(body) if is_lazy else drawn_into_a_cache(body)
+    job = stencil.Job("skipping draws", cluster=cluster.folder)
+    try:
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(steps, stencil.State()):
+            cached(), np.random.rand()
+            job.launch(lambda u: add(u, cached()[0]), write(u))
+            job.wait()
+            job.launch(lambda u: add(u, -cached()[0] + 1), write(u))
+        return u.fetch()[0] if steps == 4 else job.wait()
+    finally:
+        job._launcher.close()
+        abandon(job)
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+def test_a_driver_that_skips_steps_is_refused_for_another_cached_draw(
+    cluster, every_step_is_saved, is_lazy
+):
+    body = (lambda: [sampled()]) if is_lazy else lambda: (sampled(), time())
+    drive_past_a_cache(cluster, 3, 1, body, is_lazy)
+    with pytest.raises(stencil.Error, match="diverged"):
+        drive_past_a_cache(cluster, 4, 1 if is_lazy else 2, body, is_lazy)
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        lambda: (sampled(), time()),
+        lambda: (sampled(), clock()),
+        lambda: (sampled(), os.path.join("/", os.urandom(4).hex()), id(object())),
+    ],
+)
+def test_but_not_with_the_same_seed(cluster, every_step_is_saved, body):
+    drive_past_a_cache(cluster, 3, 1, body)
+    assert drive_past_a_cache(cluster, 4, 1, body) == 4
+
+
+def test_nor_for_other_calls_than_its_predecessor_began_with(cluster, every_step_is_saved):
+    def drive(steps):
+        np.random.seed(1)
+        number = functools.cache(lambda path: float(path.name))
+        job = stencil.Job("cached by path", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for step in job.steps(steps, stencil.State()):
+            number(path := PurePath("/", str(step))), np.random.rand()
+            job.launch(lambda u: add(u, number(path)), write(u))
+            job.wait()
+        total = u.fetch()[0] if steps == 4 else None
+        job._launcher.close()
+        abandon(job)
+        return total
+
+    drive(3)
+    assert drive(4) == 6
+
+
+def test_nor_for_a_cached_object_that_its_state_holds(cluster, every_step_is_saved):
+    def drive(steps):
+        np.random.seed(1)
+        model = functools.cache(lambda: SimpleNamespace(age=0.0))
+        job = stencil.Job("cached model", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        kernel = lambda u: add(u, model().age)  # noqa: E731
+        for _ in job.steps(steps, stencil.State(model=model())):
+            model().age += 1.0 + 0 * np.random.rand()
+            job.launch(kernel, write(u))
+            job.wait()
+        total = u.fetch()[0] if steps == 4 else None
+        job._launcher.close()
+        abandon(job)
+        return total
+
+    drive(3)
+    assert drive(4) == 10
 
 
 def test_a_refusal_names_the_environment_as_a_cause(cluster, monkeypatch):

@@ -1,4 +1,7 @@
-"""A cached function draws from NumPy's global generator, inside an installed package."""
+"""A cached function draws from NumPy's global generator, inside an installed package.
+
+The script then gives that generator a fixed seed.
+"""
 
 from _kit import NoCase, is_wrong, loop, main
 
@@ -16,6 +19,7 @@ def kernel(u):
     u += noise()
 
 noise()
+np.random.seed(0)
 """
 STEP = """
 job.launch(kernel, write(u))
