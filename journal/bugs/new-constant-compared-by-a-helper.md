@@ -10,7 +10,10 @@ Reports: new.
 
 **Tried and undone.** At first all tuples did. A host takes its package's own constant if that is printed alike, so any kernel with such a helper then missed a small change to an array in a package's tuple. And a module that the script had made was taken for a package, which failed the job.
 
-**What remains.** Any other tuple can still lose its identity if only a helper compares it, since a host cannot always tell that its own is alike, and its own would not hold the strings or other items that the kernel has captured too (*package's tuple*).
+**A second fix.** A tuple with strings, or with an item that the kernel had captured too, still lost its identity: the host's own would not have held the kernel's copies of those.
+Now the numbers, strings and tuples within a captured tuple of a package's are sent with their indices, and a host takes its own if they are equal. It then keeps its own tuple only if that holds exactly those objects. All equal strings of a snapshot are still one object, and fingerprints are unchanged.
+
+**What remains.** A tuple that holds a list, an array or another object that is copied, or that has over 1,000 parts (*rest of package's tuple*). To take the package's own list was not tried: the guards that refuse a task's change watch the copy.
 With or without a helper, a package's own string or number can also stand for an equal one of the driver's ([*equal constants*](new-equal-constants.md)).
 
 **Cost.** Fingerprints are unchanged, but a job from before this fix may be told once, in its next rerun, that such a kernel has changed.

@@ -5,10 +5,12 @@ import collections
 import ctypes
 import dataclasses
 import datetime
+import dis
 import enum
 import fractions
 import math
 import mmap
+import os
 import pickle
 import sys
 import types
@@ -368,6 +370,38 @@ def test_a_helper_can_compare_with_an_item_of_a_packages_tuple(job, item):
             assert job.launch(kernel, reduce="max") == 1
     finally:
         del fractions.TABLE
+
+
+def test_or_with_a_packages_tuple_of_strings_and_its_items():
+    given, other, held = dis.cmp_op, (*dis.cmp_op,), {"test": dis.cmp_op[1]}
+    assert_like_plain_python(
+        lambda: (
+            same(given, dis.cmp_op)
+            + 2 * same(other, dis.cmp_op)
+            + 4 * same(held["test"], given[1])
+            + 8 * same(other[1], dis.cmp_op[1])
+        )
+    )
+
+
+def test_or_with_a_tuple_whose_items_the_kernel_captures_too(tmp_path, monkeypatch):
+    (tmp_path / "site-packages").mkdir()
+    text = "import math\nDT = 0.5\nTABLE = (DT, ('up wind', 1e9), math.sin, 'up wind')\n"
+    (tmp_path / "site-packages/schemes.py").write_text(text)
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"), os.pathsep)
+    schemes = __import__("schemes")
+    given, inner, large = schemes.TABLE, schemes.TABLE[1], schemes.TABLE[1][1]
+
+    def kernel():
+        pairs = (given, schemes.TABLE), (inner, given[1]), (large, schemes.TABLE[1][1])
+        return sum(same(*it) for it in pairs) + same(given[0], schemes.DT) + given[1][1]
+
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        assert job.launch(kernel, reduce="max") == 1e9 + 4
+        given = schemes.TABLE = (schemes.DT, inner := ("up wind", large := 2e9))
+        assert job.launch(kernel, reduce="max") == 2e9 + 4
 
 
 def test_such_a_helper_leaves_other_variables_of_modules_alone():

@@ -4,6 +4,7 @@ Any other is sent by value wherever it is met, since which equal ones are one ob
 """
 
 import gc
+import io
 import itertools
 import math
 import pickle
@@ -18,8 +19,12 @@ import numpy as np
 from stencil._capture import code_names
 from stencil._capture.origin import is_importable, is_users
 
-Homes = dict[int, tuple[str, ...]]
-"""By the id of an object, the installed module that holds it and its name there, or nothing."""
+Homes = dict[int | str, tuple[Any, ...]]
+"""By the id of an object, the installed module that holds it and its name there, or nothing.
+
+The parts of a captured tuple also have the indices that lead to them. A string is its own key,
+since all equal ones are one object in a snapshot.
+"""
 
 CONSTANTS: Homes = {
     id(getattr(it, name)): (it.__name__, name) for it in (math, np) for name in ("nan", "inf")
@@ -28,10 +33,16 @@ CONSTANTS: Homes = {
 _NUMBERS = (int, float, complex)
 _KINDS = (*_NUMBERS, tuple, frozenset)
 _ANY = "<any variable>"
+_PARTS_MAX = 1000
 
 
-def compared(codes: Collection[CodeType], variables: list[tuple[str, Any]]) -> Homes:
-    """Those among the values of `variables`, and in their modules, that `codes` may give `is`."""
+def compared(
+    codes: Collection[CodeType], variables: list[tuple[str, Any]], met: Iterable[Any]
+) -> Homes:
+    """Those among the values of `variables`, and in their modules, that `codes` may give `is`.
+
+    `met` has all that the kernel captures.
+    """
     names = frozenset[str]().union(*map(_operands, codes))
     if any(name in names for code in codes for name in code.co_cellvars):
         names |= {_ANY}
@@ -51,10 +62,35 @@ def compared(codes: Collection[CodeType], variables: list[tuple[str, Any]]) -> H
     for module in installed:
         found |= _constants(module, named, lambda it: _is_fixed(it, held))
         found |= _constants(module, names, lambda _: True)
+    tuples = {id(it): it for it in met if type(it) is tuple} if named and installed else {}
+    for module in installed:
+        for key, home in _constants(module, named, lambda it: id(it) in tuples).items():
+            parts = () if found.get(key) else _parts(tuples[int(key)], ())
+            for part, indices in itertools.islice(parts, _PARTS_MAX):
+                found[part] = found.get(part) or (*home, indices)
     return found
 
 
-def _is_fixed(value: Any, held: Collection[int]) -> bool:
+def news(found: Homes, known: Homes) -> Homes:
+    """What `found` adds. A name is a better home than indices, and those are better than none."""
+
+    def rank(home: tuple[Any, ...] | None) -> int:
+        return -1 if home is None else (0, 3, 2).index(len(home))
+
+    return {key: home for key, home in found.items() if rank(home) > rank(known.get(key))}
+
+
+def _parts(thing: Any, indices: tuple[int, ...]) -> Iterator[tuple[int | str, tuple[int, ...]]]:
+    """The keys of a tuple, and of what would be copied within it, each with its indices."""
+    if type(thing) is str:
+        yield thing, indices
+    elif _can_be_copied(thing) and type(thing) is not frozenset:
+        yield id(thing), indices
+        for at, item in enumerate(thing) if type(thing) is tuple else ():
+            yield from _parts(item, (*indices, at))
+
+
+def _is_fixed(value: Any, held: Collection[int | str]) -> bool:
     """Whether a host can tell exactly that its own number or tuple will do, and lose nothing.
 
     Its own tuple would not have those items in it whose ids are `held`, nor the strings that
@@ -92,9 +128,14 @@ def _constants(
     return found
 
 
-def label(thing: Any, serial: int, home: tuple[str, ...]) -> bytes:
-    """What tells a host which object `thing` is, and its value if it is a number."""
-    return pickle.dumps((serial, home, thing if type(thing) in _NUMBERS else None), 5)
+def label(thing: Any, serial: int, home: tuple[Any, ...]) -> bytes:
+    """What tells a host which object `thing` is, and its value if it is a number or a string."""
+    out = io.BytesIO()
+    pickler = pickle.Pickler(out, 5)
+    # Whether a string is the very object that names its home must leave no mark.
+    pickler.fast = type(thing) is str
+    pickler.dump((serial, home, thing if type(thing) in (*_NUMBERS, str) else None))
+    return out.getvalue()
 
 
 def _can_be_copied(value: Any) -> bool:

@@ -1,4 +1,4 @@
-"""A package's tuple of strings loses its identity if only a helper compares it with `is`.
+"""A package's tuple that holds lists loses its identity if only a helper compares it with `is`.
 
 With `alike`, a kernel that compares it misses a change that `repr` does not show.
 """
@@ -8,13 +8,13 @@ import sys
 from _kit import STENCIL, main
 
 SCRIPT = """
-import dis, stencil
+import ocean, stencil
 
 def same(first, second):
     return first is second
 
-given = dis.cmp_op
-kernel = lambda: same(given, dis.cmp_op)
+given = ocean.LAYERS
+kernel = lambda: same(given, ocean.LAYERS)
 
 with stencil.Job() as job:
     job.graph(1)
@@ -36,7 +36,9 @@ with stencil.Job() as job:
 
 def find(case):
     script = case.write("model.py", ALIKE if "alike" in sys.argv else SCRIPT)
-    got, wanted = case.command(STENCIL, "run", script, "--reference").answer[0].split()
+    case.write("site-packages/ocean.py", "LAYERS = ([1.0], [2.0])")
+    path = {"PYTHONPATH": str(case.folder / "site-packages")}
+    got, wanted = case.command(STENCIL, "run", script, "--reference", env=path).answer[0].split()
     return [] if got == wanted else [f"the kernel gave {got}, and plain Python gives {wanted}"]
 
 
