@@ -1,11 +1,13 @@
-# A Numba function that calls itself loses its defaults
+# A Numba function that calls itself lost its defaults
 
-Reports: new, as *recursion with a default*. It is still open.
+Reports: new, as *recursion with a default*.
 
-**How it shows.** A kernel calls such a function without an argument that has a default. Its first task fails with "not enough arguments", though the driver can make the same call.
+**How it showed.** A kernel called such a function without an argument that has a default. Its first task failed with "not enough arguments", though the driver could make the same call.
 
-**Likely cause.** As for [one with a signature](new-recursion-with-a-signature.md): a host makes Numba's dispatcher before the function is wholly unpickled, and so before it has its defaults.
+**Cause.** The function is among its own variables. So a host made Numba's dispatcher before the function was filled in, and Numba reads the defaults only then.
 
-**No fix has been tried.** It gives no wrong answer.
+**Fix.** A dispatcher whose function the pickler has already met is sent with its defaults, and a host sets them first.
 
-**Test.** `testing/known_issues/compiled/recursion_with_a_default.py`, which is expected to fail.
+**Cost.** Such a kernel has another fingerprint than before, so the resume of an earlier export may say that it has changed.
+
+**Test.** `test_a_function_that_calls_itself_keeps_its_defaults` in `python/tests/test_jit.py`.

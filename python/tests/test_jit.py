@@ -473,3 +473,16 @@ def test_so_may_one_that_a_function_defines(launch):
     first = tens.first
     assert launch(lambda: ones(4.0).next().x + tens(0.0).next().x) == 15
     assert launch(lambda: inner() + first().next().x) == 21
+
+
+@numba.njit
+def count_down(n, last=1.5):
+    return last if n == 0 else count_down(n - 1, last + 1)
+
+
+def test_a_function_that_calls_itself_keeps_its_defaults(launch):
+    @numba.njit
+    def inner(n, last=2.5):
+        return last if n == 0 else inner(n - 1, last + 1)
+
+    assert launch(lambda: count_down(2) + 10 * inner(2) + count_down(0, last=100.0)) == 148.5
