@@ -1,11 +1,13 @@
-# A Numba function with a signature that calls itself fails the job
+# A Numba function with a signature that calls itself failed the job
 
-Reports: new, as *recursion with a signature*. It is still open.
+Reports: new, as *recursion with a signature*.
 
-**How it shows.** Such a function reads a global array. Its first task fails, and Numba says that the array's name is not defined. Without the signature it runs.
+**How it showed.** Such a function read a global array. Its first task failed, and Numba said that the array's name was not defined.
 
-**Likely cause.** A host compiles a function that has a signature as it is unpickled. This one is among its own globals, so that happens before those are filled in.
+**Cause.** A host compiled a function that has a signature as it was unpickled. This one is among its own variables, so that happened before those were filled in.
 
-**No fix has been tried.** It gives no wrong answer. The host would have to put off the compilation until the whole snapshot is loaded.
+**Fix.** `_capture/signatures.py` compiles it as soon as it and the compiled functions that it calls have their variables. For any other function that is at once, as before. Until then it accepts no call, so it cannot gain a signature that the driver's lacks.
 
-**Test.** `testing/known_issues/compiled/recursion_with_a_signature.py`, which is expected to fail.
+**Cost.** A host that fails to load a snapshot forgets the functions that it has compiled.
+
+**Test.** `test_a_function_with_a_signature_may_call_itself` in `python/tests/test_jit.py`.

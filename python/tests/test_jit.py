@@ -486,3 +486,39 @@ def test_a_function_that_calls_itself_keeps_its_defaults(launch):
         return last if n == 0 else inner(n - 1, last + 1)
 
     assert launch(lambda: count_down(2) + 10 * inner(2) + count_down(0, last=100.0)) == 148.5
+
+
+SIGNED = """
+import numba, numpy as np, stencil
+table = np.array([0.1, 0.2])
+
+@numba.njit("f8(i8, f4)")
+def count(n, x): return table[1] * x if n == 0 else count(n - 1, x)
+
+@numba.vectorize("f8(f8)")
+def each(x): return count(2, x)
+
+@numba.njit
+def odd(n): return table[0] if n == 0 else even(n - 1)
+
+@numba.njit
+def even(n): return table[1] if n == 0 else odd(n - 1)
+even.compile("f8(i8)")
+even.disable_compile()
+
+def define(last):
+    @numba.njit("f8(i8)")
+    def inner(n): return last[0] if n == 0 else inner(n - 1)
+    return inner
+
+inner = define(table)
+with stencil.Job() as job:
+    job.graph(1)
+    for kernel in lambda: count(2, 0.3), lambda: each(0.7), lambda: odd(3), lambda: inner(2):
+        assert job.launch(kernel, reduce="max") == kernel()
+"""
+
+
+def test_a_function_with_a_signature_may_call_itself(tmp_path):
+    (tmp_path / "model.py").write_text(SIGNED)
+    run("run", tmp_path / "model.py", "--reference")
