@@ -10,6 +10,6 @@ Reports: compiled 12.
 
 **Cost.** None.
 
-**Still open.** Only the cells of its own methods are filled last, so such a class cannot name itself through another compiled function. No fix for that has been tried.
+**Later.** At first only the cells of its own methods were filled last, so it could not name itself through another compiled function. Now so are those of the functions that its methods hold.
 
-**Test.** `test_a_kernel_may_use_a_jitclass` in `python/tests/test_shipping.py`, and `test_a_jitclass_may_name_itself` and the one after it in `test_jit.py`.
+**Test.** `test_a_kernel_may_use_a_jitclass` in `python/tests/test_shipping.py`, and `test_a_jitclass_may_name_itself` and the two after it in `test_jit.py`.

@@ -475,6 +475,26 @@ def test_so_may_one_that_a_function_defines(launch):
     assert launch(lambda: inner() + first().next().x) == 21
 
 
+def test_even_through_other_compiled_functions(launch):
+    def define(step):
+        make = numba.njit(lambda x: Cell(x))
+        after = numba.njit(lambda x: make(x + step))
+
+        @jitclass([("x", numba.f8)])
+        class Cell:
+            def __init__(self, x):
+                self.x = x
+
+            def next(self):
+                return after(self.x)
+
+        return Cell, after
+
+    (ones, _), (_, after) = define(1.0), define(10.0)
+    assert launch(lambda: ones(4.0).next().x) == 5
+    assert launch(lambda: after(0.0).next().x) == 20
+
+
 @numba.njit
 def count_down(n, last=1.5):
     return last if n == 0 else count_down(n - 1, last + 1)

@@ -1,7 +1,7 @@
-"""A script that uses Numba soundly fails. The options are `warm-up` and `jitclass`.
+"""A script that uses Numba soundly fails. The option is `warm-up`.
 
 It changes a global after a call with other types than the kernel's, for which Numba compiles
-afresh. Or a jitclass that a function defines names itself through another compiled function.
+afresh.
 """
 
 import sys
@@ -21,18 +21,6 @@ scaled = numba.njit(lambda x: rate * x)
 scaled(1)
 rate = 5.0
 kernel = lambda: scaled(1.0)
-""",
-    "jitclass": """
-import numba
-def define():
-    make = numba.njit(lambda x: Cell(x))
-    @numba.experimental.jitclass([("x", numba.float64)])
-    class Cell:
-        def __init__(self, x): self.x = x
-        def next(self): return make(self.x + 1)
-    return Cell
-Cell = define()
-kernel = lambda: Cell(4.0).next().x
 """,
 }
 
