@@ -8,10 +8,10 @@ Reports: driver 20.
 
 **Fix.** A resumable loop that can reach a cache, scratch or an unread dataset ends its block after each launch that names files. Its waits for files then end none, so the record does not depend on them. The first driver decides this, and restart points carry it. Launches of a library count only once it may name a file that the driver has read in the loop, or waits for, since every kernel of most libraries would. Restart points carry those names. Also, the record counts the writing launches of each block inside an iteration, and a script that has made another number in the export's last, partial iteration is refused.
 
-**What remains.** A cached function of an installed package is found by following the loop's calls into it. A package's own dictionary is not, nor is a cache in the large libraries that are never entered, so its loop ends no blocks early, and a rerun can be refused. Counting every loop would cost each of them its fusion. An earlier export does not say where its driver waited (*earlier export with a cache*).
+**What remains.** A cached function of an installed package is found by following the loop's calls into it. A package may also keep what it reads in a dictionary or in any other way, so a loop counts too if it can reach an installed function that names `open`, `load`, `read` or the like, and pays the cost below. A cache is not found in compiled code, nor in the standard library and the large libraries that are never entered, so its loop ends no blocks early, and a rerun can be refused (*rest of driver 20*). Counting every loop would cost each of them its fusion. An earlier export does not say where its driver waited (*earlier export with a cache*).
 
 For that, a driver that is catching up was made to wait for a file without ending its block. The report's export then gave 20, rightly, instead of 22. It was not kept: a driver that opens the file in every step did end a block there, and its export, which is right today, would then lose a launch or be refused. A cache may miss in every step too. Only the block's fingerprint tells the two apart, and an edited script matches neither. Ending the block afterwards, where the wait was, if no fingerprint matches, would serve both. That was not tried, since an open block cannot be split.
 
 **Cost.** Such a loop has one more block for each such launch, across which nothing is fused, even if the cache that it can reach reads no file. Those entries have four more bytes, so the log and the messages have new formats. Earlier exports load as before, with neither protection. An export from inside an iteration needs a script that writes fields as often in that part.
 
-**Test.** `test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches`, `test_or_the_cache_of_an_installed_package`, `test_or_after_the_launch_of_a_library_that_names_the_file` and `test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait` in `python/tests/test_restart.py`.
+**Test.** `test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches`, `test_or_the_dictionary_of_an_installed_package`, `test_or_the_cache_of_an_installed_package`, `test_or_after_the_launch_of_a_library_that_names_the_file` and `test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait` in `python/tests/test_restart.py`.

@@ -870,6 +870,39 @@ _load = functools.cache(lambda path: float(np.load(path)))
 def load(path):
     return _load(path)
 """
+OWN_CACHE = """import numpy as np
+_loaded = {}
+def load(path):
+    if path not in _loaded:
+        _loaded[path] = float(np.load(path))
+    return _loaded[path]
+"""
+
+
+def test_or_the_dictionary_of_an_installed_package(
+    cluster, tmp_path, every_step_is_saved, monkeypatch
+):
+    def drive(steps):
+        job = stencil.Job("kept by a package", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(steps, stencil.State()):
+            job.launch(functools.partial(blow, folder=str(tmp_path)), write(u))
+            job.launch(add, write(u), winds.load(tmp_path / "wind.npy"))
+            job.wait()
+        job.wait()
+        return job, u
+
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "site-packages/kept_winds.py").write_text(OWN_CACHE)
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+    winds = __import__("kept_winds")
+    np.save(tmp_path / "wind.npy", 2.0)
+    abandon(job := drive(4)[0])
+    job._launcher.close()
+    winds._loaded.clear()
+    job, u = drive(6)
+    assert u.fetch()[0] == 24
+    job.finish()
 
 
 def test_or_the_cache_of_an_installed_package(cluster, tmp_path, every_step_is_saved, monkeypatch):

@@ -25,6 +25,7 @@ import mmap
 import os
 import pickle
 import queue
+import re
 import sys
 import types
 from collections.abc import Iterator
@@ -49,6 +50,7 @@ from stencil.fields import Field
 from stencil.values import Value, Variable, Withdrawn
 
 # Code that calls one of these can read any variable.
+_READS = re.compile(r"_?(open|load|read)\w*|(gen)?from(file|txt)|memmap|Dataset|File")
 _REFLECTIVE = {"eval", "exec", "globals", "locals", "vars"}
 _HOLD_DATA = ("State", "History", "Vector")
 """Stencil's classes whose objects are compared by what they hold."""
@@ -454,7 +456,10 @@ class Surroundings:
         # Installed code is pickled by name, so its caches are found by following its calls.
         words = set[str]().union(*(code_names.names(it.f_code).words for it in self._frames()))
         with interrupts.IgnoringFailure():
-            return bool(Calls(values, words).cached)
+            calls = Calls(values, words)
+            # A package that can read a file may keep its contents in any way.
+            said = (code_names.names(it.__code__).words for it in calls.functions)
+            return bool(calls.cached) or any(_READS.fullmatch(it) for each in said for it in each)
         return False
 
     def inputs(self) -> list[tuple[str, Any]]:

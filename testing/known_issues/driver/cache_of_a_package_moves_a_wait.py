@@ -1,29 +1,17 @@
-"""A rerun is refused, since an installed package's cache reads a file between two launches."""
+"""A rerun is refused, since a cache of the standard library reads a file between two launches."""
 
 from _kit import NoCase, loop, main
 
-PACKAGE = """
-import numpy as np
-
-_loaded = {}
-
-def load(path):
-    if path not in _loaded:
-        _loaded[path] = float(np.load(path))
-    return _loaded[path]
-"""
 BEFORE = """
-import signal
-sys.path.append(os.path.abspath("site-packages"))
-import forcing
-np.save("wind.npy", 2.0)
+import linecache, signal
+np.savetxt("wind.txt", [2.0])
 
 def blow(u):
-    u += np.load("wind.npy")
+    u += np.loadtxt("wind.txt")
 """
 BODY = """
 job.launch(blow, write(u))
-job.launch(add, write(u), forcing.load("wind.npy"))
+job.launch(add, write(u), float(linecache.getline("wind.txt", 1)))
 job.wait()
 time.sleep(1.1)
 if step == 3 and os.path.exists("crash"):
@@ -34,7 +22,6 @@ if step == 3 and os.path.exists("crash"):
 
 def find(case):
     case.up("--controllers", "1")
-    case.write("site-packages/forcing.py", PACKAGE)
     script = case.write("model.py", loop(BEFORE, "", BODY, steps=5))
     case.write("crash", "")
     if (first := case.run(script, "--name", "model")).code != -9:
