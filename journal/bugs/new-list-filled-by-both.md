@@ -1,11 +1,15 @@
-# A package's list that both the driver and tasks fill is refused
+# A package's list that both the driver and tasks fill was refused
 
-Reports: new, as *list filled by both*, beside the [fix for lists that go by another name](new-list-by-another-name.md). It is still open.
+Reports: new, as *list filled by both*, beside the [fix for lists that go by another name](new-list-by-another-name.md).
 
-**How it shows.** A package hands its list to a helper, which adds an object that cannot be pickled. The driver and a kernel both make such objects. The job fails and names the list, although no answer depends on it.
+**How it showed.** A package hands its list to a helper, which adds an object that cannot be pickled. The driver and a kernel both made such objects. The job failed and named the list, although no answer depended on it.
 
-**Cause.** A list is spared if tasks change it by its own name. A helper changes it under the name of an argument, so the driver's items seem to be something that the kernel needs, and the host's list lacks them.
+**Cause.** A list is spared if tasks change it by its own name. A helper changes it under the name of an argument, so the driver's items seemed to be something that the kernel needs. A host then has a stand-in for the list, which refused any use.
 
-**No fix has been tried.** To spare every list that a task hands to a helper would also spare a list of stages that the helper only runs. The driver's stages would then be left out in silence, which is worse than a refusal.
+**Fix.** The stand-in lets tasks `append`, and still refuses all else, so no task can see that the driver's items are missing. It does so only if nothing else in the host refers to the package's own list, through which a task could read it unseen.
 
-**Test.** `testing/known_issues/driver/list_filled_by_driver_and_tasks.py`, which is expected to fail.
+**Cost.** None.
+
+**What remains.** A list with a second name, and a helper that also looks at the list, are still refused (*rest of list filled by both*). To spare those would also spare a list of stages that is run, and the driver's stages would be left out in silence.
+
+**Test.** `test_a_task_may_add_to_such_a_list_through_a_helper` and the one after it in `python/tests/test_installed.py`.

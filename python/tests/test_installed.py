@@ -241,6 +241,35 @@ def test_such_a_list_may_be_read_or_filled_by_each_process(lab, line):
     lab(script([line]), ocean=f"{PIPELINE}STAGES.append(Locked())")
 
 
+TIMERS = """
+import threading
+_all = []
+def _register(items, item): items.append(item)
+class Timer:
+    def __init__(self): self.lock = threading.Lock(); _register(_all, self)
+"""
+TIMED = """
+import ocean, stencil
+ocean.Timer()
+with stencil.Job() as job:
+    job.graph(2)
+    for t in 1.0, 2.0:
+        assert job.launch(lambda: ocean.step(t), reduce="max") == ocean.step(t)
+"""
+
+
+def test_a_task_may_add_to_such_a_list_through_a_helper(lab):
+    lab(TIMED, ocean=f"{TIMERS}def step(t): Timer(); return t")
+
+
+@pytest.mark.parametrize(
+    "step",
+    ["def step(t): Timer(); return len(_all)", "def step(t, a=_all): Timer(); return len(a)"],
+)
+def test_but_it_may_not_read_that_by_any_name(lab, step):
+    assert "`ocean._all`" in lab(TIMED, code=1, ocean=TIMERS + step)
+
+
 @pytest.mark.parametrize(
     "own",
     ["STAGES = []; STAGES.append(1)", "self = lambda: 0; self.STAGES = []; self.STAGES.append(1)"],
