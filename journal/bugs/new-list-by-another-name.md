@@ -12,4 +12,6 @@ Reports: list by another name.
 
 **Tried, and undone.** To compare the items' attributes too, as far as they can be pickled. That refused a sound script, which only took the length of a list whose stage notes the time at which it was made. Each process makes its own stage, and nothing tells such an attribute from a setting.
 
+**Tried, and undone, for *list of log files*.** A text file that is open for appending was flushed at the snapshot, and opened again by each host. The known issue's job then ran. But in a script that logs a line before each launch, the driver's lines and the tasks' came in another order than Python's, with no error. The driver runs ahead, and its writes to an open file cannot be heard, so nothing can put them in order.
+
 **Test.** `test_and_in_a_list_that_goes_by_another_name` and the one after it in `python/tests/test_installed.py`.

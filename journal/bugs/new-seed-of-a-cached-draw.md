@@ -18,4 +18,7 @@ Skipped steps move a generator, and an import can draw from an unseeded one. So 
 
 **Tried and undone, for that.** `seed` and `set_state` were wrapped, to note each state before it is lost. That refused the rerun. But Numba knows those functions by their identity, so a compiled call of `np.random.seed` then failed to compile if Numba had loaded its generators first.
 
+**Tried and undone, for *beside a cached draw*.** A float that a clock has passed during the driver's life was left out of the marks. The known issue's rerun was then accepted. But so was that of a kernel which used the time, and it mixed two runs with no error, where it is refused today.
+With `u += noise()[i]`, where `i` comes from a field, the driver sees just the same in both cases. One must be accepted and the other refused, so no rule in the driver serves both.
+
 **Test.** `test_a_rerun_is_refused_for_another_seed_of_a_global_generator` and the five after it in `python/tests/test_reruns.py`.
