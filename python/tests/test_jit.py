@@ -542,3 +542,10 @@ with stencil.Job() as job:
 def test_a_function_with_a_signature_may_call_itself(tmp_path):
     (tmp_path / "model.py").write_text(SIGNED)
     run("run", tmp_path / "model.py", "--reference")
+
+
+def test_even_in_a_module_of_the_users(tmp_path):
+    functions, _, rest = SIGNED.partition("inner = define(table)\n")
+    (tmp_path / "counts.py").write_text(f"{functions}inner = define(table)")
+    (tmp_path / "model.py").write_text(f"from counts import *\n{rest}")
+    run("run", tmp_path / "model.py", "--reference")
