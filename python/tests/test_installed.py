@@ -262,6 +262,22 @@ def test_a_task_may_add_to_such_a_list_through_a_helper(lab):
     lab(TIMED, ocean=f"{TIMERS}def step(t): Timer(); return t")
 
 
+KEPT_ALIVE = """
+def step(t):
+    weakref.finalize(Timer(), os._exit, 1).atexit = False
+    return t
+"""
+
+
+def test_and_what_it_has_added_outlives_its_kernel(lab):
+    later = """
+    for t in range(300):
+        job.launch(eval(f"lambda: {t}"), reduce="max")
+    job.launch(lambda: gc.collect(), reduce="max")
+"""
+    lab(f"import gc{TIMED}{later}", ocean=f"import os, weakref{TIMERS}{KEPT_ALIVE}")
+
+
 @pytest.mark.parametrize(
     "step",
     ["def step(t): Timer(); return len(_all)", "def step(t, a=_all): Timer(); return len(a)"],

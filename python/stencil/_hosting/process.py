@@ -121,6 +121,8 @@ class PackageVariables:
         self._guards = Guards()
         self._unread: list[Unsent] = []
         """The stand-ins of lists that a task could read only through them."""
+        self._added: list[Any] = []
+        """What tasks have added to those. A package may list things only to keep them alive."""
 
     def assign(self, kept: tuple[Assignment, ...], free: tuple[Assignment, ...]) -> None:
         """Sets these variables, and restores those that were set for the last kernel."""
@@ -157,7 +159,7 @@ class PackageVariables:
     def allow_appends(self) -> None:
         """Lets tasks add to the lists that could not be sent. Any other use is still refused."""
         for stand_in in self._unread:
-            vars(stand_in)["append"] = vars(stand_in).setdefault("_added", []).append
+            vars(stand_in)["append"] = self._added.append
 
     def check(self) -> None:
         """Refuses a task that has assigned to one of them."""
