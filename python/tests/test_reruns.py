@@ -5,6 +5,7 @@ import functools
 import json
 import os
 import random
+import random as luck
 import shutil
 import subprocess
 from pathlib import PurePath
@@ -20,6 +21,8 @@ import xarray as xr
 import zarr
 from numpy import random as chance
 from numpy.random import normal
+from scipy.interpolate import UnivariateSpline
+from scipy.spatial import KDTree
 from scipy.stats import norm
 from support import Cluster, finish, run, start, wait_for
 from test_restart import abandon
@@ -264,6 +267,15 @@ def in_base_36(cached):
     return lambda: int(cached(), 36)
 
 
+def root_of(cached):
+    return lambda: cached().data[0, 0]
+
+
+def field_of(cached):
+    return lambda: cached()["f1"][0]
+
+
+PADDED = np.dtype("i1,f8", align=True)
 DRAWS = {
     "copied": in_a_copied_distribution,
     "scipy": lambda: drawn_into_a_cache(lambda: norm.rvs()),
@@ -273,7 +285,10 @@ DRAWS = {
     "method": lambda: drawn_into_a_cache(lambda: normal()),
     "package": lambda: drawn_into_a_cache(sampled),
     "timed": lambda: first_of(drawn_into_a_cache(lambda: (chance.normal(), time()))),
+    "timed in Python": lambda: first_of(drawn_into_a_cache(lambda: (luck.gauss(0, 1), time()))),
     "object": lambda: gain_of(drawn_into_a_cache(lambda: SimpleNamespace(gain=sampled()))),
+    "tree": lambda: root_of(drawn_into_a_cache(lambda: KDTree([[sampled()]]))),
+    "records": lambda: field_of(drawn_into_a_cache(lambda: np.array([(1, sampled())], PADDED))),
     "word": lambda: in_base_36(drawn_into_a_cache(lambda: np.base_repr(int(sampled()), 36))),
 }
 
@@ -351,9 +366,20 @@ def test_a_driver_that_skips_steps_is_refused_for_another_cached_draw(
         drive_past_a_cache(cluster, 4, 1 if is_lazy else 2, body, is_lazy)
 
 
+class Solver:
+    def __init__(self):
+        self.allocate()
+
+    def allocate(self):
+        self.work = np.empty(4)
+        self.work.view("u1")[:] = list(os.urandom(32))
+
+
 @pytest.mark.parametrize(
     "body",
     [
+        lambda: (0.5, Solver().work),
+        lambda: (0.5, stencil.scratch([os.urandom(8)])),
         lambda: (sampled(), time()),
         lambda: (sampled(), clock()),
         lambda: (sampled(), os.path.join("/", os.urandom(4).hex()), id(object())),
@@ -362,6 +388,29 @@ def test_a_driver_that_skips_steps_is_refused_for_another_cached_draw(
 def test_but_not_with_the_same_seed(cluster, every_step_is_saved, body):
     drive_past_a_cache(cluster, 3, 1, body)
     assert drive_past_a_cache(cluster, 4, 1, body) == 4
+
+
+def with_unused_bytes():
+    """Equal objects, but for their pointers, their padding and what lies beyond their items."""
+    line = np.linspace(0, 1, 200)
+    records, masked, longer = np.zeros(4, PADDED), np.ma.masked_all(4), np.ones(4)
+    spline = UnivariateSpline(line, line)
+    records.view("u1")[1:8] = list(os.urandom(7))
+    masked.data[0] = longer[3] = spline._data[8][-1] = int.from_bytes(os.urandom(4))
+    return 0.5, records, masked, longer[:3], spline, KDTree(line[:, None])
+
+
+def test_nor_for_the_unused_bytes_of_a_cached_result(cluster, every_step_is_saved):
+    drive_past_a_cache(cluster, 3, 1, with_unused_bytes)
+    assert drive_past_a_cache(cluster, 4, 1, with_unused_bytes) == 4
+
+
+def test_nor_for_a_time_in_a_script_that_draws_itself_a_name(cluster, every_step_is_saved):
+    for steps in 3, 4:
+        random.seed()
+        random.randrange(1000)
+        total = drive_past_a_cache(cluster, steps, 1, lambda: (0.5, time()))
+    assert total == 4
 
 
 def test_nor_for_other_calls_than_its_predecessor_began_with(cluster, every_step_is_saved):

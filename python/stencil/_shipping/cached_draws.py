@@ -16,10 +16,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stencil import _native
-from stencil._capture import caches, interrupts
+from stencil._capture import caches, interrupts, introspect, scratch
 from stencil._capture.guards import Guards
 from stencil._shipping import contents
-from stencil._shipping.cached_inputs import ADDRESS_MIN, is_unsteady
+from stencil._shipping.cached_inputs import ADDRESS_MIN, draws_from_python, is_unsteady
 from stencil._shipping.fingerprints import fingerprint
 from stencil._shipping.pickler import Pickler, Reach
 
@@ -33,8 +33,13 @@ class _Generators(NamedTuple):
     """The states of the global generators that are in use."""
 
     every: bytes
-    seeded: bytes
-    """Without NumPy's if it has no seed. An import, as of JAX, can draw from that."""
+    python: bytes
+    seeded_numpy: bytes
+    """Empty if it has no seed. An import, as of JAX, can draw from it then."""
+
+    def of_seeds(self, function: Any) -> bytes:
+        """Python's does not show whether it has a seed, so it counts only where it is named."""
+        return (self.python if draws_from_python(function) else b"") + self.seeded_numpy
 
 
 class CachedDraws:
@@ -42,7 +47,7 @@ class CachedDraws:
 
     def __init__(self, job: _native.Job) -> None:
         self._job = job
-        self._before_loop: bytes | None = None
+        self._before_loop: _Generators | None = None
         self._has_skipped = False
         self._first_seen: defaultdict[bytes, dict[bytes, _Generators]] = defaultdict(dict)
         """By function and call, the generators as they were when a kernel first reached that."""
@@ -50,7 +55,7 @@ class CachedDraws:
     def before_loop(self) -> None:
         """Call it before a loop that may skip steps, after which the generators are elsewhere."""
         if self._before_loop is None:
-            self._before_loop = _generators().seeded
+            self._before_loop = _generators()
 
     def after_skipping(self) -> None:
         """Call it when steps have been skipped."""
@@ -79,9 +84,10 @@ class CachedDraws:
     ) -> bool:
         is_other = self._differs(call, "result", result)
         has_moved = self._differs(call, "generators", then.every)
-        has_other_seed = self._differs(call, "seeded", then.seeded) and not self._has_skipped
-        if self._before_loop is not None:
-            has_other_seed |= self._differs(call, "before the loop", self._before_loop)
+        is_reseeded = self._differs(call, "seeded", then.of_seeds(function))
+        has_other_seed = is_reseeded and not self._has_skipped
+        if (before := self._before_loop) is not None:
+            has_other_seed |= self._differs(call, "before the loop", before.of_seeds(function))
         return is_other and (has_other_seed or (has_moved and not is_unsteady(function)))
 
     def _differs(self, call: bytes, what: str, value: bytes) -> bool:
@@ -106,7 +112,7 @@ def _generators() -> _Generators:
     # With no seed, it begins at the last word of its state.
     is_unused = is_twister and (state["key"][0], state["pos"]) == (_UNTWISTED, 623)
     numpy = b"" if is_unused else pickle.dumps([np.asarray(it).tolist() for it in state.values()])
-    return _Generators(python + numpy, python if is_unseeded else python + numpy)
+    return _Generators(python + numpy, python, b"" if is_unseeded else numpy)
 
 
 def _hash(thing: Any) -> bytes:
@@ -146,9 +152,28 @@ class _Describer(Pickler):
 
 
 class _ResultDescriber(_Describer):
-    """Leaves out paths and addresses, which may differ in a rerun."""
+    """Leaves out scratch, paths, addresses and unused bytes, which may differ in a rerun."""
 
     def persistent_id(self, obj: Any) -> Any:
+        if scratch.is_declared(obj):
+            return 0
+        if type(obj).__module__ == "scipy.interpolate._fitpack2" and hasattr(obj, "get_coeffs"):
+            # Such a spline keeps its work arrays.
+            obj = _items(obj.get_coeffs())
+        elif type(obj) in (np.ndarray, np.ma.MaskedArray) and not obj.dtype.hasobject:
+            obj = obj if type(introspect.root(obj)) is np.memmap else _items(obj)
         is_path = "/" in obj if type(obj) is str else issubclass(type(obj), PurePath)
         is_address = type(obj) is int and obj >= ADDRESS_MIN
         return 0 if is_path or is_address else super().persistent_id(obj)
+
+
+def _items(array: Any) -> bytes:
+    """A digest of an array's items, without their padding or the rest of its base."""
+    array = np.ma.filled(array)
+    if array.dtype.names:
+        return b"".join(_items(array[name]) for name in array.dtype.names)
+    if array.dtype == "S1":
+        # It is raw memory, such as the nodes of a k-d tree with their pointers.
+        return b""
+    shorter = {"g": float, "G": complex}.get(array.dtype.char)
+    return contents.digest(array.astype(shorter) if shorter else array)
