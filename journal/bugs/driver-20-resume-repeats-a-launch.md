@@ -8,7 +8,7 @@ Reports: driver 20.
 
 **Fix.** A resumable loop that can reach a cache, scratch or an unread dataset ends its block after each launch that names files. Its waits for files then end none, so the record does not depend on them. The first driver decides this, and restart points carry it. Launches of a library count only once it may name a file that the driver has read in the loop, or waits for, since every kernel of most libraries would. Restart points carry those names. Also, the record counts the writing launches of each block inside an iteration, and a script that has made another number in the export's last, partial iteration is refused.
 
-**What remains.** A cached function of an installed package is found by following the loop's calls into it. A package may also keep what it reads in a dictionary or in any other way, so a loop counts too if it can reach an installed function that names `open`, `load`, `read` or the like, and pays the cost below. A cache is not found in compiled code, nor in the standard library and the large libraries that are never entered, so its loop ends no blocks early, and a rerun can be refused (*rest of driver 20*). Counting every loop would cost each of them its fusion. An earlier export does not say where its driver waited (*earlier export with a cache*).
+**What remains.** A cached function of an installed package is found by following the loop's calls into it. A package may also keep what it reads in a dictionary or in any other way, so a loop counts too if it can reach an installed function that names `open`, `load`, `read` or the like, and pays the cost below. That includes a loop that only uses `tqdm`, `yaml` or `psutil`. A cache is not found in compiled code, nor in the standard library and the large libraries that are never entered, so its loop ends no blocks early, and a rerun can be refused (*rest of driver 20*). Counting every loop would cost each of them its fusion. An earlier export does not say where its driver waited (*earlier export with a cache*).
 
 For that, a driver that is catching up was made to wait for a file without ending its block. The report's export then gave 20, rightly, instead of 22. It was not kept: a driver that opens the file in every step did end a block there, and its export, which is right today, would then lose a launch or be refused. A cache may miss in every step too. Only the block's fingerprint tells the two apart, and an edited script matches neither. Ending the block afterwards, where the wait was, if no fingerprint matches, would serve both. That was not tried, since an open block cannot be split.
 
