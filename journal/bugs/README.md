@@ -309,6 +309,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver on an unlike node | [A submitted job fails if its driver moves to a node with another environment (open)](new-driver-on-an-unlike-node.md) |
 | new | [The tests' Slurm could not start, since its port was taken](new-slurm-port-was-taken.md) |
 | new | [The tests of suspension have races](new-suspension-tests-raced.md) |
+| new | [A test of a lost record raced with the repair of its pages](new-lost-record-test-raced.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
 | new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |

@@ -692,17 +692,19 @@ def test_pages_that_every_machine_has_lost_are_stored_again_from_the_driver(tmp_
         assert not cluster.events("job", "checkpoint_failed")
 
 
+def lose_pages(cluster):
+    """Call it again and again, since the cluster may repair one copy before the last is removed."""
+    for page in pages(cluster):
+        os.remove(page)
+    return cluster.events("job", "checkpoint_failed")
+
+
 def test_no_checkpoint_counts_as_saved_while_the_record_is_lost(tmp_path):
     with Cluster(tmp_path / "cluster", machines=3, cores=1) as cluster:
         driver = start_fetcher(cluster, tmp_path)
         wait_for(lambda: len(pages(cluster)) == 15 and cluster.job("job")["checkpoint"])
         driver.kill()
-        for page in pages(cluster):
-            os.remove(page)
-        assert (
-            "no new driver"
-            in wait_for(lambda: cluster.events("job", "checkpoint_failed"))[0]["reason"]
-        )
+        assert "no new driver" in wait_for(lambda: lose_pages(cluster))[0]["reason"]
         assert cluster.job("job")["checkpoint"] is None
         saves = len(cluster.events("job", "checkpoint_saved"))
         # Its fields can still be read, from a folder that no resume will choose.
