@@ -1,13 +1,23 @@
-# A submitted job fails if its driver moves to a node with another environment (open)
+# A submitted job failed if its driver moved to a node with another environment
 
 Reports: driver on an unlike node.
 
-**How it showed.** In [the fifteenth audit](../audits.md#the-fifteenth-audit), a driver's machine was cut off, its successor was refused, and the job failed.
+**How it showed.** In [the fifteenth audit](../audits.md#the-fifteenth-audit), a driver's machine was cut off, its successor was refused, and the job failed. A script that was run again after its job had finished was refused too.
 
-**Cause.** A kernel that may read any variable has the whole environment in its fingerprint, as in *rest of driver 33*.
+**Cause.** A kernel that may read any variable has the whole environment in its fingerprint, and a submitted driver has its node's. Leaving variables out gave a wrong answer in *rest of driver 33*.
 
-It shows on 971bc8e too, and by reading c052d20 has the same rule.
+**Fix.** The fingerprint stays. With such a kernel, a submitted driver ships a piece with the variables that it inherited, if the kernel carries them all, but for those that are sent only by name.
+So the log holds no value that it did not hold before, and exports hold none. A driver that has caught up replaces the pieces of earlier ones.
+If a driver has diverged on every machine, they are all tried once more with those variables. The record is compared in full, as before.
+That is the last resort because a node's own variables may say where its files are: a job that went on with those still does. A retry is not given the earlier ones, since the nodes may have been changed for it.
 
-**Fix.** None was tried. Leaving variables out of the fingerprint gave a wrong answer there.
+**Cost.** The formats of the log and of messages change. A submitted job with such a kernel keeps a few kilobytes more.
+If its driver strays for another reason, it is run twice as often before the job fails.
 
-**Test.** `log/submitted_job_needs_its_first_node.py` among the known issues.
+**What remains.** The job still fails if its kernels carry only variables that they name, and one of those differs; if the script changes or removes a variable that it inherited;
+or if a kernel names a secret, or a variable of a process or a login, that differs (*rest of driver on an unlike node*).
+Two wider designs were coded, and passed the test. One logged all of a node's variables when a driver opened its job, which would put secrets with plain names in the log of every submitted job.
+The other passed on only the values that kernels had carried. By reading, a later kernel could then take a second variable from the new node, and the answer would be neither node's.
+By reading, a driver that skips to a restart point is not refused for other variables, so it keeps its node's, with the notice that its kernel has other code.
+
+**Test.** `test_a_submitted_driver_that_moves_gets_the_variables_that_its_record_needs` in `python/tests/test_faults.py`.

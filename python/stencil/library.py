@@ -14,6 +14,7 @@ from stencil._capture.platform import compares_machines
 from stencil._driver import venue
 from stencil._libraries import compiling, linking
 from stencil._native import Setup
+from stencil._shipping import surroundings
 from stencil.errors import BadInput
 
 
@@ -33,7 +34,8 @@ class NativeKernel:
         self, job: _native.Job, launch: _native.Launch, setups: Sequence[Setup], is_setup: bool
     ) -> Callable[[], bool]:
         """Makes it the kernel of `launch`. Returns a test of whether that is still up to date."""
-        launch.native(self._context(), setups, is_setup)
+        launch.native(context := self._context(), setups, is_setup)
+        surroundings.keep_variables(job, [(os.fsdecode(a), os.fsdecode(b)) for a, b in context[0]])
         job.declare(launch, self.name, self.code)
         seen = dict(os.environb) if self.reads_environment else None
         here = os.getcwd() if self.opens_files else None

@@ -206,6 +206,67 @@ def test_a_submitted_driver_is_run_again(victim):
     victim.check()
 
 
+READS_ANY_VARIABLE = """
+import os, sys, time
+import stencil
+
+def option(name):
+    return float(os.environ.get(name, 0))
+
+def force(u):
+    u += option("RATE") + option("EXTRA")
+
+def pause(place):
+    if place == sys.argv[2]:
+        machine = os.environ["STENCIL_SUBMISSION"].partition("@")[2]
+        print(os.getpid(), file=open(f"{sys.argv[1]}/{machine}", "w"), flush=True)
+        while not os.path.exists(f"{sys.argv[1]}/go"):
+            time.sleep(0.05)
+
+if sys.argv[3] == "c":
+    force = stencil.build(f"{sys.argv[1]}/force.c").force
+with stencil.Job(workers=1) as job:
+    u = job.grid((8,), (1,)).field("u")
+    for step in job.steps(6):
+        job.launch(force, stencil.write(u))
+        job.wait()
+        pause(f"step {step}")
+    last = u.fetch()
+pause("end")
+print(last[0], os.environ["A_TOKEN"], file=open(f"{sys.argv[1]}/answer", "w"))
+"""
+FORCE = """#include <stdlib.h>
+#include "stencil.h"
+int force(stencil_task *task) {
+  *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += atof(getenv("RATE"));
+  return STENCIL_OK;
+}
+"""
+
+
+@pytest.mark.parametrize(("place", "kernel"), [("step 3", "py"), ("step 3", "c"), ("end", "py")])
+def test_a_submitted_driver_that_moves_gets_the_variables_that_its_record_needs(
+    tmp_path, monkeypatch, place, kernel
+):
+    (tmp_path / "model.py").write_text(READS_ANY_VARIABLE)
+    monkeypatch.setenv("RATE", "1")
+    (tmp_path / "force.c").write_text(FORCE)
+    monkeypatch.setenv("A_TOKEN", "first")
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        cluster.run("submit", tmp_path / "model.py", "--name", "job", "--", tmp_path, place, kernel)
+        wait_for((tmp_path / "m0").exists)
+        monkeypatch.setenv("A_TOKEN", "own")
+        for machines in 2, 3:
+            monkeypatch.setenv("RATE", str(machines))
+            monkeypatch.setenv("EXTRA", "100")
+            cluster.run("up", "--machines", machines, "--cores", 1)
+        kill(*cluster.pids("node", machine="m0"))
+        wait_for(lambda: not is_running(int((tmp_path / "m0").read_text())))
+        (tmp_path / "go").touch()
+        cluster.run("wait", "job")
+    assert (tmp_path / "answer").read_text() == "6.0 own\n"
+
+
 def test_an_export_carries_the_job_and_its_output_to_another_cluster(victim):
     victim.drive()
     victim.let_it_progress()

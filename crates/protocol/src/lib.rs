@@ -8,6 +8,7 @@
 
 pub mod client;
 mod core_time;
+pub mod environment;
 pub mod export;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]

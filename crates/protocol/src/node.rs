@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{FieldId, PartitionId, Place};
 
+use crate::environment::Variables;
 use crate::export::Contents;
 use crate::*;
 
@@ -145,13 +146,14 @@ pub enum ToNode {
     /// Have the store do this.
     Store(StoreOrder),
     /// Run the driver of the job with this id and name, unless it is running here already. It is
-    /// told if the job has finished.
+    /// told if the job has finished. Any `variables` take the place of the node's own.
     StartDriver {
         job: JobId,
         incarnation: Incarnation,
         name: String,
         driver: Driver,
         has_finished: bool,
+        variables: Option<Variables>,
     },
     /// Kill this job's driver.
     StopDriver(JobId),

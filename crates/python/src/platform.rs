@@ -1,10 +1,12 @@
 //! What kernels depend on in a machine: libraries, the C library's arithmetic and floating-point modes.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::path::PathBuf;
 
 use pyo3::buffer::PyBuffer;
 use pyo3::prelude::*;
+use stencil_client::protocol::environment::{self, Variables};
 use stencil_kernels::{Bundle, KeptFiles, Platform, float_modes};
 use stencil_model::{CodeHash, PartitionId};
 
@@ -44,6 +46,20 @@ pub fn checksum(data: PyBuffer<u8>, partition: u32) -> PyResult<f64> {
 #[pyfunction]
 pub fn sample_maths(name: &str) -> u64 {
     Platform::sample_maths(name)
+}
+
+#[pyfunction]
+pub fn is_sent_unasked(name: OsString) -> bool {
+    environment::is_sent_unasked(&name)
+}
+
+/// [`Variables::piece`].
+#[pyfunction]
+pub fn list_variables(
+    inherited: Vec<(OsString, OsString)>,
+    sent: Vec<(OsString, OsString)>,
+) -> Option<Vec<u8>> {
+    Variables::piece(inherited, &sent)
 }
 
 #[pyfunction]

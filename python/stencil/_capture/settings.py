@@ -18,20 +18,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from stencil import _native
 from stencil._capture import platform
 from stencil._capture.guards import Guards
 from stencil._capture.introspect import is_plain
 
-_OF_THE_HOST = re.compile(
-    r"STENCIL_.*|PYTHON.*|PYTEST_.*|LD_.*|\w+_NUM_THREADS|NPY_\w+_CPU_FEATURES|OPENBLAS_CORETYPE"
-    r"|GLIBC_TUNABLES"
-)
-"""Variables that configure a process, and are not adopted unless the kernel names them."""
-_OF_THE_SESSION = re.compile(
-    r"_|SHLVL|PWD|OLDPWD|PATH|HOSTNAME|TMPDIR|TERM.*|TMUX.*|STY|WINDOW.*|DISPLAY|LINES|COLUMNS"
-    r"|(SSH|XDG|DBUS|SLURM|SLURMD|PBS|LSB|VSCODE)_.*|.*(TOKEN|SECRET|PASSWORD|_KEY).*"
-)
-"""Variables that differ when a driver is run again, or are secret. They are sent only by name."""
 _JAX_OF_THE_HOST = ".*(dir|path|platform|dump|log|cache|port|backend|device|profile)"
 KNOWN_PACKAGES = {
     *("numpy", "scipy", "pandas", "xarray", "jax", "jaxlib", "numba", "torch", "sklearn"),
@@ -217,7 +208,7 @@ def libraries_with_settings() -> dict[str, Callable[[], Any]]:
 
 def is_sent_unasked(name: str) -> bool:
     """Whether a kernel that may read any environment variable is sent this one."""
-    return not (_OF_THE_HOST.fullmatch(name) or _OF_THE_SESSION.fullmatch(name))
+    return _native.is_sent_unasked(name)
 
 
 def is_private(path: tuple[Step, ...]) -> bool:

@@ -7,11 +7,13 @@ import pathlib
 import sys
 import time
 import zlib
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 
 import numpy as np
 
+from stencil import _native
 from stencil._capture import settings
 from stencil._capture.guards import Guards
 from stencil._capture.origin import is_users_file
@@ -45,6 +47,14 @@ def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
     variables = tuple(vars(os.environ)["_data"].items())
     environment = _environment(frozenset(words), frozenset(packages), variables)
     return Settings(environment, ANY_VARIABLE in words, tuple(libraries), _extensions(packages))
+
+
+def keep_variables(job: _native.Job, sent: Sequence[tuple[str, str | None]]) -> None:
+    """Lets the next run of a submitted script inherit its variables, if a kernel is sent all."""
+    if sent and "STENCIL_SUBMISSION" in _inherited():
+        values = [(name, value) for name, value in sent if value is not None]
+        if piece := _native.list_variables([*_inherited().items()], values):
+            job.ship(piece)
 
 
 @functools.cache

@@ -1,6 +1,6 @@
-"""Each node has its own value of a variable that no kernel reads, and the machine of a submitted driver dies.
+"""Each node has its own value of a secret that a kernel names, and the machine of a submitted driver dies.
 
-The kernel reads another variable, by a computed name. With --control the nodes have the same environment.
+The answer does not depend on that value. With --control the nodes have the same environment.
 """
 from _kit import *
 
@@ -9,12 +9,9 @@ import os, time
 import stencil
 from stencil import write
 
-def option(name, default):
-    return float(os.environ.get(name, default))
-
 def force(u):
     time.sleep(0.05)
-    u += option("RATE", 1)
+    u += os.environ["ARCHIVE_TOKEN"] != ""
 
 with stencil.Job(checkpoint_every=1) as job:
     u = job.grid((8, 8), tiles=(1, 1)).field("u")
@@ -28,9 +25,9 @@ def case():
     with Cluster(controllers=1, nodes=4) as c:
         c.start("c0")
         for name in c.nodes:
-            c.env["RACK"] = "one" if CONTROL else name
+            c.env["ARCHIVE_TOKEN"] = "one" if CONTROL else name
             c.start(name)
-        del c.env["RACK"]
+        del c.env["ARCHIVE_TOKEN"]
         (c.root / "model.py").write_text(SCRIPT)
         need(lambda: sum(it["role"] == "worker" for it in c.status()["processes"]) == 4, 90, "the workers")
         c.ok("submit", "model.py", "--name", "sea", "--workers", 1)

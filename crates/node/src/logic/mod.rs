@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use stencil_model::id_type;
+use stencil_protocol::environment::Variables;
 use stencil_protocol::node::{
     Driver, DriverEnd, FromNode, Hello, Printer, StoreOrder, ToNode, WorkerEnd, WorkerProcess,
 };
@@ -68,6 +69,7 @@ pub enum Action {
         name: String,
         driver: Driver,
         has_finished: bool,
+        variables: Option<Variables>,
     },
     /// Kill this job's driver, and do not report its end.
     StopDriver(JobId),
@@ -200,7 +202,7 @@ impl Node {
                 actions.push_back(Action::Store(StoreOrder::Confirm(self.last_check)));
             }
             ToNode::Store(order) => actions.push_back(Action::Store(order)),
-            ToNode::StartDriver { job, incarnation, name, driver, has_finished } => {
+            ToNode::StartDriver { job, incarnation, name, driver, has_finished, variables } => {
                 if self.drivers.start(job) {
                     actions.push_back(Action::StartDriver {
                         job,
@@ -208,6 +210,7 @@ impl Node {
                         name,
                         driver,
                         has_finished,
+                        variables,
                     });
                 }
             }

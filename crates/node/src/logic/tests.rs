@@ -256,6 +256,7 @@ fn a_driver_that_lost_the_cluster_is_run_again() {
         name: "j".into(),
         driver: Driver { files: vec![], command: vec![] },
         has_finished: false,
+        variables: None,
     };
     let refused = DriverEnd::Exited(3, String::new());
     let report = |end| [Action::Send(CallId(0), FromNode::DriverEnded(JobId(1), end))];
@@ -294,6 +295,7 @@ fn a_new_leader_hears_of_a_driver_that_ended_since_its_hello() {
             name: "j".into(),
             driver,
             has_finished: false,
+            variables: None,
         },
     );
     assert!(rig.pass(1100).contains(&Action::Greet(CallId(1))));

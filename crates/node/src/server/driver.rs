@@ -11,6 +11,7 @@ use std::time::Duration;
 use rustix::io::Errno;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use stencil_net::{Access, Role};
+use stencil_protocol::environment::Variables;
 use stencil_protocol::node::{Driver, DriverEnd, Printer};
 use stencil_protocol::{Incarnation, JobId};
 use tokio::process::{Child, Command};
@@ -33,20 +34,22 @@ pub(super) async fn run(
     name: String,
     driver: Driver,
     has_finished: bool,
+    variables: Option<Variables>,
     controllers: Vec<String>,
 ) {
     let program = driver.command.first().cloned().unwrap_or_default();
-    let end = live(&shared, (job, incarnation), &name, driver, has_finished, controllers)
-        .await
-        .unwrap_or_else(|error| {
-            tracing::error!(job = name, %error, "cannot run a driver");
-            let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
-            if is_machines_fault(&error) {
-                DriverEnd::NoRoom
-            } else {
-                DriverEnd::Exited(BAD_INPUT, why)
-            }
-        });
+    let end =
+        live(&shared, (job, incarnation), &name, driver, has_finished, variables, controllers)
+            .await
+            .unwrap_or_else(|error| {
+                tracing::error!(job = name, %error, "cannot run a driver");
+                let why = format!("cannot run `{program}` on {}: {error}", shared.config.machine);
+                if is_machines_fault(&error) {
+                    DriverEnd::NoRoom
+                } else {
+                    DriverEnd::Exited(BAD_INPUT, why)
+                }
+            });
     if !matches!(end, DriverEnd::Exited(..)) {
         tokio::time::sleep(RETRY_DELAY).await;
     }
@@ -71,10 +74,15 @@ async fn live(
     name: &str,
     driver: Driver,
     has_finished: bool,
+    variables: Option<Variables>,
     controllers: Vec<String>,
 ) -> io::Result<DriverEnd> {
     let home = shared.config.data_dir.join("drivers").join(job.to_string());
     let mut command = command(&shared.config, &driver.command)?;
+    if let Some(variables) = variables {
+        tracing::info!(job = name, "giving a driver the environment variables of an earlier one");
+        variables.give_to(command.as_std_mut());
+    }
     let (for_thread, folder) = (shared.clone(), home.clone());
     tokio::task::spawn_blocking(move || {
         claim(&folder, incarnation)?;

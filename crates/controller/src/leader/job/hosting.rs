@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{Outcome, RetryKey, UNDONE};
+use stencil_protocol::environment::Variables;
 use stencil_protocol::node::{DriverEnd, ToNode};
 use stencil_protocol::record::DIVERGED;
 use stencil_protocol::status::ScriptState;
@@ -36,6 +37,9 @@ pub struct Hosting {
     crowded: BTreeMap<MachineName, u64>,
     /// The machines on which it has diverged from its record since it last got further.
     divergent: BTreeSet<MachineName>,
+    /// Whether it is started with the variables of an earlier run. That is the last resort, since a
+    /// machine's own may say where its files are.
+    lends_variables: bool,
     must_move: bool,
     /// Since when the script of a finished job has been missing, and how often it was killed.
     missing_since_ms: Option<u64>,
@@ -53,6 +57,12 @@ fn script_end(end: DriverEnd) -> Option<ScriptState> {
         DriverEnd::Killed | DriverEnd::NoRoom => return None,
     };
     Some(ScriptState::Failed { reason })
+}
+
+/// Those of the last driver that caught up with the record. A retry may be meant to have others.
+fn earlier_variables(job: &Job) -> Option<Variables> {
+    let code = job.history.head_structure.schema().code.values();
+    Variables::kept_in(code).filter(|_| !job.drivers.is_retried)
 }
 
 impl Hosting {
@@ -103,6 +113,7 @@ impl Hosting {
                 name: job.spec.name.clone(),
                 driver: submitted.clone(),
                 has_finished: job.history.finished,
+                variables: self.lends_variables.then(|| earlier_variables(job)).flatten(),
             };
             out.tell_node(conn, start);
         }
@@ -132,7 +143,11 @@ impl Hosting {
         out: &mut Output,
     ) {
         let Some(machine) = job.drivers.host.as_ref() else { return };
+        let has_diverged = matches!(&end, DriverEnd::Exited(_, text) if text.contains(DIVERGED));
         if job.history.finished || job.outcome().is_some() {
+            if has_diverged && job.can_repeat_script() && self.begin_lending(job) {
+                return;
+            }
             self.epilogue_kills += u32::from(job.can_repeat_script());
             let too_often = (self.epilogue_kills > EPILOGUE_KILLS_MAX).then(|| {
                 let reason = "it keeps being killed after finishing the job".into();
@@ -150,13 +165,16 @@ impl Hosting {
         self.not_before_ms = now_ms + (RESTART_MS << self.futile_runs.min(4));
         if !futile {
             self.divergent.clear();
+            self.lends_variables = false;
         }
-        if matches!(&end, DriverEnd::Exited(_, output) if output.contains(DIVERGED)) {
+        if has_diverged {
             self.divergent.insert(machine.clone());
             if self.divergent.len() < DIVERGENT_HOSTS_MAX
                 && registry.connected_nodes().any(|(name, _)| !self.divergent.contains(name))
             {
                 self.must_move = true;
+                return;
+            } else if self.begin_lending(job) {
                 return;
             }
         }
@@ -182,6 +200,16 @@ impl Hosting {
         };
         let why = why.trim_end().into();
         self.proposal = out.propose_for_job(job, JobOp::DriverFailed { key, why });
+    }
+
+    /// Has every machine tried again with an earlier run's variables, if that is new and possible.
+    fn begin_lending(&mut self, job: &Job) -> bool {
+        let begins = !self.lends_variables && earlier_variables(job).is_some();
+        if begins {
+            self.divergent.clear();
+            self.lends_variables = true;
+        }
+        begins
     }
 
     /// The driver of a job that has finished is left to write its results.

@@ -179,6 +179,7 @@ impl Job {
             return self.turn_away(key, why, cx);
         };
         for statement in statements.into_iter().skip(repeats as usize) {
+            self.drivers.on_new_statement();
             self.on_driver_caught_up();
             self.run.set_fetch(None);
             let is_answer = matches!(statement, Statement::Fetched(_));

@@ -21,6 +21,8 @@ pub(crate) struct Drivers {
     pub host: Option<MachineName>,
     /// `None` unless the job's latest driver is the submitted one.
     pub script: Option<ScriptState>,
+    /// Whether the job has been retried, and no driver has added a statement since.
+    pub is_retried: bool,
     /// Whether the job has finished, and its driver may still need it: to read the record, or to be
     /// left running until it has written its results.
     pub is_held: bool,
@@ -35,6 +37,10 @@ impl Drivers {
         (self.key, self.inherited) = (Some(key), Some(logged));
         self.script = is_submitted.then_some(ScriptState::Running);
         self.newest.number += 1;
+    }
+
+    pub fn on_new_statement(&mut self) {
+        self.is_retried = false;
     }
 
     /// A lost part of the log may have numbered more drivers.
@@ -61,7 +67,7 @@ impl Drivers {
 
     /// For a job that is retried, which waits for a new run of its driver.
     pub fn closed(&self) -> Self {
-        Self { key: None, inherited: None, ..self.clone() }
+        Self { key: None, inherited: None, is_retried: true, ..self.clone() }
     }
 
     /// Keeps the submitted files, since the script may have to be run again.
