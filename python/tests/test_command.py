@@ -171,7 +171,7 @@ def test_submit_refuses_two_files_that_would_land_in_one_place(script, cluster, 
     cluster.run("submit", driver, "--file", driver, "--name", "twice", "--wait")
 
 
-@pytest.mark.parametrize("end", ["cancel", "kill"])
+@pytest.mark.parametrize("end", ["cancel", "kill", "kill its process"])
 def test_a_program_that_a_kernel_waits_for_ends_with_its_task(script, own_cluster, tmp_path, end):
     command = f"cd {tmp_path}; mkdir once && echo $$ >new && mv new pid && exec sleep 300"
     process = start(
@@ -186,6 +186,8 @@ def test_a_program_that_a_kernel_waits_for_ends_with_its_task(script, own_cluste
             process.send_signal(signal.SIGINT)
         for worker in own_cluster.pids("worker") if end == "kill" else ():
             os.kill(worker, signal.SIGKILL)
+        if end == "kill its process":
+            os.kill(os.getpgid(int((tmp_path / "pid").read_text())), signal.SIGKILL)
         finish(process, 130 if end == "cancel" else 0)
         wait_for(lambda: select.select([program], [], [], 0)[0])
     finally:

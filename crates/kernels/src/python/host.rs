@@ -9,7 +9,7 @@ use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 use stencil_forensics::{faults, oom, tripwire};
 use stencil_model::KernelError;
 
@@ -254,9 +254,15 @@ impl Host {
             if is_closed.load(SeqCst) {
                 return Err(None);
             }
-            let Some(ended) = self.process.try_wait().transpose() else { continue };
+            // This only looks, so that the id of its process group stays its own.
+            let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+            let look = waitid(WaitId::Pid(Pid::from_child(&self.process)), options);
+            let Some(ended) = look.transpose() else { continue };
             if !self.mailbox.is_my_turn() {
-                return Err(ended.ok());
+                if ended.is_ok() && self.mailbox.was_read() {
+                    kill_with_programs(self.process.id());
+                }
+                return Err(self.process.try_wait().ok().flatten());
             }
         }
         Ok(())
