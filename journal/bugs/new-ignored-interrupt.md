@@ -7,10 +7,12 @@ Reports: new.
 **Cause.** Guards, and the driver's trials of pickling and hashing, took a handler's exception for a failure of what they tried. And Python ignores any exception in the callback of a weak reference, which `weakref`'s dictionaries write in Python.
 
 **Fix.** They pass on an exception whose traceback has a handler's frame. That is known by its argument, the frame that it interrupted. The class of the exception would not tell, since a sound `__getattr__` may call `sys.exit`.
+A function that assigns to a parameter, or deletes one, also counts if it is a handler now, or was one when a job was opened.
 The driver's weak tables now have `dict.pop` for a callback, in which Python runs no handler. None of 12,000 signals at random times was lost.
 
-**Cost.** A walk of the traceback after each such failure.
+**Cost.** A walk of the traceback after each such failure, and a look at every signal's handler for each job.
 
-**What remains.** As in any Python program, a callback or a broad `except` in a library can lose such an exception. A handler is not recognised if it assigns to its frame's parameter, or both deletes that and removes itself, or raises `AttributeError` in a guard (*rest of ignored interrupt*).
+**What remains.** As in any Python program, a callback or a broad `except` in a library can lose such an exception. A handler is not recognised if it raises `AttributeError` in a guard, or if it is set within the job, drops its frame and removes itself (*rest of ignored interrupt*).
+Python has no audit event for `signal.signal`. Replacing that function, or looking at every handler before each launch, was not tried.
 
 **Test.** `python/tests/test_guards.py`.

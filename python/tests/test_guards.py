@@ -55,17 +55,28 @@ class Stopper:
         signal.signal(number, signal.SIG_IGN)
         raise TimeoutError
 
+    def __call__(self, number, frame):
+        del frame
+        raise TimeoutError
+
 
 def leave(number, frame):
     del number, frame
     sys.exit(1)
 
 
+def forget(code, number, frame):
+    number, frame = code, None  # noqa: F841
+    sys.exit(number)
+
+
 HANDLERS = [
+    (functools.partial(forget, 1), SystemExit),
     (leave, SystemExit),
     (lambda *_: sys.exit(1), SystemExit),
     (functools.partial(lambda code, number, frame: sys.exit(code), 1), SystemExit),
     (Stopper().stop, TimeoutError),
+    (Stopper(), TimeoutError),
 ]
 
 
@@ -85,6 +96,22 @@ def test_nor_is_what_the_scripts_own_handler_raises(kind, handler, error):
                 call()
     finally:
         signal.signal(signal.SIGUSR1, before)
+
+
+def test_nor_if_that_drops_its_frame_and_removes_itself():
+    def vanish(number, frame):
+        del frame
+        signal.signal(number, before)
+        raise TimeoutError
+
+    class Signalled(Subject):
+        error = property(lambda _: signal.raise_signal(signal.SIGUSR1))
+
+    guards, subject = Guards(), Subject()
+    guards.attributes(subject, "size")
+    subject.__class__, before = Signalled, signal.signal(signal.SIGUSR1, vanish)
+    with stencil.Job(reference=True), pytest.raises(TimeoutError):
+        guards.hold()
 
 
 def test_launches_run_no_weak_callback_in_which_python_would_ignore_an_interrupt():

@@ -4,18 +4,32 @@ Python ignores an exception in the callback of a weak reference. The dictionarie
 callbacks that are written in Python. Those of the dictionaries here are not, so run no handlers.
 """
 
+import dis
 import inspect
 import signal
 import traceback
 import weakref
 from collections.abc import Iterator, MutableMapping
 from contextlib import AbstractContextManager
-from functools import partial
-from types import FrameType, TracebackType
+from functools import lru_cache, partial
+from types import CodeType, FrameType, FunctionType, MethodType, TracebackType
 from typing import Any, Generic, TypeVar
 
 Key = TypeVar("Key")
 Value = TypeVar("Value")
+
+_REBINDS = ("STORE_FAST", "STORE_DEREF", "DELETE_FAST", "DELETE_DEREF")
+_handlers: set[CodeType] = set()
+
+
+def note_handlers() -> None:
+    """Remembers the code of the present handlers, since one may remove itself before it raises."""
+    for handler in map(signal.getsignal, signal.valid_signals()):
+        function = handler.func if isinstance(handler, partial) else handler
+        if not isinstance(function, FunctionType | MethodType):
+            function = type(function).__call__
+        if type(code := getattr(function, "__code__", None)) is CodeType:
+            _handlers.add(code)
 
 
 def has_a_handler(frames: TracebackType | None) -> bool:
@@ -30,11 +44,18 @@ def _is_handling(frame: FrameType) -> bool:
     given += more if rest and type(more := values.get(rest)) is tuple else ()
     if frame.f_back and any(it is frame.f_back for it in given):
         return True
-    has_deleted_some = any(name not in values for name in (*names, rest) if name)
-    return has_deleted_some and any(
-        getattr(signal.getsignal(it), "__code__", None) is frame.f_code
-        for it in signal.valid_signals()
-    )
+    if not _rebinds_a_parameter(frame.f_code):
+        return False
+    note_handlers()
+    return frame.f_code in _handlers
+
+
+@lru_cache(maxsize=1024)
+def _rebinds_a_parameter(code: CodeType) -> bool:
+    names, rest, _ = inspect.getargs(code)
+    targets = (it.argval for it in dis.get_instructions(code) if it.opname.startswith(_REBINDS))
+    # From Python 3.13, one instruction may name two variables.
+    return any({*names, rest} & set(it if type(it) is tuple else [it]) for it in targets)
 
 
 def pass_on(error: Exception) -> None:

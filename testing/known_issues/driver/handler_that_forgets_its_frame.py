@@ -1,4 +1,4 @@
-"""A guard drops the exit of a handler of signals that has assigned to its frame's parameter."""
+"""A guard drops the exit of a handler of signals that is set within a job, drops its frame and removes itself."""
 
 from _kit import STENCIL, main
 
@@ -7,6 +7,7 @@ import signal, sys, stencil
 
 def leave(number, frame):
     frame = None
+    signal.signal(number, signal.SIG_DFL)
     sys.exit(7)
 
 def signal_once(event, details):
@@ -21,9 +22,9 @@ def kernel():
     helper()
 
 due = []
-signal.signal(signal.SIGTERM, leave)
 sys.addaudithook(signal_once)
 with stencil.Job() as job:
+    signal.signal(signal.SIGTERM, leave)
     job.graph(1)
     job.launch(kernel)
     due.append("sent")
