@@ -7,10 +7,8 @@ Reports: new.
 **Cause.** Xarray pickles random ids for an open file and its locks, and those were in the kernel that the job declares.
 
 **Fix.** The words of an image that hold such ids are parameters of its launches. Hosts get the same bytes as before. Fixed ids would let them take a file that they had opened earlier for this one.
+With more than a dozen files, which would make launches long, the ids stay in the image. The launch then names that by a hash, and the declared kernel has a checksum of all else in it.
 
-**Cost.** Up to 80 more parameters in each launch of such a kernel: about 18 for one file. If a job from before this fix has a kernel that can read files and holds a fixed id of that form, its next rerun gets the notice once.
+**Cost.** Up to 80 more parameters in each launch of such a kernel: about 18 for one file, and four for over a dozen. If a job from before this fix has a kernel that can read files and holds a fixed id of that form, its next rerun gets the notice once.
 
-**What remains.** With more than a dozen files, the ids stay in the kernel, and the notice with them (*rest of dataset notice*). Every launch would otherwise carry and log them all.
-Its case does not show in every run, since its driver can exit before the notice is printed.
-
-**Test.** `test_nor_is_one_that_captures_an_open_dataset` in `python/tests/test_caches.py`.
+**Test.** `test_nor_is_one_that_captures_an_open_dataset` and the one that follows it in `python/tests/test_caches.py`.

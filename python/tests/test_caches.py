@@ -119,6 +119,28 @@ def test_nor_is_one_that_captures_an_open_dataset(cluster, capfd, tmp_path):
     assert "other code" not in capfd.readouterr().err
 
 
+@pytest.mark.parametrize("gain", [1, 2])
+def test_one_with_many_open_datasets_is_said_to_differ_only_if_it_does(
+    cluster, capfd, tmp_path, gain
+):
+    for at in range(20):
+        xr.Dataset({"tau": ("x", [at, 0.0])}).to_netcdf(tmp_path / f"{at}.nc")
+    for steps, factor in (2, 1), (4, gain):
+        taus = [xr.open_dataset(tmp_path / f"{at}.nc").tau for at in range(20)]
+        kernel = eval(f"lambda: {factor} * sum(float(it[0]) for it in taus)", {"taus": taus})
+        job = stencil.Job("datasets", cluster=cluster.folder)
+        job.graph(1)
+        for _ in job.steps(steps, stencil.State()):
+            job.launch(kernel, reduce="max")
+        job.wait()
+        if steps == 4:
+            assert job.launch(kernel, reduce="max") == 190 * factor
+        job._launcher.close()
+        abandon(job)
+    cluster.run("cancel", "datasets")
+    assert ("other code" in capfd.readouterr().err) == (gain == 2)
+
+
 def test_an_object_keeps_its_cached_property_through_a_rerun(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)

@@ -1,7 +1,7 @@
-"""A rerun misjudges its inputs. The options are `touched`, `calls` and `notice`.
+"""A rerun misjudges its inputs. The options are `touched` and `calls`.
 
 It is refused because a file of over 4 GiB was only touched. It is accepted although one of over
-100,000 cached calls has read other data. It is told that a kernel with 20 unchanged datasets differs.
+100,000 cached calls has read other data.
 """
 
 import os
@@ -24,8 +24,6 @@ os._exit(0)
 """
 DATASET = """tau = xr.open_dataset("forcing.zarr", engine="zarr", consolidated=False).tau
 def push(u): u += float(tau[10, 0])"""
-NETCDF = """taus = [xr.open_dataset("forcing.nc").tau for _ in range(20)]
-def push(u): u += float(taus[0])"""
 CALLS = """@functools.cache
 def read(day): return 0.0 if day else float(open("tau.txt").read())
 for day in range(100_001): read(day)
@@ -34,11 +32,10 @@ def push(u): u += read(0)"""
 
 def find(case):
     option = sys.argv[1]
-    script = case.write("model.py", MODEL % {"touched": DATASET, "calls": CALLS, "notice": NETCDF}[option])
+    script = case.write("model.py", MODEL % {"touched": DATASET, "calls": CALLS}[option])
     zarr.open_group(case.folder / "forcing.zarr").create_array(
         "tau", shape=(5000, 1 << 17), chunks=(1, 1 << 17), dtype="f8", dimension_names=("time", "x")
     )[10, 0] = 1.0
-    case.command(sys.executable, "-c", "import xarray; xarray.Dataset({'tau': 1.0}).to_netcdf('forcing.nc')")
     case.write("tau.txt", "1")
     case.up("--machines", "1")
     if (first := case.run(script, "--name", "job", "--", 3, timeout=280)).code != 0:
@@ -50,7 +47,6 @@ def find(case):
     found = {
         "touched": "diverged" in again.err and "the rerun was refused",
         "calls": again.answer == ["303.0"] and "the rerun gave 303",
-        "notice": "has other code" in again.err and "it was said to differ",
     }[option]
     return [found] if found else []
 
