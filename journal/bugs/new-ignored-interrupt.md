@@ -8,6 +8,7 @@ Reports: new.
 
 **Fix.** They pass on an exception whose traceback has a handler's frame. That is known by its argument, the frame that it interrupted. The class of the exception would not tell, since a sound `__getattr__` may call `sys.exit`.
 A function that assigns to a parameter, or deletes one, also counts if it is a handler now, or was one when a job was opened.
+At first `SIG_DFL` counted as a callable object, so under Python 3.13 the error of any lookup in an enum was taken for a handler's. The tests of guards now run under 3.13 too.
 The driver's weak tables now have `dict.pop` for a callback, in which Python runs no handler. None of 12,000 signals at random times was lost.
 
 **Cost.** A walk of the traceback after each such failure, and a look at every signal's handler for each job.

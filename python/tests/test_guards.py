@@ -114,6 +114,16 @@ def test_nor_if_that_drops_its_frame_and_removes_itself():
         guards.hold()
 
 
+def test_a_failed_lookup_in_an_enum_is_not_taken_for_a_handler():
+    class Failing(Subject):
+        error = property(lambda _: signal.Signals(-1))
+
+    guards, subject = Guards(), Subject()
+    guards.attributes(subject, "size")
+    subject.__class__ = Failing
+    assert not guards.hold()
+
+
 def test_launches_run_no_weak_callback_in_which_python_would_ignore_an_interrupt():
     forcing, called = np.zeros(100_000), set()
     with stencil.Job(reference=True) as job:

@@ -24,7 +24,8 @@ _handlers: set[CodeType] = set()
 
 def note_handlers() -> None:
     """Remembers the code of the present handlers, since one may remove itself before it raises."""
-    for handler in map(signal.getsignal, signal.valid_signals()):
+    # `SIG_DFL` is no handler, though its class can be called, as that of every enum can.
+    for handler in filter(callable, map(signal.getsignal, signal.valid_signals())):
         function = handler.func if isinstance(handler, partial) else handler
         if not isinstance(function, FunctionType | MethodType):
             function = type(function).__call__
