@@ -119,6 +119,7 @@ def test_nor_is_one_that_captures_an_open_dataset(cluster, capfd, tmp_path):
     assert "other code" not in capfd.readouterr().err
 
 
+@pytest.mark.filterwarnings("ignore:the loop changes")
 @pytest.mark.parametrize("gain", [1, 2])
 def test_one_with_many_open_datasets_is_said_to_differ_only_if_it_does(
     cluster, capfd, tmp_path, gain

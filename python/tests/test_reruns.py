@@ -695,7 +695,7 @@ def test_pages_that_every_machine_has_lost_are_stored_again_from_the_driver(tmp_
 def lose_pages(cluster):
     """Call it again and again, since the cluster may repair one copy before the last is removed."""
     for page in pages(cluster):
-        os.remove(page)
+        page.unlink(missing_ok=True)
     return cluster.events("job", "checkpoint_failed")
 
 
