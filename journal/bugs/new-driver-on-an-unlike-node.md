@@ -15,9 +15,9 @@ That is the last resort because a node's own variables may say where its files a
 If its driver strays for another reason, it is run twice as often before the job fails.
 
 **What remains.** The job still fails if its kernels carry only variables that they name, and one of those differs; if the script changes or removes a variable that it inherited;
-or if a kernel names a secret, or a variable of a process or a login, that differs (*rest of driver on an unlike node*).
+if only a later job of the script has such a kernel; if it is retried once its machine is lost; or if a kernel names a secret, or a variable of a process or a login, that differs (*rest of driver on an unlike node*).
 Two wider designs were coded, and passed the test. One logged all of a node's variables when a driver opened its job, which would put secrets with plain names in the log of every submitted job.
 The other passed on only the values that kernels had carried. By reading, a later kernel could then take a second variable from the new node, and the answer would be neither node's.
-By reading, a driver that skips to a restart point is not refused for other variables, so it keeps its node's, with the notice that its kernel has other code.
+A driver that skips to a restart point is not refused for other variables, so it keeps its node's, and [can give a wrong answer](new-state-on-an-unlike-node.md).
 
 **Test.** `test_a_submitted_driver_that_moves_gets_the_variables_that_its_record_needs` in `python/tests/test_faults.py`.
