@@ -308,9 +308,11 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
 | slow leader | [No controller leads while the leader's network is slow (open)](new-slow-leader.md) |
-| driver on an unlike node | [A submitted job fails if its driver moves to a node with another environment (open)](new-driver-on-an-unlike-node.md) |
+| driver on an unlike node | [A submitted job failed if its driver moved to a node with another environment](new-driver-on-an-unlike-node.md) |
+| state on an unlike node | [A submitted job with declared state mixes the variables of two nodes (open)](new-state-on-an-unlike-node.md) |
 | new | [The tests' Slurm could not start, since its port was taken](new-slurm-port-was-taken.md) |
 | new | [The tests of suspension have races](new-suspension-tests-raced.md) |
+| new | [A test of a lost record raced with the repair of its pages](new-lost-record-test-raced.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
 | new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |
