@@ -18,6 +18,19 @@ With no cap, or with blocks that recur, they took 0.4 to 0.6 s both before and a
 
 **Tried.** A limit of 32 blocks whatever the cap. On an overloaded host, 20,000 steps of the ring with tasks of 1 µs and a cap of 60 s took 33 s once and over 40 s twice, against 19 to 22 s before.
 
-**What remains.** A kind of block that has been seen can still slow down, and in a job whose templates are off no kinds are told apart. Only recalling grants would help, so that is a known issue, within the limit above.
+**Without templates.** Such a job never looked in the template cache, so no block was new to it. If it has a cap, it now notes the hash of each block there, and pays the cost above too.
 
-**Test.** `a_capped_job_is_granted_one_block_of_a_new_kind_and_few_of_any` and `long_steps_of_a_new_kind_are_not_granted_at_the_pace_of_the_spin_up`, in `controller/src/tests/cap.rs`.
+**Tried, and failed.** For a known kind that slows down, a capped job was given at most two blocks at a time, which bounds the loss at the cap and two blocks. Both cases of `capped_job_slows_down` then held.
+But every block waited for the log. On a busy host, with a cap of 60 s and a checkpoint every 2 s, in turn:
+
+| Emulated run | As it is | Two blocks at a time |
+|---|---|---|
+| Ocean, 400 steps, tasks of 2 ms | 7.6, 7.7 and 7.9 s, with under 2% of the time ungranted | 9.2, 9.6 and 9.7 s, with 16 to 18% |
+| Ring, 3,000 steps, tasks of 1 µs | 13.9, 15.2 and 14.1 s | 32.2, 24.2 and 22.6 s |
+
+Seven of the 14 tests of the cap failed too, as their jobs no longer got as far in their time. So it was not kept.
+
+**What remains.** A kind of block that has been seen can still slow down, within the limit above. Until it does, the job looks like one that stays quick, which needs many blocks in hand if it is not to wait for the log.
+Recalling grants was not tried. It would not give a bound by itself: a rank whose blocks stay quick, and that reads no halo, runs all its grants at once, and then no earlier place is left at which all ranks could save.
+
+**Test.** `a_capped_job_is_granted_one_block_of_a_new_kind_and_few_of_any` and `long_steps_of_a_new_kind_are_not_granted_at_the_pace_of_the_spin_up`, with `a_capped_job_without_templates_is_granted_one_block_of_a_new_kind`, in `controller/src/tests/cap.rs`.

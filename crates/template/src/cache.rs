@@ -57,9 +57,7 @@ impl Cache {
             return Lookup::Hit(TemplateId(index as u32), self.slots[index].template.clone());
         }
         let template = Arc::new(Template::compile(body));
-        if !self.sightings.contains(&hash) {
-            self.sightings.truncate(SIGHTINGS_MAX - 1);
-            self.sightings.push_front(hash);
+        if self.add_sighting(hash) {
             return Lookup::Once(template);
         }
         let slot =
@@ -67,9 +65,24 @@ impl Cache {
         Lookup::Install(self.insert(slot), template)
     }
 
+    /// Notes a block of a job that keeps no templates, and returns whether it is new.
+    pub fn note(&mut self, body: &Body) -> bool {
+        self.add_sighting(hash_of(body))
+    }
+
     /// The installed templates, by [`TemplateId`], for a worker that joins.
     pub fn templates(&self) -> Vec<Arc<Template>> {
         self.slots.iter().map(|slot| slot.template.clone()).collect()
+    }
+
+    /// Returns whether it is the first.
+    fn add_sighting(&mut self, hash: u64) -> bool {
+        let is_first = !self.sightings.contains(&hash);
+        if is_first {
+            self.sightings.truncate(SIGHTINGS_MAX - 1);
+            self.sightings.push_front(hash);
+        }
+        is_first
     }
 
     fn insert(&mut self, slot: Slot) -> TemplateId {

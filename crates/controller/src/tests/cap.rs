@@ -267,9 +267,9 @@ fn a_capped_job_is_granted_one_block_of_a_new_kind_and_few_of_any() {
 }
 
 #[test]
-#[ignore = "a known issue, which testing/known_issues runs"]
 fn a_capped_job_without_templates_is_granted_one_block_of_a_new_kind() {
     assert_eq!(granted_after_a_spin_up(Some(CAP_MS), true, false), 1);
+    assert!(granted_after_a_spin_up(Some(CAP_MS), false, false) > 1);
 }
 
 #[test]

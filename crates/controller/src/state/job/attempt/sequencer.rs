@@ -158,8 +158,10 @@ impl Job {
             true => self.run.cache.lookup(&body),
             false => Lookup::Once(Arc::new(Template::compile(&body))),
         };
-        let is_new = self.spec.templates && matches!(lookup, Lookup::Once(_));
-        if is_new && binding_cap_ms(&self.spec).is_some() {
+        if binding_cap_ms(&self.spec).is_some()
+            && matches!(lookup, Lookup::Once(_))
+            && (self.spec.templates || self.run.cache.note(&body))
+        {
             self.run.untimed_from = Some(self.run.sequenced.blocks);
         }
         let (plan, template) = match lookup {
