@@ -203,6 +203,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | simulator seeds | [A new start could take another job's worker](simulator-new-start-takes-a-held-worker.md) |
 | simulator seeds | [A machine with a very slow network was never left out](simulator-slow-network-stays-in.md) |
 | slow network rollback | [A slow network cost a rollback](slow-network-rollback.md) |
+| slow network in a replay | [A slow network stalled a replay](slow-network-in-a-replay.md) |
 | simulator seeds | [Checks of the simulator asked too much](simulator-checks-that-asked-too-much.md) |
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |

@@ -23,7 +23,6 @@ The quicker its iterations were, the longer that is: with tasks of 50 µs it too
 Grants [cannot be recalled](../lost-work-cap.md#slow-start), so where one iteration takes over a minute at that pace, only a rollback keeps the bound. The stall is the worse bug: it has no limit,
 whereas the rollback changes no answer and loses only unsaved work. So the 12 s stay. That is a poor bargain for a long job on two machines, which has saved nothing, and for a delay that would soon have ended.
 
-**In a replay.** The first limit shortens the stall of one scenario from 150 s to 84 s, as it did before this change. That still misses the bound of promise 9 (*slow network in a replay*):
-the quarantine comes after 31 s, and the limit takes that time for unsaved work, and waits for as long again and 15 s more. No fix was tried, since a last review found it.
+**In a replay.** The first limit shortens the stall of one scenario from 150 s to 84 s, as it did before this change. That missed the bound of promise 9, and [has been fixed since](slow-network-in-a-replay.md).
 
-**Test.** `a_machine_with_a_slow_network_costs_no_rollback_while_its_job_commits`, and `a_replay_gives_up_on_a_machine_with_a_slow_network`. What remains is `leader/slow_network_costs_a_rollback` and `leader/slow_network_stalls_a_replay` among the known issues.
+**Test.** `a_machine_with_a_slow_network_costs_no_rollback_while_its_job_commits`, and `a_replay_gives_up_on_a_machine_with_a_slow_network`. What remains is `leader/slow_network_costs_a_rollback` among the known issues.

@@ -60,7 +60,7 @@ impl JobCoordinator {
         match self.recovery.is_any_rank_busy() {
             _ if !is_owed => 0.0,
             Some(is_busy) => f64::from(!is_busy),
-            None if self.committer.block_us() < DISTANT_MS * 1000 => 0.0,
+            None if self.committer.slowest_block_us() < DISTANT_MS * 1000 => 0.0,
             None => f64::from(1.0 - self.ledger.busiest()).max(0.0),
         }
     }

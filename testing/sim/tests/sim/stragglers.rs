@@ -579,9 +579,9 @@ fn a_job_whose_only_available_machine_stutters_commits_within_the_bound() {
     assert!(problems.is_empty(), "{problems:?}");
 }
 
-/// A machine gets a delay of 240 ms just after a rollback, while the workers hold grants for many quick
+/// A machine gets a `delay` just after a rollback, while the workers hold grants for many quick
 /// iterations. `run` runs the world until the job has got further. Returns how long that took.
-fn replay_beside_a_slow_network(run: fn(&mut World, Micros)) -> (World, Micros) {
+fn replay_beside_a_slow_network(run: fn(&mut World, Micros), delay: Micros) -> (World, Micros) {
     let mut world = World::new(Setup { task_time: 200, cores_max: 1, ..setup(0, 5) });
     world.run_for(2 * SECOND);
     let spec = JobSpec { checkpoint_every_ms: Some(600_000), ..spec(NAME) };
@@ -591,7 +591,7 @@ fn replay_beside_a_slow_network(run: fn(&mut World, Micros)) -> (World, Micros) 
     wait_for_event(&mut world, is_resumed);
     world.run_for(200 * MS);
     let (reached, began) = (world.status().jobs[0].iteration, world.now);
-    world.slow_network(world.machine_hosts()[0], 240 * MS);
+    world.slow_network(world.machine_hosts()[0], delay);
     while world.status().jobs[0].iteration == reached {
         assert!(world.now < began + 600 * SECOND);
         run(&mut world, SECOND);
@@ -603,15 +603,16 @@ fn replay_beside_a_slow_network(run: fn(&mut World, Micros)) -> (World, Micros) 
 /// The replay keeps committing, and would take 150 s at the network's pace.
 #[test]
 fn a_replay_gives_up_on_a_machine_with_a_slow_network() {
-    let (world, took) = replay_beside_a_slow_network(World::run_for);
+    let (world, took) = replay_beside_a_slow_network(World::run_for, 240 * MS);
     assert!(took < 100 * SECOND, "{took} us");
     assert_eq!(rollbacks(&world), 2);
     conclude(world);
 }
 
 #[test]
-#[ignore = "a known issue, which testing/known_issues runs"]
 fn a_replay_beside_a_slow_network_commits_within_the_bound() {
-    let problems = replay_beside_a_slow_network(World::run_calmly).0.conclude().problems;
-    assert!(problems.is_empty(), "{problems:?}");
+    for delay in [240 * MS, 400 * MS, 700 * MS] {
+        let problems = replay_beside_a_slow_network(World::run_calmly, delay).0.conclude().problems;
+        assert!(problems.is_empty(), "{delay} us: {problems:?}");
+    }
 }

@@ -24,7 +24,8 @@ impl Health {
         let Review { state, registry, now, .. } = review;
         // A node that is held up by itself holds no job up. Its workers' answers show that.
         for (machine, record) in &mut self.machines {
-            if record.take_ping(self.tolerances.gap_allowance_ms, now.ms)
+            if !record.round_trips.is_awaited(self.tolerances.stutter_window_ms, now.ms)
+                && record.take_ping(self.tolerances.gap_allowance_ms, now.ms)
                 && let Some(worker) = registry.usable_on(machine)
             {
                 record.round_trips.on_ping(now.ms);

@@ -32,6 +32,12 @@ impl RoundTrips {
         (self.unanswered, self.pinged_ms) = (self.unanswered.saturating_add(1), now_ms);
     }
 
+    /// Whether an answer may be on its way. Another ping would not be answered sooner, and would
+    /// keep this one from being timed.
+    pub fn is_awaited(&self, window_ms: u64, now_ms: u64) -> bool {
+        self.unanswered > 0 && now_ms <= self.pinged_ms + window_ms
+    }
+
     fn on_pong(&mut self, now_ms: u64) {
         if self.unanswered == 1 {
             self.timed.push_back((now_ms, now_ms - self.pinged_ms));
@@ -71,8 +77,10 @@ impl Health {
         let mut known: Vec<_> = least.iter().flatten().copied().collect();
         known.sort_unstable();
         let typical_ms = known.get(known.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        // Long round trips vary more, and fewer of them fit in a window.
+        let margin_ms = DISTANT_MS.max(typical_ms / 2);
         for ((machine, record), least_ms) in self.machines.iter_mut().zip(least) {
-            record.distant_ms = least_ms.filter(|&ms| ms >= typical_ms + DISTANT_MS);
+            record.distant_ms = least_ms.filter(|&ms| ms >= typical_ms + margin_ms);
             let is_held_up = |job: &Job| job.allocation.has_ranks_on(machine);
             if record.distant_ms.is_some()
                 && let Some(share) =

@@ -40,6 +40,11 @@ impl Committer {
         self.pacer.block_us().unwrap_or(0)
     }
 
+    /// That, or the time that the latest blocks took, whichever is longer.
+    pub fn slowest_block_us(&self) -> u64 {
+        self.block_us().max(self.pacer.latest_block_us().unwrap_or(0))
+    }
+
     /// Notes the count of unsaved progress that the next commit is to log.
     pub fn note_unsaved(&mut self, unsaved: Option<Unsaved>) {
         self.unsaved = unsaved;

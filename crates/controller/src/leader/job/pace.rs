@@ -57,6 +57,13 @@ impl Pacer {
         Some((last.0 - first.0).checked_div(last.1 - first.1)?.max(1))
     }
 
+    /// The same by the latest two commits alone, which show a slowdown sooner.
+    pub fn latest_block_us(&self) -> Option<u64> {
+        let mut latest = self.samples.iter().rev();
+        let (last, before) = (latest.next()?, latest.next()?);
+        (last.0 - before.0).checked_div(last.1 - before.1)
+    }
+
     /// Whether the orders before `finished` can be left for a later commit, at no cost to workers.
     pub fn can_wait(&self, job: &Job, now_us: u64, finished: Position) -> bool {
         let (run, Some(&(proposed_us, proposed))) = (&job.run, self.samples.back()) else {

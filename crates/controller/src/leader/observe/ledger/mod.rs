@@ -94,6 +94,14 @@ impl Ledger {
         self.accounts.values().map(|account| account.busy).fold(0.0, f32::max)
     }
 
+    /// For about how long the busiest rank has run tasks in this attempt.
+    pub fn computed_ms(&self, job: &Job) -> u64 {
+        // A rank keeps no more cores busy than it has partitions.
+        let each = job.run.structure.partitions().len() / self.accounts.len().max(1);
+        let cores = |it: &Account| u64::from(it.cores).min(each as u64).max(1);
+        self.accounts.values().map(|it| it.busy_reported_us / cores(it) / 1000).max().unwrap_or(0)
+    }
+
     pub fn on_report(&mut self, report: &Report, cores: u32) {
         let account = self.accounts.entry(report.assignment.rank).or_insert_with(|| Account {
             cores,
