@@ -9,6 +9,6 @@ Found in the review of the fix for [leader 18](leader-18-machine-returns-during-
 **Fix.** If a job last rolled back because a link broke during a replay, neither ends the wait. The machine still returns if a job cannot go on without it, or a queued one would get it.
 
 **Cost.** That replay runs without the machine to its end. Only the leader knows why the job rolled back, so each failover can cost one more rollback.
-The first interruption remains (*rest of leader 18*), since until then such a link cannot be told from one that is mended, whose machine must return.
+The first interruption was [narrowed later](leader-18-long-replay.md).
 
 **Test.** `a_link_that_has_cut_a_replay_short_does_not_do_so_again`, in `sim/tests/sim/stragglers.rs`.

@@ -36,7 +36,7 @@ pub(super) struct Tolerances {
     pub probation_first_ms: u64,
     /// The same for its second, which doubles with each further one, unless a queued job needs it: 30 s.
     pub probation_second_ms: u64,
-    /// How long its links must work, at least, while a job is making up lost work: 2 min.
+    /// How long its links must work, at least, until a job that has rolled back gets further: 2 min.
     pub probation_in_replay_ms: u64,
     /// The longest probation. Quarantines that are longer ago than twice this are forgotten: 16 min.
     pub probation_max_ms: u64,

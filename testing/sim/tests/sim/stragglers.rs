@@ -412,7 +412,7 @@ fn a_queued_job_ends_a_machines_wait_only_if_it_would_get_the_machine() {
 }
 
 #[test]
-fn a_replay_keeps_out_no_machine_that_is_needed_or_has_long_been_healthy() {
+fn a_machine_is_kept_out_of_a_replay_only_until_that_ends_or_needs_it() {
     for is_needed in [true, false] {
         let (mut world, hosts) = unsaved(0, 2000);
         world.run_calmly(200 * SECOND);
@@ -425,16 +425,20 @@ fn a_replay_keeps_out_no_machine_that_is_needed_or_has_long_been_healthy() {
             world.power_cycle(*busy, 60 * SECOND);
         }
         let is_back = |world: &mut World| world.status().excluded.is_empty();
-        let is_in_time = within(&mut world, if is_needed { 10 } else { 120 } * SECOND, is_back);
+        let is_further = |world: &mut World| world.status().jobs[0].iteration > reached;
+        if !is_needed {
+            assert!(within(&mut world, 600 * SECOND, |world| is_back(world) || is_further(world)));
+        }
+        let is_in_time = within(&mut world, 10 * SECOND, is_back);
         assert!(is_in_time, "needed: {is_needed}, {:?}", world.status().excluded);
-        assert_eq!(world.status().jobs[0].iteration, reached);
+        assert_eq!(is_further(&mut world), !is_needed);
         conclude(world);
     }
 }
 
 /// The link works for 150 s at a time, and the replay takes longer than that on both machines. `run`
-/// runs the world until the job has got further.
-fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros)) -> World {
+/// runs the world until the job has got further. The replay begins with so many `kills` of its worker.
+fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros), kills: usize) -> World {
     let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
     world.run_for(2 * SECOND);
     world.add_job(spec(NAME), ring(4, 2000), false);
@@ -442,6 +446,12 @@ fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros)) -> World 
     let hosts = world.machine_hosts();
     world.flicker(hosts[0], vec![hosts[1]], [25 * SECOND, 150 * SECOND], FOR_EVER);
     run(&mut world, 30 * SECOND);
+    for _ in 0..kills {
+        let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+        let workers = world.pids(Role::Worker);
+        world.kill(workers.into_iter().find(|&pid| world.host_of(pid) == busy).unwrap());
+        run(&mut world, 3 * SECOND);
+    }
     let (reached, deadline) = (world.status().jobs[0].iteration, world.now + 3000 * SECOND);
     while world.status().jobs[0].iteration == reached {
         assert!(world.now < deadline);
@@ -450,17 +460,27 @@ fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros)) -> World 
     world
 }
 
+/// After three rollbacks in a row the job may lack memory, so it is given the machine once.
 #[test]
 fn a_link_that_has_cut_a_replay_short_does_not_do_so_again() {
-    let world = replay_beside_a_link_that_seldom_fails(World::run_for);
-    assert!(rollbacks(&world) <= 2, "{}", rollbacks(&world));
-    conclude(world);
+    for kills in [0, 2] {
+        let world = replay_beside_a_link_that_seldom_fails(World::run_for, kills);
+        assert!(rollbacks(&world) <= 2 + kills, "{}", rollbacks(&world));
+        conclude(world);
+    }
 }
 
 #[test]
 #[ignore = "a known issue, which testing/known_issues runs"]
+fn a_link_that_seldom_fails_cuts_no_replay_short_after_kills() {
+    let world = replay_beside_a_link_that_seldom_fails(World::run_for, 2);
+    assert_eq!(rollbacks(&world), 3, "the replay began again");
+    conclude(world);
+}
+
+#[test]
 fn a_link_that_seldom_fails_cuts_no_replay_short() {
-    let world = replay_beside_a_link_that_seldom_fails(World::run_calmly);
+    let world = replay_beside_a_link_that_seldom_fails(World::run_calmly, 0);
     assert_eq!(rollbacks(&world), 1, "the replay began again");
     conclude(world);
 }

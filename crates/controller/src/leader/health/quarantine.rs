@@ -98,8 +98,13 @@ impl Health {
         let has_vacancy = |job: &Job| job.allocation.staying().count() < job.allocation.strength;
         let at_risk = || state.live.values().filter(|job| has_vacancy(job) || !is_wanted);
         let is_too_soon = at_risk().any(|job| job.is_making_up_lost_work());
-        // Once that has happened, no time of health shows that it would not happen again.
-        let has_happened = at_risk().any(|job| needs(job.id).was_replay_cut && job.is_replaying());
+        // No time of health shows that it would not. So time ends the wait only for a job that has
+        // caught up, whose next iteration may never end, and only if no link has cut a replay short.
+        let is_behind = |job: &Job| job.run.committed_mark.statement < job.committed.statement;
+        let is_endless = at_risk().any(|job| {
+            (job.is_making_up_lost_work() && is_behind(job))
+                || (needs(job.id).was_replay_cut && job.is_replaying())
+        });
         // An end that is too far off was set by a clock that was ahead of this one.
         let to_come = now.wall_ms + 1..now.wall_ms + 2 * self.tolerances.quarantine_ms;
         let mut unsteady = self.excess_losses(1, review);
@@ -122,7 +127,7 @@ impl Health {
                     let is_healthy = self.test_links(machine, peers, review, out) && is_steady;
                     let so_far_ms = self.record_of(machine).observe_probation(is_healthy, now.ms);
                     let must_wait = !peers.is_empty()
-                        && (has_happened
+                        && (is_endless
                             || (is_too_soon && so_far_ms < self.tolerances.probation_in_replay_ms));
                     match must_wait {
                         true => (None, 0),

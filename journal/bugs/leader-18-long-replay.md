@@ -1,0 +1,19 @@
+# A link that worked for two minutes cut a longer replay short
+
+Report: *rest of leader 18*. It is narrowed, and still open.
+
+**How it showed.** A link worked for 150 s at a time, and a job had five minutes to replay. The replay began again once, which misses the bound of promise 9.
+
+**Cause.** Two minutes of health ended a machine's wait for a replay. But until it fails again, such a link cannot be told from one that is mended.
+
+**Fix.** No time of health ends the wait while the job is behind what it had committed. That follows from the log, so a failover changes nothing.
+
+**Cost.** A replay runs to its end without a machine whose link has been mended, however long that is, and other running jobs do without it too.
+A test required such a machine to return within two minutes, in the middle of the replay, which is this very bug. It now requires it to return within 10 s of the replay's end. Its half for a machine that is needed is as it was.
+
+**What remains.** Two kinds of job are still given the machine, since to keep it out could harm them for ever. The link can then cost one rollback, [and no more under that leader](new-replay-cut-again-and-again.md).
+
+- One that has lacked memory, or has rolled back three times in a row. Workers that a watchdog kills for memory look just like those that are killed for no reason. The first job gets no further without the machine, and the second is safer without it.
+- One that has caught up, and has not ended an iteration when the link has worked for two minutes. That may be one long iteration, or the rest of a script that counts none.
+
+**Test.** `a_link_that_seldom_fails_cuts_no_replay_short` and `a_machine_is_kept_out_of_a_replay_only_until_that_ends_or_needs_it`, in `sim/tests/sim/stragglers.rs`. `a_machine_waits_for_two_minutes_*` holds the second exception.
