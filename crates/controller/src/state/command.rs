@@ -215,6 +215,8 @@ pub struct Advance {
     pub horizon: Horizon,
     /// Only a job with a cap on lost work logs this.
     pub unsaved: Option<Unsaved>,
+    /// What the ranks hold, if the job has lists and none of them is on its way to another rank.
+    pub state_bytes: Option<u64>,
 }
 
 /// A leader's count of unsaved progress, from which the next can go on whatever their clocks say.

@@ -395,6 +395,46 @@ fn a_new_leader_waits_for_workers_that_can_hold_the_saved_lists() {
     }
 }
 
+/// No checkpoint has them. They may shrink again, and a replay may not have got to them.
+#[test]
+fn a_new_leader_waits_for_workers_that_can_hold_the_grown_lists() {
+    for (mibs, is_replay, waits) in
+        [([6, 5], false, false), ([1, 6], false, true), ([1, 6], true, true)]
+    {
+        let mut world = cluster(&[7.0; 4]);
+        let spec = JobSpec { checkpoint_every_ms: Some(3_600_000), balance: false, ..spec("job") };
+        let mut driver = Driver::open(&mut world, spec, 6);
+        let field = Field::new("list", Layout::List(Dtype::U8));
+        driver
+            .issue(&mut world, vec![Statement::Change(Change::Declare(Declaration::Field(field)))]);
+        let hold = |world: &mut World, bytes| {
+            world.machines.iter_mut().for_each(|it| it.worker.load = Some((0, bytes)));
+        };
+        for mib in mibs {
+            hold(&mut world, mib * MIB);
+            driver.iterate(&mut world, 2000);
+            world.run(2000);
+        }
+        if is_replay {
+            hold(&mut world, MIB);
+            world.slow_down();
+            let assignment = world.machines[0].worker.logic.assignment.unwrap();
+            let fault = WorkerFault::Inconsistent("a test says so".into());
+            world.worker_says(0, FromWorker::WorkerFault(assignment, fault));
+            world.run(1500);
+        }
+        world.machines[3].is_up = false;
+        world.fail_over();
+        driver.run(&mut world, 10_000);
+        let rollbacks = world.rollbacks("job");
+        let expected = usize::from(is_replay) + usize::from(!waits);
+        assert_eq!(rollbacks.len(), expected, "{mibs:?}, {is_replay}: {rollbacks:?}");
+        world.machines.iter_mut().for_each(|it| it.worker.is_instant = true);
+        add_machines(&mut world, &[7.0]);
+        driver.finish(&mut world);
+    }
+}
+
 #[test]
 fn a_job_that_takes_all_workers_starts_again_only_on_enough_for_its_lists() {
     let (mut world, mut driver) = with_lists(24);

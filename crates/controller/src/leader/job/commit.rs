@@ -111,6 +111,8 @@ impl Committer {
         let horizon = self.pacer.advance(job, now.us, reached.blocks, expects_patch);
         let block_us = self.pacer.block_us().unwrap_or(job.run.unsaved.block_us);
         let unsaved = self.unsaved.map(|unsaved| Unsaved { block_us, ..unsaved });
-        Some(Advance { values, horizon, unsaved })
+        let is_settled = ranks.is_sound() && job.run.patched <= until;
+        let state_bytes = (is_settled && job.has_lists()).then(|| ranks.state_bytes());
+        Some(Advance { values, horizon, unsaved, state_bytes })
     }
 }

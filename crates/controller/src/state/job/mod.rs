@@ -86,6 +86,8 @@ pub(crate) struct Job {
     pub blame: Blame,
     /// What its ranks held when it made way for another job, until it starts again.
     held_bytes: u64,
+    /// What they held at about `committed`, if it has lists. A replay will need as much again.
+    committed_bytes: u64,
     /// The furthest that any attempt has sequenced.
     sequenced_max: Mark,
     /// The status as the job ended.
@@ -135,7 +137,7 @@ impl Job {
     }
 
     /// Whether these workers have room for its lists too, which are not declared. Its ranks have
-    /// `reported` so many bytes, and the checkpoint speaks for those that have not.
+    /// `reported` so many bytes, and the log speaks for those that have not.
     pub fn would_hold_lists<'a>(
         &self,
         workers: impl Iterator<Item = &'a WorkerInfo>,
@@ -143,10 +145,15 @@ impl Job {
     ) -> bool {
         let saved = self.checkpoints.saved_bytes;
         let saved = if has_lists(&self.history.base_structure) { saved } else { 0 };
-        let bytes = reported.max(saved).max(self.held_bytes);
+        let bytes = reported.max(saved).max(self.held_bytes).max(self.committed_bytes);
         // As in placement, zero means no limit.
         let memories = workers.map(|it| if it.memory_bytes == 0 { bytes } else { it.memory_bytes });
         memories.fold(0, u64::saturating_add) >= bytes
+    }
+
+    /// Whether its state can grow beyond what it declares.
+    pub fn has_lists(&self) -> bool {
+        has_lists(&self.run.structure)
     }
 
     /// What to tell the user, if the job is rolled back again and again, and gets nowhere.

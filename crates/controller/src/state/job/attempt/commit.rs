@@ -9,7 +9,7 @@ use crate::state::{Advance, Applying, Job};
 
 impl Job {
     pub fn commit(&mut self, until: Position, advance: Advance, cx: &mut Applying) {
-        let Advance { values, horizon, unsaved } = advance;
+        let Advance { values, horizon, unsaved, state_bytes } = advance;
         if let Some(&(id, _)) =
             values.iter().find(|&&(id, value)| !self.history.log_value(id, value))
         {
@@ -23,6 +23,10 @@ impl Job {
         self.run.horizon = Some(horizon);
         self.run.unsaved = unsaved.unwrap_or_default();
         self.drop_committed(cx);
+        // The lists of a replay have yet to grow back.
+        if self.run.committed_mark.statement >= self.committed.statement {
+            self.committed_bytes = state_bytes.unwrap_or(self.committed_bytes);
+        }
     }
 
     /// Drops the committed batches, and any behind them that hold no orders.
