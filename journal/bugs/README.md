@@ -203,6 +203,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
 | simulator seeds | [A new start could take another job's worker](simulator-new-start-takes-a-held-worker.md) |
 | simulator seeds | [A machine with a very slow network was never left out](simulator-slow-network-stays-in.md) |
+| simulator seeds | [A job with nowhere to go misses the bound](simulator-nowhere-to-go.md) |
 | slow network rollback | [A slow network cost a rollback](slow-network-rollback.md) |
 | slow network in a replay | [A slow network stalled a replay](slow-network-in-a-replay.md) |
 | simulator seeds | [Checks of the simulator asked too much](simulator-checks-that-asked-too-much.md) |

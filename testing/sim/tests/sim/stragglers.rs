@@ -599,6 +599,22 @@ fn a_job_whose_only_available_machine_stutters_commits_within_the_bound() {
     assert!(problems.is_empty(), "{problems:?}");
 }
 
+/// Each iteration of the replay waits for the network, and no machine is better than another.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_replay_commits_within_the_bound_though_every_network_is_slow() {
+    let mut world = World::new(Setup { task_time: 200, cores_max: 1, ..setup(0, 2) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(4, 1000), false);
+    wait_for_task(&mut world, 500);
+    world.kill(*world.pids(Role::Worker).last().unwrap());
+    wait_for_event(&mut world, is_resumed);
+    world.machine_hosts().into_iter().for_each(|host| world.slow_network(host, 240 * MS));
+    world.run_calmly(200 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{problems:?}");
+}
+
 /// A machine gets a `delay` just after a rollback, while the workers hold grants for many quick
 /// iterations. `run` runs the world until the job has got further. Returns how long that took.
 fn replay_beside_a_slow_network(run: fn(&mut World, Micros), delay: Micros) -> (World, Micros) {
