@@ -135,6 +135,36 @@ fn a_job_is_not_refused_just_after_a_machine_has_gone() {
     }
 }
 
+/// Nothing is sequenced for such a job, so its replay would never end.
+#[test]
+fn a_machine_does_not_wait_for_the_replay_of_a_job_that_has_declared_too_much_without_it() {
+    let mut world = cluster(&[30.0; 3]);
+    let spec = JobSpec { checkpoint_every_ms: Some(3_600_000), balance: false, ..spec("job") };
+    let mut driver = Driver::open(&mut world, spec, 6);
+    declare(&mut world, &mut driver, "large");
+    driver.iterate(&mut world, 20_000);
+    world.run(1500);
+    world.slow_down();
+    break_links(&mut world, 1, &[0, 2]);
+    world.run(3000);
+    world.machines[2].is_up = false;
+    world.lose_worker(2);
+    world.run(5000);
+    assert_eq!((world.rollbacks("job").len(), excluded(&mut world).len()), (2, 1));
+    declare(&mut world, &mut driver, "later");
+    driver.iterate(&mut world, 1);
+    for _ in 0..20 {
+        for (from, to) in [(0, 1), (1, 0)] {
+            let address = world.machines[to].worker.logic.info.address;
+            world.worker_says(from, FromWorker::LinkWorks { address });
+        }
+        world.run(500);
+    }
+    assert!(excluded(&mut world).is_empty());
+    world.machines.iter_mut().for_each(|it| it.worker.is_instant = true);
+    driver.finish(&mut world);
+}
+
 #[test]
 fn a_quarantine_ends_for_a_waiting_job_only_if_that_could_then_go_on() {
     for (mib, is_readmitted) in [(2.0, false), (13.0, true)] {

@@ -436,6 +436,31 @@ fn a_machine_is_kept_out_of_a_replay_only_until_that_ends_or_needs_it() {
     }
 }
 
+/// The link is mended, and the machine that does the replay then begins to stutter.
+fn replay_on_a_machine_that_stutters(rhythm: [Micros; 2]) {
+    let (mut world, hosts) = unsaved(0, 2000);
+    world.run_calmly(200 * SECOND);
+    world.cut(&hosts[..1], &hosts[1..], true, 30 * SECOND);
+    world.run_calmly(40 * SECOND);
+    let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+    world.stutter(busy, rhythm, FOR_EVER);
+    world.run_calmly(500 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{rhythm:?}: {problems:?}");
+}
+
+#[test]
+fn a_machine_is_not_kept_out_of_a_replay_whose_only_other_machine_stutters() {
+    replay_on_a_machine_that_stutters([SECOND, SECOND]);
+    replay_on_a_machine_that_stutters([400 * MS, 100 * MS]);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_machine_returns_though_the_other_end_of_its_link_hardly_runs() {
+    replay_on_a_machine_that_stutters([2150 * MS, 200 * MS]);
+}
+
 /// The link works for 150 s at a time, and the replay takes longer than that on both machines. `run`
 /// runs the world until the job has got further. The replay begins with so many `kills` of its worker.
 fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros), kills: usize) -> World {

@@ -97,12 +97,20 @@ impl Health {
             state.live.values().any(|job| needs(job.id).lacks_workers && would_help(job));
         let has_vacancy = |job: &Job| job.allocation.staying().count() < job.allocation.strength;
         let at_risk = || state.live.values().filter(|job| has_vacancy(job) || !is_wanted);
-        let is_too_soon = at_risk().any(|job| job.is_making_up_lost_work());
+        // A replay on a machine that stutters, and that it cannot leave, needs another at once.
+        let mut stuttering = self.excess_losses(STUTTER_WINDOWS, review);
+        stuttering.retain(|(_, lost)| *lost >= STUTTER_SHARE_MIN);
+        let is_trapped = |job: &Job| {
+            let mut own = stuttering.iter().filter(|it| job.allocation.has_ranks_on(it.0));
+            own.any(|&(it, lost)| lost < cost_of_losing(it, job, review) + STUTTER_MARGIN)
+        };
+        let is_making_up = |job: &Job| job.is_making_up_lost_work() && !is_trapped(job);
+        let is_too_soon = at_risk().any(&is_making_up);
         // No time of health shows that it would not. So time ends the wait only for a job that has
         // caught up, whose next iteration may never end, and only if no link has cut a replay short.
         let is_behind = |job: &Job| job.run.committed_mark.statement < job.committed.statement;
         let is_endless = at_risk().any(|job| {
-            (job.is_making_up_lost_work() && is_behind(job))
+            (is_making_up(job) && is_behind(job))
                 || (needs(job.id).was_replay_cut && job.is_replaying())
         });
         // An end that is too far off was set by a clock that was ahead of this one.

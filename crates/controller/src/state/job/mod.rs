@@ -161,10 +161,12 @@ impl Job {
         self.events.setbacks(self.committed.iteration).filter(|_| self.is_running())
     }
 
-    /// Whether it has rolled back, and is working towards its first new iteration.
+    /// Whether it has rolled back, and is working towards its first new iteration. One that has
+    /// declared more than its workers can hold is not, since nothing is sequenced for it.
     pub fn is_replaying(&self) -> bool {
         self.is_running()
             && self.waiting.is_empty()
+            && self.unadmitted().is_none()
             && self.run.committed_mark.statement < self.history.head.statement
             && self.events.has_resumed_since_commit()
     }
