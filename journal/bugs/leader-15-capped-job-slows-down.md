@@ -20,7 +20,7 @@ With no cap, or with blocks that recur, they took 0.4 to 0.6 s both before and a
 
 **Without templates.** Such a job never looked in the template cache, so no block was new to it. If it has a cap, it now notes the hash of each block there, and pays the cost above too.
 
-**Tried, and failed.** For a known kind that slows down, a capped job was given at most two blocks at a time, which bounds the loss at the cap and two blocks. Both cases of `capped_job_slows_down` then held.
+**A fix that works, and is not in.** For a known kind that slows down, a capped job was given at most two blocks at a time, which bounds the loss at the cap and two blocks. Both cases of `capped_job_slows_down` then held.
 But every block waited for the log. On a busy host, with a cap of 60 s and a checkpoint every 2 s, in turn:
 
 | Emulated run | As it is | Two blocks at a time |
@@ -28,7 +28,9 @@ But every block waited for the log. On a busy host, with a cap of 60 s and a che
 | Ocean, 400 steps, tasks of 2 ms | 7.6, 7.7 and 7.9 s, with under 2% of the time ungranted | 9.2, 9.6 and 9.7 s, with 16 to 18% |
 | Ring, 3,000 steps, tasks of 1 µs | 13.9, 15.2 and 14.1 s | 32.2, 24.2 and 22.6 s |
 
-Seven of the 14 tests of the cap failed too, as their jobs no longer got as far in their time. So it was not kept.
+Ten of the controller's tests failed with it, seven of them tests of the cap. A review found no broken promise among them. Nine expect a job to get so far in so many ticks, at eight blocks a grant, and one expects several blocks to be sequenced at once.
+None failed on a check that the cap is kept. 200 seeds of the simulator passed, and so did its test of promises 5 and 6. The other suites were not run.
+So this attempt did not fail. It was left out for its cost in speed, which every capped job would pay, and because those ten tests would need replacing. It is one line in `Pacer::advance`: `ahead = ahead.min(2)` for a job with a cap.
 
 **What remains.** A kind of block that has been seen can still slow down, within the limit above. Until it does, the job looks like one that stays quick, which needs many blocks in hand if it is not to wait for the log.
 Recalling grants was not tried. It would not give a bound by itself: a rank whose blocks stay quick, and that reads no halo, runs all its grants at once, and then no earlier place is left at which all ranks could save.
