@@ -677,3 +677,22 @@ fn a_replay_beside_a_slow_network_commits_within_the_bound() {
         assert!(problems.is_empty(), "{delay} us: {problems:?}");
     }
 }
+
+/// The replay has kept its workers busy for long, so its past says both that it does not wait, and
+/// that a rollback is dear. Neither may hold it at the network's pace.
+#[test]
+fn a_replay_that_is_well_under_way_gives_up_on_a_slow_network_in_time() {
+    let mut world = World::new(Setup { task_time: 500, cores_max: 1, ..setup(0, 5) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(600_000), ..spec(NAME) };
+    world.add_job(spec, ring(10, 12_000), false);
+    wait_for_task(&mut world, 11_000);
+    world.kill(*world.pids(Role::Worker).last().unwrap());
+    wait_for_event(&mut world, is_resumed);
+    world.run_for(8 * SECOND);
+    let (reached, host) = (world.status().jobs[0].iteration, world.machine_hosts()[0]);
+    world.slow_network(host, 400 * MS);
+    assert!(within(&mut world, 50 * SECOND, |world| !has_work(world, host)));
+    assert!(within(&mut world, 30 * SECOND, |world| world.status().jobs[0].iteration > reached));
+    conclude(world);
+}

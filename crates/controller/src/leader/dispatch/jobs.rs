@@ -9,7 +9,7 @@ use stencil_protocol::{CheckpointId, MachineName, RankId};
 use crate::State;
 use crate::leader::health::MachineActions;
 use crate::leader::job::{Topic, balance};
-use crate::leader::recovery::{Need, Undone, could_go_on, plan_rollback, wait_for_workers};
+use crate::leader::recovery::{Need, could_go_on, plan_rollback, wait_for_workers};
 use crate::leader::{JobCoordinator, Leader};
 use crate::state::{Applying, AttemptOp, Effect, Job, JobOp, Phase};
 
@@ -212,17 +212,15 @@ impl Leader {
     /// Looks for faults in a running job, and rolls it back once they have all shown themselves.
     fn review_recovery(&mut self, state: &State, job: &Job) {
         let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        let undone = || Undone {
-            unsaved_ms: led.checkpoints.unsaved_ms(),
-            computed_ms: led.ledger.computed_ms(job),
-        };
+        let unsaved_ms = led.checkpoints.unsaved_ms();
         let JobCoordinator { recovery, slow_eviction, ranks, notices, driver, .. } = led;
         let (inventory, fetch) = (&self.inventory, driver.fetching().and_then(|it| it.awaited()));
         recovery.probe_if_stalled(job, ranks, fetch, inventory, now, out);
         if !recovery.has_long_task() {
             notices.set(Topic::FirstLaunch, None);
         }
-        if let Some(machine) = slow_eviction.review(state, job, ranks, &self.health, undone, now)
+        if let Some(machine) =
+            slow_eviction.review(state, job, ranks, &self.health, unsaved_ms, now)
             && inventory.can_restore(&job.checkpoints.manifest)
         {
             ranks.raise(format!(

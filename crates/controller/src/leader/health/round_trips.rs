@@ -62,6 +62,11 @@ impl Health {
         self.record_of(machine).round_trips.on_pong(now_ms);
     }
 
+    /// Whether the machine's round trips are far longer than a typical machine's.
+    pub fn is_distant(&self, machine: &MachineName) -> bool {
+        self.machines.get(machine).is_some_and(|it| it.distant_ms.is_some())
+    }
+
     /// Judges the round trips so far, and starts the next if they matter.
     pub(super) fn review_round_trips(&mut self, review: Review, out: &mut Output) {
         let Review { state, registry, needs, now, .. } = review;

@@ -21,7 +21,7 @@ use stencil_protocol::{MachineName, Position, RankId, WorkerName};
 
 use self::overruns::Overruns;
 pub(super) use self::plan::{could_go_on, plan_rollback, wait_for_workers};
-pub(super) use self::slow_eviction::{SlowEviction, Undone};
+pub(super) use self::slow_eviction::SlowEviction;
 use self::watchdog::Watchdog;
 use super::health::Incident;
 use super::job::{Notices, Ranks, Topic};

@@ -22,14 +22,6 @@ use crate::state::Job;
 /// What a rollback is taken to cost beside the work that it undoes.
 const ROLLBACK_OVERHEAD_MS: u64 = 15_000;
 
-/// The work that a rollback would undo.
-pub struct Undone {
-    /// The time for which workers have had orders since the saved checkpoint.
-    pub unsaved_ms: u64,
-    /// The time for which they have run tasks in this attempt.
-    pub computed_ms: u64,
-}
-
 /// What one attempt has lost while it waits for a stuttering machine to leave.
 #[derive(Default)]
 pub struct SlowEviction(Option<Wait>);
@@ -45,14 +37,14 @@ struct Wait {
 }
 
 impl SlowEviction {
-    /// Returns the machine to give up on, once there is one.
+    /// Returns the machine to give up on, once there is one. `unsaved_ms` is what a rollback would undo.
     pub fn review<'a>(
         &mut self,
         state: &'a State,
         job: &Job,
         ranks: &Ranks,
         health: &Health,
-        undone: impl FnOnce() -> Undone,
+        unsaved_ms: u64,
         now: Clock,
     ) -> Option<&'a MachineName> {
         let quarantined = state.excluded.keys().filter(|name| !state.is_drained(name));
@@ -63,7 +55,6 @@ impl SlowEviction {
             self.0 = None;
             return None;
         };
-        let Undone { unsaved_ms, computed_ms } = undone();
         let committed = job.run.committed_mark.iteration;
         let first =
             Wait { unsaved_ms, lost_ms: 0.0, committed, stalled_ms: 0.0, reviewed_ms: now.ms };
@@ -79,10 +70,10 @@ impl SlowEviction {
         let hosted = job.allocation.ranks_on(machine);
         let bytes: f64 = hosted.map(|(rank, _)| ranks.state_bytes_of(rank) as f64).sum();
         let move_ms = bytes / ASSUMED_BYTES_PER_MS as f64;
-        // A replay has already stalled for as long as it took to find the machine. That time would
-        // not be spent again, and to wait for as long once more would miss the bound.
-        let redo_ms = if is_replay { computed_ms + move_ms as u64 } else { u64::MAX };
-        let rollback_ms = wait.unsaved_ms.min(redo_ms) + ROLLBACK_OVERHEAD_MS;
+        // A slow network takes half of the bound to find, so a replay has no time to weigh its work.
+        let is_urgent = is_replay && health.is_distant(machine);
+        let weighed_ms = wait.unsaved_ms.min(if is_urgent { move_ms as u64 } else { u64::MAX });
+        let rollback_ms = weighed_ms + ROLLBACK_OVERHEAD_MS;
         let is_too_slow = wait.lost_ms >= rollback_ms as f64
             || wait.stalled_ms >= Tolerances::new(now.timeouts).eviction_stall_ms as f64 + move_ms;
         is_too_slow.then_some(machine)

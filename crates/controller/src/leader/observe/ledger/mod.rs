@@ -17,6 +17,8 @@ use crate::leader::{Clock, Output};
 use crate::state::{Job, JobOp};
 
 const WINDOW_US: u64 = 1_000_000;
+/// A window that is open for this long has had most of its task time reported.
+const OVERDUE_US: u64 = 6 * WINDOW_US;
 /// A failover forgets at most about this much, which is then estimated.
 const LOG_EVERY_MS: u64 = 5000;
 
@@ -90,16 +92,19 @@ impl Ledger {
     }
 
     /// The largest such share of any rank.
+    ///
+    /// A window lasts until its grants are done, which takes minutes if blocks slow down. The one
+    /// before then says nothing, so a replay, whose commits end no stall, goes by the open one.
     pub fn busiest(&self) -> f32 {
-        self.accounts.values().map(|account| account.busy).fold(0.0, f32::max)
-    }
-
-    /// For about how long the busiest rank has run tasks in this attempt.
-    pub fn computed_ms(&self, job: &Job) -> u64 {
-        // A rank keeps no more cores busy than it has partitions.
-        let each = job.run.structure.partitions().len() / self.accounts.len().max(1);
-        let cores = |it: &Account| u64::from(it.cores).min(each as u64).max(1);
-        self.accounts.values().map(|it| it.busy_reported_us / cores(it) / 1000).max().unwrap_or(0)
+        let is_behind = self.seen.is_some_and(|it| it.blocks < it.blocks_max);
+        let share = |it: &Account| match is_behind && self.open.wall_us >= OVERDUE_US {
+            true => {
+                let busy_us = it.within.busy_us.saturating_add(it.beyond.busy_us);
+                it.busy.min(busy_us as f32 / it.cores as f32 / self.open.wall_us as f32)
+            }
+            false => it.busy,
+        };
+        self.accounts.values().map(share).fold(0.0, f32::max)
     }
 
     pub fn on_report(&mut self, report: &Report, cores: u32) {
