@@ -115,6 +115,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A job stayed queued beside a quarantined machine that was healthy](new-long-probation.md) |
 | leader 18 | [A machine whose link was mostly down returned during the replay](leader-18-machine-returns-during-the-replay.md) |
 | new | [A link cut a long replay short again and again](new-replay-cut-again-and-again.md) |
+| leader 18 | [A link that worked for two minutes cut a longer replay short](leader-18-long-replay.md) |
 | leader 15 | [A capped job that slowed down stalled, and lost far more than its cap](leader-15-capped-job-slows-down.md) |
 | leader 19 | [A link that kept failing briefly slowed a job for good](leader-19-link-keeps-stalling.md) |
 | leader 20 | [A capped job goes past its cap while no checkpoint can be saved (open)](leader-20-cap-while-nothing-is-saved.md) |
@@ -202,7 +203,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
 | simulator seeds | [A new start could take another job's worker](simulator-new-start-takes-a-held-worker.md) |
 | simulator seeds | [A machine with a very slow network was never left out](simulator-slow-network-stays-in.md) |
+| simulator seeds | [A job with nowhere to go misses the bound](simulator-nowhere-to-go.md) |
 | slow network rollback | [A slow network cost a rollback](slow-network-rollback.md) |
+| slow network in a replay | [A slow network stalled a replay](slow-network-in-a-replay.md) |
 | simulator seeds | [Checks of the simulator asked too much](simulator-checks-that-asked-too-much.md) |
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |

@@ -412,7 +412,7 @@ fn a_queued_job_ends_a_machines_wait_only_if_it_would_get_the_machine() {
 }
 
 #[test]
-fn a_replay_keeps_out_no_machine_that_is_needed_or_has_long_been_healthy() {
+fn a_machine_is_kept_out_of_a_replay_only_until_that_ends_or_needs_it() {
     for is_needed in [true, false] {
         let (mut world, hosts) = unsaved(0, 2000);
         world.run_calmly(200 * SECOND);
@@ -425,16 +425,45 @@ fn a_replay_keeps_out_no_machine_that_is_needed_or_has_long_been_healthy() {
             world.power_cycle(*busy, 60 * SECOND);
         }
         let is_back = |world: &mut World| world.status().excluded.is_empty();
-        let is_in_time = within(&mut world, if is_needed { 10 } else { 120 } * SECOND, is_back);
+        let is_further = |world: &mut World| world.status().jobs[0].iteration > reached;
+        if !is_needed {
+            assert!(within(&mut world, 600 * SECOND, |world| is_back(world) || is_further(world)));
+        }
+        let is_in_time = within(&mut world, 10 * SECOND, is_back);
         assert!(is_in_time, "needed: {is_needed}, {:?}", world.status().excluded);
-        assert_eq!(world.status().jobs[0].iteration, reached);
+        assert_eq!(is_further(&mut world), !is_needed);
         conclude(world);
     }
 }
 
+/// The link is mended, and the machine that does the replay then begins to stutter.
+fn replay_on_a_machine_that_stutters(rhythm: [Micros; 2]) {
+    let (mut world, hosts) = unsaved(0, 2000);
+    world.run_calmly(200 * SECOND);
+    world.cut(&hosts[..1], &hosts[1..], true, 30 * SECOND);
+    world.run_calmly(40 * SECOND);
+    let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+    world.stutter(busy, rhythm, FOR_EVER);
+    world.run_calmly(500 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{rhythm:?}: {problems:?}");
+}
+
+#[test]
+fn a_machine_is_not_kept_out_of_a_replay_whose_only_other_machine_stutters() {
+    replay_on_a_machine_that_stutters([SECOND, SECOND]);
+    replay_on_a_machine_that_stutters([400 * MS, 100 * MS]);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_machine_returns_though_the_other_end_of_its_link_hardly_runs() {
+    replay_on_a_machine_that_stutters([2150 * MS, 200 * MS]);
+}
+
 /// The link works for 150 s at a time, and the replay takes longer than that on both machines. `run`
-/// runs the world until the job has got further.
-fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros)) -> World {
+/// runs the world until the job has got further. The replay begins with so many `kills` of its worker.
+fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros), kills: usize) -> World {
     let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
     world.run_for(2 * SECOND);
     world.add_job(spec(NAME), ring(4, 2000), false);
@@ -442,6 +471,12 @@ fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros)) -> World 
     let hosts = world.machine_hosts();
     world.flicker(hosts[0], vec![hosts[1]], [25 * SECOND, 150 * SECOND], FOR_EVER);
     run(&mut world, 30 * SECOND);
+    for _ in 0..kills {
+        let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+        let workers = world.pids(Role::Worker);
+        world.kill(workers.into_iter().find(|&pid| world.host_of(pid) == busy).unwrap());
+        run(&mut world, 3 * SECOND);
+    }
     let (reached, deadline) = (world.status().jobs[0].iteration, world.now + 3000 * SECOND);
     while world.status().jobs[0].iteration == reached {
         assert!(world.now < deadline);
@@ -450,17 +485,27 @@ fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros)) -> World 
     world
 }
 
+/// After three rollbacks in a row the job may lack memory, so it is given the machine once.
 #[test]
 fn a_link_that_has_cut_a_replay_short_does_not_do_so_again() {
-    let world = replay_beside_a_link_that_seldom_fails(World::run_for);
-    assert!(rollbacks(&world) <= 2, "{}", rollbacks(&world));
-    conclude(world);
+    for kills in [0, 2] {
+        let world = replay_beside_a_link_that_seldom_fails(World::run_for, kills);
+        assert!(rollbacks(&world) <= 2 + kills, "{}", rollbacks(&world));
+        conclude(world);
+    }
 }
 
 #[test]
 #[ignore = "a known issue, which testing/known_issues runs"]
+fn a_link_that_seldom_fails_cuts_no_replay_short_after_kills() {
+    let world = replay_beside_a_link_that_seldom_fails(World::run_for, 2);
+    assert_eq!(rollbacks(&world), 3, "the replay began again");
+    conclude(world);
+}
+
+#[test]
 fn a_link_that_seldom_fails_cuts_no_replay_short() {
-    let world = replay_beside_a_link_that_seldom_fails(World::run_calmly);
+    let world = replay_beside_a_link_that_seldom_fails(World::run_calmly, 0);
     assert_eq!(rollbacks(&world), 1, "the replay began again");
     conclude(world);
 }
@@ -579,9 +624,25 @@ fn a_job_whose_only_available_machine_stutters_commits_within_the_bound() {
     assert!(problems.is_empty(), "{problems:?}");
 }
 
-/// A machine gets a delay of 240 ms just after a rollback, while the workers hold grants for many quick
+/// Each iteration of the replay waits for the network, and no machine is better than another.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_replay_commits_within_the_bound_though_every_network_is_slow() {
+    let mut world = World::new(Setup { task_time: 200, cores_max: 1, ..setup(0, 2) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(4, 1000), false);
+    wait_for_task(&mut world, 500);
+    world.kill(*world.pids(Role::Worker).last().unwrap());
+    wait_for_event(&mut world, is_resumed);
+    world.machine_hosts().into_iter().for_each(|host| world.slow_network(host, 240 * MS));
+    world.run_calmly(200 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{problems:?}");
+}
+
+/// A machine gets a `delay` just after a rollback, while the workers hold grants for many quick
 /// iterations. `run` runs the world until the job has got further. Returns how long that took.
-fn replay_beside_a_slow_network(run: fn(&mut World, Micros)) -> (World, Micros) {
+fn replay_beside_a_slow_network(run: fn(&mut World, Micros), delay: Micros) -> (World, Micros) {
     let mut world = World::new(Setup { task_time: 200, cores_max: 1, ..setup(0, 5) });
     world.run_for(2 * SECOND);
     let spec = JobSpec { checkpoint_every_ms: Some(600_000), ..spec(NAME) };
@@ -591,7 +652,7 @@ fn replay_beside_a_slow_network(run: fn(&mut World, Micros)) -> (World, Micros) 
     wait_for_event(&mut world, is_resumed);
     world.run_for(200 * MS);
     let (reached, began) = (world.status().jobs[0].iteration, world.now);
-    world.slow_network(world.machine_hosts()[0], 240 * MS);
+    world.slow_network(world.machine_hosts()[0], delay);
     while world.status().jobs[0].iteration == reached {
         assert!(world.now < began + 600 * SECOND);
         run(&mut world, SECOND);
@@ -603,15 +664,35 @@ fn replay_beside_a_slow_network(run: fn(&mut World, Micros)) -> (World, Micros) 
 /// The replay keeps committing, and would take 150 s at the network's pace.
 #[test]
 fn a_replay_gives_up_on_a_machine_with_a_slow_network() {
-    let (world, took) = replay_beside_a_slow_network(World::run_for);
+    let (world, took) = replay_beside_a_slow_network(World::run_for, 240 * MS);
     assert!(took < 100 * SECOND, "{took} us");
     assert_eq!(rollbacks(&world), 2);
     conclude(world);
 }
 
 #[test]
-#[ignore = "a known issue, which testing/known_issues runs"]
 fn a_replay_beside_a_slow_network_commits_within_the_bound() {
-    let problems = replay_beside_a_slow_network(World::run_calmly).0.conclude().problems;
-    assert!(problems.is_empty(), "{problems:?}");
+    for delay in [240 * MS, 400 * MS, 700 * MS] {
+        let problems = replay_beside_a_slow_network(World::run_calmly, delay).0.conclude().problems;
+        assert!(problems.is_empty(), "{delay} us: {problems:?}");
+    }
+}
+
+/// The replay has kept its workers busy for long, so its past says both that it does not wait, and
+/// that a rollback is dear. Neither may hold it at the network's pace.
+#[test]
+fn a_replay_that_is_well_under_way_gives_up_on_a_slow_network_in_time() {
+    let mut world = World::new(Setup { task_time: 500, cores_max: 1, ..setup(0, 5) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(600_000), ..spec(NAME) };
+    world.add_job(spec, ring(10, 12_000), false);
+    wait_for_task(&mut world, 11_000);
+    world.kill(*world.pids(Role::Worker).last().unwrap());
+    wait_for_event(&mut world, is_resumed);
+    world.run_for(8 * SECOND);
+    let (reached, host) = (world.status().jobs[0].iteration, world.machine_hosts()[0]);
+    world.slow_network(host, 400 * MS);
+    assert!(within(&mut world, 50 * SECOND, |world| !has_work(world, host)));
+    assert!(within(&mut world, 30 * SECOND, |world| world.status().jobs[0].iteration > reached));
+    conclude(world);
 }
