@@ -247,43 +247,13 @@ _all = []
 def _register(items, item): items.append(item)
 class Timer:
     def __init__(self): self.lock = threading.Lock(); _register(_all, self)
-"""
-TIMED = """
-import ocean, stencil
-ocean.Timer()
-with stencil.Job() as job:
-    job.graph(2)
-    for t in 1.0, 2.0:
-        assert job.launch(lambda: ocean.step(t), reduce="max") == ocean.step(t)
+def step(t): Timer(); return t * (type(_all) is list)
 """
 
 
-def test_a_task_may_add_to_such_a_list_through_a_helper(lab):
-    lab(TIMED, ocean=f"{TIMERS}def step(t): Timer(); return t")
-
-
-KEPT_ALIVE = """
-def step(t):
-    weakref.finalize(Timer(), os._exit, 1).atexit = False
-    return t
-"""
-
-
-def test_and_what_it_has_added_outlives_its_kernel(lab):
-    later = """
-    for t in range(300):
-        job.launch(eval(f"lambda: {t}"), reduce="max")
-    job.launch(lambda: gc.collect(), reduce="max")
-"""
-    lab(f"import gc{TIMED}{later}", ocean=f"import os, weakref{TIMERS}{KEPT_ALIVE}")
-
-
-@pytest.mark.parametrize(
-    "step",
-    ["def step(t): Timer(); return len(_all)", "def step(t, a=_all): Timer(); return len(a)"],
-)
-def test_but_it_may_not_read_that_by_any_name(lab, step):
-    assert "`ocean._all`" in lab(TIMED, code=1, ocean=TIMERS + step)
+def test_a_task_that_adds_to_such_a_list_and_asks_its_type_is_refused(lab):
+    text = script([]).replace("with stencil", "ocean.Timer()\nwith stencil")
+    assert "`ocean._all`" in lab(text, code=1, ocean=TIMERS)
 
 
 @pytest.mark.parametrize(

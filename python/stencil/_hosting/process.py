@@ -119,10 +119,6 @@ class PackageVariables:
         self._taken: set[int] = set()
         """The ids of those, and of the containers that have been given their contents."""
         self._guards = Guards()
-        self._unread: list[Unsent] = []
-        """The stand-ins of lists that a task could read only through them."""
-        self._added: list[Any] = []
-        """What tasks have added to those. A package may list things only to keep them alive."""
 
     def assign(self, kept: tuple[Assignment, ...], free: tuple[Assignment, ...]) -> None:
         """Sets these variables, and restores those that were set for the last kernel."""
@@ -130,8 +126,6 @@ class PackageVariables:
             return
         while self._undo:
             _set(*self._undo.pop())
-        while self._unread:
-            vars(self._unread.pop()).pop("append", None)
         self._guards, self._own, self._taken = Guards(), {}, set()
         homes = {it[:2]: it[2].homes for it in free if type(it[2]) is settings.Chosen}
         given = [it for it in enumerate((*kept, *free)) if type(it[1][2]) is not settings.Chosen]
@@ -155,11 +149,6 @@ class PackageVariables:
                 self._assign(owner, name, value, homes.get((module, steps)))
                 if at < len(kept) and type(value) is not Unsent:
                     self._guards.equals((module, name), owner, name)
-
-    def allow_appends(self) -> None:
-        """Lets tasks add to the lists that could not be sent. Any other use is still refused."""
-        for stand_in in self._unread:
-            vars(stand_in)["append"] = self._added.append
 
     def check(self) -> None:
         """Refuses a task that has assigned to one of them."""
@@ -191,8 +180,6 @@ class PackageVariables:
 
     def _assign(self, owner: Any, name: Any, value: Any, homes: tuple[Path, ...] | None) -> None:
         scope = owner if type(owner) is dict else vars(owner)
-        if type(value) is Unsent and value.is_list and _holds_alone(scope, name):
-            self._unread.append(value)
         present: Any = scope.get(name)
         if type(value) is Unsent and value.kind == settings.kind_of(present):
             return
@@ -225,13 +212,6 @@ def is_scratch(assignment: Assignment, declared: Collection[Any]) -> bool:
     """Whether a task may change this variable. A package's private ones are its own business."""
     module, path, _ = assignment
     return (module, EVERY_VARIABLE) in declared or settings.is_private(path)
-
-
-def _holds_alone(scope: Any, name: Any) -> bool:
-    """Whether `scope` has a list by this name, to which nothing else refers."""
-    probe: dict[Any, Any] = {name: []}
-    is_list = type(scope.get(name)) is list
-    return is_list and sys.getrefcount(scope[name]) == sys.getrefcount(probe[name])
 
 
 def _installed(name: str, is_needed: bool) -> Any:

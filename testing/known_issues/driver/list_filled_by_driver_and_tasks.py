@@ -1,6 +1,6 @@
 """A kernel is refused if it and the driver both add locks to a package's list, through a helper.
 
-The list has a second name. With `control`, the driver adds none.
+With `control`, the driver adds none.
 """
 
 import sys
@@ -9,7 +9,7 @@ from _kit import STENCIL, main
 
 OCEAN = """
 import threading
-_all = timers = []
+_all = []
 def _register(items, item): items.append(item)
 class Timer:
     def __init__(self): self.lock = threading.Lock(); _register(_all, self)
