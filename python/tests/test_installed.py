@@ -241,6 +241,32 @@ def test_such_a_list_may_be_read_or_filled_by_each_process(lab, line):
     lab(script([line]), ocean=f"{PIPELINE}STAGES.append(Locked())")
 
 
+ASKING = """
+import collections.abc as abc, io, threading
+held = None
+def shape(it):
+    match it:
+        case list() | dict(): return 1
+        case [*_] | {}: return 2
+    return 0
+def step(t):
+    kinds = list, dict, str, io.IOBase, type(threading.Lock()), abc.Iterable, abc.Hashable
+    answers = [*(isinstance(held, it) for it in kinds), callable(held), shape(held)]
+    return float(sum(it << at for at, it in enumerate(answers)))
+"""
+
+
+def test_what_cannot_travel_is_still_of_its_class(lab):
+    values = "[lock]", "{1: lock}", "lock", "open('run.json', 'rb')", "(lock,)", "lock.acquire"
+    text = script(f"ocean.held = {it}" for it in values)
+    lab(f"import threading; lock = threading.Lock(){text}", ocean=ASKING)
+
+
+def test_and_if_that_is_the_scripts_own_it_cannot_be_asked(lab):
+    text = script(["ocean.held = Logs([open('run.json', 'rb')])"])
+    assert "`ocean.held`" in lab(f"class Logs(list): pass{text}", code=1, ocean=ASKING)
+
+
 TIMERS = """
 import threading
 _all = []

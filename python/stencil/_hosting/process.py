@@ -15,9 +15,10 @@ from typing import Any
 from stencil._capture import fortran, platform, settings
 from stencil._capture.guards import Guards, are_equal
 from stencil._capture.introspect import ABSENT, attributes
-from stencil._capture.restoring import Unsent, fill_instance
+from stencil._capture.restoring import fill_instance
 from stencil._capture.scratch import EVERY_VARIABLE
 from stencil._capture.settings import LIBRARIES, Assignment, Path, Settings, Stamps, Step, module_of
+from stencil._capture.unsent import StandIn, Unsent
 from stencil._hosting.effects import refuse
 from stencil._hosting.folder import WorkingDirectory
 
@@ -145,7 +146,7 @@ class PackageVariables:
             elif fortran.is_fortran(owner):
                 fortran.assign(owner, name, value)
             # A package may make the owner on demand, and not have done so here.
-            elif hasattr(owner, "__dict__") and type(owner) is not Unsent:
+            elif hasattr(owner, "__dict__") and not issubclass(type(owner), StandIn):
                 self._assign(owner, name, value, homes.get((module, steps)))
                 if at < len(kept) and type(value) is not Unsent:
                     self._guards.equals((module, name), owner, name)
@@ -181,8 +182,10 @@ class PackageVariables:
     def _assign(self, owner: Any, name: Any, value: Any, homes: tuple[Path, ...] | None) -> None:
         scope = owner if type(owner) is dict else vars(owner)
         present: Any = scope.get(name)
-        if type(value) is Unsent and value.kind == settings.kind_of(present):
-            return
+        if type(value) is Unsent:
+            if value.kind == settings.kind_of(present):
+                return
+            value = value.stand_in
         if type(value) is settings.Added and type(value := value.value) is type(present):
             return
         if homes is not None and id(value) not in self._own:
@@ -227,7 +230,7 @@ def _member(owner: Any, step: Step) -> Any:
             return owner[step[0]] if type(owner) in (dict, list, tuple) else None
         return None
     with suppress(AttributeError, ValueError):
-        return None if type(owner) is Unsent else getattr(owner, step)
+        return None if issubclass(type(owner), StandIn) else getattr(owner, step)
     return None
 
 

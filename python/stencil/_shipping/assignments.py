@@ -26,8 +26,9 @@ from stencil._capture.fortran import is_fortran
 from stencil._capture.guards import Guards
 from stencil._capture.introspect import attributes, class_scope
 from stencil._capture.origin import is_importable, is_users, is_users_class, is_users_file
-from stencil._capture.restoring import ANY_VARIABLE, Unsent
+from stencil._capture.restoring import ANY_VARIABLE
 from stencil._capture.settings import KNOWN_PACKAGES, Assignment, Step
+from stencil._capture.unsent import Unsent, likeness
 from stencil._shipping import fortran_settings, homes
 from stencil._shipping.calls import Calls
 from stencil._shipping.pickler import Pickler
@@ -478,7 +479,7 @@ def _can_be_shared(value: Any) -> bool:
 
 def _unsent(at: _Place, value: Any) -> Unsent:
     name = at.module + "".join(f".{it}" if type(it) is str else f"[{it[0]!r}]" for it in at.path)
-    return Unsent(name, None if at.is_set else settings.kind_of(value))
+    return Unsent(name, None if at.is_set else settings.kind_of(value), likeness(type(value)))
 
 
 def _containers_changed(code: CodeType) -> set[str]:
