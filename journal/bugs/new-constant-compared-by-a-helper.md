@@ -12,8 +12,9 @@ Reports: new.
 
 **A second fix.** A tuple with strings, or with an item that the kernel had captured too, still lost its identity: the host's own would not have held the kernel's copies of those.
 Now the numbers, strings and tuples within a captured tuple of a package's are sent with their indices, and a host takes its own if they are equal. It then keeps its own tuple only if that holds exactly those objects. All equal strings of a snapshot are still one object, and fingerprints are unchanged.
+At first only 1,000 parts of a tuple were sent so. Now all are, which costs some 50 µs for each in each snapshot: a launch that captured 100,000 strings so took 6 s, where it had taken 1.2 s.
 
-**What remains.** A tuple that holds a list, an array or another object that is copied, or that has over 1,000 parts, or a string that is only equal to another in such a tuple (*rest of package's tuple*). To take the package's own list was not tried: the guards that refuse a task's change watch the copy.
+**What remains.** A tuple that holds a list, an array or another object that is copied, or a string that is only equal to another in such a tuple (*rest of package's tuple*). To take the package's own list was not tried: the guards that refuse a task's change watch the copy.
 With or without a helper, a package's own string or number can also stand for an equal one of the driver's ([*equal constants*](new-equal-constants.md)).
 
 **Cost.** Fingerprints are unchanged, but a job from before this fix may be told once, in its next rerun, that such a kernel has changed.

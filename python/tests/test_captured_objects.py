@@ -404,6 +404,18 @@ def test_or_with_a_tuple_whose_items_the_kernel_captures_too(tmp_path, monkeypat
         assert job.launch(kernel, reduce="max") == 2e9 + 4
 
 
+def test_or_with_a_long_tuple(tmp_path, monkeypatch):
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "site-packages/sites.py").write_text(
+        "NAMES = (*map('site {}'.format, range(3000)),)"
+    )
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"), os.pathsep)
+    sites = __import__("sites")
+    given, last = sites.NAMES, sites.NAMES[-1]
+    assert_like_plain_python(lambda: same(given, sites.NAMES) + 2 * same(last, sites.NAMES[-1]))
+
+
 def test_such_a_helper_leaves_other_variables_of_modules_alone():
     settings = types.ModuleType("made_by_the_script")
     settings.dt = 0.5

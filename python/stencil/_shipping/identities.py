@@ -33,7 +33,6 @@ CONSTANTS: Homes = {
 _NUMBERS = (int, float, complex)
 _KINDS = (*_NUMBERS, tuple, frozenset)
 _ANY = "<any variable>"
-_PARTS_MAX = 1000
 
 
 def compared(
@@ -66,7 +65,7 @@ def compared(
     for module in installed:
         for key, home in _constants(module, named, lambda it: id(it) in tuples).items():
             parts = () if found.get(key) else _parts(tuples[int(key)], ())
-            for part, indices in itertools.islice(parts, _PARTS_MAX):
+            for part, indices in parts:
                 found[part] = found.get(part) or (*home, indices)
     return found
 
