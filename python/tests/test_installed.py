@@ -241,6 +241,109 @@ def test_such_a_list_may_be_read_or_filled_by_each_process(lab, line):
     lab(script([line]), ocean=f"{PIPELINE}STAGES.append(Locked())")
 
 
+LAYERED = """
+import numpy as np
+LAYERS, ARRAYS = ([1.5], [2.5, 3]), (np.ones(2), "upwind")
+SHARED = ([1.25], [2.25]); TOP = SHARED[0]
+def is_whole(): return SHARED[0] is TOP
+"""
+COMPARING = """
+import ocean, stencil
+def same(first, second): return first is second
+layers, arrays, shared, top = ocean.LAYERS, ocean.ARRAYS, ocean.SHARED, ocean.LAYERS[0]
+kernels = [
+    lambda: same(layers, ocean.LAYERS) + 2 * same(top, ocean.LAYERS[0]) + ocean.LAYERS[0][0],
+    lambda: layers is ocean.LAYERS,
+    lambda: same(arrays, ocean.ARRAYS) + ocean.ARRAYS[0][0],
+    lambda: same(shared, ()) + len(ocean.SHARED) * ocean.is_whole(),
+]
+with stencil.Job() as job:
+    job.graph(1)
+    for kernel in KERNELS:
+        assert float(job.launch(kernel, reduce="max")) == kernel(), kernels.index(kernel)
+"""
+
+
+@pytest.mark.parametrize("order", ["kernels * 2", "kernels[::-1] * 2"])
+def test_a_helper_can_compare_with_a_packages_tuple_of_lists_or_arrays(lab, order):
+    lab(COMPARING.replace("KERNELS", order), ocean=LAYERED)
+
+
+CHANGING = """
+import ocean, stencil
+def same(first, second): return first is second
+layers, shared, arrays = ocean.LAYERS, ocean.SHARED, ocean.ARRAYS
+def kernel():
+    is_own = same(layers, ocean.LAYERS) + same(shared, ocean.SHARED) + same(arrays, ocean.ARRAYS)
+    return is_own + len(layers[0]) + shared[0][0] + arrays[0][0] + arrays[0].flags.writeable
+def check(kernel):
+    assert float(job.launch(kernel, reduce="max")) == kernel()
+with stencil.Job() as job:
+    job.graph(1)
+    check(kernel)
+    {}
+    check(kernel)
+"""
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ocean.TOP[0] = 7.0; check(lambda: ocean.TOP[0])",
+        "arrays[0][0] += 1e-12",
+        "arrays[0].flags.writeable = False\n"
+        "    kernel = lambda: same(1, ocean.ARRAYS) + arrays[0].flags.writeable",
+        "layers[0][:] = [layers[0], 2]; kernel = lambda: len(layers[0]) + same(1, ocean.LAYERS)",
+        "exec('TOP = [7.0]', vars(ocean)); check(lambda: ocean.TOP[0] + 9 * kernel())",
+        "row = arrays[0][:1]; check(lambda: row[0] + kernel())",
+        "job.setup(lambda: ocean.deepen()); check(lambda: 1); layers[0][1:] = []",
+        "float(job.launch(lambda: ocean.deepen(), reduce='max'))",
+    ],
+)
+def test_and_still_sees_those_as_the_driver_has_them(lab, change):
+    deepen = "def deepen(): LAYERS[0].append(1); return 1"
+    lab(CHANGING.format(change), ocean=LAYERED + deepen)
+
+
+def test_and_may_not_change_them(lab):
+    text = CHANGING.format("check(lambda: same(layers, ocean.LAYERS) and layers[0].append(1) or 1)")
+    assert "changed" in lab(text, code=1, ocean=LAYERED)
+
+
+PRINTED_ALIKE = """
+import numpy as np
+def make(x): return [
+    (np.array([x]),), ([np.array([x])],), ({"a": np.array([x])},), (np.ma.array([x]),),
+    (np.array([(1, x)], "i1,f8"),), (np.array([{0: np.array([x])}]),),
+]
+A, B, C, D, E, F = make(1.0)
+HUGE = 10**5000
+"""
+REPLACING = """
+import ocean, stencil
+def same(first, second): return first is second
+a, b, c, d, e, f = ocean.make(1.0 + 1e-12)
+ocean.A, ocean.B, ocean.C, ocean.D, ocean.E, ocean.F = a, b, c, d, e, f
+ocean.HUGE += 1
+with stencil.Job() as job:
+    job.graph(1)
+    for at, kernel in enumerate([
+        lambda: ocean.A[0][0] * (a is ocean.A),
+        lambda: ocean.B[0][0][0] * (b is ocean.B),
+        lambda: ocean.C[0]["a"][0] * (c is ocean.C),
+        lambda: ocean.D[0][0] * (d is ocean.D),
+        lambda: ocean.E[0][0][1] * (e is ocean.E),
+        lambda: ocean.F[0][0][0][0] * (f is ocean.F),
+        lambda: same(1, 2) + ocean.HUGE % 7,
+    ]):
+        assert float(job.launch(kernel, reduce="max")) == kernel(), at
+"""
+
+
+def test_a_host_does_not_take_its_packages_own_for_what_is_only_printed_alike(lab):
+    lab(REPLACING, ocean=PRINTED_ALIKE)
+
+
 ASKING = """
 import collections.abc as abc, io, threading
 held = None
