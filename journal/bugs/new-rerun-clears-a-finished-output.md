@@ -13,7 +13,15 @@ A run's processes also share a random word now, not a process id, so that an ear
 
 **Tried, and undone** (*rest of killed script*). The node gave the rerun its job's identity. The script's own `shutil.rmtree` was then skipped, once, for a store that this job had made and that held only its arrays. The case `killed_script_that_clears_its_output` held.
 But a script that adds 273 to its output in place after the block, and is then killed, exited with 0 and left 546. It is safe to run twice only because it clears the output, and today it fails by name.
-A digest of the store at the job's end would catch that. It was not tried, since the script would still see a folder that it has just removed.
-Nothing was tried for a fetch that no disk takes. Its answer is then only in the killed process, unless the job is kept from finishing for as long as the disks are full.
+
+**Tried, and undone, with a digest.** The driver noted a digest of the store as its job ended, and a rerun skipped the removal only if that still held. The case held, and the script that adds 273 failed by name, with its output whole.
+But the rerun still sees the folder. One that then asks `os.path.exists("out")` wrote 0 where Python writes 273, and exited with 0.
+
+**Tried, and undone, by moving it aside.** With the same digest, the store was renamed, and put back as the script named its output. That script was then right too.
+But if the reruns were killed in between, the job ended with its finished output missing from its path, under a name that the user had never given. Today it stays where it is.
+
+**Tried, and undone, for a fetch that no disk takes.** Its answer is then only in the driver and the workers, so the job was kept alive until its script exited. The trial did so for every submitted script. The case `killed_script_whose_fetch_was_not_stored` held.
+But the rerun of a live job is not guarded, and one that begins with `shutil.rmtree("out")` deleted the whole output, and then failed. To do so only when the disks are full would make that rarer, and no less a loss.
+To guard that rerun too was not tried. It needs a new state in the log, for a job that has ended but keeps its workers, which the script's next job would then lack.
 
 **Test.** `test_a_script_that_is_run_again_after_its_job_*` and `test_a_whole_command_is_not_run_again_after_its_job`.
