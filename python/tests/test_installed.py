@@ -344,6 +344,13 @@ def test_a_host_does_not_take_its_packages_own_for_what_is_only_printed_alike(la
     lab(REPLACING, ocean=PRINTED_ALIKE)
 
 
+@pytest.mark.parametrize("helper", ["", "(lambda a, b: a is b)(1, 2) + "])
+def test_the_script_may_change_the_sign_of_a_packages_nan(lab, helper):
+    model = "import math\nFILL = float('nan')\ndef step(t): return math.copysign(t, FILL)"
+    text = script(["ocean.FILL = -ocean.FILL"])
+    lab(text.replace("ocean.step(2.0)", f"{helper}ocean.step(ocean.FILL and 2.0)"), ocean=model)
+
+
 ASKING = """
 import collections.abc as abc, io, threading
 held = None

@@ -117,7 +117,8 @@ def _same(old: Any, new: Any, lenient: bool) -> bool:
     if kind in _ATOMS or kind in (set, frozenset):
         return bool(old == new)
     if kind is float or kind is complex:
-        return repr(old) == repr(new)
+        # `repr` leaves out the sign of a NaN.
+        return pickle.dumps(old) == pickle.dumps(new)
     if kind is tuple or kind is list:
         return len(old) == len(new) and all(map(_same, old, new, [lenient] * len(old)))
     if kind is dict and lenient:
