@@ -11,6 +11,6 @@ Reports: hangs 2, hangs 3, leader 6.
 **Cost.** A fresh worker that loads far more slowly than any before it costs one rollback. So can losing the leader together with the only worker that knew a kernel to be long, or two if it takes over five minutes.
 
 **Still open.** If every worker is replaced, and the job was never probed, nobody has a history, and the task counts as a first launch. Logging histories would mend that, and was not tried.
-Also, one long task of any kernel, such as a set-up, delays the restart by up to five minutes, since workers do not time loading apart.
+A slow set-up also [delayed the restart](hangs-3-stuck-after-a-slow-set-up.md).
 
 **Test.** `a_task_that_sticks_just_after_a_rollback_is_restarted_even_after_another`.

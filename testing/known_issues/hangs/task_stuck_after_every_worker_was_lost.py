@@ -1,6 +1,6 @@
 """A task sticks in step 101, just after every worker was replaced. It must be restarted within 30 s.
 
-With `--control` only one worker is replaced. So it is with `--slow-start`, where another kernel first takes 40 s.
+With `--control` only one worker is replaced. So it is with `--slow-start`, where another kernel first takes 40 s on each.
 """
 
 import signal

@@ -1,15 +1,20 @@
 //! Tasks that stick where their worker knows little of their kernel, or on several workers.
 
-use stencil_sim::{Micros, Mishap};
+use stencil_programs::Call;
+use stencil_sim::{Micros, Mishap, ring_of_several_kernels};
 
 use crate::*;
 
 /// Five workers with four partitions each.
 fn started(seed: u64) -> World {
+    started_with(seed, ring(20, 150))
+}
+
+fn started_with(seed: u64, calls: Vec<Call>) -> World {
     let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(seed, 5) });
     world.run_for(2 * SECOND);
     let spec = JobSpec { checkpoint_every_ms: Some(3_000), ..spec(NAME) };
-    world.add_job(spec, ring(20, 150), false);
+    world.add_job(spec, calls, false);
     world
 }
 
@@ -101,6 +106,42 @@ fn a_step_that_is_long_on_some_workers_is_restarted_once_whatever_fails_afterwar
         world.kill(world.pids(Role::Worker)[victim]);
         world.power_cycle(leader_host(&world), 5 * SECOND);
     }
+    assert!(world.run_until(10_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+    let counts = conclude(world);
+    assert_eq!((counts["a rollback for a stuck task"], counts["a job finishes"]), (1, 1));
+}
+
+/// Only a long task that most workers have had can be the loading of code, which they repeat.
+#[test]
+fn a_slow_set_up_delays_no_restart_after_a_rollback_unless_most_workers_had_it() {
+    for (partitions, time, expected) in [(1, 1_000_000 * SECOND, 2), (20, 40 * SECOND, 1)] {
+        let mut world = started_with(0, ring_of_several_kernels(2, 20, 150));
+        let every = Iteration(1000);
+        world.afflict_tasks(Mishap::Long { partitions, every, time: 40 * SECOND });
+        world.run_calmly(u64::from(partitions.min(4)) * 40 * SECOND);
+        wait_for_task(&mut world, 30);
+        world.kill(world.pids(Role::Worker)[0]);
+        // The other kernel has the odd iterations.
+        let every = Iteration(wait_for_event(&mut world, is_resumed).iteration.0 | 1);
+        world.afflict_tasks(Mishap::Long { partitions: 1, every, time });
+        world.run_for(4 * SECOND);
+        stick(&mut world, 0, 1);
+        assert!(commits_within(&mut world, 45 * SECOND), "{partitions}");
+        assert_eq!(rollbacks(&world), expected, "{partitions}");
+        conclude(world);
+    }
+}
+
+#[test]
+fn a_worker_that_loads_far_more_slowly_than_the_others_costs_one_rollback() {
+    let mut world = started_with(0, ring_of_several_kernels(2, 20, 150));
+    let long = |every| Mishap::Long { partitions: 1, every: Iteration(every), time: 100 * SECOND };
+    world.afflict_tasks(long(1000));
+    world.run_for(100 * SECOND);
+    wait_for_task(&mut world, 30);
+    world.kill(world.pids(Role::Worker)[0]);
+    let first_odd = wait_for_event(&mut world, is_resumed).iteration.0 | 1;
+    world.afflict_tasks(long(first_odd));
     assert!(world.run_until(10_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
     let counts = conclude(world);
     assert_eq!((counts["a rollback for a stuck task"], counts["a job finishes"]), (1, 1));

@@ -28,6 +28,8 @@ pub struct Overruns {
     longest_ms: BTreeMap<KernelId, u64>,
     /// The iteration by which each kernel had been launched twice. Until then it has no history.
     known_after: BTreeMap<KernelId, Iteration>,
+    /// The longest task of any kernel on each rank that has ended one.
+    longest_by_rank: BTreeMap<RankId, u64>,
     /// The attempts in which a task of a kernel has been restarted in an iteration.
     restarts: BTreeMap<(KernelId, Iteration), BTreeSet<Attempt>>,
     running: BTreeMap<RankId, Vec<Running>>,
@@ -69,6 +71,8 @@ impl Overruns {
                 *latest = kernel.latest.max(*latest);
             }
             let longest_ms = self.longest_ms.entry(kernel.id).or_default();
+            *longest_ms = kernel.longest_ms.max(*longest_ms);
+            let longest_ms = self.longest_by_rank.entry(rank).or_default();
             *longest_ms = kernel.longest_ms.max(*longest_ms);
             if let Some(iteration) = kernel.second_launch {
                 let known_after = self.known_after.entry(kernel.id).or_insert(iteration);
@@ -140,6 +144,14 @@ impl Overruns {
         task.is_cold && known_after.is_none_or(|&known| task.place.iteration <= known)
     }
 
+    /// At least the time to start a process and load the job's code. Every worker paid that in
+    /// whichever task came first, so a task that was long on only a few was something else.
+    fn loading_ms(&self) -> u64 {
+        let mut longest = Vec::from_iter(self.longest_by_rank.values().copied());
+        longest.sort_unstable();
+        longest.get(longest.len() / 2).copied().unwrap_or(0)
+    }
+
     /// `None` if the task is too young for the limit to matter.
     fn limit_ms(&self, task: &Running, age_ms: u64, tolerances: Tolerances) -> Option<u64> {
         let usual = |longest_ms: Option<&u64>| {
@@ -151,8 +163,7 @@ impl Overruns {
         if self.is_new(task) {
             limit = limit.max(FIRST_LAUNCH_FACTOR * tolerances.task_min_ms);
         } else if task.is_cold && age_ms >= limit {
-            // The time to start a process and load the job's code was paid by whichever kernel came first.
-            limit = usual(self.longest_ms.values().max()).min(limit.saturating_mul(LENIENCY));
+            limit = usual(Some(&self.loading_ms())).clamp(limit, limit.saturating_mul(LENIENCY));
         }
         if age_ms < limit {
             return None;
