@@ -81,6 +81,7 @@ impl Ring {
                     busy_us: (self.iterations + 1) * self.load_us(rank),
                     ungranted_us: 0,
                     state_bytes: 0,
+                    histories: None,
                 };
                 self.balancer.on_report(&report, Position(self.iterations));
             }

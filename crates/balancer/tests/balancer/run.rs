@@ -322,6 +322,7 @@ impl Run {
                 busy_us: (worker.busy_ms * 1e3) as u64,
                 ungranted_us: 0,
                 state_bytes: 0,
+                histories: None,
             };
             self.balancer.on_report(&report, Position(self.committed));
         }

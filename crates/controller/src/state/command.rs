@@ -1,11 +1,11 @@
 //! What is written in the log, and what applying it tells the leader.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Copysets;
-use stencil_model::{Failure, Iteration, Place, Scalar, Statement, StatementId, ValueId};
+use stencil_model::{Failure, Iteration, KernelId, Place, Scalar, Statement, StatementId, ValueId};
 use stencil_placement::{Footprint, Rearrangement};
 use stencil_protocol::client::{Fetch, Refusal, Request, RequestDigest, RetryKey};
 use stencil_protocol::worker::WorkerInfo;
@@ -204,6 +204,18 @@ pub struct Acknowledgement {
     pub policy: String,
     /// Commits the orders up to the checkpoint, if the cap on lost work has held them back.
     pub advance: Option<Advance>,
+    /// How long tasks have taken.
+    pub task_times: TaskTimes,
+}
+
+/// What it takes to tell a stuck task, once the workers and the leader that timed the others are gone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TaskTimes {
+    /// For each kernel with a history, the iteration of its second launch and the time of its
+    /// longest task, in milliseconds.
+    pub kernels: BTreeMap<KernelId, (Iteration, u64)>,
+    /// At least the time that a new worker takes to load the job's code.
+    pub loading_ms: u64,
 }
 
 /// What a commit logs, besides its position.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use command::{
     Acknowledgement, Advance, Ask, AttemptOp, Command, Exported, Horizon, JobOp, Op, PlannedPatch,
-    Quarantine, QuarantineEnd, Rollback, Unsaved, WrittenExport,
+    Quarantine, QuarantineEnd, Rollback, TaskTimes, Unsaved, WrittenExport,
 };
 pub(crate) use command::{Applying, Effect};
 pub(crate) use job::{Batch, Job, Phase};

@@ -82,6 +82,7 @@ fn meddle(world: &mut World, driver: &mut Driver, dice: u64) {
                     busy_us: 1,
                     ungranted_us: 1,
                     state_bytes: 1,
+                    histories: None,
                 }),
                 FromWorker::WorkerFault(assignment, WorkerFault::LinkBroken(RankId(1))),
                 FromWorker::Loads(assignment, Loads { partitions: vec![load], ..Loads::default() }),

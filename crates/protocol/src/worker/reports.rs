@@ -162,6 +162,9 @@ pub struct Report {
     /// The size of its partitions' fields.
     #[serde(with = "postcard::fixint::le")]
     pub state_bytes: u64,
+    /// How its kernels have gone in this attempt, if a task has ended. It is given only after a
+    /// checkpoint, and in each new session.
+    pub histories: Option<Vec<KernelHistory>>,
 }
 
 /// What a worker cannot fix by itself.

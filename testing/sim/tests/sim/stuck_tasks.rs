@@ -146,3 +146,37 @@ fn a_worker_that_loads_far_more_slowly_than_the_others_costs_one_rollback() {
     let counts = conclude(world);
     assert_eq!((counts["a rollback for a stuck task"], counts["a job finishes"]), (1, 1));
 }
+
+/// Kills every process that has seen a task.
+fn lose_every_worker(world: &mut World, with_leader: bool) {
+    if with_leader {
+        world.power_cycle(leader_host(world), 5 * SECOND);
+    }
+    world.pids(Role::Worker).into_iter().for_each(|worker| world.kill(worker));
+    wait_for_event(world, is_resumed);
+}
+
+#[test]
+fn a_task_that_sticks_after_every_worker_was_lost_is_restarted_as_soon_as_any() {
+    for with_leader in [false, true] {
+        let mut world = started(0);
+        wait_for_task(&mut world, 30);
+        lose_every_worker(&mut world, with_leader);
+        stick(&mut world, 1, 1);
+        world.run_for(4 * SECOND);
+        stick(&mut world, 0, 1);
+        assert!(commits_within(&mut world, 35 * SECOND), "{with_leader}");
+        assert_eq!(conclude(world)["a rollback for a stuck task"], 1);
+    }
+}
+
+#[test]
+fn a_partition_that_is_always_long_is_left_alone_after_every_worker_was_lost() {
+    let mut world = started_with(0, ring(20, 60));
+    world.afflict_tasks(Mishap::Long { partitions: 1, every: Iteration(1), time: 100 * SECOND });
+    world.run_for(2000 * SECOND);
+    assert!(world.status().jobs[0].checkpoint > Some(Iteration(2)));
+    lose_every_worker(&mut world, true);
+    assert!(world.run_until(10_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+    assert!(!conclude(world).contains_key("a rollback for a stuck task"));
+}

@@ -25,7 +25,7 @@ use self::proof::Proof;
 use super::job::{Notices, Ranks, Topic};
 use super::{Clock, Output, Proposal, Registry};
 use crate::State;
-use crate::state::{Acknowledgement, Advance, AttemptOp, Job, JobOp, Unsaved};
+use crate::state::{Acknowledgement, Advance, AttemptOp, Job, JobOp, TaskTimes, Unsaved};
 
 /// A history this large is worth even a provisional checkpoint, if there are too few machines.
 const HISTORY_BYTES_PROVISIONAL: u64 = 512 << 20;
@@ -339,6 +339,7 @@ impl Checkpointer {
         job: &Job,
         safety: Safety,
         advance: Option<Advance>,
+        task_times: TaskTimes,
         now_ms: u64,
         out: &mut Output,
     ) {
@@ -355,7 +356,14 @@ impl Checkpointer {
         if self.is_for_files {
             policy += "; the driver waited for this one, since kernels may have read files";
         }
-        let saved = Box::new(Acknowledgement { checkpoint, machines_min, bytes, policy, advance });
+        let saved = Box::new(Acknowledgement {
+            checkpoint,
+            machines_min,
+            bytes,
+            policy,
+            advance,
+            task_times,
+        });
         self.proposal = out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
         self.acknowledgement = self.proposal;
     }

@@ -58,7 +58,7 @@ impl Leader {
                 led.balancer.on_rollback(job.run.is_for_patch);
             }
             let was_futile = !std::mem::take(&mut led.committer).has_advanced();
-            led.recovery.on_new_attempt(before.is_some() && was_futile);
+            led.recovery.on_new_attempt(job, before.is_some() && was_futile);
             led.slow_eviction = Default::default();
             let is_inherited = led.is_inherited && before.is_none();
             led.ranks.on_new_attempt(attempt, is_inherited.then_some(job.run.next));
@@ -184,7 +184,8 @@ impl Leader {
                 let advance =
                     led.committer.advance_to(job, ranks, pending.until, expects_patch, now);
                 if advance.is_some() || pending.until <= job.run.committed {
-                    checkpoints.acknowledge(job, safety, advance, now.ms, out);
+                    let task_times = led.recovery.task_times();
+                    checkpoints.acknowledge(job, safety, advance, task_times, now.ms, out);
                 }
             }
             Err(reason) => self.give_up_checkpoint(state, job, pending.id, None, reason),

@@ -16,7 +16,7 @@ use stencil_checkpoint::Inventory;
 use stencil_model::Failure;
 use stencil_protocol::node::{ToNode, WorkerEnd};
 use stencil_protocol::words::list;
-use stencil_protocol::worker::{ProbeReply, ToWorker, WorkerFault, WorkerInfo};
+use stencil_protocol::worker::{KernelHistory, ProbeReply, ToWorker, WorkerFault, WorkerInfo};
 use stencil_protocol::{MachineName, Position, RankId, WorkerName};
 
 use self::overruns::Overruns;
@@ -27,7 +27,7 @@ use super::health::Incident;
 use super::job::{Notices, Ranks, Topic};
 use super::tolerances::Tolerances;
 use super::{Clock, Output, Proposal, Registry};
-use crate::state::{AttemptOp, Job, JobOp};
+use crate::state::{AttemptOp, Job, JobOp, TaskTimes};
 
 /// How long a node is given to replace a worker that ended. The new one has the data at hand.
 const RESTART_MS: u64 = 700;
@@ -75,7 +75,8 @@ pub(super) enum Need {
 
 impl Recovery {
     /// `was_futile` says whether the attempt before committed nothing.
-    pub fn on_new_attempt(&mut self, was_futile: bool) {
+    pub fn on_new_attempt(&mut self, job: &Job, was_futile: bool) {
+        self.overruns.recall(&job.task_times);
         let futile_attempts = if was_futile { self.futile_attempts + 1 } else { 0 };
         *self = Self {
             overruns: std::mem::take(&mut self.overruns),
@@ -159,6 +160,15 @@ impl Recovery {
     /// A part of a fetch has come, so the job has not hung.
     pub fn on_fetched(&mut self) {
         self.watchdog = Watchdog::default();
+    }
+
+    pub fn on_histories(&mut self, rank: RankId, kernels: &[KernelHistory]) {
+        self.overruns.on_histories(rank, kernels);
+    }
+
+    /// What a checkpoint is to log of the job's tasks.
+    pub fn task_times(&self) -> TaskTimes {
+        self.overruns.task_times()
     }
 
     /// Returns an order to restart the rank's worker, if the reply shows that one of its tasks is stuck.

@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::{Iteration, KernelId, Place};
-use stencil_protocol::worker::ProbeReply;
+use stencil_protocol::worker::{KernelHistory, ProbeReply};
 use stencil_protocol::{Attempt, RankId, Tick};
 
 use crate::leader::tolerances::Tolerances;
+use crate::state::TaskTimes;
 
 /// A task may run this many times as long as the longest task of its kernel so far.
 const LONGEST_FACTOR: u64 = 4;
@@ -21,7 +22,7 @@ const FIRST_LAUNCH_FACTOR: u64 = 40;
 /// The user hears of such a task after this many times the least limit.
 const NOTICE_FACTOR: u64 = 2;
 
-/// What the probes of one job have found. It outlasts rollbacks.
+/// What probes and checkpoints have shown of one job's tasks. It outlasts rollbacks.
 #[derive(Default)]
 pub struct Overruns {
     /// The longest finished task of each kernel, in milliseconds.
@@ -30,6 +31,8 @@ pub struct Overruns {
     known_after: BTreeMap<KernelId, Iteration>,
     /// The longest task of any kernel on each rank that has ended one.
     longest_by_rank: BTreeMap<RankId, u64>,
+    /// What the log says of loading, for as long as no rank has said more.
+    logged_loading_ms: u64,
     /// The attempts in which a task of a kernel has been restarted in an iteration.
     restarts: BTreeMap<(KernelId, Iteration), BTreeSet<Attempt>>,
     running: BTreeMap<RankId, Vec<Running>>,
@@ -61,6 +64,36 @@ impl Overruns {
         !self.latest.is_empty()
     }
 
+    /// Takes up what the saved checkpoint has logged.
+    pub fn recall(&mut self, times: &TaskTimes) {
+        self.logged_loading_ms = times.loading_ms;
+        for (&kernel, &(second_launch, longest_ms)) in &times.kernels {
+            self.learn(kernel, Some(second_launch), longest_ms);
+        }
+    }
+
+    /// What the next is to log.
+    pub fn task_times(&self) -> TaskTimes {
+        let kernels = self.known_after.iter().map(|(id, &at)| (*id, (at, self.longest_ms[id])));
+        TaskTimes { kernels: kernels.collect(), loading_ms: self.loading_ms() }
+    }
+
+    /// Takes the histories of a rank that has ended a task.
+    pub fn on_histories(&mut self, rank: RankId, kernels: &[KernelHistory]) {
+        let longest_ms = self.longest_by_rank.entry(rank).or_default();
+        *longest_ms = kernels.iter().map(|it| it.longest_ms).fold(*longest_ms, u64::max);
+        kernels.iter().for_each(|it| self.learn(it.id, it.second_launch, it.longest_ms));
+    }
+
+    fn learn(&mut self, kernel: KernelId, second_launch: Option<Iteration>, task_ms: u64) {
+        let longest_ms = self.longest_ms.entry(kernel).or_default();
+        *longest_ms = task_ms.max(*longest_ms);
+        if let Some(iteration) = second_launch {
+            let known_after = self.known_after.entry(kernel).or_insert(iteration);
+            *known_after = iteration.min(*known_after);
+        }
+    }
+
     pub fn on_probe_reply(&mut self, rank: RankId, probe_reply: &ProbeReply, now_ms: u64) {
         for task in &probe_reply.running {
             self.latest.entry(task.kernel).or_default();
@@ -70,14 +103,9 @@ impl Overruns {
                 let latest = ranks.entry(rank).or_insert(kernel.latest);
                 *latest = kernel.latest.max(*latest);
             }
-            let longest_ms = self.longest_ms.entry(kernel.id).or_default();
-            *longest_ms = kernel.longest_ms.max(*longest_ms);
-            let longest_ms = self.longest_by_rank.entry(rank).or_default();
-            *longest_ms = kernel.longest_ms.max(*longest_ms);
-            if let Some(iteration) = kernel.second_launch {
-                let known_after = self.known_after.entry(kernel.id).or_insert(iteration);
-                *known_after = iteration.min(*known_after);
-            }
+        }
+        if !probe_reply.kernels.is_empty() {
+            self.on_histories(rank, &probe_reply.kernels);
         }
         let before = self.running.remove(&rank).unwrap_or_default();
         // A task also waits for room on a slow link, and a restart would not help with that.
@@ -149,7 +177,7 @@ impl Overruns {
     fn loading_ms(&self) -> u64 {
         let mut longest = Vec::from_iter(self.longest_by_rank.values().copied());
         longest.sort_unstable();
-        longest.get(longest.len() / 2).copied().unwrap_or(0)
+        longest.get(longest.len() / 2).copied().unwrap_or(self.logged_loading_ms)
     }
 
     /// `None` if the task is too young for the limit to matter.

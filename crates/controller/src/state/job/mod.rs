@@ -8,6 +8,7 @@ mod exports;
 mod statements;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{Debugging, Failure, Layout, Structure};
@@ -28,7 +29,7 @@ use super::parts::events::Events;
 use super::parts::exports::Exports;
 use super::parts::history::{History, Mark};
 use super::parts::record::Record;
-use super::{Applying, AttemptOp, JobOp, Rollback};
+use super::{Applying, AttemptOp, JobOp, Rollback, TaskTimes};
 
 /// The size of the random jumps in the ids of packs. Their 62 bits have room for eight million
 /// elections, and a lost history's packs lie where a given id lands once in a million million.
@@ -71,6 +72,8 @@ pub(crate) struct Job {
     pub attempt: Attempt,
     pub run: Run,
     pub checkpoints: Checkpoints,
+    /// As of the saved checkpoint.
+    pub task_times: Arc<TaskTimes>,
     pub exports: Exports,
     pub input_files: InputFiles,
     /// Whether a driver has said that some of its kernels can read files.
@@ -371,6 +374,7 @@ impl Job {
             placement: self.placement.clone(),
             attempt: self.attempt,
             checkpoints: self.checkpoints.for_retry(),
+            task_times: self.task_times.clone(),
             exports: self.exports.clone(),
             reads_files: self.reads_files,
             ..Self::new(self.id, self.spec.clone(), cx)

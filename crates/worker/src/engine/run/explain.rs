@@ -15,6 +15,9 @@ use crate::engine::tape::{Cursor, TapeStep, Work};
 
 const WAITS_MAX: usize = 8;
 
+/// A task that is shorter than this raises no limit of the leader's.
+const BRIEF_MS: u64 = 500;
+
 impl Run {
     pub fn tell_loads(&mut self, most: usize) {
         let here = self.slots.iter().filter(|(_, slot)| slot.state != State::Away);
@@ -66,6 +69,16 @@ impl Run {
 
     pub fn kernel_history(&self) -> Vec<KernelHistory> {
         self.kernel_histories.history(self.assignment().attempt)
+    }
+
+    /// Has the next report carry the histories, which must outlast this process. A job may declare
+    /// a kernel for each step, so those that ran once and briefly are left out.
+    pub(super) fn report_histories(&mut self) {
+        let mut kernels = self.kernel_history();
+        if !kernels.is_empty() {
+            kernels.retain(|it| it.second_launch.is_some() || it.longest_ms >= BRIEF_MS);
+            self.watermark.set_histories(kernels);
+        }
     }
 
     /// What the partitions wait for, beginning with those that are furthest behind.

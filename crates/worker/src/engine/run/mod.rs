@@ -220,6 +220,7 @@ impl Run {
     /// Repeats all that an earlier leader may have failed to log.
     pub fn repeat_to_new_leader(&mut self) {
         self.outbox.drop_reports();
+        self.report_histories();
         self.watermark.report_again(self.worker_load.total(), &mut self.outbox);
         self.outbox.repeat_faults();
     }
@@ -273,6 +274,7 @@ impl Run {
                     data.iter_mut()
                         .for_each(|(_, pieces)| pieces.sort_unstable_by_key(|&(id, _)| id));
                     self.outbox.push(Action::Save { assignment: self.assignment(), write, data });
+                    self.report_histories();
                 }
                 _ => {}
             }

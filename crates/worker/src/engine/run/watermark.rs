@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stencil_model::{Scalar, ValueId};
 use stencil_protocol::Position;
-use stencil_protocol::worker::{FromWorker, Report};
+use stencil_protocol::worker::{FromWorker, KernelHistory, Report};
 
 use super::outbox::Outbox;
 use crate::engine::load::Load;
@@ -18,6 +18,7 @@ pub struct Watermark {
     unreported: Vec<(ValueId, Scalar)>,
     /// These have been reported, but to a leader that may yet fail before it logs them.
     unlogged: VecDeque<(ValueId, Scalar)>,
+    histories: Option<Vec<KernelHistory>>,
 }
 
 impl Watermark {
@@ -40,6 +41,11 @@ impl Watermark {
         self.unreported.extend((first.0..).map(ValueId).zip(values));
     }
 
+    /// Keeps these for the next report.
+    pub fn set_histories(&mut self, histories: Vec<KernelHistory>) {
+        self.histories = Some(histories);
+    }
+
     pub fn forget_values_below(&mut self, logged: ValueId) {
         while self.unlogged.pop_front_if(|(id, _)| *id < logged).is_some() {}
     }
@@ -52,15 +58,23 @@ impl Watermark {
         self.report(values, load, outbox);
     }
 
-    pub fn report_again(&self, load: Load, outbox: &mut Outbox) {
+    pub fn report_again(&mut self, load: Load, outbox: &mut Outbox) {
         self.report(self.unlogged.iter().copied().collect(), load, outbox);
     }
 
-    fn report(&self, values: Vec<(ValueId, Scalar)>, load: Load, outbox: &mut Outbox) {
+    fn report(&mut self, values: Vec<(ValueId, Scalar)>, load: Load, outbox: &mut Outbox) {
         let (done, busy_us, state_bytes) =
             (self.done, self.busy.as_micros() as u64, load.state_bytes);
-        let report =
-            |assignment| Report { assignment, done, values, busy_us, ungranted_us: 0, state_bytes };
+        let histories = self.histories.take();
+        let report = |assignment| Report {
+            assignment,
+            done,
+            values,
+            busy_us,
+            ungranted_us: 0,
+            state_bytes,
+            histories,
+        };
         outbox.tell(|assignment| FromWorker::Report(report(assignment)));
     }
 }

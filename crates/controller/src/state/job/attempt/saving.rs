@@ -49,7 +49,8 @@ impl Job {
     }
 
     pub fn acknowledge(&mut self, acknowledgement: Acknowledgement, cx: &mut Applying) {
-        let Acknowledgement { checkpoint, machines_min, bytes, policy, advance } = acknowledgement;
+        let Acknowledgement { checkpoint, machines_min, bytes, policy, advance, mut task_times } =
+            acknowledgement;
         let pending = self.checkpoints.pending.as_ref().filter(|it| it.id == checkpoint);
         let Some(&CheckpointPosition { until, is_provisional, .. }) = pending else { return };
         advance.into_iter().for_each(|advance| self.commit(until, advance, cx));
@@ -73,5 +74,9 @@ impl Job {
                 EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
             self.events.push(cx.time_ms, iteration, saved);
         }
+        // A retry may give the ids of later kernels to others.
+        let declared = self.history.base_structure.schema().kernels.len();
+        task_times.kernels.retain(|kernel, _| kernel.index() < declared);
+        self.task_times = task_times.into();
     }
 }
