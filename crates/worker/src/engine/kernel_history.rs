@@ -36,11 +36,9 @@ impl KernelHistories {
         }
     }
 
-    /// Whether a task at `tick` comes after two launches of its kernel on this worker. The first is
-    /// not enough, since it is often unlike the others.
+    /// Whether a task at `tick` comes after a launch of its kernel of which one has ended here.
     pub fn has_history(&self, kernel: KernelId, tick: Tick) -> bool {
-        let second = self.0.get(kernel.index()).and_then(|times| (*times)?.second);
-        second.is_some_and(|(second, _)| tick > second)
+        self.0.get(kernel.index()).copied().flatten().is_some_and(|times| tick > times.first.0)
     }
 
     /// The time of the kernel's longest task, if it has run.
