@@ -230,6 +230,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A kernel with a progress bar leaked threads, or was refused](new-thread-of-a-progress-bar.md) |
 | new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
 | new | [A long history could leave a saved job to depend on one machine](new-long-history-rested-on-one-machine.md) |
+| provisional holders, rest of saved 28 | [A job that uploads much, on too few disks, must wait now or risk a wait later](saved-28-too-few-disks-for-a-long-history.md) (open) |
 | stale property | [A new object keeps the cached property of an equal, earlier one (open)](new-stale-cached-property.md) |
 | new | [A package's flag reached hosts without what it stands for](new-first-use-flag-of-a-package.md) |
 | new | [A replaced driver could fail its successor's job](new-replaced-driver-fails-the-job.md) |
