@@ -26,6 +26,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | rest of driver 2 | [A rerun reset an input before it opened its job](driver-2-rerun-resets-an-input.md) |
 | rest of driver 2 | [A rerun reset an input, and skipped the step that had changed it](driver-2-skipped-step-changed-a-file.md) |
 | driver 2, leader 1 | [Input files were read again after they had changed](driver-2-input-files-read-again.md) |
+| full disks | [A wait for input files does not return while every disk is full](new-wait-with-full-disks.md) (open) |
 | driver 3 | [What only a declared model's methods reached was lost at a restart](driver-3-methods-of-a-declared-model.md) |
 | driver 4 | [A resumed job ran the old library](driver-4-resume-runs-the-old-library.md) |
 | driver 5 | [A set-up call reset what the kernel had captured](driver-5-set-up-resets-captured-state.md) |
