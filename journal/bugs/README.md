@@ -100,7 +100,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | rest of hangs 3 | [One slow set-up task delayed every restart just after a rollback](hangs-3-stuck-after-a-slow-set-up.md) |
 | hangs 5 | [Three kills from outside failed a Python job](hangs-5-three-kills-fail-a-job.md) |
 | hangs 6, leader 17 | [Tasks that stuck on two workers took five minutes](hangs-6-stuck-on-several-workers.md) |
-| rest of leader 17 | [Tasks that stuck on most workers took five minutes](leader-17-stuck-on-most-workers.md) |
+| rest of leader 17 | [Tasks that stick on most workers take five minutes](leader-17-stuck-on-most-workers.md) (open) |
 | hangs 7, leader 16 | [A task that stuck in its first launch waited for an operator](hangs-7-stuck-in-a-first-launch.md) |
 | rest of leader 16 | [A task that stuck in its kernel's second launch took ten minutes](leader-16-stuck-in-a-second-launch.md) |
 | hangs 8 | [A cluster waits after losing a controller with most witnesses (open)](hangs-8-controller-lost-with-witnesses.md) |

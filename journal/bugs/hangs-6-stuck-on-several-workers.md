@@ -10,6 +10,6 @@ Reports: hangs 6, leader 17.
 
 **Cost.** Probe replies name each task's attempt and each kernel's latest launch, so the wire format changed. A step that is rarely long, and on half of the workers or fewer, now costs one rollback.
 
-**What was left.** Tasks that stuck [on most workers](leader-17-stuck-on-most-workers.md) took five minutes.
+**Still open.** Tasks that stick [on most workers](leader-17-stuck-on-most-workers.md) look just like a step that writes output, which must be left alone. They take five minutes.
 
 **Test.** `tasks_that_stick_on_two_workers_cost_one_rollback`, `a_step_that_is_long_on_some_workers_is_restarted_once_whatever_fails_afterwards`.

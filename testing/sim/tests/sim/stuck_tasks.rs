@@ -205,25 +205,13 @@ fn a_kernel_that_is_long_from_its_second_launch_on_is_restarted_at_most_once() {
     }
 }
 
+/// As a step that writes output is, if one worker holds only land.
 #[test]
-fn tasks_that_stick_on_all_workers_but_one_cost_one_rollback() {
-    let mut world = started(0);
-    wait_for_task(&mut world, 30);
-    stick(&mut world, 16, 50);
-    wait_for_task(&mut world, 50);
-    world.run_for(4 * SECOND);
-    stick(&mut world, 0, 1);
-    assert!(commits_within(&mut world, 35 * SECOND));
-    assert_eq!(rollbacks(&world), 1);
-    conclude(world);
-}
-
-#[test]
-fn a_step_that_is_long_on_all_workers_but_one_is_restarted_only_once() {
-    let mut world = started(0);
+fn a_step_that_is_long_on_all_workers_but_one_is_left_alone() {
+    let mut world = started_with(0, ring(20, 60));
     wait_for_task(&mut world, 10);
-    world.afflict_tasks(Mishap::Long { partitions: 16, every: Iteration(25), time: 200 * SECOND });
-    assert!(world.run_until(20_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
-    assert_eq!(rollbacks(&world), 1);
-    assert_eq!(conclude(world)["a job finishes"], 1);
+    world.afflict_tasks(Mishap::Long { partitions: 16, every: Iteration(25), time: 30 * SECOND });
+    assert!(world.run_until(2000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+    assert_eq!(rollbacks(&world), 0);
+    conclude(world);
 }

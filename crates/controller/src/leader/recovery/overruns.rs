@@ -21,8 +21,6 @@ const LENIENCY: u64 = 20;
 const FIRST_LAUNCH_FACTOR: u64 = 40;
 /// The user hears of such a task after this many times the least limit.
 const NOTICE_FACTOR: u64 = 2;
-/// A task that ends within this time was no part of a long step.
-const QUICK_MS: u64 = 5000;
 
 /// What probes and checkpoints have shown of one job's tasks. It outlasts rollbacks.
 #[derive(Default)]
@@ -41,8 +39,6 @@ pub struct Overruns {
     running: BTreeMap<RankId, Vec<Running>>,
     /// For each kernel that is found running, the latest launch of which each rank has ended a task.
     latest: BTreeMap<KernelId, BTreeMap<RankId, (Attempt, Tick)>>,
-    /// For each of those kernels, the ranks that have had a long task of it.
-    slow: BTreeSet<(KernelId, RankId)>,
     /// Whether the user has been told of a long first launch.
     has_told: bool,
 }
@@ -63,7 +59,6 @@ impl Overruns {
     pub fn on_progress(&mut self) {
         self.running.clear();
         self.latest.clear();
-        self.slow.clear();
     }
 
     pub fn has_long_task(&self) -> bool {
@@ -108,9 +103,6 @@ impl Overruns {
             if let Some(ranks) = self.latest.get_mut(&kernel.id) {
                 let latest = ranks.entry(rank).or_insert(kernel.latest);
                 *latest = kernel.latest.max(*latest);
-                if kernel.longest_ms >= QUICK_MS {
-                    self.slow.insert((kernel.id, rank));
-                }
             }
         }
         if !probe_reply.kernels.is_empty() {
@@ -208,22 +200,8 @@ impl Overruns {
         // Only a task that began after a restart shows that the restart did not help.
         let restarts = self.restarts.get(&(task.kernel, task.place.iteration));
         let restarts = restarts.map_or(0, |attempts| attempts.range(..task.launch.0).count());
-        let signs =
-            restarts as u32 + u32::from(self.has_company(task) && !self.was_quick_elsewhere(task));
+        let signs = restarts as u32 + u32::from(self.has_company(task));
         Some(limit.saturating_mul(LENIENCY.saturating_pow(signs)))
-    }
-
-    /// Whether a worker is through with the task's launch, and has never had a long task of its
-    /// kernel. The step is then not long everywhere. A task that may be loading code is not compared.
-    fn was_quick_elsewhere(&self, task: &Running) -> bool {
-        let is_in_kernel = |tasks: &Vec<Running>| tasks.iter().any(|it| it.kernel == task.kernel);
-        let mut latest = self.latest.get(&task.kernel).into_iter().flatten();
-        !task.is_cold
-            && latest.any(|(&rank, &latest)| {
-                latest >= task.launch
-                    && !self.slow.contains(&(task.kernel, rank))
-                    && self.running.get(&rank).is_some_and(|tasks| !is_in_kernel(tasks))
-            })
     }
 
     /// Whether the kernel is long in other partitions too, and on most of the workers that have
