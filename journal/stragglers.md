@@ -108,6 +108,6 @@ end, show that it can fail (`testing/sim/planted-bugs.sh`). It found these.
 ## What is left
 
 - Pauses shorter than a heartbeat are left to the balancer, however many there are.
-- A task that is stuck in its kernel's first launch [takes ten minutes](bugs/hangs-7-stuck-in-a-first-launch.md).
+- A task that is stuck in its kernel's first two launches [takes ten minutes](bugs/hangs-7-stuck-in-a-first-launch.md).
 - A stuck task from an earlier attempt is found only when the job stalls. Until then its worker has one core fewer.
 - None of this has been tuned on separate machines.

@@ -102,7 +102,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | hangs 6, leader 17 | [Tasks that stuck on two workers took five minutes](hangs-6-stuck-on-several-workers.md) |
 | rest of leader 17 | [Tasks that stick on most workers take five minutes](leader-17-stuck-on-most-workers.md) (open) |
 | hangs 7, leader 16 | [A task that stuck in its first launch waited for an operator](hangs-7-stuck-in-a-first-launch.md) |
-| rest of leader 16 | [A task that stuck in its kernel's second launch took ten minutes](leader-16-stuck-in-a-second-launch.md) |
+| rest of leader 16 | [A task that sticks in its kernel's second launch takes ten minutes](leader-16-stuck-in-a-second-launch.md) (open) |
 | hangs 8 | [A cluster waits after losing a controller with most witnesses (open)](hangs-8-controller-lost-with-witnesses.md) |
 | killed script | [A submitted script that was killed after its job never wrote its results](log-10-script-killed-after-its-job.md) |
 | leader 2 | [A join to a job of many unlinked partitions stalled the cluster](leader-2-join-stalls-the-cluster.md) |

@@ -96,7 +96,7 @@ pub struct RunningTask {
     pub attempt: Attempt,
     /// Its step, which tells it from other tasks in that place.
     pub tick: Tick,
-    /// Whether the worker ran an earlier launch of the kernel in the task's attempt.
+    /// Whether the worker ran two earlier launches of the kernel in the task's attempt.
     pub has_history: bool,
 }
 

@@ -36,9 +36,11 @@ impl KernelHistories {
         }
     }
 
-    /// Whether a task at `tick` comes after a launch of its kernel of which one has ended here.
+    /// Whether a task at `tick` comes after two launches of its kernel on this worker. The first is
+    /// not enough, since it is often unlike the others.
     pub fn has_history(&self, kernel: KernelId, tick: Tick) -> bool {
-        self.0.get(kernel.index()).copied().flatten().is_some_and(|times| tick > times.first.0)
+        let second = self.0.get(kernel.index()).and_then(|times| (*times)?.second);
+        second.is_some_and(|(second, _)| tick > second)
     }
 
     /// The time of the kernel's longest task, if it has run.

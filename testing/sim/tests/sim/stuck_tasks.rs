@@ -182,26 +182,15 @@ fn a_partition_that_is_always_long_is_left_alone_after_every_worker_was_lost() {
 }
 
 #[test]
-fn a_task_that_sticks_in_its_kernels_second_launch_is_restarted_as_soon_as_any() {
-    // The third kernel has the iterations 2, 5 and so on.
-    let mut world = started_with(0, ring_of_several_kernels(3, 20, 150));
-    wait_for_task(&mut world, 3);
-    stick(&mut world, 1, 5);
-    world.run_for(6 * SECOND);
-    stick(&mut world, 0, 1);
-    assert!(commits_within(&mut world, 35 * SECOND));
-    assert_eq!(conclude(world)["a rollback for a stuck task"], 1);
-}
-
-#[test]
-fn a_kernel_that_is_long_from_its_second_launch_on_is_restarted_at_most_once() {
-    for (partitions, expected) in [(1, 1), (20, 0)] {
-        let mut world = started_with(0, ring_of_several_kernels(3, 20, 40));
+fn a_second_launch_that_is_far_longer_than_the_first_is_left_alone() {
+    for (partitions, time) in [(1, 30 * SECOND), (20, 400 * SECOND)] {
+        // The third kernel has the iterations 2, 5 and 8.
+        let mut world = started_with(0, ring_of_several_kernels(3, 20, 9));
         wait_for_task(&mut world, 3);
-        world.afflict_tasks(Mishap::Long { partitions, every: Iteration(5), time: 200 * SECOND });
-        assert!(world.run_until(20_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
-        assert_eq!(rollbacks(&world), expected, "{partitions}");
-        assert_eq!(conclude(world)["a job finishes"], 1);
+        world.afflict_tasks(Mishap::Long { partitions, every: Iteration(5), time });
+        assert!(world.run_until(5000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+        assert_eq!(rollbacks(&world), 0, "{partitions}");
+        conclude(world);
     }
 }
 

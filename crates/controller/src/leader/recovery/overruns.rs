@@ -17,7 +17,7 @@ use crate::state::TaskTimes;
 const LONGEST_FACTOR: u64 = 4;
 /// Its limit is multiplied by this for each sign that it may simply be long.
 const LENIENCY: u64 = 20;
-/// A task in its kernel's first launch gets this many times the least limit.
+/// A task in its kernel's first two launches gets this many times the least limit.
 const FIRST_LAUNCH_FACTOR: u64 = 40;
 /// The user hears of such a task after this many times the least limit.
 const NOTICE_FACTOR: u64 = 2;
@@ -27,8 +27,7 @@ const NOTICE_FACTOR: u64 = 2;
 pub struct Overruns {
     /// The longest finished task of each kernel, in milliseconds.
     longest_ms: BTreeMap<KernelId, u64>,
-    /// The iteration by which each kernel had been launched twice. Until then only a worker that
-    /// ran the first has a history.
+    /// The iteration by which each kernel had been launched twice. Until then it has no history.
     known_after: BTreeMap<KernelId, Iteration>,
     /// The longest task of any kernel on each rank that has ended one.
     longest_by_rank: BTreeMap<RankId, u64>,
@@ -167,7 +166,7 @@ impl Overruns {
         ))
     }
 
-    /// Whether the task may be in its kernel's first launch, as far as anyone remembers.
+    /// Whether the task is in one of its kernel's first two launches, as far as anyone remembers.
     fn is_new(&self, task: &Running) -> bool {
         let known_after = self.known_after.get(&task.kernel);
         task.is_cold && known_after.is_none_or(|&known| task.place.iteration <= known)
