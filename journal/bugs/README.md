@@ -97,7 +97,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | hangs 1, hangs 4, grids 13, driver 24 | [A closed Python host was started again without end](hangs-1-closed-host-starts-again.md) |
 | hangs 2, hangs 3, leader 6 | [A task that stuck just after a rollback was never restarted](hangs-2-stuck-after-a-rollback.md) |
 | rest of hangs 2 | [After every worker was replaced, a stuck task took ten minutes](hangs-2-histories-lost-with-the-workers.md) |
-| rest of hangs 3 | [One slow set-up task delayed every restart just after a rollback](hangs-3-stuck-after-a-slow-set-up.md) |
+| rest of hangs 3 | [A slow set-up delays the restart of a task that sticks just after a rollback](hangs-3-stuck-after-a-slow-set-up.md) (open) |
 | hangs 5 | [Three kills from outside failed a Python job](hangs-5-three-kills-fail-a-job.md) |
 | hangs 6, leader 17 | [Tasks that stuck on two workers took five minutes](hangs-6-stuck-on-several-workers.md) |
 | rest of leader 17 | [Tasks that stick on most workers take five minutes](leader-17-stuck-on-most-workers.md) (open) |

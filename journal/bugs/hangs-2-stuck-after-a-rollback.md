@@ -11,6 +11,6 @@ Reports: hangs 2, hangs 3, leader 6.
 **Cost.** A fresh worker that loads far more slowly than any before it costs one rollback. So can losing the leader together with the only worker that knew a kernel to be long, before a checkpoint has logged that, or two if it takes over five minutes.
 
 **What was left.** If every worker was replaced, [nobody had a history](hangs-2-histories-lost-with-the-workers.md).
-A slow set-up also [delayed the restart](hangs-3-stuck-after-a-slow-set-up.md).
+A slow set-up still [delays the restart](hangs-3-stuck-after-a-slow-set-up.md).
 
 **Test.** `a_task_that_sticks_just_after_a_rollback_is_restarted_even_after_another`.

@@ -1,20 +1,19 @@
-# One slow set-up task delayed every restart just after a rollback
+# A slow set-up delays the restart of a task that sticks just after a rollback (open)
 
 Reports: rest of hangs 3.
 
-**How it showed.** A set-up took 40 s in one partition. A task of another kernel then stuck just after a rollback, and was not restarted within 90 s.
+**How it shows.** A set-up takes 40 s. A task of another kernel then sticks just after a rollback, and is not restarted within 90 s.
 
-**Cause.** Such a task may be loading the job's code, so it got four times the job's longest task of any kernel, on any worker.
+**Cause.** Such a task may be loading the job's code, so it gets four times the job's longest task of any kernel, on any worker.
 
-**Fix.** Every worker loads the code, in whichever task comes first. So the allowance follows the longest task of the median worker, and a task that was long on only a few does not count.
+**Why no rule serves both.** Take a job whose first kernel took 40 s in some partitions, and whose second has now run for 30 s in one of those, on a new worker.
 
-**Cost.** A worker that loads for over 20 s, and four times as long as the median one did, is restarted once. It then has twenty times as long, and its kernel's history keeps the time.
-
-**What remains, and why.** A set-up that is slow on half of the workers or more still delays the restart. Take a job whose first kernel took 40 s on every worker, and whose second has now run for 30 s on a new one.
-
-- If both kernels import one slow library in their bodies, the task ends after 40 s. It must be left alone, since a broken link is promised to cost one rollback, also if a spare takes over.
+- If both kernels import one slow library there, the task ends after 40 s. It must be left alone, since a drain is promised to cost no rollback, and a broken link one, also if a spare takes over.
 - If the first kernel was computing, and the second is stuck in that same import, it must be restarted by now.
 
 The workers report the same in both. Timing Stencil's own loading apart would not see an import in a kernel's body, and was not tried.
 
-**Test.** `a_slow_set_up_delays_no_restart_*` and `a_worker_that_loads_far_more_slowly_*`, in `sim/tests/sim/stuck_tasks.rs`.
+**Tried, and undone.** We took the longest task of the median worker, as if every worker loaded the same code. A set-up that was slow in one partition then delayed no restart.
+But a library may be needed in only a few partitions. On a real cluster, where one needed 35 s to load it, draining its machine to a spare cost two rollbacks.
+
+**Test.** `hangs/task_stuck_after_a_slow_set_up` among the known issues. `code_that_one_partition_needs_may_load_slowly_again_after_a_rollback`, in `sim/tests/sim/stuck_tasks.rs`, fails with the attempt.

@@ -1,6 +1,6 @@
 """A task sticks in step 101, just after a worker was replaced. It must be restarted within 30 s.
 
-Another kernel first takes 40 s on each worker, unless `--control` is given.
+Another kernel first takes 40 s in one partition, unless `--control` is given.
 """
 
 import signal

@@ -214,7 +214,7 @@ pub struct TaskTimes {
     /// For each kernel with a history, the iteration of its second launch and the time of its
     /// longest task, in milliseconds.
     pub kernels: BTreeMap<KernelId, (Iteration, u64)>,
-    /// At least the time that a new worker takes to load the job's code.
+    /// The longest task of any kernel, which includes the time to load the job's code.
     pub loading_ms: u64,
 }
 

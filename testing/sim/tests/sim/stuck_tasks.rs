@@ -111,49 +111,37 @@ fn a_step_that_is_long_on_some_workers_is_restarted_once_whatever_fails_afterwar
     assert_eq!((counts["a rollback for a stuck task"], counts["a job finishes"]), (1, 1));
 }
 
-/// Only a long task that most workers have had can be the loading of code, which they repeat.
+/// The first kernel paid for the loading at first, and the second does on the new worker.
 #[test]
-fn a_slow_set_up_delays_no_restart_after_a_rollback_unless_most_workers_had_it() {
-    for (partitions, time, expected) in [(1, 1_000_000 * SECOND, 2), (20, 40 * SECOND, 1)] {
+fn code_that_one_partition_needs_may_load_slowly_again_after_a_rollback() {
+    for is_all_lost in [false, true] {
         let mut world = started_with(0, ring_of_several_kernels(2, 20, 150));
-        let every = Iteration(1000);
-        world.afflict_tasks(Mishap::Long { partitions, every, time: 40 * SECOND });
-        world.run_calmly(u64::from(partitions.min(4)) * 40 * SECOND);
+        let long = |every| Mishap::Long { partitions: 1, every, time: 40 * SECOND };
+        world.afflict_tasks(long(Iteration(1000)));
+        world.run_calmly(40 * SECOND);
         wait_for_task(&mut world, 30);
-        world.kill(world.pids(Role::Worker)[0]);
-        // The other kernel has the odd iterations.
-        let every = Iteration(wait_for_event(&mut world, is_resumed).iteration.0 | 1);
-        world.afflict_tasks(Mishap::Long { partitions: 1, every, time });
+        let resumed = if is_all_lost {
+            lose_every_worker(&mut world, true)
+        } else {
+            kill_a_worker(&mut world);
+            wait_for_event(&mut world, is_resumed)
+        };
+        // The second kernel has the odd iterations.
+        world.afflict_tasks(long(Iteration(resumed.iteration.0 | 1)));
         world.run_for(4 * SECOND);
         stick(&mut world, 0, 1);
-        assert!(commits_within(&mut world, 45 * SECOND), "{partitions}");
-        assert_eq!(rollbacks(&world), expected, "{partitions}");
-        conclude(world);
+        assert!(commits_within(&mut world, 45 * SECOND), "{is_all_lost}");
+        assert!(!conclude(world).contains_key("a rollback for a stuck task"), "{is_all_lost}");
     }
 }
 
-#[test]
-fn a_worker_that_loads_far_more_slowly_than_the_others_costs_one_rollback() {
-    let mut world = started_with(0, ring_of_several_kernels(2, 20, 150));
-    let long = |every| Mishap::Long { partitions: 1, every: Iteration(every), time: 100 * SECOND };
-    world.afflict_tasks(long(1000));
-    world.run_for(100 * SECOND);
-    wait_for_task(&mut world, 30);
-    world.kill(world.pids(Role::Worker)[0]);
-    let first_odd = wait_for_event(&mut world, is_resumed).iteration.0 | 1;
-    world.afflict_tasks(long(first_odd));
-    assert!(world.run_until(10_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
-    let counts = conclude(world);
-    assert_eq!((counts["a rollback for a stuck task"], counts["a job finishes"]), (1, 1));
-}
-
 /// Kills every process that has seen a task.
-fn lose_every_worker(world: &mut World, with_leader: bool) {
+fn lose_every_worker(world: &mut World, with_leader: bool) -> Event {
     if with_leader {
         world.power_cycle(leader_host(world), 5 * SECOND);
     }
     world.pids(Role::Worker).into_iter().for_each(|worker| world.kill(worker));
-    wait_for_event(world, is_resumed);
+    wait_for_event(world, is_resumed)
 }
 
 #[test]

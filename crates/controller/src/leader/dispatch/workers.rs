@@ -64,7 +64,7 @@ impl Leader {
         match message {
             FromWorker::Report(mut report) => {
                 report.state_bytes = report.state_bytes.min(MEASURE_MAX);
-                report.histories.iter().for_each(|it| led.recovery.on_histories(rank, it));
+                report.histories.iter().for_each(|it| led.recovery.on_histories(it));
                 if led.ranks.on_report(job, &report) {
                     led.ledger.on_report(&report, worker.cores);
                     led.balancer.on_report(&report, job.run.committed);

@@ -162,8 +162,8 @@ impl Recovery {
         self.watchdog = Watchdog::default();
     }
 
-    pub fn on_histories(&mut self, rank: RankId, kernels: &[KernelHistory]) {
-        self.overruns.on_histories(rank, kernels);
+    pub fn on_histories(&mut self, kernels: &[KernelHistory]) {
+        self.overruns.on_histories(kernels);
     }
 
     /// What a checkpoint is to log of the job's tasks.

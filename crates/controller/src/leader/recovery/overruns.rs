@@ -29,10 +29,9 @@ pub struct Overruns {
     longest_ms: BTreeMap<KernelId, u64>,
     /// The iteration by which each kernel had been launched twice. Until then it has no history.
     known_after: BTreeMap<KernelId, Iteration>,
-    /// The longest task of any kernel on each rank that has ended one.
-    longest_by_rank: BTreeMap<RankId, u64>,
-    /// What the log says of loading, for as long as no rank has said more.
-    logged_loading_ms: u64,
+    /// The longest task of any kernel. The time to start a process and load the job's code was paid
+    /// by whichever kernel came first, so it is no more than this.
+    loading_ms: u64,
     /// The attempts in which a task of a kernel has been restarted in an iteration.
     restarts: BTreeMap<(KernelId, Iteration), BTreeSet<Attempt>>,
     running: BTreeMap<RankId, Vec<Running>>,
@@ -66,7 +65,7 @@ impl Overruns {
 
     /// Takes up what the saved checkpoint has logged.
     pub fn recall(&mut self, times: &TaskTimes) {
-        self.logged_loading_ms = times.loading_ms;
+        self.loading_ms = times.loading_ms.max(self.loading_ms);
         for (&kernel, &(second_launch, longest_ms)) in &times.kernels {
             self.learn(kernel, Some(second_launch), longest_ms);
         }
@@ -75,19 +74,17 @@ impl Overruns {
     /// What the next is to log.
     pub fn task_times(&self) -> TaskTimes {
         let kernels = self.known_after.iter().map(|(id, &at)| (*id, (at, self.longest_ms[id])));
-        TaskTimes { kernels: kernels.collect(), loading_ms: self.loading_ms() }
+        TaskTimes { kernels: kernels.collect(), loading_ms: self.loading_ms }
     }
 
-    /// Takes the histories of a rank that has ended a task.
-    pub fn on_histories(&mut self, rank: RankId, kernels: &[KernelHistory]) {
-        let longest_ms = self.longest_by_rank.entry(rank).or_default();
-        *longest_ms = kernels.iter().map(|it| it.longest_ms).fold(*longest_ms, u64::max);
+    pub fn on_histories(&mut self, kernels: &[KernelHistory]) {
         kernels.iter().for_each(|it| self.learn(it.id, it.second_launch, it.longest_ms));
     }
 
     fn learn(&mut self, kernel: KernelId, second_launch: Option<Iteration>, task_ms: u64) {
         let longest_ms = self.longest_ms.entry(kernel).or_default();
         *longest_ms = task_ms.max(*longest_ms);
+        self.loading_ms = task_ms.max(self.loading_ms);
         if let Some(iteration) = second_launch {
             let known_after = self.known_after.entry(kernel).or_insert(iteration);
             *known_after = iteration.min(*known_after);
@@ -104,9 +101,7 @@ impl Overruns {
                 *latest = kernel.latest.max(*latest);
             }
         }
-        if !probe_reply.kernels.is_empty() {
-            self.on_histories(rank, &probe_reply.kernels);
-        }
+        self.on_histories(&probe_reply.kernels);
         let before = self.running.remove(&rank).unwrap_or_default();
         // A task also waits for room on a slow link, and a restart would not help with that.
         let tasks =
@@ -172,14 +167,6 @@ impl Overruns {
         task.is_cold && known_after.is_none_or(|&known| task.place.iteration <= known)
     }
 
-    /// At least the time to start a process and load the job's code. Every worker paid that in
-    /// whichever task came first, so a task that was long on only a few was something else.
-    fn loading_ms(&self) -> u64 {
-        let mut longest = Vec::from_iter(self.longest_by_rank.values().copied());
-        longest.sort_unstable();
-        longest.get(longest.len() / 2).copied().unwrap_or(self.logged_loading_ms)
-    }
-
     /// `None` if the task is too young for the limit to matter.
     fn limit_ms(&self, task: &Running, age_ms: u64, tolerances: Tolerances) -> Option<u64> {
         let usual = |longest_ms: Option<&u64>| {
@@ -191,7 +178,7 @@ impl Overruns {
         if self.is_new(task) {
             limit = limit.max(FIRST_LAUNCH_FACTOR * tolerances.task_min_ms);
         } else if task.is_cold && age_ms >= limit {
-            limit = usual(Some(&self.loading_ms())).clamp(limit, limit.saturating_mul(LENIENCY));
+            limit = usual(Some(&self.loading_ms)).min(limit.saturating_mul(LENIENCY));
         }
         if age_ms < limit {
             return None;
