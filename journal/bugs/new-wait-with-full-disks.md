@@ -12,7 +12,8 @@ Reports: full disks.
 - In the other, another program replaces the file once the script has spoken, as [rule 5](../../docs/kernel-contract.md) allows, and the workers' machines then lose power. The job must still give the right answer.
   Neither the old file nor the field is left, so the wait must not have returned.
 
-The runs are alike until the wait returns. A copy in memory does not outlast the power, and holding back the script's own writes does not hold back another program. A wait loses nothing, so we wait.
+The runs are alike until the wait returns. A copy in memory does not outlast the power, and holding back the script's own writes does not hold back another program.
+To notice the change and fail would let a power cut end a sound job. A wait loses nothing, so we wait.
 
 **Tried.** We let the wait return once checkpoints kept failing. The known issue's case then held.
 But when another program then replaced the file, and one worker was killed, the job gave 200 for 101, with exit code 0. So we undid it.
