@@ -120,6 +120,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A job stayed queued beside a quarantined machine that was healthy](new-long-probation.md) |
 | leader 18 | [A machine whose link was mostly down returned during the replay](leader-18-machine-returns-during-the-replay.md) |
 | new | [A link cut a long replay short again and again](new-replay-cut-again-and-again.md) |
+| leader 18 | [A link that worked for two minutes cut a longer replay short](leader-18-long-replay.md) |
 | leader 15 | [A capped job that slowed down stalled, and lost far more than its cap](leader-15-capped-job-slows-down.md) |
 | leader 19 | [A link that kept failing briefly slowed a job for good](leader-19-link-keeps-stalling.md) |
 | leader 20 | [A capped job goes past its cap while no checkpoint can be saved (open)](leader-20-cap-while-nothing-is-saved.md) |
@@ -207,7 +208,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
 | simulator seeds | [A new start could take another job's worker](simulator-new-start-takes-a-held-worker.md) |
 | simulator seeds | [A machine with a very slow network was never left out](simulator-slow-network-stays-in.md) |
+| simulator seeds | [A job with nowhere to go misses the bound](simulator-nowhere-to-go.md) |
 | slow network rollback | [A slow network cost a rollback](slow-network-rollback.md) |
+| slow network in a replay | [A slow network stalled a replay](slow-network-in-a-replay.md) |
 | simulator seeds | [Checks of the simulator asked too much](simulator-checks-that-asked-too-much.md) |
 | new | [A Fortran error left the driver's thread in the C locale](new-fortran-error-changes-the-locale.md) |
 | new | [A copy of an output passed one run's records off as its branch's](new-copy-lends-the-trunks-records.md) |
@@ -216,6 +219,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A file that was opened through another name for `open` was not flushed](new-alias-of-open.md) |
 | new | [A kernel could not pickle `open`](new-pickled-open.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
+| repeated lines | [A rollback to before a file was opened left its lines there twice](new-repeated-lines.md) |
+| repeated header | [A new process writes a file's header again](new-repeated-header.md) |
 | new | [A package that only a kernel imported was not compared](new-package-of-a-kernel.md) |
 | new | [A preloaded maths library was not compared](new-preloaded-maths.md) |
 | new | [A program that a kernel waited for outlived its job](new-program-of-a-kernel.md) |
@@ -272,9 +277,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [An export that had lost its description was passed over](new-lost-description-passed-over.md) |
 | new | [An export with no declared state could not be resumed once its output was lost](new-export-needs-its-output.md) |
 | new | [An item that was added to a package's list under another name stayed behind](new-list-by-another-name.md) |
-| new | [A package's list that both the driver and tasks fill is refused (open)](new-list-filled-by-both.md) |
-| new | [A Numba function with a signature that calls itself fails the job (open)](new-recursion-with-a-signature.md) |
-| new | [A Numba function that calls itself loses its defaults (open)](new-recursion-with-a-default.md) |
+| new | [A package's list that both the driver and tasks fill was refused](new-list-filled-by-both.md) |
+| new | [A Numba function with a signature that calls itself failed the job](new-recursion-with-a-signature.md) |
+| new | [A Numba function that calls itself lost its defaults](new-recursion-with-a-default.md) |
 | new | [A package's constant lost its identity if a helper compared it](new-constant-compared-by-a-helper.md) |
 | new | [A kernel missed a small change to an array in a package's tuple](new-tuple-printed-alike.md) |
 | new | [`is` can confuse equal constants in a kernel (open)](new-equal-constants.md) |
@@ -312,9 +317,11 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
 | slow leader | [No controller leads while the leader's network is slow (open)](new-slow-leader.md) |
-| driver on an unlike node | [A submitted job fails if its driver moves to a node with another environment (open)](new-driver-on-an-unlike-node.md) |
+| driver on an unlike node | [A submitted job failed if its driver moved to a node with another environment](new-driver-on-an-unlike-node.md) |
+| state on an unlike node | [A submitted job with declared state mixes the variables of two nodes (open)](new-state-on-an-unlike-node.md) |
 | new | [The tests' Slurm could not start, since its port was taken](new-slurm-port-was-taken.md) |
 | new | [The tests of suspension have races](new-suspension-tests-raced.md) |
+| new | [A test of a lost record raced with the repair of its pages](new-lost-record-test-raced.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
 | new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |
 | new | [The trial of moved axes refused, delayed or spoilt right scripts](new-trial-of-axes-harms-right-scripts.md) |

@@ -5,17 +5,24 @@ import functools
 import json
 import os
 import random
+import random as luck
 import shutil
 import subprocess
+from pathlib import PurePath
+from time import perf_counter as clock
 from time import sleep, time
+from types import SimpleNamespace
 
 import numpy as np
+import pandas
 import pytest
 import xarray
 import xarray as xr
 import zarr
 from numpy import random as chance
 from numpy.random import normal
+from scipy.interpolate import UnivariateSpline
+from scipy.spatial import KDTree
 from scipy.stats import norm
 from support import Cluster, finish, run, start, wait_for
 from test_restart import abandon
@@ -244,6 +251,31 @@ def drawn_into_a_cache(draw):
     return cached
 
 
+def sampled():
+    return float(pandas.Series(range(1000)).sample().iloc[0])
+
+
+def first_of(cached):
+    return lambda: cached()[0]
+
+
+def gain_of(cached):
+    return lambda: cached().gain
+
+
+def in_base_36(cached):
+    return lambda: int(cached(), 36)
+
+
+def root_of(cached):
+    return lambda: cached().data[0, 0]
+
+
+def field_of(cached):
+    return lambda: cached()["f1"][0]
+
+
+PADDED = np.dtype("i1,f8", align=True)
 DRAWS = {
     "copied": in_a_copied_distribution,
     "scipy": lambda: drawn_into_a_cache(lambda: norm.rvs()),
@@ -251,6 +283,13 @@ DRAWS = {
     "python": lambda: drawn_into_a_cache(lambda: random.gauss(0, 1)),
     "alias": lambda: drawn_into_a_cache(lambda: chance.normal()),
     "method": lambda: drawn_into_a_cache(lambda: normal()),
+    "package": lambda: drawn_into_a_cache(sampled),
+    "timed": lambda: first_of(drawn_into_a_cache(lambda: (chance.normal(), time()))),
+    "timed in Python": lambda: first_of(drawn_into_a_cache(lambda: (luck.gauss(0, 1), time()))),
+    "object": lambda: gain_of(drawn_into_a_cache(lambda: SimpleNamespace(gain=sampled()))),
+    "tree": lambda: root_of(drawn_into_a_cache(lambda: KDTree([[sampled()]]))),
+    "records": lambda: field_of(drawn_into_a_cache(lambda: np.array([(1, sampled())], PADDED))),
+    "word": lambda: in_base_36(drawn_into_a_cache(lambda: np.base_repr(int(sampled()), 36))),
 }
 
 
@@ -292,6 +331,125 @@ def test_but_not_for_a_time_beside_such_a_draw(cluster):
 
     drive(1)
     assert drive(2)
+
+
+@pytest.fixture
+def every_step_is_saved(monkeypatch):
+    monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
+
+
+def drive_past_a_cache(cluster, steps, seed, body, is_lazy=False):
+    """The loop draws, so a driver that skips steps meets the cache with other generators."""
+    np.random.seed(seed)
+    cached = functools.cache(body) if is_lazy else drawn_into_a_cache(body)
+    job = stencil.Job("skipping draws", cluster=cluster.folder)
+    try:
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(steps, stencil.State()):
+            cached(), np.random.rand()
+            job.launch(lambda u: add(u, cached()[0]), write(u))
+            job.wait()
+            job.launch(lambda u: add(u, -cached()[0] + 1), write(u))
+        return u.fetch()[0] if steps == 4 else job.wait()
+    finally:
+        job._launcher.close()
+        abandon(job)
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+def test_a_driver_that_skips_steps_is_refused_for_another_cached_draw(
+    cluster, every_step_is_saved, is_lazy
+):
+    body = (lambda: [sampled()]) if is_lazy else lambda: (sampled(), time())
+    drive_past_a_cache(cluster, 3, 1, body, is_lazy)
+    with pytest.raises(stencil.Error, match="diverged"):
+        drive_past_a_cache(cluster, 4, 1 if is_lazy else 2, body, is_lazy)
+
+
+class Solver:
+    def __init__(self):
+        self.allocate()
+
+    def allocate(self):
+        self.work = np.empty(4)
+        self.work.view("u1")[:] = list(os.urandom(32))
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        lambda: (0.5, Solver().work),
+        lambda: (0.5, stencil.scratch([os.urandom(8)])),
+        lambda: (sampled(), time()),
+        lambda: (sampled(), clock()),
+        lambda: (sampled(), os.path.join("/", os.urandom(4).hex()), id(object())),
+    ],
+)
+def test_but_not_with_the_same_seed(cluster, every_step_is_saved, body):
+    drive_past_a_cache(cluster, 3, 1, body)
+    assert drive_past_a_cache(cluster, 4, 1, body) == 4
+
+
+def with_unused_bytes():
+    """Equal objects, but for their pointers, their padding and what lies beyond their items."""
+    line = np.linspace(0, 1, 200)
+    records, masked, longer = np.zeros(4, PADDED), np.ma.masked_all(4), np.ones(4)
+    spline = UnivariateSpline(line, line)
+    records.view("u1")[1:8] = list(os.urandom(7))
+    masked.data[0] = longer[3] = spline._data[8][-1] = int.from_bytes(os.urandom(4))
+    return 0.5, records, masked, longer[:3], spline, KDTree(line[:, None])
+
+
+def test_nor_for_the_unused_bytes_of_a_cached_result(cluster, every_step_is_saved):
+    drive_past_a_cache(cluster, 3, 1, with_unused_bytes)
+    assert drive_past_a_cache(cluster, 4, 1, with_unused_bytes) == 4
+
+
+def test_nor_for_a_time_in_a_script_that_draws_itself_a_name(cluster, every_step_is_saved):
+    for steps in 3, 4:
+        random.seed()
+        random.randrange(1000)
+        total = drive_past_a_cache(cluster, steps, 1, lambda: (0.5, time()))
+    assert total == 4
+
+
+def test_nor_for_other_calls_than_its_predecessor_began_with(cluster, every_step_is_saved):
+    def drive(steps):
+        np.random.seed(1)
+        number = functools.cache(lambda path: float(path.name))
+        job = stencil.Job("cached by path", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for step in job.steps(steps, stencil.State()):
+            number(path := PurePath("/", str(step))), np.random.rand()
+            job.launch(lambda u: add(u, number(path)), write(u))
+            job.wait()
+        total = u.fetch()[0] if steps == 4 else None
+        job._launcher.close()
+        abandon(job)
+        return total
+
+    drive(3)
+    assert drive(4) == 6
+
+
+def test_nor_for_a_cached_object_that_its_state_holds(cluster, every_step_is_saved):
+    def drive(steps):
+        np.random.seed(1)
+        model = functools.cache(lambda: SimpleNamespace(age=0.0))
+        job = stencil.Job("cached model", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        kernel = lambda u: add(u, model().age)  # noqa: E731
+        for _ in job.steps(steps, stencil.State(model=model())):
+            model().age += 1.0 + 0 * np.random.rand()
+            job.launch(kernel, write(u))
+            job.wait()
+        total = u.fetch()[0] if steps == 4 else None
+        job._launcher.close()
+        abandon(job)
+        return total
+
+    drive(3)
+    assert drive(4) == 10
 
 
 def test_a_refusal_names_the_environment_as_a_cause(cluster, monkeypatch):
@@ -692,17 +850,19 @@ def test_pages_that_every_machine_has_lost_are_stored_again_from_the_driver(tmp_
         assert not cluster.events("job", "checkpoint_failed")
 
 
+def lose_pages(cluster):
+    """Call it again and again, since the cluster may repair one copy before the last is removed."""
+    for page in pages(cluster):
+        page.unlink(missing_ok=True)
+    return cluster.events("job", "checkpoint_failed")
+
+
 def test_no_checkpoint_counts_as_saved_while_the_record_is_lost(tmp_path):
     with Cluster(tmp_path / "cluster", machines=3, cores=1) as cluster:
         driver = start_fetcher(cluster, tmp_path)
         wait_for(lambda: len(pages(cluster)) == 15 and cluster.job("job")["checkpoint"])
         driver.kill()
-        for page in pages(cluster):
-            os.remove(page)
-        assert (
-            "no new driver"
-            in wait_for(lambda: cluster.events("job", "checkpoint_failed"))[0]["reason"]
-        )
+        assert "no new driver" in wait_for(lambda: lose_pages(cluster))[0]["reason"]
         assert cluster.job("job")["checkpoint"] is None
         saves = len(cluster.events("job", "checkpoint_saved"))
         # Its fields can still be read, from a folder that no resume will choose.

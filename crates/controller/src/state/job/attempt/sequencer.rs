@@ -158,8 +158,10 @@ impl Job {
             true => self.run.cache.lookup(&body),
             false => Lookup::Once(Arc::new(Template::compile(&body))),
         };
-        let is_new = self.spec.templates && matches!(lookup, Lookup::Once(_));
-        if is_new && binding_cap_ms(&self.spec).is_some() {
+        if binding_cap_ms(&self.spec).is_some()
+            && matches!(lookup, Lookup::Once(_))
+            && (self.spec.templates || self.run.cache.note(&body))
+        {
             self.run.untimed_from = Some(self.run.sequenced.blocks);
         }
         let (plan, template) = match lookup {
@@ -189,7 +191,8 @@ impl Job {
             Plan::Once(_) => self.traffic.blocks_sent += 1,
         }
         let (first_value, iteration) = (self.run.sequenced.value, self.run.sequenced.iteration);
-        let instance = Instance { plan, args, fixups, first_value, iteration };
+        let record = self.run.sequenced.record;
+        let instance = Instance { plan, args, fixups, first_value, iteration, record };
         batch.push_common(epoch, Order::Instantiate(instance));
     }
 
