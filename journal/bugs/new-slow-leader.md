@@ -1,13 +1,26 @@
-# No controller leads while the leader's network is slow (open)
+# No controller led while the leader's network was slow
 
-Reports: slow leader.
+Reports: slow leader. It is fixed if a majority of controllers is quick, and otherwise open as *rest of slow leader*.
 
-**How it showed.** In [the fifteenth audit](../audits.md#the-fifteenth-audit), a delay of 230 ms each way on the leader's machine left no leader for the 90 s that it lasted.
+**How it showed.** In [the fifteenth audit](../audits.md#the-fifteenth-audit), a delay of 230 ms each way on the leader's machine left no leader for the 90 s that it lasted. By reading, c052d20 has the same rule.
 
-**Cause.** From the code, its quorum's answers are too old for `has_quorum`, so it does not serve. Its heartbeats still arrive, so no follower stands.
+**Cause.** An answer counts from when its heartbeat was sent, and only one is under way, so the newest is up to two round trips old. Beyond the lease of 400 ms Raft takes no writes, and beyond 600 ms the leader stops serving.
+But followers stand only after 550 to 800 ms without a heartbeat. For round trips between those limits nobody led.
 
-It shows on 971bc8e too, and by reading c052d20 has the same rule.
+**Fix.** Each member times a round trip to a quorum five times a second, and followers attach theirs to their answers (`consensus/src/member/distance.rs`). A leader whose own exceeds 150 ms sends its followers nothing for 3 s,
+if one of them needs under 50 ms, and has the witnesses to be elected without the leader's vote. Both the median of nine round trips and the latest must say so. To Raft this is only a loss of messages.
+Raft's transfer of leadership would need a new connection over the slow link.
 
-**Fix.** None was tried.
+On real processes, requests were accepted again within 6 s with 100, 230, 350, 600 and 2,000 ms each way, and with 450 ms in either direction alone. From 350 ms on, the followers stand by themselves.
 
-**Test.** `log/leaders_network_is_slow.py` among the known issues.
+**A wrong first version** looked only at the followers' median. When all links slowed to 100 ms at once, that was out of date, the leader gave way, and nobody won an election in the 25 s that followed.
+So a leader must not fall silent merely because its own lease lapses.
+
+**Cost.** Five small messages a second from each controller to each other, and a failover that rolls nothing back. The formats of messages and of the log change.
+
+**What remains.** If every quorum is slow, or the witnesses are away so that the slow controller's vote is needed, nothing has changed. With all links slow, a leader served at 125 ms each way and not at 150 ms,
+and one that was killed was replaced at 50 ms and not at 100 ms. At 230 ms, a heartbeat of 920 ms mended both. The lease is fixed when Raft starts, and is also the time for which followers stay loyal,
+so a longer one slows every failover. That is the operator's choice, by `--heartbeat`. A lease that adapts was not tried, since it needs a change to the Raft library. Nor were longer waits between elections.
+
+**Test.** `consensus/src/tests/slow_links.rs`. The simulator's log has no leases, so `a_leader_that_gives_way_for_its_slow_network_costs_no_rollback` shows only what jobs make of such a failover.
+What remains is `log/controllers_are_far_apart.py` among the known issues, whose control is the first case.

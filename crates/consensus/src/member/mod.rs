@@ -4,9 +4,11 @@
 //! - `admit`, `membership`, `recover`: from start-up to being a voter.
 //! - `network`, `server`, `certify`: Raft's messages, held back until they may count.
 //! - `selection`, `peer_liveness`: the leader's choice of witnesses.
+//! - `distance`: how far a quorum is, for a leader on a slow network to give way.
 
 mod admit;
 pub(crate) mod certify;
+mod distance;
 pub(crate) mod membership;
 mod network;
 mod peer_liveness;

@@ -67,6 +67,12 @@ struct Held<R> {
 
 impl Channel {
     fn address(&self, message: Message) -> Result<Request, Unreachable<Types>> {
+        if let Message::Append(AppendEntriesRequest { vote, .. }) | Message::Snapshot { vote, .. } =
+            &message
+            && self.member.transfer.lock().is_silent(vote.leader_id.term)
+        {
+            return Err(unreachable("this leader gives way"));
+        }
         let group_id = self.member.group_id();
         let group_id = group_id.ok_or_else(|| unreachable("no cluster yet"))?;
         let history = self.member.history();

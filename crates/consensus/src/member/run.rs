@@ -13,7 +13,7 @@ use crate::error::Fault;
 use crate::member::certify::Certifier;
 use crate::member::network::Network;
 use crate::member::peer_liveness::PeerLiveness;
-use crate::member::{Member, admit, recover, selection};
+use crate::member::{Member, admit, distance, recover, selection};
 use crate::raft::leadership::{Proposal, Sighting};
 use crate::raft::machine::{Machine, Raft, metrics};
 use crate::raft::messages::Request;
@@ -51,6 +51,7 @@ pub(crate) async fn run(
         never = peer_liveness.run(member) => match never {},
         never = selection::keep_listed(member, &peer_liveness) => match never {},
         never = keep_leader_reachable(member, raft) => match never {},
+        never = distance::keep_measuring(member, raft) => match never {},
     }
 }
 

@@ -2,9 +2,10 @@
 //!
 //! Raft only needs the leader to open connections. So each follower attaches a [`Complaint`] to its
 //! answers, and the leader hands over to a follower that would serve the cluster better.
+//! A leader whose network is slow cannot count on that message, and falls silent instead.
 
-use std::collections::BTreeMap;
-use std::time::Instant;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,8 @@ const FAILED_DIALS_TO_COMPLAIN: u32 = 2;
 /// For this many failure timeouts after handing over, a member does not ask to lead again for the
 /// reason that it gave way. This bounds how often leadership moves when no member is reachable by everyone.
 const RESERVE_IN_FAILURE_TIMEOUTS: u32 = 10;
+/// A member's distance is the median of this many round trips to a quorum.
+const ROUND_TRIPS: usize = 9;
 
 /// What the owner knows of the nodes and clients that call on this member.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +39,8 @@ pub(crate) struct Complaint {
     pub callers: Callers,
     /// The nodes that reach this follower.
     pub connected_nodes: usize,
+    /// Its round trip to a quorum, if it could be elected without the leader's vote.
+    pub distance: Option<Duration>,
 }
 
 /// Who cannot reach the leader.
@@ -68,6 +73,15 @@ fn successor(
     bids.max().map(|(_, id, reason)| (id, reason))
 }
 
+/// Whether a leader at this distance from a quorum should give way, given the latest complaints of the
+/// other voters that are up. One of them must be near a quorum, so a network that is slow everywhere moves nothing.
+fn is_too_distant(own: Duration, complaints: &[Complaint], voters: usize, lease: Duration) -> bool {
+    // An election takes several round trips, and Raft soon begins another.
+    let is_near = |it: &Complaint| it.distance.is_some_and(|it| it < lease / 8);
+    // Raft's lease must outlast two round trips and the pause between heartbeats.
+    own > lease * 3 / 8 && 2 * complaints.len() > voters && complaints.iter().any(is_near)
+}
+
 #[derive(Default)]
 pub(crate) struct LeadershipTransfer {
     callers: Callers,
@@ -76,6 +90,11 @@ pub(crate) struct LeadershipTransfer {
     reserved_until: BTreeMap<Unreached, Instant>,
     /// On the leader: each follower's latest complaint, and when it came.
     received: BTreeMap<MemberId, (Complaint, Instant)>,
+    /// The latest round trips to a quorum, newest first.
+    round_trips: VecDeque<Duration>,
+    can_succeed: bool,
+    /// The Raft term in which this member last fell silent, and until when.
+    silence: Option<(u64, Instant)>,
 }
 
 impl LeadershipTransfer {
@@ -93,7 +112,49 @@ impl LeadershipTransfer {
             callers.cut_off_nodes = 0;
         }
         let cannot_dial = self.failed_dials >= FAILED_DIALS_TO_COMPLAIN;
-        Complaint { cannot_dial, callers, connected_nodes }
+        let distance = self.distances().filter(|_| self.can_succeed).map(|[_, most]| most);
+        Complaint { cannot_dial, callers, connected_nodes, distance }
+    }
+
+    /// `can_succeed` says whether this member could be elected without the leader's vote.
+    pub fn on_round_trip(&mut self, round_trip: Duration, can_succeed: bool) {
+        self.round_trips.push_front(round_trip);
+        self.round_trips.truncate(ROUND_TRIPS);
+        self.can_succeed = can_succeed;
+    }
+
+    /// The usual round trip and the latest, shorter first. They differ just after the network has changed.
+    fn distances(&self) -> Option<[Duration; 2]> {
+        let mut sorted = Vec::from(self.round_trips.clone());
+        sorted.sort();
+        let (usual, latest) = (*sorted.get(ROUND_TRIPS / 2)?, self.round_trips[0]);
+        (sorted.len() == ROUND_TRIPS).then(|| [usual.min(latest), usual.max(latest)])
+    }
+
+    /// On the leader: falls silent for long enough that the others elect one of themselves, if it is
+    /// far from a quorum and they are not. If they fail to, it leads for twice as long before it tries again.
+    pub fn give_way_if_distant(&mut self, raft_term: u64, membership: &Membership, timing: Timing) {
+        let Some([distance, _]) = self.distances() else {
+            return;
+        };
+        let has_just_tried = (self.silence)
+            .is_some_and(|(term, end)| term == raft_term && end.elapsed() < 2 * timing.failure);
+        let received = membership.voter_ids().filter_map(|id| self.received.get(&id));
+        let complaints: Vec<_> =
+            received.filter(|(_, at)| at.elapsed() < 2 * timing.lapse()).map(|it| it.0).collect();
+        let voters = membership.voter_ids().count();
+        if !has_just_tried && is_too_distant(distance, &complaints, voters, timing.lease) {
+            let text = "this controller gives way, since its network is slow";
+            tracing::warn!(decision = "leadership", "{text}");
+            self.silence = Some((raft_term, Instant::now() + timing.failure));
+            let end = Instant::now() + RESERVE_IN_FAILURE_TIMEOUTS * timing.failure;
+            self.reserved_until.extend([(Unreached::MostNodes, end), (Unreached::AClient, end)]);
+        }
+    }
+
+    /// Whether the leader of `raft_term` is to send nothing to its followers.
+    pub fn is_silent(&self, raft_term: u64) -> bool {
+        self.silence.is_some_and(|(term, end)| term == raft_term && Instant::now() < end)
     }
 
     pub fn on_complaint(&mut self, from: MemberId, complaint: Complaint) {

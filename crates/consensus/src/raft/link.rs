@@ -20,12 +20,18 @@ pub(crate) const DISK_TIMEOUT: Duration = Duration::from_secs(15);
 const SLOWEST_BYTES_PER_S: f64 = 2e6;
 const CHUNK_BYTES: usize = 1 << 20;
 
+/// How long a test holds back each request to an address, and each reply from it.
+#[cfg(test)]
+type Delay = (Address, [Duration; 2]);
+
 #[derive(Clone)]
 pub(crate) struct Dialer {
     access: Access,
     /// The addresses to which a test has cut the network.
     #[cfg(test)]
     pub cut: std::sync::Arc<parking_lot::Mutex<Vec<Address>>>,
+    #[cfg(test)]
+    pub delays: std::sync::Arc<parking_lot::Mutex<Vec<Delay>>>,
 }
 
 impl Dialer {
@@ -34,6 +40,8 @@ impl Dialer {
             access,
             #[cfg(test)]
             cut: Default::default(),
+            #[cfg(test)]
+            delays: Default::default(),
         }
     }
 
@@ -85,10 +93,14 @@ impl Link {
         let mut connection = match self.idle.take() {
             Some(connection) => connection,
             None => {
+                #[cfg(test)]
+                within(TIMEOUT, self.delay(|[there, back]| 3 * (there + back))).await?;
                 let access = &self.dialer.access;
                 within(TIMEOUT, stencil_net::connect(&self.address, access, Service::Raft)).await?
             }
         };
+        #[cfg(test)]
+        self.delay(|[there, _]| there).await?;
         within(TIMEOUT + transfer_time(bytes), connection.send(request)).await?;
         Ok(connection)
     }
@@ -100,9 +112,20 @@ impl Link {
     ) -> io::Result<R> {
         let reply = within(timeout, connection.recv()).await?;
         #[cfg(test)]
+        within(timeout, self.delay(|[_, back]| back)).await?;
+        #[cfg(test)]
         within(TIMEOUT, self.uncut()).await?;
         self.idle = Some(connection);
         Ok(reply)
+    }
+
+    #[cfg(test)]
+    async fn delay(&mut self, share: fn([Duration; 2]) -> Duration) -> io::Result<()> {
+        let found = self.dialer.delays.lock().iter().find(|it| it.0 == self.address).cloned();
+        if let Some((_, delays)) = found {
+            tokio::time::sleep(share(delays)).await;
+        }
+        Ok(())
     }
 
     #[cfg(test)]

@@ -181,6 +181,14 @@ impl Cluster {
         self.apply_cuts();
     }
 
+    /// Delays what running members `a` and `b` send to each other by so many milliseconds, for this run of each.
+    pub fn delay(&self, a: usize, b: usize, [from_a, from_b]: [u64; 2]) {
+        for (from, to, delays) in [(a, b, [from_a, from_b]), (b, a, [from_b, from_a])] {
+            let delay = (self.address(to), delays.map(Duration::from_millis));
+            self.log(from).member.dialer.delays.lock().insert(0, delay);
+        }
+    }
+
     /// Drops the connections that witnesses make to this member from now on.
     pub fn deafen_to_witnesses(&self, i: usize) {
         self.slots[i].is_deaf_to_witnesses.store(true, Ordering::Relaxed);

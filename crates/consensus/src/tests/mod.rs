@@ -8,6 +8,7 @@ mod node;
 mod old_majorities;
 mod owner;
 mod replication;
+mod slow_links;
 mod storage;
 mod witnesses;
 

@@ -532,6 +532,25 @@ fn a_machine_with_a_slow_network_is_left_out_until_that_is_quick_again() {
     }
 }
 
+/// The simulator's log has no leases, so the leader's silence is a cut here. `consensus` tests the decision.
+#[test]
+fn a_leader_that_gives_way_for_its_slow_network_costs_no_rollback() {
+    for (seed, delay) in [(0, 100 * MS), (1, 230 * MS), (2, 350 * MS)] {
+        let mut world = running(seed, 0);
+        let slow = world.leader().expect("a controller leads");
+        let host = world.host_of(slow);
+        world.slow_network(host, delay);
+        world.run_for(3 * SECOND);
+        let controllers = world.pids(Role::Controller).into_iter().filter(|&pid| pid != slow);
+        let others: Vec<_> = controllers.map(|pid| world.host_of(pid)).collect();
+        world.cut(&[host], &others, false, 3 * SECOND);
+        world.run_for(30 * SECOND);
+        assert!(world.leader().is_some_and(|leader| leader != slow), "seed {seed}");
+        assert_eq!(rollbacks(&world), 0, "seed {seed}");
+        conclude(world);
+    }
+}
+
 #[test]
 fn a_slow_network_is_put_up_with_if_tasks_hide_it_or_every_machine_has_it() {
     for (task_time, is_everywhere) in [(SECOND, false), (10 * SECOND, false), (10 * MS, true)] {

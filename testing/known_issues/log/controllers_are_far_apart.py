@@ -1,6 +1,6 @@
-"""The leader's machine gets a lasting delay of 230 ms each way. The other two controllers are sound.
+"""Every link between controllers gets a lasting delay of 230 ms each way.
 
-With --control, a follower's machine gets it. It uses the audit's hosts, so it needs root, nftables and loop devices.
+With --control, only the leader's links get it. It uses the audit's hosts, so it needs root, nftables and loop devices.
 """
 
 import json
@@ -30,9 +30,8 @@ def settled_leader(lab):
 
 def case(lab):
     slow = settled_leader(lab)
-    if "--control" in sys.argv:
-        slow = next(host for host in lab.controllers if host != slow)
-    with lab.cut([slow], lab.others(slow), True, "meta mark set 2"):
+    hosts = [slow] if "--control" in sys.argv else lab.controllers
+    with lab.cut(hosts, lab.controllers, True, "meta mark set 2"):
         time.sleep(5)
         end = time.monotonic() + WATCH_S
         while time.monotonic() < end:
