@@ -35,7 +35,7 @@ vote before anyone can catch up.) There are two ways to get a floor:
 
 The entry behind a floor may have been uncommitted and may vanish, so a waiting member lowers its
 floor to that of any later complete round of reports. The log of a member that is no voter
-[counts only as far as it is committed](bugs/new-learner-ahead.md), since that member cannot be elected.
+[counts only as far as it is committed](bugs/new-learner-ahead.md), since that member cannot be elected. Restarted voters [copy the rest](bugs/log-20-commit-on-a-learner.md).
 
 ## What it costs
 

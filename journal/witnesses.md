@@ -195,6 +195,6 @@ have no tight deadlines; only timing it showed the stall. The two ways to a floo
 `testing/sim/tests/sim/commit_rules.rs` runs a small Raft on the production rules, over messages that are lost, repeated and delayed without bound. Members
 and a witness get old disks, and the list changes all the time. In 40,000 runs of 4,000 steps, with over 200,000 commits and 700,000 restarts admitted by witnesses, it found no violation. Nor did 2,000 runs in which voters are excused now and then. It finds a violation when any one of six rules is taken out: certifying votes, certifying
 acknowledgements, asking whether the follower has restarted, the limit on old witnesses, changing lists in two steps, and leaving out only voters that are excused. In 20,000 further runs, all members but one came back on old disks 48,797 times, from copies that the witnesses had been told were out of date. There was no violation, and there is one within 14 runs without the background marks. In a further kind of run, any of one, three or five members get old disks at any moment, and everyone waits for the witnesses.
-It finds a violation if unanimous commits do not wait for them, or if they are not read when all members report. Each kind of run is repeated with a learner that reports too. It does not model histories, wiped members or changes of voters.
+It finds a violation if unanimous commits do not wait for them, or if they are not read when all members report. Each kind of run is repeated with a learner that reports too, and in one more only the learner is intact. It does not model histories, wiped members or changes of voters.
 
 Those are in the random test of real members on loopback (`chaos.rs`) and the named scenarios of `witnesses.rs` and `old_majorities.rs`. `testing/faults` has the same faults on real processes under load.

@@ -144,6 +144,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 18, driver 38 | [`submit --resume-from --key` was applied twice](log-18-resumed-submission-twice.md) |
 | log 19, saved 31 | [A failed job was forgotten although its checkpoint was kept, and a replaced driver could take its job back](log-19-needed-jobs-and-keys-are-forgotten.md) |
 | log 20 | [A majority of old disks lost the commits of the last 400 ms](log-20-last-commits-lost.md) |
+| log 20 | [A commit that only a joining controller held was undone](log-20-commit-on-a-learner.md) |
 | log 21 (its keys), safety 11 | [A second request under a used key was reported as accepted, and never applied](log-21-one-key-for-two-requests.md) |
 | log 21 (its replacements) | [A replacement that was never made was reported as accepted](log-21-replacement-not-made.md) |
 | log 22 | [A cluster of four machines waits after losing two at once (open)](log-22-half-of-four-witnesses.md) |

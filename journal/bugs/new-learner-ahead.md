@@ -14,8 +14,7 @@ The first version of this fix dropped the learner's entry also when the witnesse
 So while the silent witnesses are enough to have recorded a commit, a restarted controller still waits if a learner is ahead.
 
 **Cost.** That wait ends when those nodes return, or with `--trust-disk`, and `status` says so. A node on an empty folder is a new witness, and does not end it. This stays open as *rest of learner ahead*.
-One case that used to wait now goes on: most voters come back on old or empty disks, a learner has their last commit but not the news of it, no witness that answers has it, and the silent ones are too few to be a quorum. That takes a commit made while the witnesses were away, or witnesses that were restored too. It is listed under *log 20*.
-Every disk in reach is then as it is in this bug, and such a commit is [beyond the guarantee](../witnesses.md#while-the-nodes-are-away). To keep it, the voters would have to copy from a learner, which was not tried.
+This fix also undid a commit that only the learner held, without the news of it. That is [mended](log-20-commit-on-a-learner.md).
 
 **Test.** `a_learner_with_an_entry_that_no_voter_wrote_keeps_nobody_from_leading`, `a_learners_last_entry_is_kept_*` and `voters_wait_for_a_commit_that_only_a_learner_remembers`, in `consensus/src/tests/disks.rs`, and one of a replaced voter in `admission.rs`.
 The model check (`sim/tests/sim/commit_rules.rs`) now has a learner, and fails if a member waits for an entry that no voter has written.

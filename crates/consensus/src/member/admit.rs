@@ -11,7 +11,7 @@ use openraft::storage::RaftLogStorage;
 use tokio::sync::watch;
 
 use crate::error::Fault;
-use crate::member::Member;
+use crate::member::{Member, tail};
 use crate::raft::machine::Raft;
 use crate::raft::messages::{Joined, Request};
 use crate::raft::types::Vote;
@@ -29,6 +29,8 @@ pub(crate) async fn readmit(member: &Member) -> Result<(), Fault> {
         catch_up_point = catch_up_point_from_reports(member, leaders) => catch_up_point?,
         catch_up_point = catch_up_point_from_fence(member, leader) => catch_up_point,
     };
+    // Raft takes the entries that it finds, copied ones too, to be on the disk.
+    member.store.flush().await?;
     if catch_up_point.raft_term > member.store.raft_term() {
         // Spend our vote in that term, and shut out the leaders of earlier ones.
         member.store.clone().save_vote(&Vote::new(catch_up_point.raft_term, member.id())).await?;
@@ -45,17 +47,23 @@ async fn catch_up_point_from_reports(
     let began = Instant::now();
     loop {
         let peer_reports = gather_reports(member).await?;
-        let waiting = match sound_catch_up_point(member, &peer_reports).await? {
-            Ok(catch_up_point) => return Ok(catch_up_point),
-            Err(waiting) => waiting,
+        let conclusion = match sound_catch_up_point(member, &peer_reports).await? {
+            // The operator's word stands in for those who are away, and never overrules evidence.
+            Err(Waiting::ForControllers(_) | Waiting::ForWitnesses { .. })
+                if member.disk_trusted.load(Ordering::Relaxed) =>
+            {
+                tracing::warn!(absent = ?peer_reports.absent(), "trusting this disk, as told");
+                Ok(peer_reports.catch_up_point())
+            }
+            conclusion => conclusion,
         };
-        // The operator's word stands in for those who are away, and never overrules evidence.
-        let lacks_evidence =
-            matches!(waiting, Waiting::ForControllers(_) | Waiting::ForWitnesses { .. });
-        if lacks_evidence && member.disk_trusted.load(Ordering::Relaxed) {
-            tracing::warn!(absent = ?peer_reports.absent(), "trusting this disk, as told");
-            return Ok(peer_reports.catch_up_point());
-        }
+        let waiting = match (conclusion, peer_reports.source_of_tail()) {
+            (Ok(_), Some((address, report))) if !tail::copy(member, address, report).await? => {
+                Waiting::ForControllers(vec![address.clone()])
+            }
+            (Ok(catch_up_point), _) => return Ok(catch_up_point),
+            (Err(waiting), _) => waiting,
+        };
         leaders.send_replace(peer_reports.leader().cloned());
         member.set_waiting(peer_reports.missing_to_form().map(Waiting::ToForm).or(Some(waiting)));
         back_off(began).await;

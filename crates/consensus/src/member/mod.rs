@@ -1,7 +1,7 @@
 //! One member's shared state, and the tasks that apply the rules of `rejoin` to `raft`.
 //!
 //! - `run`: starts the others, and follows Raft's state.
-//! - `admit`, `membership`, `recover`: from start-up to being a voter.
+//! - `admit`, `membership`, `recover`, `tail`: from start-up to being a voter.
 //! - `network`, `server`, `certify`: Raft's messages, held back until they may count.
 //! - `selection`, `peer_liveness`: the leader's choice of witnesses.
 //! - `distance`: how far a quorum is, for a leader on a slow network to give way.
@@ -16,6 +16,7 @@ pub(crate) mod recover;
 pub(crate) mod run;
 mod selection;
 pub(crate) mod server;
+mod tail;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};

@@ -8,8 +8,8 @@ use stencil_net::Connection;
 
 use crate::ReplaceError;
 use crate::error::Fault;
-use crate::member::Member;
 use crate::member::membership::replace_voter;
+use crate::member::{Member, tail};
 use crate::raft::link::TIMEOUT;
 use crate::raft::machine::Raft;
 use crate::raft::messages::{Answer, Joined, Message, Request};
@@ -38,6 +38,12 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
                     Err(_) => Joined::NotYet,
                 };
                 connection.send(&joined).await?;
+            }
+            Request::Entries { of, first, last } => {
+                if of != member.id() {
+                    return Err("the request is for an earlier holder of this address".into());
+                }
+                connection.send(&tail::read(member, first, last).await?).await?;
             }
             Request::Raft { to, group_id, history, message } => {
                 if to != member.id() {

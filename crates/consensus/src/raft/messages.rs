@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::raft::leadership_transfer::Complaint;
 use crate::raft::types::{SnapshotMeta, Types, Vote};
 use crate::rejoin::{History, Position, WitnessLists};
-use crate::{Address, GroupId, MemberId, RunId, Term};
+use crate::{Address, GroupId, LogId, MemberId, RunId, Term};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -15,10 +15,12 @@ pub(crate) enum Request {
     Report,
     /// Answered at once with the [`RunId`].
     Run,
-    /// Asks the leader to commit an empty entry. Answered with its [`crate::LogId`].
+    /// Asks the leader to commit an empty entry. Answered with its [`LogId`].
     Fence,
     /// Asks the leader for the slot at `address`. Answered with [`Joined`].
     Join { id: MemberId, address: Address },
+    /// Asks the member `of` for its entries from the index `first` up to `last`. Answered with one batch of them.
+    Entries { of: MemberId, first: u64, last: LogId },
     /// For one identity only: its successor at the same address must not answer for it.
     /// Answered with an [`Answer`]. `history` is that of the sender's whole log.
     Raft { to: MemberId, group_id: GroupId, history: History, message: Box<Message> },

@@ -34,13 +34,17 @@ pub struct Report {
 }
 
 impl Report {
+    fn is_voter(&self) -> bool {
+        self.membership.voter_ids().any(|id| id == self.id)
+    }
+
     /// How far a candidate's log must reach on account of this one.
     ///
     /// A learner, or a voter that has been replaced, may have entries that no voter has written. It
-    /// cannot be elected, so to wait for those would be to wait for ever. Nor is there need to, since
-    /// a promise counts only once a quorum of voters has made it.
+    /// cannot be elected, so to wait for those would be to wait for ever. Voters
+    /// [copy them](PeerReports::source_of_tail) instead.
     fn binding_log_id(&self) -> Option<LogId> {
-        match self.membership.voter_ids().any(|id| id == self.id) {
+        match self.is_voter() {
             true => self.last_log_id,
             false => self.committed.map(|it| it.log_id),
         }
@@ -78,6 +82,22 @@ impl PeerReports {
     /// The report with the newest log.
     pub fn newest(&self) -> &Report {
         self.kin().max_by_key(|report| report.last_log_id).unwrap_or(&self.own)
+    }
+
+    /// The learner, or replaced voter, whose last entries this member must copy before it takes part.
+    ///
+    /// No voter has them. Either the leader died before it had written them, or they were committed, and
+    /// the voters' disks are old. To keep them is right in both cases. A member that lacks a known
+    /// commit does not copy: its disk is surely old, so it waits for a voter that has that commit.
+    pub fn source_of_tail(&self) -> Option<(&Address, &Report)> {
+        let newest = self.newest();
+        let lacks = |a: &Report, b: &Report| b.committed.is_some_and(|it| a.history.lacks(it));
+        let is_due = self.own.is_voter()
+            && self.leader().is_none()
+            && self.catch_up_point().last_log_id < newest.last_log_id
+            && !lacks(&self.own, newest)
+            && !self.kin().any(|report| lacks(newest, report));
+        self.others.iter().find(|(_, report)| is_due && std::ptr::eq(*report, newest))
     }
 
     /// The other voters according to the newest log, or the other listed controllers if no log
@@ -144,8 +164,8 @@ impl PeerReports {
             |id: &MemberId| membership.get_node(id).is_some_and(|it| self.has_heard(&it.addr));
         let absent: Vec<_> = membership.voter_ids().filter(|id| !has_reported(id)).collect();
         let machines = witnesses.absent_machines(|id| witness_replies.contains_key(&id));
-        // If every voter's disk is old, a learner may have the last copy of a commit that it takes for
-        // a mere proposal. Only the witnesses of that commit can tell.
+        // A learner may be ahead because every voter's disk is old, and then further commits may have
+        // followed its last entry. Only their witnesses can tell.
         let may_drop_a_commit = catch_up_point.last_log_id < *last_log_id
             && !machines.is_empty()
             && witnesses.is_write_quorum(|id| !witness_replies.contains_key(&id));

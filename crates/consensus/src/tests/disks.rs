@@ -1,6 +1,7 @@
 //! Members that come back with empty or old disks.
 
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use super::cluster::{A_WHILE, Cluster};
 use super::owner::Command;
@@ -61,6 +62,14 @@ async fn make_learner(cluster: &mut Cluster) -> usize {
     cluster.leader().await
 }
 
+/// A running member may be noting its last commit, so a copy of its folder can be torn.
+fn copy_at_rest(cluster: &Cluster, i: usize) -> PathBuf {
+    let log_in = |dir: &Path| std::fs::read(dir.join("log.redb")).unwrap();
+    std::iter::repeat_with(|| cluster.copy_folder_of(i))
+        .find(|copy| log_in(copy) == log_in(&cluster.slots[i].config.dir))
+        .unwrap()
+}
+
 /// Stops the follower, and sends a learner one more entry. Returns the leader, and a copy of its folder
 /// from before that, which stands for a leader that was killed before it had written the entry.
 async fn put_learner_ahead(cluster: &mut Cluster) -> (usize, PathBuf) {
@@ -68,11 +77,7 @@ async fn put_learner_ahead(cluster: &mut Cluster) -> (usize, PathBuf) {
     loop {
         let leader = cluster.leader().await;
         cluster.stop(1 - leader).await;
-        // It may be noting its last commit, so a copy can be torn.
-        let log_in = |dir: &Path| std::fs::read(dir.join("log.redb")).unwrap();
-        let copy = std::iter::repeat_with(|| cluster.copy_folder_of(leader))
-            .find(|copy| log_in(copy) == log_in(&cluster.slots[leader].config.dir))
-            .unwrap();
+        let copy = copy_at_rest(cluster, leader);
         let last = cluster.log(leader).member.last_log_id();
         let raft = cluster.log(leader).member.raft().cloned().unwrap();
         let _ = tokio::time::timeout(A_WHILE / 3, raft.write_blank()).await;
@@ -127,6 +132,53 @@ async fn a_learners_last_entry_is_kept_while_the_witnesses_of_its_commit_are_awa
     cluster.start(0).await;
     cluster.converge().await;
     assert!((0..3).all(|i| cluster.has(i, x)));
+}
+
+/// Has the voters commit a command that the learner holds, without the news of its commit. Returns
+/// it, with the voters back on their disks from before it, and everyone stopped.
+async fn leave_a_commit_to_the_learner(cluster: &mut Cluster, padding: usize) -> Command {
+    let (leader, old, x) = loop {
+        let leader = cluster.leader().await;
+        cluster.stop(1 - leader).await;
+        let old = [0, 1].map(|i| copy_at_rest(cluster, i));
+        let goal = cluster.log(leader).member.last_log_id().map(|it| it.index() + 3);
+        let [_, _, x] = [(); 3].map(|()| cluster.propose(leader, padding));
+        let has_them = || cluster.log(2).member.last_log_id().map(|it| it.index()) >= goal;
+        let began = Instant::now();
+        cluster.until("the learner to have them", || has_them() || began.elapsed() > A_WHILE).await;
+        if let Some(x) = x.filter(|_| has_them()) {
+            break (leader, old, x);
+        }
+        cluster.start(1 - leader).await;
+        cluster.commit(1, 0).await;
+    };
+    cluster.stop(2).await;
+    cluster.start(1 - leader).await;
+    cluster.log(1 - leader).trust_disk();
+    cluster.until("the commit", || cluster.has(0, x) && cluster.has(1, x)).await;
+    for (i, copy) in old.iter().enumerate() {
+        cluster.restore(i, copy).await;
+    }
+    // What the voters did after that commit is known to no disk.
+    *cluster.history.lock() = Default::default();
+    x
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn voters_copy_a_commit_that_a_learner_takes_for_a_proposal() {
+    // The larger commands take two batches.
+    for padding in [0, 3 << 20] {
+        let mut cluster = Cluster::running(3).await;
+        make_learner(&mut cluster).await;
+        let x = leave_a_commit_to_the_learner(&mut cluster, padding).await;
+        cluster.heal();
+        cluster.start_all().await;
+        cluster.converge().await;
+        assert!((0..3).all(|i| cluster.has(i, x)));
+        cluster.stop_all().await;
+        cluster.start_all().await;
+        cluster.converge().await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -26,6 +26,8 @@ const OLD_MAJORITY_SEEDS: u64 = 2_000_000;
 const ANY_OLD_SEEDS: u64 = 3_000_000;
 /// From this seed on, those four kinds of run come again with a learner, which reports too.
 const LEARNER_SEEDS: u64 = 4_000_000;
+/// From this seed on, every voter comes back on an old disk, and only the learner is intact.
+const INTACT_LEARNER_SEEDS: u64 = 2 * LEARNER_SEEDS + OLD_MAJORITY_SEEDS;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
@@ -39,6 +41,7 @@ enum Flaw {
     UnanimousCommitsDoNotWaitForWitnesses,
     WitnessesAreNotReadIfAllReport,
     LearnersReportAsVoters,
+    LearnersAreNotCopiedFrom,
 }
 
 #[derive(Clone, PartialEq)]
@@ -150,6 +153,8 @@ struct Model {
     committed: Vec<Entry>,
     witnessed_restarts: usize,
     learner: Option<Disk>,
+    /// Whether it is the one intact member when a majority forgets. Everyone then hears its report.
+    is_learner_intact: bool,
     /// The newest entry that any voter has ever written.
     written: Option<LogId>,
 }
@@ -157,7 +162,7 @@ struct Model {
 impl Model {
     fn new(seed: u64, flaw: Option<Flaw>) -> Self {
         let (random, has_learner) = (StdRng::seed_from_u64(seed), seed >= LEARNER_SEEDS);
-        let seed = seed % LEARNER_SEEDS;
+        let (is_learner_intact, seed) = (seed >= INTACT_LEARNER_SEEDS, seed % LEARNER_SEEDS);
         let size = match seed % 4 {
             3 => 5,
             2 if seed >= ANY_OLD_SEEDS => 1,
@@ -186,6 +191,7 @@ impl Model {
             committed: Vec::new(),
             witnessed_restarts: 0,
             learner: None,
+            is_learner_intact,
             written: None,
         };
         let lists = WitnessLists { log_id: None, current: model.random_list(), next: None };
@@ -227,6 +233,7 @@ impl Model {
             0 if self.majority_forgets && w < 3 => {
                 (self.backups, self.told_since_backup) = (self.disks.clone(), BTreeSet::new());
             }
+            0..=3 if self.is_learner_intact => self.cut_power_and_keep_only_the_learner(),
             0..=3 if self.majority_forgets => self.cut_power_and_keep_only(i),
             72..=91 if self.majority_forgets => self.mark_in_background(i),
             0 => self.backups[frail] = self.disks[frail].clone(),
@@ -305,6 +312,16 @@ impl Model {
         }
     }
 
+    /// Restarts every voter on its backup, if the learner has everything. No witness need have heard of it.
+    fn cut_power_and_keep_only_the_learner(&mut self) {
+        let Some(kept) = &self.learner else { return };
+        if self.disks.iter().all(|it| it.raft_term <= kept.raft_term && it.last() <= kept.last()) {
+            self.disks = self.backups.clone();
+            (0..self.disks.len()).for_each(|i| self.restart(i));
+            self.old_majorities += 1;
+        }
+    }
+
     /// Gives most members their backups, however recent. The others may well be running.
     fn restore_any(&mut self) {
         if self.displaced.is_empty() {
@@ -350,7 +367,7 @@ impl Model {
         let other = (i + 1 + w % (size - 1).max(1)) % size;
         let (own, report) =
             (self.report(i, &self.disks[i]), self.report(other, &self.disks[other]));
-        if let Some(learner) = self.learner.as_ref().filter(|_| w < 6) {
+        if let Some(learner) = self.learner.as_ref().filter(|_| w < 6 || self.is_learner_intact) {
             let id = if self.flaw == Some(Flaw::LearnersReportAsVoters) { i } else { size };
             let report = self.report(id, learner);
             self.memories[i].reports.insert("learner".into(), report);
@@ -373,10 +390,25 @@ impl Model {
             !self.any_forget || self.flaw == Some(Flaw::WitnessesAreNotReadIfAllReport);
         if skips_witnesses && peer_reports.absent().is_empty() {
             witness_replies.clear();
+            // The witnesses answer, but have heard of nothing.
+            let blank = asked.iter().map(|id| (*id, CatchUpPoint::default()));
+            witness_replies.extend(blank.filter(|_| self.is_learner_intact));
         }
         memory.catch_up_point = peer_reports
             .witnessed_catch_up_point(&witness_replies, !skips_witnesses, &peer_reports.address)
             .ok();
+        if let Some(((_, report), learner)) =
+            peer_reports.source_of_tail().zip(self.learner.as_ref())
+            && memory.catch_up_point.is_some()
+            && self.flaw != Some(Flaw::LearnersAreNotCopiedFrom)
+        {
+            let reported = report.last_log_id.map_or(0, |id| id.index() as usize);
+            match learner.log.get(..reported).filter(|log| last_id(log) == report.last_log_id) {
+                Some(log) => self.disks[i].log = log.to_vec(),
+                None => memory.catch_up_point = None,
+            }
+            self.written = self.written.max(self.disks[i].last());
+        }
         if let Some(catch_up_point) = memory.catch_up_point {
             self.witnessed_restarts += usize::from(!peer_reports.absent().is_empty());
             let disk = &mut self.disks[i];
@@ -626,6 +658,11 @@ fn a_learner_neither_undoes_a_commit_nor_holds_up_the_voters() {
     }
 }
 
+#[test]
+fn a_commit_that_only_a_learner_holds_is_not_undone() {
+    assert!(check_seeds_from(INTACT_LEARNER_SEEDS) as u64 > runs() / 2);
+}
+
 /// Returns how often a majority came back on old disks.
 fn check_seeds_from(first: u64) -> usize {
     let (mut commits, mut terms, mut restarts, mut old_majorities) = (0, 0, 0, 0);
@@ -658,6 +695,7 @@ fn the_check_fails_without_any_one_rule() {
         (UnanimousCommitsDoNotWaitForWitnesses, ANY_OLD_SEEDS + 32),
         (WitnessesAreNotReadIfAllReport, ANY_OLD_SEEDS + 614),
         (LearnersReportAsVoters, LEARNER_SEEDS),
+        (LearnersAreNotCopiedFrom, INTACT_LEARNER_SEEDS),
     ] {
         let violation = (first_seed..first_seed + 100_000).find_map(|seed| {
             let mut model = Model::new(seed, Some(flaw));
