@@ -98,14 +98,21 @@ async fn sound_catch_up_point(
         more_may_answer =
             listed.iter().any(|id| !witness_replies.contains_key(id) && pool.may_answer(*id));
     }
-    let conclude = |peer_reports: &PeerReports| {
+    let conclude = |peer_reports: &PeerReports, witness_replies: &WitnessReplies| {
         let own_machine = &member.config.machine;
-        peer_reports.witnessed_catch_up_point(&witness_replies, more_may_answer, own_machine)
+        peer_reports.witnessed_catch_up_point(witness_replies, more_may_answer, own_machine)
     };
-    Ok(match conclude(peer_reports) {
+    Ok(match conclude(peer_reports, &witness_replies) {
         // A leader may merely have gone on since it reported.
         Err(Waiting::ForLostEntries(absent)) if absent.is_empty() => {
-            conclude(&gather_reports(member).await?)
+            conclude(&gather_reports(member).await?, &witness_replies)
+        }
+        // Every controller has reported, and the silent witnesses have lost their records. So no more can be learnt.
+        Err(Waiting::ForWitnesses { controllers, machines })
+            if controllers.is_empty() && machines.iter().all(|it| pool.is_renewed(it, &listed)) =>
+        {
+            listed.iter().for_each(|id| _ = witness_replies.entry(*id).or_default());
+            conclude(peer_reports, &witness_replies)
         }
         conclusion => conclusion,
     })

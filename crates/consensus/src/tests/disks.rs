@@ -105,6 +105,22 @@ async fn a_learner_with_an_entry_that_no_voter_wrote_keeps_nobody_from_leading()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_learner_that_is_ahead_causes_no_wait_for_witnesses_that_have_lost_their_records() {
+    let mut cluster = witnessed(3, 3).await;
+    let x = cluster.commit(1, 0).await;
+    let (leader, copy) = put_learner_ahead(&mut cluster).await;
+    cluster.restore(leader, &copy).await;
+    cluster.witnesses[0].restore(None);
+    cluster.witnesses[1].stop();
+    cluster.heal();
+    cluster.start_all().await;
+    cluster.assert_no_leader_among(&[0, 1, 2]).await;
+    cluster.witnesses[1].restore(None);
+    cluster.converge().await;
+    assert!((0..3).all(|i| cluster.has(i, x)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_learners_last_entry_is_kept_while_the_witnesses_of_its_commit_are_away() {
     let mut cluster = witnessed(3, 3).await;
     let (leader, copy) = put_learner_ahead(&mut cluster).await;

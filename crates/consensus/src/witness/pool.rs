@@ -185,6 +185,12 @@ impl WitnessPool {
         self.state.borrow().nodes.contains_key(&id)
     }
 
+    /// Whether `machine` is connected as a witness that is not among `listed`, as on an empty folder.
+    pub fn is_renewed(&self, machine: &str, listed: &[WitnessId]) -> bool {
+        let state = self.state.borrow();
+        state.nodes.iter().any(|(id, node)| node.machine == machine && !listed.contains(id))
+    }
+
     /// How many nodes reach this controller.
     pub fn connected_count(&self) -> usize {
         self.state.borrow().nodes.len()
