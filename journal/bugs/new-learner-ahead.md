@@ -14,9 +14,10 @@ The first version of this fix dropped the learner's entry also when the witnesse
 So while the silent witnesses are enough to have recorded a commit, a restarted controller still waits if a learner is ahead.
 
 **Cost.** That wait ends when those nodes return, or with `--trust-disk`, and `status` says so. It also ends once every silent witness's node is back on an empty folder, since no record is then left to wait for.
+That is never before the failure timeout. A first version went on at once, although an old log may not list the nodes that know better, and those may connect last.
 This fix also undid a commit that only the learner held, without the news of it. That is [mended](log-20-commit-on-a-learner.md).
 
-**Test.** `a_learner_with_an_entry_that_no_voter_wrote_keeps_nobody_from_leading`, `a_learners_last_entry_is_kept_*`, `a_learner_that_is_ahead_causes_no_wait_*` and `voters_wait_for_a_commit_that_only_a_learner_remembers`, in `consensus/src/tests/disks.rs`, and one of a replaced voter in `admission.rs`.
+**Test.** `a_learner_with_an_entry_that_no_voter_wrote_keeps_nobody_from_leading`, `a_learners_last_entry_is_kept_*`, `a_learner_that_is_ahead_causes_no_wait_*`, `witnesses_on_empty_folders_*` and `voters_wait_for_a_commit_that_only_a_learner_remembers`, in `consensus/src/tests/disks.rs`, and one of a replaced voter in `admission.rs`.
 The model check (`sim/tests/sim/commit_rules.rs`) now has a learner, and fails if a member waits for an entry that no voter has written.
 
 ## What remains

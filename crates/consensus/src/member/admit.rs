@@ -107,9 +107,12 @@ async fn sound_catch_up_point(
         Err(Waiting::ForLostEntries(absent)) if absent.is_empty() => {
             conclude(&gather_reports(member).await?, &witness_replies)
         }
-        // Every controller has reported, and the silent witnesses have lost their records. So no more can be learnt.
+        // Every controller has reported, and the silent witnesses have lost their records. So no more can be learnt,
+        // once nodes that an old log does not list have had their time to connect.
         Err(Waiting::ForWitnesses { controllers, machines })
-            if controllers.is_empty() && machines.iter().all(|it| pool.is_renewed(it, &listed)) =>
+            if controllers.is_empty()
+                && !more_may_answer
+                && machines.iter().all(|it| pool.is_renewed(it, &listed)) =>
         {
             listed.iter().for_each(|id| _ = witness_replies.entry(*id).or_default());
             conclude(peer_reports, &witness_replies)

@@ -121,6 +121,23 @@ async fn a_learner_that_is_ahead_causes_no_wait_for_witnesses_that_have_lost_the
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn witnesses_on_empty_folders_do_not_shorten_the_wait_for_other_nodes() {
+    let mut cluster = witnessed(3, 3).await;
+    let (leader, copy) = put_learner_ahead(&mut cluster).await;
+    cluster.restore(leader, &copy).await;
+    cluster.witnesses.iter_mut().for_each(|it| it.restore(None));
+    cluster.heal();
+    let began = Instant::now();
+    cluster.start_all().await;
+    // Old logs may not list the nodes that know better, and those may be the last to connect.
+    cluster
+        .until("a voter to take part", || (0..2).any(|i| cluster.log(i).member.raft().is_some()))
+        .await;
+    assert!(began.elapsed() >= cluster.slots[0].config.timing.failure);
+    cluster.converge().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_learners_last_entry_is_kept_while_the_witnesses_of_its_commit_are_away() {
     let mut cluster = witnessed(3, 3).await;
     let (leader, copy) = put_learner_ahead(&mut cluster).await;
