@@ -16,9 +16,12 @@ On real processes, requests were accepted again within 6 s with 100, 230, 350, 6
 **A wrong first version** looked only at the followers' median. When all links slowed to 100 ms at once, that was out of date, the leader gave way, and nobody won an election in the 25 s that followed.
 So a leader must not fall silent merely because its own lease lapses.
 
+**A review** found two more such cases, with one link between followers cut and the leader's links, or all, at 100 ms each way. A follower counted the leader in its quorum, and offered a round trip
+that was seconds old, since it was waiting for the cut link. A leader that could have served gave way, and nobody led for up to 22 s. So a follower now leaves the leader out, and its offer lapses after 800 ms.
+
 **Cost.** Five small messages a second from each controller to each other, and a failover that rolls nothing back. The formats of messages and of the log change.
 
-**What remains.** If every quorum is slow, or the witnesses are away so that the slow controller's vote is needed, nothing has changed. With all links slow, a leader served at 125 ms each way and not at 150 ms,
+**What remains.** If every quorum is slow, or each follower has another that does not answer, or the witnesses are away so that the slow controller's vote is needed, nothing has changed. With all links slow, a leader served at 125 ms each way and not at 150 ms,
 and one that was killed was replaced at 50 ms and not at 100 ms. At 230 ms, a heartbeat of 920 ms mended both. The lease is fixed when Raft starts, and is also the time for which followers stay loyal,
 so a longer one slows every failover. That is the operator's choice, by `--heartbeat`. A lease that adapts was not tried, since it needs a change to the Raft library. Nor were longer waits between elections.
 

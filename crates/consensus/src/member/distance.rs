@@ -15,19 +15,22 @@ use crate::member::Member;
 use crate::raft::link::Link;
 use crate::raft::machine::{Raft, metrics};
 use crate::raft::messages::Request;
-use crate::{Address, Membership, RunId};
+use crate::{Address, MemberId, Membership, RunId};
 
 /// Runs for as long as the member does.
 pub(super) async fn keep_measuring(member: &Member, raft: &Raft) -> Infallible {
     let (timing, mut links) = (member.config.timing, BTreeMap::new());
     loop {
-        let round_trip = time_a_quorum(member, &member.membership(), &mut links).await;
+        let (began, leader) = (Instant::now(), metrics(raft).current_leader);
+        let round_trip = time_a_quorum(member, leader, &member.membership(), &mut links).await;
         let (metrics, lists, pool) = (metrics(raft), member.witness_lists(), &member.witnesses);
         // An election that had to wait for the slow leader's own vote might never end.
         let can_succeed = member.is_full_voter()
             && lists.may_leave_out(metrics.current_leader.as_slice())
             && lists.is_write_quorum(|id| pool.is_connected(id) && pool.may_answer(id));
-        member.transfer.lock().on_round_trip(round_trip, can_succeed);
+        // This lapses before a leader can have noticed that every link has become slow.
+        let can_succeed_until = can_succeed.then(|| began + 2 * timing.lease);
+        member.transfer.lock().on_round_trip(round_trip, can_succeed_until);
         if metrics.state.is_leader() {
             let (raft_term, membership) = (metrics.current_term, &metrics.membership_config);
             member.transfer.lock().give_way_if_distant(raft_term, membership, timing);
@@ -36,15 +39,17 @@ pub(super) async fn keep_measuring(member: &Member, raft: &Raft) -> Infallible {
     }
 }
 
-/// How long it takes until a quorum has answered, which is for ever if none does.
+/// How long it takes until a quorum has answered, which is for ever if none does. A follower leaves out the `leader`.
 async fn time_a_quorum(
     member: &Member,
+    leader: Option<MemberId>,
     membership: &Membership,
     links: &mut BTreeMap<Address, Link>,
 ) -> Duration {
     let address_of = |id| membership.get_node(&id).map(|node| &node.addr);
+    let is_asked = |id: &MemberId| *id != member.id() && Some(*id) != leader;
     let others: BTreeSet<_> =
-        membership.voter_ids().filter(|id| *id != member.id()).filter_map(address_of).collect();
+        membership.voter_ids().filter(is_asked).filter_map(address_of).collect();
     links.retain(|address, _| others.contains(address));
     for address in others {
         links.entry(address.clone()).or_insert_with(|| member.dialer.link(address));

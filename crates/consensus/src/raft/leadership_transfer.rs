@@ -92,7 +92,7 @@ pub(crate) struct LeadershipTransfer {
     received: BTreeMap<MemberId, (Complaint, Instant)>,
     /// The latest round trips to a quorum, newest first.
     round_trips: VecDeque<Duration>,
-    can_succeed: bool,
+    can_succeed_until: Option<Instant>,
     /// The Raft term in which this member last fell silent, and until when.
     silence: Option<(u64, Instant)>,
 }
@@ -112,15 +112,16 @@ impl LeadershipTransfer {
             callers.cut_off_nodes = 0;
         }
         let cannot_dial = self.failed_dials >= FAILED_DIALS_TO_COMPLAIN;
-        let distance = self.distances().filter(|_| self.can_succeed).map(|[_, most]| most);
+        let can_succeed = self.can_succeed_until.is_some_and(|end| Instant::now() < end);
+        let distance = self.distances().filter(|_| can_succeed).map(|[_, most]| most);
         Complaint { cannot_dial, callers, connected_nodes, distance }
     }
 
-    /// `can_succeed` says whether this member could be elected without the leader's vote.
-    pub fn on_round_trip(&mut self, round_trip: Duration, can_succeed: bool) {
+    /// Until `can_succeed_until`, this member says that it could be elected without the leader's vote.
+    pub fn on_round_trip(&mut self, round_trip: Duration, can_succeed_until: Option<Instant>) {
         self.round_trips.push_front(round_trip);
         self.round_trips.truncate(ROUND_TRIPS);
-        self.can_succeed = can_succeed;
+        self.can_succeed_until = can_succeed_until;
     }
 
     /// The usual round trip and the latest, shorter first. They differ just after the network has changed.

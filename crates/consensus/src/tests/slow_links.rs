@@ -1,6 +1,6 @@
 //! Leaders whose network is slow.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::cluster::Cluster;
 use super::witnesses::witnessed;
@@ -36,10 +36,11 @@ async fn a_leader_whose_network_is_slow_one_way_gives_way() {
 async fn a_leader_gives_way_only_to_a_near_quorum_that_can_do_without_it() {
     let cluster = Cluster::running(3).await;
     let membership = cluster.members(0);
-    let measured = |round_trips_ms: &[u64], can_succeed| {
+    let measured = |round_trips_ms: &[u64], can_succeed: bool| {
+        let until = Instant::now() + Duration::from_secs(3600 * u64::from(can_succeed));
         let mut transfer = LeadershipTransfer::default();
         for &ms in round_trips_ms.iter().cycle().take(9) {
-            transfer.on_round_trip(Duration::from_millis(ms), can_succeed);
+            transfer.on_round_trip(Duration::from_millis(ms), Some(until));
         }
         transfer
     };
@@ -60,5 +61,21 @@ async fn a_leader_gives_way_only_to_a_near_quorum_that_can_do_without_it() {
         leader.give_way_if_distant(7, &membership, Timing::default());
         assert_eq!(leader.is_silent(7), gives_way, "{own:?} and {theirs:?}");
         assert!(!leader.is_silent(8));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn followers_that_cannot_reach_each_other_do_not_offer_to_succeed() {
+    for size in [3, 5] {
+        let mut cluster = witnessed(size, 3).await;
+        let logs: Vec<_> = (0..size).map(|i| cluster.log(i)).collect();
+        let offer = |i: usize| logs[i].member.transfer.lock().complaint(0).distance;
+        // Any member that follows will do, since a busy host may change the leader.
+        let found = || (0..size).find(|&i| cluster.term_led_by(i).is_none() && offer(i).is_some());
+        let follower = cluster.wait_for("an offer", found).await;
+        let leader = cluster.leader().await;
+        let other = cluster.others(follower).into_iter().find(|&i| i != leader).unwrap();
+        cluster.cut(follower, other);
+        cluster.until("the offer to lapse", || offer(follower).is_none()).await;
     }
 }
