@@ -67,10 +67,13 @@ impl SlowEviction {
         wait.lost_ms += counted * elapsed_ms;
         wait.stalled_ms = if has_committed { 0.0 } else { wait.stalled_ms + share * elapsed_ms };
 
-        let rollback_ms = wait.unsaved_ms + ROLLBACK_OVERHEAD_MS;
         let hosted = job.allocation.ranks_on(machine);
         let bytes: f64 = hosted.map(|(rank, _)| ranks.state_bytes_of(rank) as f64).sum();
         let move_ms = bytes / ASSUMED_BYTES_PER_MS as f64;
+        // A slow network takes half of the bound to find, so a replay has no time to weigh its work.
+        let is_urgent = is_replay && health.is_distant(machine);
+        let weighed_ms = wait.unsaved_ms.min(if is_urgent { move_ms as u64 } else { u64::MAX });
+        let rollback_ms = weighed_ms + ROLLBACK_OVERHEAD_MS;
         let is_too_slow = wait.lost_ms >= rollback_ms as f64
             || wait.stalled_ms >= Tolerances::new(now.timeouts).eviction_stall_ms as f64 + move_ms;
         is_too_slow.then_some(machine)
