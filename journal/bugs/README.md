@@ -150,6 +150,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 18, driver 38 | [`submit --resume-from --key` was applied twice](log-18-resumed-submission-twice.md) |
 | log 19, saved 31 | [A failed job was forgotten although its checkpoint was kept, and a replaced driver could take its job back](log-19-needed-jobs-and-keys-are-forgotten.md) |
 | log 20 | [A majority of old disks lost the commits of the last 400 ms](log-20-last-commits-lost.md) |
+| log 20 | [A commit that only a joining controller held was undone](log-20-commit-on-a-learner.md) |
 | log 21 (its keys), safety 11 | [A second request under a used key was reported as accepted, and never applied](log-21-one-key-for-two-requests.md) |
 | log 21 (its replacements) | [A replacement that was never made was reported as accepted](log-21-replacement-not-made.md) |
 | log 22 | [A cluster of four machines waits after losing two at once (open)](log-22-half-of-four-witnesses.md) |
@@ -316,6 +317,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | settings by a helper | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
+| slow leader | [No controller led while the leader's network was slow](new-slow-leader.md) |
+| driver on an unlike node | [A submitted job fails if its driver moves to a node with another environment (open)](new-driver-on-an-unlike-node.md) |
 | slow leader | [No controller leads while the leader's network is slow (open)](new-slow-leader.md) |
 | driver on an unlike node | [A submitted job failed if its driver moved to a node with another environment](new-driver-on-an-unlike-node.md) |
 | state on an unlike node | [A submitted job with declared state mixes the variables of two nodes (open)](new-state-on-an-unlike-node.md) |
