@@ -4,6 +4,47 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The sixteenth audit
+
+It ran on 719331f, on ten CPUs of a host whose load average passed 170. Seeds 30056 to 30060 covered all five shapes and all twenty lasting faults, for 12 minutes each, and 30062 had storms only.
+**In 1,533 faults among 311 jobs, no answer was wrong, no checkpoint was lost, and no commit was undone.** 246 finished jobs, 124,665 values, 3,179 fetches and 636 exports were NumPy's,
+and 3,886 checkpoints were on three disks. Controllers came back on 9 empty and 53 old disks, and 8 waits for a copy named a holder. Seeds 30057 and 30062 held every check. The others reported nine breaks.
+
+- Four were *slow leader*, in seed 30060.
+- Four were stalls that the documents admit: X1, X2, X4 and X5, once each.
+- One was a false alarm, in seed 30058. A node's disk was filled 60 ms after it was started on an empty folder, so it refused to start, and said why. The check of promise 51 did not count that as harm, and stays as it was.
+  By hand, the only holder of a checkpoint did start on a full disk (a `tmpfs`), and its job went on.
+
+**Checks by hand found five new bugs, four of which give other bits with exit code 0.** They are samples, on local clusters of real processes.
+
+| Promise | What was done | Verdict |
+|---|---|---|
+| 12 | 17 kernels beside a machine with an imitated older processor and other packages. For four, that machine gave the same bits | **Broken:** [*package's dependency*](bugs/new-packages-dependency.md), [*hidden complex*](bugs/new-hidden-complex.md), [*maths through ctypes*](bugs/new-maths-through-ctypes.md) and [*sign of a NaN*](bugs/new-sign-of-a-nan.md). Set-up functions, captured complex arrays and normal draws held |
+| 57 | Nine ways to declare gigabytes on workers of 200 MiB; 64 MiB a worker, saved each second; a fetch by a stuttering driver | **Broken:** [*rest of constant field*](bugs/new-array-fills-the-driver.md). Workers took 173 MiB of 241 allowed, and stores 6.03 times the state. The leader grew by 74 MiB for a fetch of 192, which again cannot confirm the 32 MiB |
+| 19 | Every holder was killed, and one disk came back in another folder: under its own name, a new one or another node's; after a failover or a new driver; and after a corrupt one | Held, six times of six. All were on one host |
+| 69 | Programs that kernels and submitted drivers start or wait for; frozen processes at a cancellation and at `down`; killed temporary clusters; another cluster's folder; a store in memory; six of the tests of earlier exports | Held. *Program of a kernel* and builds that differ were not tried |
+| 9, 10 | Ghost cells at walls, and histories, with three rollbacks | Held |
+| 23 | Two drains beside a failed and a suspended job, with pages. Both jobs then finished from one machine | Held |
+| 32 | Five damaged logs, of leaders and followers, under a running job | Held |
+| 34 | A driver was killed after steps had changed an undeclared number, or a list in a dictionary | Held |
+| 49, 50 | A machine that stutters; three paused leaders | Held: 17 s with no rollback, and under a second |
+
+Promises 42, 43, 55, 56, 58, 61, 63 to 66 and 70 were not checked, nor the memory of 52 or drivers' statements under 28. The simulator was not run.
+
+**The hundred breaks of seed 30051 broke no promise.** Being documented would not excuse them, so the record was read again against the list.
+Promise 16 lets a checkpoint go once a newer one is acknowledged, and does not ask for an event. All 30 newer packs were on three disks from 11 s before the deletion until the next announced save. That they were acknowledged is inferred from their export.
+The ten answers of `status` showed no checkpoint, never an earlier iteration, so 24 and 25 held. By hand, a driver that was run again in that state waited, `why` named the machines, and the answer was right once one disk was back. The checks still report both.
+
+**Three faults of the audit were mended first.**
+
+- A loss of power everywhere is skipped if every host is busy, and a rule that nftables refuses no longer blocks later changes.
+- A stall that a time with no leader explains is no longer filed under X7. The three of seed 30054 now have no exception.
+- A provisional checkpoint is judged by the step that its words are tagged with, which the watcher of the disks now records. Earlier records have no tags, and keep their false alarms.
+  Every saved checkpoint of the `forced` model must now hold its own step too, which is stricter. But after a job that reads files has said that it could not save, a rollback to a whole and right checkpoint passes, although nothing shows that it was acknowledged.
+
+Seed 30061 aimed at that, with only such jobs, on three machines, and 150 faults that are not counted above. It had 15 rollbacks to a provisional checkpoint and one save that inherited from one.
+The old checks report 15 breaks in it, and the new ones none. They catch seven more doctored records. Their first drafts raised nine false alarms, for checkpoints inside an iteration and after a full disk, so the same records were checked again. No run was repeated.
+
 ## The fifteenth audit
 
 It ran on 826a7f5, for 17 minutes, with storms and all twenty lasting faults, on all five shapes (seeds 30051 to 30055), on one host of 32 CPUs with a load average of up to 313.
