@@ -40,7 +40,7 @@ The ten answers of `status` showed no checkpoint, never an earlier iteration, so
 - A loss of power everywhere is skipped if every host is busy, and a rule that nftables refuses no longer blocks later changes.
 - A stall that a time with no leader explains is no longer filed under X7. The three of seed 30054 now have no exception.
 - A provisional checkpoint is judged by the step that its words are tagged with, which the watcher of the disks now records. Earlier records have no tags, and keep their false alarms.
-  Every saved checkpoint of the `forced` model must now hold its own step too, which is stricter. But after a job that reads files has said that it could not save, a rollback to a whole and right checkpoint passes, although nothing shows that it was acknowledged.
+  Every saved checkpoint of the `forced` model must now hold its own step too, which is stricter. But after a job that reads files has said that it could not save, a rollback to a whole and right checkpoint passes, although nothing shows that it was acknowledged. A review confined that to the steps at which the input changes: of 274 doctored rollbacks in seed 30061, 10 still pass, where 21 did.
 
 Seed 30061 aimed at that, with only such jobs, on three machines, and 150 faults that are not counted above. It had 15 rollbacks to a provisional checkpoint and one save that inherited from one.
 The old checks report 15 breaks in it, and the new ones none. They catch seven more doctored records. Their first drafts raised nine false alarms, for checkpoints inside an iteration and after a full disk, so the same records were checked again. No run was repeated.
