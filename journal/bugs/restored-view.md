@@ -13,8 +13,7 @@ Otherwise it gets the copy, as before, so an edited or random table never replac
 Making no restart point in those cases was not tried: it would take them from every loop that only reads such a view.
 
 **What it made worse.** If two arrays with the same items have changed places in the new driver, the view is tied to the wrong one, and a later write to that one spoils an answer that was right with a copy.
-A list in the order of a set does that, and so does a loop that reverses a list of equal arrays, since that change goes unnoticed. Whole arrays were already found by path, with the same flaw. That is *exchanged arrays*, and no fix was tried.
-The tie is kept because the old bug needed only the view and a write, and this needs the exchange as well.
+A list in the order of a set does that, and so does a loop that reverses a list of equal arrays, since that change goes unnoticed. Whole arrays were already found by path, with the same flaw. [That has since been fixed](new-exchanged-arrays.md).
 A rerun is also refused, where a copy of the base let it pass, if a kernel captures the view and the rest of a small base differs from run to run.
 
 **Cost.** If the script has arrays, the driver walks through the state once more for a restart point. Earlier versions cannot load one with such a view. Earlier exports hold copies, as before.

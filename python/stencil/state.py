@@ -11,7 +11,7 @@ import random
 import sys
 import time
 import warnings
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cache, partial
@@ -20,7 +20,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from stencil._capture import interrupts
+from stencil._capture import interrupts, scratch
 from stencil._capture.introspect import CODE, IMMUTABLE, attributes, is_flat, is_plain, root, slots
 from stencil._driver import saved_code
 from stencil._driver.core import JobCore
@@ -214,6 +214,68 @@ def _shares_memory(arrays: Iterable[Any]) -> set[int]:
     return shared
 
 
+class _Places:
+    """Every place in which some variables hold each object that can change, but inside scratch.
+
+    A view holds its base.
+    """
+
+    def __init__(self, variables: list[tuple[str, Any]], declared: Iterable[Any]) -> None:
+        self._places: dict[int, set[tuple[int, str]]] = defaultdict(set)
+        """By the object's id, that of its holder or else 0, and the last part of its path."""
+        self._objects: dict[int, Any] = {}
+        paths, avoided = {0: ""}, set(map(id, declared))
+        waiting = deque((0, name, item) for name, item in variables)
+        while waiting:
+            holder, part, item = waiting.popleft()
+            if (key := id(item)) in avoided or isinstance(item, _SIMPLE):
+                continue
+            self._places[key].add((holder, part))
+            if key in paths or scratch.is_declared(item):
+                continue
+            paths[key], self._objects[key] = paths[holder] + part, item
+            waiting.extend((key, *it) for it in _parts("", item))
+            if isinstance(item, np.ndarray) and root(item) is not item:
+                waiting.append((key, ".base", root(item)))
+        self._objects = {
+            key: it
+            for key, it in self._objects.items()
+            if isinstance(it, tuple | np.ndarray) or _contents(it) is not NotImplemented
+        }
+        self._kinds = Counter(map(self._kind, self._objects.values()))
+        self.aliases = {
+            frozenset(paths[holder] + part for holder, part in self._places[key])
+            for key, it in self._objects.items()
+            if len(self._places[key]) > 1 and not isinstance(it, tuple)
+        }
+        """The paths of each object that has several."""
+
+    @staticmethod
+    def _kind(item: Any) -> Any:
+        return (item.shape, item.dtype) if isinstance(item, np.ndarray) else type(item)
+
+    def has_sure_path(self, item: Any, first: _Places) -> bool:
+        """Whether a new driver, whose places are like `first`, will find `item` by its path.
+
+        A position proves nothing, since the order may come from a set or a folder. Nor does one
+        name of several, if there is a like object to which the others could belong.
+        """
+        waiting, seen = [id(item)], {0, id(item)}
+        while waiting:
+            places = self._places.get(key := waiting.pop())
+            if not places or places != first._places.get(key):
+                return False
+            if len(places) > 1 and self._kinds[self._kind(self._objects.get(key))] > 1:
+                return False
+            for holder, part in places:
+                if part[0] == "[" and part[-2] not in "'\"":
+                    return False
+                if holder not in seen:
+                    seen.add(holder)
+                    waiting.append(holder)
+        return True
+
+
 class _Base:
     """Pickles as an array that is like `array`, and owns its memory."""
 
@@ -300,7 +362,11 @@ def _global_generators() -> bytes:
     return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)), _PICKLE_PROTOCOL)
 
 
-class _SharedMemory(Exception):
+class _Obstacle(Exception):
+    """Says why a driver could not skip to here, and the fix."""
+
+
+class _SharedMemory(_Obstacle):
     def __str__(self) -> str:
         return (
             "the loop puts views of one array in its stencil.State, which would be restored as "
@@ -334,6 +400,8 @@ class _Codec:
         self._outside = self._find_outside()
         """The script's other objects, by path. They are as they were, so the path is saved."""
         self._outside_paths = {id(item): path for path, item in self._outside.items()}
+        self._around = around
+        self._first_places = self._find_places()
         self._bases: dict[int, list[str]] = {}
         """The paths of those that are arrays, by the ids of the arrays that own their memory."""
         for path, item in self._outside.items():
@@ -353,6 +421,9 @@ class _Codec:
 
     def _named(self) -> list[tuple[str, Any]]:
         return [(f"state.{name}", it) for name, it in vars(self._state).items()]
+
+    def _find_places(self) -> _Places:
+        return _Places(self._around.all_named(), [self._state, *self._restorable.values()])
 
     def _objects_outside(self, around: Surroundings) -> dict[str, Any]:
         near = _restorable(around.inputs(), avoided=self._restorable.values())
@@ -399,8 +470,26 @@ class _Codec:
                 found[id(item)] = _tied, (_Path(path), _layout(base), place, saved)
         return found
 
+    def _check_paths(self, found_by_path: dict[str, Any]) -> None:
+        places = self._find_places()
+        if moved := places.aliases ^ self._first_places.aliases:
+            # Comparing the variables one by one misses this, if the objects are equal.
+            names = ", ".join(f"`{it}`" for it in sorted(set[str]().union(*moved))[:4])
+            raise _Obstacle(
+                f"the loop changes which of {names} are one object; keep what changes in its "
+                "stencil.State"
+            )
+        for path, item in found_by_path.items():
+            if not places.has_sure_path(item, self._first_places):
+                raise _Obstacle(
+                    f"the loop puts `{path}`, or a view of it, in its stencil.State, and a new "
+                    "driver could take another object for that; keep a copy or a key instead, or "
+                    "hold it under one name only, and not in a list"
+                )
+
     def encode(self, step: int) -> tuple[bytes, list[Any]]:
-        """Raises `_SharedMemory` if a pickle would turn views of one array into separate ones."""
+        """Raises `_Obstacle` if the state might come back with other ties between objects."""
+        found_by_path: dict[str, Any] = {}
         scalars: list[Any] = []
         arrays: dict[int, Any] = {}
         twins: dict[str, Any] = {}
@@ -408,6 +497,7 @@ class _Codec:
 
         def reference(item: Any) -> tuple[Any, ...] | None:
             if type(item) is _Path:
+                found_by_path.setdefault(item, root(self._outside[item]))
                 return "base", str(item)
             if isinstance(item, np.ndarray) and id(item) not in saved_views:
                 arrays[id(item)] = item
@@ -416,6 +506,7 @@ class _Codec:
             # The path must still lead to this object. One that was replaced there may have changed
             # unnoticed.
             if (path := self._outside_paths.get(id(item))) and outside_now().get(path) is item:
+                found_by_path[path] = root(item) if isinstance(item, np.ndarray) else item
                 return "outside", path, type(item).__name__
             if (path := self._shared_paths.get(id(item))) and (digest := _digest(item)):
                 if path not in twins:
@@ -462,6 +553,8 @@ class _Codec:
         copied = _shares_memory(arrays.values()) - self._names.keys() - self._outside_paths.keys()
         if step > 0 and any(arrays[each].flags.writeable for each in copied):
             raise _SharedMemory
+        if step > 0:
+            self._check_paths(found_by_path)
         return data.getvalue(), scalars
 
     def restore(self, data: bytes, scalars: list[Any]) -> int:
@@ -631,7 +724,7 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
             if not (obstacle := files.obstacle(native) or around.obstacle()):
                 try:
                     native.restart_point(*codec.encode(step))
-                except _SharedMemory as error:
+                except _Obstacle as error:
                     obstacle = str(error)
             if obstacle and not has_warned:
                 has_warned = True

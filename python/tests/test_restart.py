@@ -294,7 +294,7 @@ def draws(job):
         rng.random()
 
 
-shared_rng, PHASES = np.random.default_rng(0), [{"rate": 1}, {"rate": 2}]
+shared_rng, PHASES = np.random.default_rng(0), {"spin-up": {"rate": 1}, "run": {"rate": 2}}
 
 
 class Ocean:
@@ -311,8 +311,8 @@ class Ocean:
         type(self).steps += 1
 
     def draw(self):
-        self.phase = self.phase or PHASES[1]
-        return shared_rng.random(), self.rng.random(), self.phase is PHASES[1]
+        self.phase = self.phase or PHASES["run"]
+        return shared_rng.random(), self.rng.random(), self.phase is PHASES["run"]
 
 
 class Sea(Ocean):
@@ -783,6 +783,49 @@ def test_but_keeps_its_items_if_that_array_differs(cluster, every_step_is_saved,
     assert run_twice(cluster, f"untied {edit}", loop) == ([1] * 4, 1 + (edit == "items"))
 
 
+@pytest.mark.parametrize("index", [None, 0], ids=["whole", "view"])
+@pytest.mark.parametrize("form", ["list", "shapes", "numbers", "aliases", "reversed", "names"])
+def test_arrays_that_change_places_are_not_mistaken(cluster, every_step_is_saved, form, index):
+    def loop(job, steps):
+        # A set may give them in either order.
+        names = ["heat", "salt"][:: -1 if steps == 40 and form != "reversed" else 1]
+        tables = [np.zeros((2 + (form == "shapes" and it == "salt"), 4)) for it in names]
+        keys = {name: name if form in ("aliases", "names") else n for n, name in enumerate(names)}
+        first = tables[0] if form in ("aliases", "reversed") else None
+        if form in ("numbers", "aliases", "names"):
+            tables = dict(zip(keys.values(), tables, strict=True))
+        state = stencil.State(held=None, driver=steps)
+        for step in job.steps(steps, state):
+            if not step:
+                state.held = tables[keys["heat"]] if index is None else tables[keys["heat"]][index]
+                if form == "reversed":
+                    tables.reverse()
+                state.driver = steps
+            if step == 35:
+                tables[keys["salt"]] += 1
+        return state.held.max(), state.driver == 30, first
+
+    with warnings.catch_warnings(action="ignore"):
+        held, has_skipped, _ = run_twice(cluster, f"exchanged {form} {index}", loop)
+    assert (held, has_skipped) == (form == "reversed", form == "names")
+
+
+def test_nor_are_steps_skipped_that_exchanged_equal_arrays(cluster, every_step_is_saved):
+    def loop(job, steps):
+        tables = [heat := np.zeros(4), np.zeros(4)]
+        state = stencil.State(view=None)
+        for step in job.steps(steps, state):
+            if not step:
+                tables.reverse()
+            if step == 35:
+                state.view = heat[:1]
+                tables[0] += 1
+        return np.any(state.view)
+
+    with pytest.warns(UserWarning, match="which of `heat`, .* are one object"):
+        assert not run_twice(cluster, "reversed", loop)
+
+
 def test_a_power_in_the_state_is_read_as_before(cluster, every_step_is_saved):
     def loop(job, steps):
         state = stencil.State(root=None)
@@ -1102,12 +1145,13 @@ def test_a_resume_may_discard_captured_data_at_other_steps(cluster, tmp_path, mo
 
 def test_an_object_of_the_script_that_the_loop_puts_in_the_state_keeps_its_identity(cluster):
     def loop(job, steps):
-        phases, batch, state = [Model(), Model()], [], stencil.State(phase=None, batch=None)
+        phases = {"spin-up": Model(), "run": Model()}
+        batch, state = [], stencil.State(phase=None, batch=None)
         for step in job.steps(steps, state):
             if step == 0:
                 batch.append(7)
-                state.phase, state.batch, batch = phases[1], batch, []
-        return state.phase is phases[1], state.batch
+                state.phase, state.batch, batch = phases["run"], batch, []
+        return state.phase is phases["run"], state.batch
 
     assert run_twice(cluster, "identity", loop) == (True, [7])
 

@@ -27,7 +27,7 @@ import pickle
 import queue
 import sys
 import types
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from contextvars import ContextVar
@@ -324,6 +324,21 @@ class _CodeFinder(_Hasher):
         return 0 if is_numbers or isinstance(item, introspect.CODE) else super().persistent_id(item)
 
 
+class _FunctionFinder(_Hasher):
+    """Finds the user's functions that can be reached from an object."""
+
+    def __init__(self, declared: set[int], ignored_globals: set[tuple[int, str]]) -> None:
+        super().__init__(declared, ignored_globals, {})
+        self.found: dict[int, Any] = {}
+        self.skipped = set()
+
+    def persistent_id(self, item: Any) -> Any:
+        if _is_users_function(item):
+            self.found[id(item)] = item
+        is_numbers = type(item) is np.ndarray and not item.dtype.hasobject
+        return 0 if is_numbers else super().persistent_id(item)
+
+
 class _CacheFinder(_Hasher):
     """Looks for a cached function, an unread dataset, or scratch that is no array."""
 
@@ -467,8 +482,24 @@ class Surroundings:
 
     def globals_of_state(self) -> list[tuple[str, Any]]:
         """The global data that the state's functions and methods read, by name."""
+        return self._globals_of(self._code_of_state)
+
+    def all_named(self) -> list[tuple[str, Any]]:
+        """The variables that the script or its functions may still read, but for scratch."""
+        finder = _FunctionFinder({id(self._state)}, self._ignored_globals)
+        for value in (*(it[2] for it in self._variables()), *self._code_of_state):
+            with interrupts.IgnoringFailure():
+                finder.dump(value)
+        named, here = (
+            self.inputs() + self._globals_of(finder.found.values()),
+            self._caller.f_globals,
+        )
+        skipped = {n if at == here.get("__name__") else f"{at}.{n}" for at, n in scratch.variables}
+        return [it for it in named if it[0] not in skipped]
+
+    def _globals_of(self, classes_and_functions: Iterable[Any]) -> list[tuple[str, Any]]:
         found = {}
-        for code in self._code_of_state:
+        for code in classes_and_functions:
             for member in vars(code).values() if isinstance(code, type) else [code]:
                 if isinstance(member, types.FunctionType):
                     space = member.__globals__
