@@ -9,7 +9,8 @@ Reports: driver 31.
 **Fix.** A restart point restores a view as the same view of a copy of its base, and leaves an unset fill value unset. Fingerprints are as they were, so no further change is accepted.
 Taking only an array's items for its fingerprint was not tried: a kernel can reach the base, and strides can change the order of a sum.
 
-**What remains.** Unless the script's own array is found, the base is a copy, so a kernel that also captures the original is refused. So is one whose view is beyond the state's first 1,000 objects, or beyond the allowance below. A writable view of a read-only base comes back as a copy, so that it stays writable. Earlier exports hold copies, as before.
+**What remains.** If the base is read-only, it comes back as a copy, so a kernel that also captures the original is refused. A writable one is found, or [no restart point is made](restored-view.md). Making none for a read-only or unnamed base was not tried: that would take them from every loop that keeps a row of a mapped file or of a fetched field, to avoid a refusal that harms no job.
+A kernel is also refused if its view of such a base is beyond the state's first 1,000 objects, or beyond the allowance below. A writable view of a read-only base comes back as a copy, so that it stays writable. Earlier exports hold copies, as before.
 
 A view of an undeclared array was not tied to that array, as was so with plain copies too. [That has its own page](restored-view.md).
 

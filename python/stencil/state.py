@@ -20,7 +20,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from stencil._capture import interrupts, scratch
+from stencil._capture import interrupts, introspect, scratch
 from stencil._capture.introspect import CODE, IMMUTABLE, attributes, is_flat, is_plain, root, slots
 from stencil._driver import saved_code
 from stencil._driver.core import JobCore
@@ -215,7 +215,7 @@ def _shares_memory(arrays: Iterable[Any]) -> set[int]:
 
 
 class _Places:
-    """Every place in which some variables hold each object that can change, but inside scratch.
+    """Every place in which some variables hold each object that can change, but for scratch.
 
     A view holds its base.
     """
@@ -228,10 +228,14 @@ class _Places:
         waiting = deque((0, name, item) for name, item in variables)
         while waiting:
             holder, part, item = waiting.popleft()
-            if (key := id(item)) in avoided or isinstance(item, _SIMPLE):
+            if (
+                (key := id(item)) in avoided
+                or isinstance(item, _SIMPLE)
+                or scratch.is_declared(item)
+            ):
                 continue
             self._places[key].add((holder, part))
-            if key in paths or scratch.is_declared(item):
+            if key in paths:
                 continue
             paths[key], self._objects[key] = paths[holder] + part, item
             waiting.extend((key, *it) for it in _parts("", item))
@@ -341,15 +345,20 @@ def _tied(own: Any, layout: Any, place: tuple[Any, ...], saved: Any) -> Any:
     Otherwise the script has been edited or differs from run to run, and what was saved stands.
     Exports hold this function's name.
     """
-    if type(own) is not np.ndarray or _layout(base := root(own)) != layout:
-        return saved
     dtype, offset, strides, is_writable = place
-    if is_writable and not base.flags.writeable:
-        return saved
-    view = np.ndarray(saved.shape, dtype, base, offset, strides)
-    if not is_writable:
-        view.setflags(write=False)
-    return view if view.tobytes() == saved.astype(dtype).tobytes() else saved
+    is_alike = type(own) is np.ndarray and _layout(root(own)) == layout
+    if is_alike and (root(own).flags.writeable or not is_writable):
+        view = np.ndarray(saved.shape, dtype, root(own), offset, strides)
+        if not is_writable:
+            view.setflags(write=False)
+        if view.tobytes() == saved.astype(dtype).tobytes():
+            return view
+    print(
+        f"the state held a view {saved.shape} of an array that is not as it was; it now holds the "
+        "saved items, and a write to one of the two no longer reaches the other",
+        file=sys.stderr,
+    )
+    return saved
 
 
 def _set_without_fill(array: Any, state: Any) -> None:
@@ -383,14 +392,17 @@ class _Codec:
         self.holders = {name: it for name, it in self._restorable.items() if name in vars(state)}
         """The objects that are restored in place, by their paths as the loop began: those that were
         declared, and those within them that something else refers to or shares memory with."""
-        self._shared = {path: it for path, it in _objects(vars(state).items()) if _is_replaced(it)}
+        self._replaced = {at: it for at, it in _objects(vars(state).items()) if _is_replaced(it)}
+        self._shared = self._replaced
         """Those that cannot be, although they have another name. While that is in use, no restart
         point finds one changed, so a new driver can keep its own."""
         if self._shared or len(self._restorable) > len(self.holders):
             shared = around.reachable([state, *self.holders.values()])
             self._shared = {path: it for path, it in self._shared.items() if id(it) in shared}
             arrays = [it for it in self._restorable.values() if isinstance(it, np.ndarray)]
-            shared |= _shares_memory(arrays) | {id(it) for it in arrays if id(root(it)) in shared}
+            others = [it for it in self._replaced.values() if isinstance(it, np.ndarray)]
+            shared |= {id(it) for it in arrays if id(root(it)) in shared}
+            shared |= _shares_memory(arrays + others)
             self.holders |= {path: it for path, it in self._restorable.items() if id(it) in shared}
         inputs = self._named() + around.inputs()
         self._inputs = edits.describe(around.globals_of_state() + inputs)
@@ -402,12 +414,12 @@ class _Codec:
         self._outside_paths = {id(item): path for path, item in self._outside.items()}
         self._around = around
         self._first_places = self._find_places()
+        self._arrays = self._find_arrays(self._outside)
         self._bases: dict[int, list[str]] = {}
-        """The paths of those that are arrays, by the ids of the arrays that own their memory."""
-        for path, item in self._outside.items():
-            if type(item) is np.ndarray and is_flat(base := root(item)):
+        """Their paths, by the ids of the arrays that own their memory."""
+        for path, item in self._arrays.items():
+            if is_flat(base := root(item)):
                 self._bases.setdefault(id(base), []).append(path)
-        self._shared_paths = {id(item): path for path, item in self._shared.items()}
         self._subclassed = [name for name, it in self.holders.items() if _has_attributes_too(it)]
         plain = [name for name, holder in self.holders.items() if _is_plain_object(holder)]
         self._first_attributes = {
@@ -421,6 +433,12 @@ class _Codec:
 
     def _named(self) -> list[tuple[str, Any]]:
         return [(f"state.{name}", it) for name, it in vars(self._state).items()]
+
+    def _find_arrays(self, outside: dict[str, Any]) -> dict[str, Any]:
+        """The arrays in `outside`, and those that only the script's functions name."""
+        avoided = self._state, *self._restorable.values(), *outside.values()
+        found = _restorable(self._around.all_named(), avoided) | outside
+        return {path: it for path, it in found.items() if type(it) is np.ndarray}
 
     def _find_places(self) -> _Places:
         return _Places(self._around.all_named(), [self._state, *self._restorable.values()])
@@ -458,12 +476,13 @@ class _Codec:
         found: dict[int, tuple[Any, ...]] = {}
         if not self._bases:
             return found
+        arrays_now = cache(lambda: self._find_arrays(outside_now()))
         for _, item in itertools.islice(_objects(self._named()), _PARTS_MAX):
             if type(item) is not np.ndarray or not item.size or item.dtype.hasobject:
                 continue
             base = root(item)
             paths = () if base is item else self._bases.get(id(base), ())
-            if path := next((it for it in paths if outside_now().get(it) is self._outside[it]), ""):
+            if path := next((it for it in paths if arrays_now().get(it) is self._arrays[it]), ""):
                 offset = item.ctypes.data - base.ctypes.data
                 place = item.dtype, offset, item.strides, item.flags.writeable
                 saved = _Reduced(views.get(id(item)) or item.__reduce_ex__(_PICKLE_PROTOCOL))
@@ -483,12 +502,62 @@ class _Codec:
             if not places.has_sure_path(item, self._first_places):
                 raise _Obstacle(
                     f"the loop puts `{path}`, or a view of it, in its stencil.State, and a new "
-                    "driver could take another object for that; keep a copy or a key instead, or "
-                    "hold it under one name only, and not in a list"
+                    "driver might not have that object there; keep a copy or a key instead, or "
+                    "hold it under one name only, and neither in a list nor as scratch"
                 )
+
+    def _check_copies(self, pickled: list[Any], by_path: Iterable[Any]) -> None:
+        """Nothing that comes back as a copy may be something that the script can also reach.
+
+        `pickled` has such arrays, and the indexes of pandas, which share theirs but never change.
+        """
+        indexes = (it for it in pickled if not isinstance(it, np.ndarray))
+        labels = [np.asarray(a) for it in indexes for a in (it.codes if it.nlevels > 1 else [it])]
+        fixed = {id(root(it)) for it in labels}
+        copies = {
+            id(introspect.memory_of(it)): f"an array {it.shape}"
+            for it in pickled
+            if isinstance(it, np.ndarray) and it.size and id(root(it)) not in fixed
+            if it.flags.writeable or root(it).flags.writeable
+        }
+        held = self._named() + [(f"state.{name}", it) for name, it in self.holders.items()]
+        for path, it in _objects(held, by_path):
+            is_other = id(it) not in self._names and not isinstance(it, np.ndarray)
+            if is_other and _contents(it) is not NotImplemented:
+                copies[id(it)] = f"`{path}`"
+        if not copies:
+            return
+        kept = *self.holders.values(), *self._shared.values()
+        reached = self._around.explore(kept).ids
+        reached |= {id(introspect.memory_of(it)) for it in kept if isinstance(it, np.ndarray)}
+        if shared := [what for key, what in copies.items() if key in reached]:
+            raise _Obstacle(
+                f"the stencil.State holds {shared[0]} that shares its memory with something else "
+                "of the script's, and would be restored apart from that; keep a copy or an index "
+                "instead"
+            )
+
+    def encode_first(self) -> tuple[bytes, list[Any]]:
+        """The state as the loop begins, where a new driver can keep whatever is unchanged."""
+        try:
+            return self.encode(0)
+        except _Obstacle:
+            return self._encode(0, self._replaced)[0]
 
     def encode(self, step: int) -> tuple[bytes, list[Any]]:
         """Raises `_Obstacle` if the state might come back with other ties between objects."""
+        encoded, check = self._encode(step, self._shared)
+        check()
+        return encoded
+
+    def _encode(
+        self, step: int, kept: dict[str, Any]
+    ) -> tuple[tuple[bytes, list[Any]], Callable[[], None]]:
+        """A new driver will have its own objects for those of `kept` that are equal."""
+        kept_paths = {id(item): path for path, item in kept.items()}
+        index = getattr(sys.modules.get("pandas"), "Index", ())
+        pickled: list[Any] = []
+        by_path: list[Any] = []
         found_by_path: dict[str, Any] = {}
         scalars: list[Any] = []
         arrays: dict[int, Any] = {}
@@ -497,7 +566,7 @@ class _Codec:
 
         def reference(item: Any) -> tuple[Any, ...] | None:
             if type(item) is _Path:
-                found_by_path.setdefault(item, root(self._outside[item]))
+                found_by_path.setdefault(item, root(self._arrays[item]))
                 return "base", str(item)
             if isinstance(item, np.ndarray) and id(item) not in saved_views:
                 arrays[id(item)] = item
@@ -507,12 +576,15 @@ class _Codec:
             # unnoticed.
             if (path := self._outside_paths.get(id(item))) and outside_now().get(path) is item:
                 found_by_path[path] = root(item) if isinstance(item, np.ndarray) else item
+                by_path.append(item)
                 return "outside", path, type(item).__name__
-            if (path := self._shared_paths.get(id(item))) and (digest := _digest(item)):
+            if (path := kept_paths.get(id(item))) and (digest := _digest(item)):
                 if path not in twins:
                     twins[path] = copy.copy(item)
                 if twins[path] is not item:
                     return "shared", path, digest, twins[path]
+            if (id(item) in arrays and id(item) not in ties) or isinstance(item, index):
+                pickled.append(item)
             if isinstance(item, Variable):
                 return "variable", id(item), item._peek()
             if isinstance(item, Value):
@@ -547,15 +619,21 @@ class _Codec:
         data = io.BytesIO()
         try:
             views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
-            _StatePickler(data, reference, views | self._ties(views, outside_now)).dump(saved)
+            ties = self._ties(views, outside_now)
+            _StatePickler(data, reference, views | ties).dump(saved)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
-        copied = _shares_memory(arrays.values()) - self._names.keys() - self._outside_paths.keys()
-        if step > 0 and any(arrays[each].flags.writeable for each in copied):
-            raise _SharedMemory
-        if step > 0:
+
+        def check() -> None:
+            copied = (
+                _shares_memory(arrays.values()) - self._names.keys() - self._outside_paths.keys()
+            )
+            if any(arrays[each].flags.writeable for each in copied):
+                raise _SharedMemory
             self._check_paths(found_by_path)
-        return data.getvalue(), scalars
+            self._check_copies(pickled, by_path)
+
+        return (data.getvalue(), scalars), check
 
     def restore(self, data: bytes, scalars: list[Any]) -> int:
         """Puts the saved variables back, and returns the step."""
@@ -573,10 +651,10 @@ class _Codec:
                     variables[key] = Variable(native, more[0])
                 return variables[key]
             if kind == "shared":
-                own = self._shared.get(key)
+                own = self._replaced.get(key)
                 return own if _digest(own) == more[0] else more[1]
             if kind == "base":
-                return self._outside.get(key)
+                return self._arrays.get(key)
             if kind == "code":
                 return self._code.resolve(key, *more)
             places = {"declared": self._restorable, "outside": self._outside}
@@ -699,7 +777,7 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
     if not (is_rerun := native.is_catching_up()) and around.has_caches():
         # The loop's first driver decides this for all that follow it.
         files.cut_early(native, ["python"])
-    saved = native.resume_loop(*codec.encode(0))
+    saved = native.resume_loop(*codec.encode_first())
     try:
         first = 0 if saved is None else codec.restore(*saved)
         if count is not None and count < first:

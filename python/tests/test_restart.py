@@ -689,7 +689,7 @@ FORMS = {
     "trimmed": lambda step: np.convolve(TABLE[step], [0.2, 0.5, 0.3])[1:-1],
     "real": lambda step: np.fft.fft(TABLE[step]).real,
     "broadcast": lambda step: np.broadcast_to(TABLE[step], (3, 4)),
-    "masked": lambda step: np.ma.array(TABLE[step], mask=[0, 1, 0, 0]),
+    "masked": lambda step: np.ma.array(TABLE[step].copy(), mask=[0, 1, 0, 0]),
 }
 
 
@@ -769,7 +769,7 @@ def test_a_view_stays_tied_to_the_scripts_array(cluster, every_step_is_saved, re
 
 
 @pytest.mark.parametrize("edit", ["items", "shape", "kind"])
-def test_but_keeps_its_items_if_that_array_differs(cluster, every_step_is_saved, edit):
+def test_but_keeps_its_items_if_that_array_differs(cluster, every_step_is_saved, edit, capsys):
     def loop(job, steps):
         table = np.ones((2, 4))
         if steps == 40:
@@ -780,7 +780,9 @@ def test_but_keeps_its_items_if_that_array_differs(cluster, every_step_is_saved,
                 state.row = table[1]
         return state.row.tolist(), table[0][0]
 
+    stencil.scratch(capsys)
     assert run_twice(cluster, f"untied {edit}", loop) == ([1] * 4, 1 + (edit == "items"))
+    assert "no longer reaches the other" in capsys.readouterr().err
 
 
 @pytest.mark.parametrize("index", [None, 0], ids=["whole", "view"])
@@ -824,6 +826,73 @@ def test_nor_are_steps_skipped_that_exchanged_equal_arrays(cluster, every_step_i
 
     with pytest.warns(UserWarning, match="which of `heat`, .* are one object"):
         assert not run_twice(cluster, "reversed", loop)
+
+
+HIDDEN = {
+    "function": ("def get(): return table", "get()[0]", "get()"),
+    "closure": ("get = (lambda it: lambda: it)(table)", "get()[0]", "get()"),
+    "whole": ("def get(): return table", "get()", "get()"),
+    "list": ("rows = [table[0, 0]]\ndef get(): return rows", "get()", "get()[0]"),
+    "xarray": ("data = xarray.DataArray(table)", "data[0]", "data.values"),
+    "masked": ("", "np.ma.array(table[0])", "table"),
+    "buffer": ("raw = bytearray(table)", "np.frombuffer(raw)", "np.frombuffer(raw)"),
+    "scratch": ("stencil.scratch(table)", "table[0]; table[...] = 2", "table"),
+    "locked": ("state.table = table", "np.broadcast_to(table[0], 4)", "state.table"),
+    "locked early": (
+        "state.table, state.held = table, np.broadcast_to(table[0], 4)",
+        "state.held",
+        "state.table",
+    ),
+    "late": ("state.many = [[] for _ in range(2000)]", "[[table[0]]]", "table"),
+}
+
+
+@pytest.mark.parametrize("form", HIDDEN)
+def test_nothing_comes_back_apart_from_what_it_shares(cluster, every_step_is_saved, form):
+    before, held, written = HIDDEN[form]
+    written += "" if form == "list" else "[...]"
+    script = f"""table, state = np.ones((2, 4)), stencil.State(held=None, first=None)\n{before}
+for step in job.steps(steps, state):
+    if not step:
+        state.first = steps
+        state.held = {held}
+    if step == 35:
+        {written} += 1
+got.append((np.max(np.asarray(state.held)), state.first == 30))"""
+
+    def loop(job, steps):
+        names = {"np": np, "xarray": xarray, "stencil": stencil, "job": job, "got": got}
+        exec(compile(script, __file__, "exec"), {"__name__": "model", "steps": steps, **names})
+
+    got = []
+    with warnings.catch_warnings(action="ignore"):
+        run_twice(cluster, f"hidden {form}", loop)
+    assert got[1] == (2 + (form == "scratch"), form == "function")
+
+
+def test_but_a_state_may_share_labels_and_what_cannot_change(every_step_is_saved):
+    lat, locked = np.arange(3.0), np.ones((2, 3))
+    locked.setflags(write=False)
+    sst = xarray.DataArray(np.ones(3), coords={"lat": lat})
+    table = sst.expand_dims(day=2).to_series()
+    state = stencil.State(mean=xarray.zeros_like(sst), table=table * 0)
+    with stencil.Job(reference=True) as job, warnings.catch_warnings(action="error"):
+        for _ in job.steps(3, state):
+            state.mean, state.row = state.mean + sst * lat, locked[0]
+            state.table += table
+
+
+def test_and_may_swap_buffers_and_hold_lists_of_arrays(every_step_is_saved):
+    monthly = [np.full(3, month) for month in range(12)]
+    first, levels = monthly[0], [np.zeros(3) for _ in range(2)]
+    work, spare = stencil.scratch(np.zeros(3)), stencil.scratch(np.zeros(3))
+    state = stencil.State(a=np.zeros(3), b=np.zeros(3), levels=levels, seen=[])
+    with stencil.Job(reference=True) as job, warnings.catch_warnings(action="error"):
+        for step in job.steps(4, state):
+            state.a, state.b, work, spare = state.b, state.a, spare, work
+            levels.reverse()
+            state.a += monthly[step] - first
+            state.seen.append([monthly[step].copy(), levels[0]])
 
 
 def test_a_power_in_the_state_is_read_as_before(cluster, every_step_is_saved):

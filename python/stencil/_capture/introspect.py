@@ -51,6 +51,12 @@ def buffer_of(base: np.ndarray[Any, Any]) -> Any:
     return owner if is_buffer and type(base) is np.ndarray and _is_writable(owner) else None
 
 
+def memory_of(array: np.ndarray[Any, Any]) -> Any:
+    """The array or the writable buffer whose memory `array` has."""
+    base = root(array)
+    return base if (buffer := buffer_of(base)) is None else buffer
+
+
 def _is_writable(buffer: Any) -> bool:
     return type(buffer).__name__ != "mmap" or not memoryview(buffer).readonly
 

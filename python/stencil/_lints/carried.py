@@ -324,17 +324,20 @@ class _CodeFinder(_Hasher):
         return 0 if is_numbers or isinstance(item, introspect.CODE) else super().persistent_id(item)
 
 
-class _FunctionFinder(_Hasher):
-    """Finds the user's functions that can be reached from an object."""
+class _Explorer(_Hasher):
+    """Finds what can be reached from an object, without looking into scratch."""
 
     def __init__(self, declared: set[int], ignored_globals: set[tuple[int, str]]) -> None:
         super().__init__(declared, ignored_globals, {})
-        self.found: dict[int, Any] = {}
+        self.functions: dict[int, Any] = {}
+        self.ids: set[int] = set()
+        """Those of the objects, and of what owns the arrays' memory."""
         self.skipped = set()
 
     def persistent_id(self, item: Any) -> Any:
+        self.ids.add(id(introspect.memory_of(item) if isinstance(item, np.ndarray) else item))
         if _is_users_function(item):
-            self.found[id(item)] = item
+            self.functions[id(item)] = item
         is_numbers = type(item) is np.ndarray and not item.dtype.hasobject
         return 0 if is_numbers else super().persistent_id(item)
 
@@ -484,16 +487,19 @@ class Surroundings:
         """The global data that the state's functions and methods read, by name."""
         return self._globals_of(self._code_of_state)
 
+    def explore(self, declared: Iterable[Any]) -> _Explorer:
+        """What the script can reach without going through the state, `declared` or scratch."""
+        explorer = _Explorer({id(self._state), *map(id, declared)}, self._ignored_globals)
+        for _, name, value in (*self._variables(), *((0, "", it) for it in self._code_of_state)):
+            if not explorer.skips(name, self._caller.f_globals):
+                with interrupts.IgnoringFailure():
+                    explorer.dump(value)
+        return explorer
+
     def all_named(self) -> list[tuple[str, Any]]:
         """The variables that the script or its functions may still read, but for scratch."""
-        finder = _FunctionFinder({id(self._state)}, self._ignored_globals)
-        for value in (*(it[2] for it in self._variables()), *self._code_of_state):
-            with interrupts.IgnoringFailure():
-                finder.dump(value)
-        named, here = (
-            self.inputs() + self._globals_of(finder.found.values()),
-            self._caller.f_globals,
-        )
+        named = self.inputs() + self._globals_of(self.explore(()).functions.values())
+        here = self._caller.f_globals
         skipped = {n if at == here.get("__name__") else f"{at}.{n}" for at, n in scratch.variables}
         return [it for it in named if it[0] not in skipped]
 

@@ -1,25 +1,21 @@
-"""The loop puts a view in its State, and a write after a rerun misses the view or its array."""
+"""The loop puts a view in its State. The next driver has other items in that array, and writes to it."""
 
 from _kit import loop, main, run_again
 
 BEFORE = """
-table = np.ones((100, 4))
-def first_row():
-    return table[0]
+with open(__file__ + ".runs", "a") as runs:
+    runs.write(".")
+    table = np.full((100, 4), %s)
 """
 BODY = """
 if not step:
-    state.row = %s
+    state.row = table[0]
 if step == 65:
-    %s += 1
-job.launch(add, write(u), %s)
+    table += 1
+job.launch(add, write(u), state.row[1] - table[0, 1] if step > 65 else 0.0)
 """
-FORMS = {
-    "control": ("row=None", "table[0]", "state.row", "table[0, 1]"),
-    "function": ("row=None", "first_row()", "state.row", "first_row()[1]"),
-    "locked": ("row=None, table=table", "np.broadcast_to(table[0], 4)", "table", "state.row[1]"),
-}
-SCRIPTS = {name: loop(BEFORE, it[0], BODY % it[1:]) for name, it in FORMS.items()}
+FORMS = {"control": "1.0", "differing": "float(runs.tell())"}
+SCRIPTS = {name: loop(BEFORE % it, "row=None", BODY) for name, it in FORMS.items()}
 
 
 def find(case):
