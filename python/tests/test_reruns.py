@@ -199,7 +199,7 @@ def test_a_driver_discards_the_arrays_that_earlier_ones_left(cluster, monkeypatc
 
 
 def test_a_step_may_capture_more_than_a_message_holds(tmp_path):
-    def drive(name="large step", dies=False, is_edited=False):
+    def drive(name="large step", dies=False, is_edited=False, waits=False):
         job = stencil.Job(name, cluster=cluster.folder)
         u = job.grid((4,), (2,)).field("u")
         for _ in job.steps(1, stencil.State()):
@@ -208,6 +208,8 @@ def test_a_step_may_capture_more_than_a_message_holds(tmp_path):
             for hour in range(7):
                 table = np.arange(40 << 17) + hour / 8  # 40 MiB, with no piece like another.
                 job.launch(functools.partial(add_first, table), write(u))
+                if waits and hour == 3:
+                    job.wait()
             first = np.arange(1 << 17, dtype=float).tobytes()
             assert is_edited or not job._native.has_piece(first)
             if dies:
@@ -226,6 +228,9 @@ def test_a_step_may_capture_more_than_a_message_holds(tmp_path):
         cluster.run("resume", export, "--name", "resumed")
         with pytest.raises(stencil.Refused, match="in iteration 0"):
             drive("resumed", is_edited=True)
+        # So it would if a wait after as many launches were taken for that cut.
+        with pytest.raises(stencil.Refused, match="in iteration 0"):
+            drive("resumed", is_edited=True, waits=True)
         assert drive("resumed") == [21 / 8] * 4
     shutil.rmtree(cluster.folder)
 

@@ -19,6 +19,10 @@ pub const PAGE_BYTES: u32 = 1 << 20;
 /// How the error begins that a driver prints when it does not do what the record says.
 pub const DIVERGED: &str = "this driver diverged from its job's record";
 
+/// Takes the place of the code's digest in a block that was cut to discard data. A resumable loop may
+/// be run again with other code in any case.
+pub const CUT_TO_DISCARD: u32 = u32::MAX;
+
 const HEADER_BYTES: usize = 13;
 const SCALAR_BYTES: usize = 9;
 const COUNT_BYTES: usize = 4;

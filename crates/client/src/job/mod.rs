@@ -24,6 +24,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stencil_model::{CodeHash, Iteration, KernelLoader, PartitionId, Statement, Structure};
 use stencil_protocol::client::{Claim, DriverNumber, InputFiles, Refusal};
+use stencil_protocol::record::CUT_TO_DISCARD;
 use stencil_protocol::status::Traffic;
 use stencil_protocol::{Incarnation, JobId};
 
@@ -327,7 +328,7 @@ impl Job {
         let mut block = self.block.close(ends_iteration);
         block.fingerprint = self.fingerprinter.finish(&block);
         if is_to_discard || self.is_discard_recorded()? {
-            block.fingerprint.code = optional_cuts::CUT_TO_DISCARD;
+            block.fingerprint.code = CUT_TO_DISCARD;
         }
         self.is_between_iterations = ends_iteration;
         if self.may_read_files {

@@ -11,13 +11,9 @@
 
 use stencil_model::{Scalar, ValueId};
 use stencil_protocol::client::Refusal;
-use stencil_protocol::record::{DIVERGED, Entry, Kind};
+use stencil_protocol::record::{CUT_TO_DISCARD, DIVERGED, Entry, Kind};
 
 use crate::{Job, Result};
-
-/// Takes the place of the code's digest in a block that was cut to discard data. A resumable loop may
-/// be run again with other code in any case.
-pub(super) const CUT_TO_DISCARD: u32 = u32::MAX;
 
 impl Job {
     /// Call this before the first launch that [`Job::end_block_if_free`] may follow.

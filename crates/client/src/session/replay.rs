@@ -8,6 +8,7 @@
 //! and a block must only make as many values as before. Differences are reported, not refused.
 //! But where that part ends inside an iteration, the script must have written fields as often in that
 //! iteration. Otherwise it may have waited at another place, and would repeat or lose a launch.
+//! No wait shows where a cut to discard data belongs, so if it ends at one, that block must be the same.
 //!
 //! Blocks are compared by their [fingerprints](stencil_model::Fingerprint), and declarations of code,
 //! kernels and subsets are passed over. A driver that has skipped to a restart point may have other
@@ -17,7 +18,9 @@
 use bytes::{Bytes, BytesMut};
 use stencil_model::{Iteration, Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_protocol::client::{Bookmark, FromDriver, Past};
-use stencil_protocol::record::{DIVERGED, Entry, Kind, Unreadable, decode_answer, indices_digest};
+use stencil_protocol::record::{
+    CUT_TO_DISCARD, DIVERGED, Entry, Kind, Unreadable, decode_answer, indices_digest,
+};
 
 use super::values::Values;
 
@@ -78,6 +81,8 @@ struct Leniency {
     uploads: u64,
     /// How many more launches than the recorded ones have written a field in this iteration.
     extra_writers: i64,
+    /// Whether the last block was cut to discard data, and the script had other launches for it.
+    is_cut_unplaced: bool,
     first_other_launch: Option<Iteration>,
     first_other_upload: Option<Iteration>,
 }
@@ -160,6 +165,12 @@ impl Replay {
                  number of launches",
             ));
         }
+        if self.lenient.is_cut_unplaced {
+            return Err(self.diverged(
+                "the export lies inside that iteration, where the exported script did not wait, and \
+                 the launches before that place differ",
+            ));
+        }
         self.imported = None;
         self.look_ahead()?;
         let launches = self
@@ -217,6 +228,8 @@ impl Replay {
             let extra = |theirs| i64::from(block.body.writers()) - i64::from(theirs);
             let before = self.lenient.extra_writers;
             self.lenient.extra_writers = entry.writers().map_or(0, |theirs| before + extra(theirs));
+            let is_marked = kind == Kind::Block && entry.fingerprint().code == CUT_TO_DISCARD;
+            self.lenient.is_cut_unplaced = is_marked && !is_same;
         }
         values.extend(self.value, entry.scalars());
         self.value.0 += u64::from(made);
@@ -250,7 +263,7 @@ impl Replay {
         (self.offset, self.iteration, self.value) = (at.record, at.iteration, at.value);
         (self.readable, self.next, self.is_asked, self.is_skipping) = (self.end, None, false, true);
         self.buffer.clear();
-        self.lenient.extra_writers = 0;
+        (self.lenient.extra_writers, self.lenient.is_cut_unplaced) = (0, false);
         self.imported.take_if(|end| *end <= at.record);
         (self.has_skipped, self.lenient.uploads, self.lenient.foreign_entries) = (true, 0, 0);
         Ok(())
