@@ -14,9 +14,13 @@ At first two edits that had been accepted were refused: a launch added between a
 
 Always putting off discards was not tried, since it would then have given every job [the hang of a step that captures too much](log-6-one-step-outgrows-a-frame.md).
 
-**What remains.** Fingerprints differ if parameters have changed too, and for some kernels in exports of commit c052d20, so such a script must read values where it did. In an export's last, partial iteration, a cut is followed only where the script ends that iteration,
+**The second fix.** A script that changed a parameter too was still refused, since its fingerprints differed. The digest of a block's code now also covers its ops, leaving out only the arguments and captured data of launches that reduce nothing. A block with that digest that makes values is placed, and gets them, like one that is the same.
+Doing so for blocks with no values too accepted a script that had dropped or swapped launches around a wait, which two tests forbid. So a script that changes parameters must keep its calls of `job.wait()`.
+
+**What remains.** Such a script must read values where it did if its kernels' code has changed, or the parameters of a launch that reduces, or if an earlier commit made the export.
+Two launches that reduce with the parameters 1 and 2 may have been swapped, so that their values must be, or given each other's parameter, so that their values must stay. The script is the same in both cases. In an export's last, partial iteration, a cut is followed only where the script ends that iteration,
 since further launches might belong before the export or after it. A discard that moves before a wait can give a false notice that launches differ.
 
-**Cost.** While it repeats an export's record, the driver looks at that before each launch. No format has changed.
+**Cost.** While it repeats an export's record, the driver looks at that before each launch. It hashes each op twice. No format has changed, but the digest of code has, so a job that an earlier commit began must be exported.
 
-**Test.** `test_a_resume_may_read_values_at_other_steps` and the four that follow it in `python/tests/test_restart.py`.
+**Test.** `test_a_resume_may_read_values_at_other_steps` and the six that follow it in `python/tests/test_restart.py`.

@@ -1105,6 +1105,44 @@ def test_a_resume_may_read_values_at_other_steps(cluster, tmp_path, capfd, perio
     assert "differs" not in capfd.readouterr().err
 
 
+@pytest.mark.parametrize("period", [1, 3, 100])
+def test_and_may_change_its_parameters_too(cluster, tmp_path, capfd, period):
+    def drive(job, period=2, steps=6, amount=1.0):
+        u, seen = job.grid((4,), (2,)).field("u"), {}
+        for step in job.steps(steps):
+            job.launch(add, write(u), amount)
+            top, total = u.max(), u.sum()
+            if step % period == 0:
+                seen[step] = float(top), float(total)
+            job.launch(lambda u: add(u, amount), write(u))
+        return u, seen
+
+    exported(cluster, f"parameters{period}", tmp_path, drive)
+    with stencil.Job(f"parameters{period}", cluster=cluster.folder) as job:
+        u, seen = drive(job, period, 10, 5.0)
+        assert u.fetch()[0] == 12 + 40
+    tops = {step: 2 * step + 1 if step < 6 else 10 * step - 43 for step in range(0, 10, period)}
+    assert seen == {step: (top, 4 * top) for step, top in tops.items()}
+    assert "their arguments differ, first in iteration 0" in capfd.readouterr().err
+
+
+def test_though_not_those_of_a_launch_that_reduces(cluster, tmp_path):
+    def drive(job, powers=(1, 2), reads=True):
+        u = job.grid((4,), (2,)).field("u", 2.0)
+        for _ in job.steps(3):
+            for power in powers:
+                moment = job.launch(lambda u, power: u**power, u, power, reduce="sum")
+                if reads:
+                    float(moment)
+
+    exported(cluster, "moments", tmp_path, drive)
+    refusal = pytest.raises(stencil.Error, match="diverged")
+    with refusal, stencil.Job("moments", cluster=cluster.folder) as job:
+        drive(job, (2, 1), reads=False)
+    with stencil.Job("moments", cluster=cluster.folder) as job:
+        drive(job, reads=False)
+
+
 @pytest.mark.parametrize(
     "before, after",
     [

@@ -89,9 +89,10 @@ pub struct Block {
 /// Digests of what a block does, which do not depend on how its driver has numbered or encoded things.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
-    /// A digest of its kernels' code and settings.
+    /// A digest of its kernels' code and settings, and of its ops, but not of the arguments and captured
+    /// data of launches that reduce nothing. In earlier exports it covers only the code and settings.
     pub code: u32,
-    /// A digest of all the rest: its ops, their fields and arguments, and the data that its kernels
+    /// A digest of its ops, their fields and arguments, and the data that its kernels
     /// capture.
     pub data: u32,
 }

@@ -50,53 +50,63 @@ impl Fingerprinter {
         let (mut code, mut data) = (Xxh3Default::new(), Xxh3Default::new());
         let mut kernels = self.launches.iter();
         for op in &body.ops {
-            std::mem::discriminant(op).hash(&mut data);
-            let operands = match op {
-                Op::Launch(launch) => {
-                    let kernel = kernels.next().expect("every launch was noted");
-                    kernel.code.hash(&mut code);
-                    let Launch { reads, writes, halos, outputs, params, reductions, .. } = launch;
-                    let subset = launch.over.map(|id| self.subsets[&id]);
-                    (
-                        kernel.data,
-                        subset,
-                        reads,
-                        writes,
-                        halos,
-                        &launch.padded,
-                        outputs,
-                        reductions,
-                    )
-                        .hash(&mut data);
-                    &params[..params.len().saturating_sub(kernel.params)]
-                }
-                Op::Compute(Compute { arithmetic, operands, out }) => {
-                    (arithmetic, out).hash(&mut data);
-                    operands
-                }
-                Op::End(Until { done, rounds_max }) => {
-                    rounds_max.hash(&mut data);
-                    std::slice::from_ref(done)
-                }
-                Op::Break(Break { condition, depth }) => {
-                    depth.hash(&mut data);
-                    std::slice::from_ref(condition)
-                }
-                Op::Record(Record { value, count, limit }) => {
-                    (count, limit).hash(&mut data);
-                    std::slice::from_ref(value)
-                }
-                Op::Begin => &[],
-            };
-            for operand in operands {
-                match *operand {
-                    Operand::Arg(index) => args[index as usize].hash(&mut data),
-                    Operand::Constant(scalar) => Arg::Literal(scalar).hash(&mut data),
-                    register => register.hash(&mut data),
-                }
+            let (mut kernel, mut is_exact) = (None, true);
+            if let Op::Launch(launch) = op {
+                kernel = Some(kernels.next().expect("every launch was noted"));
+                is_exact = !launch.reductions.is_empty();
             }
+            kernel.map(|it| it.code).hash(&mut code);
+            self.hash_op(op, kernel, is_exact.then_some(args), &mut code);
+            self.hash_op(op, kernel, Some(args), &mut data);
         }
         Fingerprint { code: code.finish() as u32, data: data.finish() as u32 }
+    }
+
+    /// Without `args`, it leaves out a launch's arguments and captured data.
+    fn hash_op(
+        &self,
+        op: &Op,
+        kernel: Option<&Captured>,
+        args: Option<&[Arg]>,
+        hasher: &mut Xxh3Default,
+    ) {
+        std::mem::discriminant(op).hash(hasher);
+        let operands = match op {
+            Op::Launch(launch) => {
+                let kernel = kernel.expect("a launch has one");
+                let Launch { reads, writes, halos, outputs, params, reductions, .. } = launch;
+                let subset = launch.over.map(|id| self.subsets[&id]);
+                let data = args.map_or(0, |_| kernel.data);
+                (data, subset, reads, writes, halos, &launch.padded, outputs, reductions)
+                    .hash(hasher);
+                &params[..params.len().saturating_sub(kernel.params)]
+            }
+            Op::Compute(Compute { arithmetic, operands, out }) => {
+                (arithmetic, out).hash(hasher);
+                operands
+            }
+            Op::End(Until { done, rounds_max }) => {
+                rounds_max.hash(hasher);
+                std::slice::from_ref(done)
+            }
+            Op::Break(Break { condition, depth }) => {
+                depth.hash(hasher);
+                std::slice::from_ref(condition)
+            }
+            Op::Record(Record { value, count, limit }) => {
+                (count, limit).hash(hasher);
+                std::slice::from_ref(value)
+            }
+            Op::Begin => &[],
+        };
+        let Some(args) = args else { return };
+        for operand in operands {
+            match *operand {
+                Operand::Arg(index) => args[index as usize].hash(hasher),
+                Operand::Constant(scalar) => Arg::Literal(scalar).hash(hasher),
+                register => register.hash(hasher),
+            }
+        }
     }
 }
 

@@ -61,7 +61,7 @@ impl Job {
         // Where an export lies inside an iteration, further launches might belong before it or after.
         let is_exported = self.is_iteration_exported() || ends_iteration && self.repeats_export();
         let is_due = if is_exported {
-            self.next_recorded_block()?.is_some_and(|it| self.fits(&it) && self.is_same(&it))
+            self.next_recorded_block()?.is_some_and(|it| self.fits(&it) && self.is_alike(&it))
         } else {
             self.has_optional_cuts && self.is_catching_up() && self.is_cut_recorded(false)?
         };
@@ -83,14 +83,14 @@ impl Job {
         Ok(longer)
     }
 
-    /// Such a block takes the recorded values only if it is the same, since it is no longer known
+    /// Such a block takes the recorded values only if it is alike, since it is no longer known
     /// that they are read in the same order. Call it before the open block is closed.
     pub(super) fn check_recut_block(&mut self) -> Result<()> {
         let is_due = std::mem::take(&mut self.is_block_recut) && self.repeats_export();
         if !is_due || self.block.contents().0.registers == 0 {
             return Ok(());
         }
-        if self.backend()?.next_recorded_block().is_some_and(|entry| !self.is_same(&entry)) {
+        if self.backend()?.next_recorded_block().is_some_and(|entry| !self.is_alike(&entry)) {
             let why = format!(
                 "{DIVERGED} in iteration {}: it has other launches than the exported script, and \
                  reads their values at other places; make only one of those changes at a time",
@@ -148,6 +148,14 @@ impl Job {
     fn fits(&self, entry: &Entry) -> bool {
         let made = self.block.contents().0.registers as usize;
         entry.kind == Kind::Block && entry.scalars().len() == made
+    }
+
+    /// Whether `entry` has the open block's launches. If some of them reduce, and so show where the
+    /// block lies, the others may have other data.
+    fn is_alike(&self, entry: &Entry) -> bool {
+        let (body, args) = self.block.contents();
+        body.registers > 0 && entry.fingerprint().code == self.fingerprinter.so_far(body, args).code
+            || self.is_same(entry)
     }
 
     /// Whether `entry` has the open block's launches, with the same data.
