@@ -16,5 +16,6 @@ Finding an object by its contents was not tried: the arrays of the report are eq
 Each restart point walks through the script's variables twice more. No format has changed, and points that earlier versions made are trusted as before.
 
 **Limits.** If a variable itself means something else in each run, as an index into such a list does, the script is as if edited: the saved state stands, and the driver names the values that differ.
+The items of a declared list are still restored by position, with no notice if only their order differs. That is *rest of exchanged arrays*. No fix was tried: withholding points there would take them from every declared list of arrays that have other names.
 
 **Tests.** `test_arrays_that_change_places_are_not_mistaken` and the one that follows it in `python/tests/test_restart.py`.

@@ -15,13 +15,15 @@ The indexes of pandas are left out, since they never change. If the state is lik
 
 **What remains.** If the new driver's array has other items, the state gets the copy, and the driver says so. That is *rest of restored view*. The saved items must stand, an edited table must take effect, and a view must equal its array: no restored state has all three.
 A table that was edited needs the first two, and a test requires that. One that differs by chance may need the third, and the driver sees the same other bytes in both cases. Repeating the steps is no way out then, since their record is deleted.
-Containers are not looked for inside sets or objects that pickle themselves, and a base that is read-only is taken to stay so.
+The first form of the check missed objects in sets or under keys such as `0.5`, objects with slots, iterators and byte arrays; it now finds them.
+It does not look into the cache of a function, or for containers inside objects that pickle themselves, and a base that is read-only is taken to stay so. The loop's first point cannot be withheld, so what no path leads to then is still a copy.
+That is *unseen sharing*. No fix was tried: looking further would take the points from every loop that keeps what a cached loader returns, or a row of a mapped file.
 
 **What it made worse.** If two arrays with the same items have changed places in the new driver, the view is tied to the wrong one, and a later write to that one spoils an answer that was right with a copy.
 A list in the order of a set does that, and so does a loop that reverses a list of equal arrays, since that change goes unnoticed. Whole arrays were already found by path, with the same flaw. [That has since been fixed](new-exchanged-arrays.md).
 A rerun is also refused, where a copy of the base let it pass, if a kernel captures the view and the rest of a small base differs from run to run.
 
 **Cost.** If the script has arrays, the driver walks through the state once more for a restart point. Earlier versions cannot load one with such a view. Earlier exports hold copies, as before.
-A loop that only reads such a shared object loses its restart points until it keeps a copy. Its record then grows as with no `State`, by 13 bytes for each statement and 9 for each value on three machines, and its exports allow only the edits that those without one do. With [the fix of *exchanged arrays*](new-exchanged-arrays.md), a point took about four times as long in a script with 20,000 lists, 1.3 s for 0.3 s on a busy machine. Points are spaced to take 2% of the time, so they are then further apart.
+A loop that only reads such a shared object loses its restart points until it keeps a copy. That is *withheld points*. It includes a running mean of masked arrays with a fill value, or of xarray's with a coordinate that is no index, since a later write to either would reach the mean. Its record then grows as with no `State`, by 13 bytes for each statement and 9 for each value on three machines, and its exports allow only the edits that those without one do. With [the fix of *exchanged arrays*](new-exchanged-arrays.md), a point took about four times as long in a script with 20,000 lists, 1.3 s for 0.3 s on a busy machine. Points are spaced to take 2% of the time, so they are then further apart.
 
-**Test.** `test_a_view_stays_tied_to_the_scripts_array` and the one that follows it, and `test_nothing_comes_back_apart_from_what_it_shares` and the two that follow it, in `python/tests/test_restart.py`.
+**Test.** `test_a_view_stays_tied_to_the_scripts_array` and the one that follows it, and `test_nothing_comes_back_apart_from_what_it_shares` and the three that follow it, in `python/tests/test_restart.py`.

@@ -22,6 +22,7 @@ import numpy as np
 
 from stencil._capture import interrupts, introspect, scratch
 from stencil._capture.introspect import CODE, IMMUTABLE, attributes, is_flat, is_plain, root, slots
+from stencil._capture.origin import is_users_class
 from stencil._driver import saved_code
 from stencil._driver.core import JobCore
 from stencil._lints import edits
@@ -171,6 +172,14 @@ def _parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
         yield from ((f"{path}.{name}", it) for name, it in attributes(item).items())
 
 
+def _all_parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+    """Like `_parts`, with those to which no path leads."""
+    yield from _parts(path, item)
+    if isinstance(item, dict | set | frozenset):
+        inner = (*item, *item.values()) if isinstance(item, dict) else item
+        yield from ((f"{path}[...]", it) for it in inner)
+
+
 def _restorable(
     variables: Iterable[tuple[str, Any]], avoided: Iterable[Any] = ()
 ) -> dict[str, Any]:
@@ -180,7 +189,9 @@ def _restorable(
 
 
 def _objects(
-    variables: Iterable[tuple[str, Any]], avoided: Iterable[Any] = ()
+    variables: Iterable[tuple[str, Any]],
+    avoided: Iterable[Any] = (),
+    parts: Callable[[str, Any], Iterator[tuple[str, Any]]] = _parts,
 ) -> Iterator[tuple[str, Any]]:
     seen, queue = set(map(id, avoided)), deque(variables)
     while queue:
@@ -188,7 +199,7 @@ def _objects(
         if id(item) not in seen and not isinstance(item, int | float | str):
             seen.add(id(item))
             yield path, item
-            queue.extend(_parts(path, item))
+            queue.extend(parts(path, item))
 
 
 def _is_replaced(item: Any) -> bool:
@@ -196,6 +207,12 @@ def _is_replaced(item: Any) -> bool:
     is_ours = str(type(item).__module__).partition(".")[0] in ("stencil", "numba")
     is_fixed = isinstance(item, (*_SIMPLE, *CODE, *IMMUTABLE, tuple, bytes, frozenset))
     return not (is_ours or is_fixed) and _contents(item) is NotImplemented
+
+
+def _can_change(item: Any) -> bool:
+    """Whether it is known to. Most objects of libraries, such as paths and dates, cannot."""
+    is_known = isinstance(item, bytearray | Iterator) or is_users_class(type(item))
+    return _contents(item) is not NotImplemented or (is_known and _is_replaced(item))
 
 
 def _shares_memory(arrays: Iterable[Any]) -> set[int]:
@@ -521,9 +538,9 @@ class _Codec:
             if it.flags.writeable or root(it).flags.writeable
         }
         held = self._named() + [(f"state.{name}", it) for name, it in self.holders.items()]
-        for path, it in _objects(held, by_path):
+        for path, it in _objects(held, (*by_path, *self._shared.values()), _all_parts):
             is_other = id(it) not in self._names and not isinstance(it, np.ndarray)
-            if is_other and _contents(it) is not NotImplemented:
+            if is_other and _can_change(it):
                 copies[id(it)] = f"`{path}`"
         if not copies:
             return
@@ -533,8 +550,8 @@ class _Codec:
         if shared := [what for key, what in copies.items() if key in reached]:
             raise _Obstacle(
                 f"the stencil.State holds {shared[0]} that shares its memory with something else "
-                "of the script's, and would be restored apart from that; keep a copy or an index "
-                "instead"
+                "of the script's, and would be restored apart from that; keep an index instead, or "
+                "a `copy.deepcopy`, which shares no coordinates or fill value either"
             )
 
     def encode_first(self) -> tuple[bytes, list[Any]]:

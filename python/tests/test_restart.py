@@ -870,6 +870,28 @@ got.append((np.max(np.asarray(state.held)), state.first == 30))"""
     assert got[1] == (2 + (form == "scratch"), form == "function")
 
 
+class Slotted:
+    __slots__ = ("count",)
+
+    def __init__(self):
+        self.count = 0
+
+
+@pytest.mark.parametrize("form", ["slots", "set", "depth", "bytes", "iterator"])
+def test_nor_does_an_object_to_which_no_path_leads(cluster, every_step_is_saved, form):
+    def loop(job, steps):
+        makers = {"depth": list, "bytes": bytearray, "iterator": range(9).__iter__}
+        get = (lambda it: lambda: it)(makers.get(form, Slotted)())
+        state = stencil.State(held=None)
+        for step in job.steps(steps, state):
+            if not step:
+                state.held = {get()} if form == "set" else {0.5 if form == "depth" else 0: get()}
+        return next(iter(state.held if form == "set" else state.held.values())) is get()
+
+    with pytest.warns(UserWarning, match="would be restored apart"):
+        assert run_twice(cluster, f"pathless {form}", loop)
+
+
 def test_but_a_state_may_share_labels_and_what_cannot_change(every_step_is_saved):
     lat, locked = np.arange(3.0), np.ones((2, 3))
     locked.setflags(write=False)

@@ -1,0 +1,34 @@
+"""A State shares memory with the script in a way that is not seen. After a rerun, a write misses it."""
+
+from _kit import loop, main, run_again
+
+BEFORE = """
+import functools
+table, locked = np.ones((2, 4)), np.ones((2, 4))
+locked.setflags(write=False)
+@functools.cache
+def load():
+    return np.ones((2, 4))
+"""
+BODY = """
+if not step:
+    %s
+if step == 65:
+    %s[...] += 1
+job.launch(add, write(u), state.rows[0.5][1])
+"""
+FORMS = {
+    "control": ("{}", "state.rows[0.5] = table[0]", "table"),
+    "cached": ("{}", "state.rows[0.5] = load()[0]", "load()"),
+    "unlocked": ("{}", "state.rows[0.5] = locked[0]", "locked.setflags(write=True); locked"),
+    "first": ("{0.5: table[0]}", "pass", "table"),
+}
+SCRIPTS = {name: loop(BEFORE, f"rows={it[0]}", BODY % it[1:]) for name, it in FORMS.items()}
+
+
+def find(case):
+    case.up("--controllers", "1")
+    return run_again(case, SCRIPTS)
+
+
+main(find)
