@@ -11,7 +11,7 @@ import random
 import sys
 import time
 import warnings
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cache, partial
@@ -20,8 +20,9 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from stencil._capture import interrupts
+from stencil._capture import interrupts, introspect, scratch
 from stencil._capture.introspect import CODE, IMMUTABLE, attributes, is_flat, is_plain, root, slots
+from stencil._capture.origin import is_users_class
 from stencil._driver import saved_code
 from stencil._driver.core import JobCore
 from stencil._lints import edits
@@ -171,6 +172,14 @@ def _parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
         yield from ((f"{path}.{name}", it) for name, it in attributes(item).items())
 
 
+def _all_parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+    """Like `_parts`, with those to which no path leads."""
+    yield from _parts(path, item)
+    if isinstance(item, dict | set | frozenset):
+        inner = (*item, *item.values()) if isinstance(item, dict) else item
+        yield from ((f"{path}[...]", it) for it in inner)
+
+
 def _restorable(
     variables: Iterable[tuple[str, Any]], avoided: Iterable[Any] = ()
 ) -> dict[str, Any]:
@@ -180,7 +189,9 @@ def _restorable(
 
 
 def _objects(
-    variables: Iterable[tuple[str, Any]], avoided: Iterable[Any] = ()
+    variables: Iterable[tuple[str, Any]],
+    avoided: Iterable[Any] = (),
+    parts: Callable[[str, Any], Iterator[tuple[str, Any]]] = _parts,
 ) -> Iterator[tuple[str, Any]]:
     seen, queue = set(map(id, avoided)), deque(variables)
     while queue:
@@ -188,7 +199,7 @@ def _objects(
         if id(item) not in seen and not isinstance(item, int | float | str):
             seen.add(id(item))
             yield path, item
-            queue.extend(_parts(path, item))
+            queue.extend(parts(path, item))
 
 
 def _is_replaced(item: Any) -> bool:
@@ -196,6 +207,12 @@ def _is_replaced(item: Any) -> bool:
     is_ours = str(type(item).__module__).partition(".")[0] in ("stencil", "numba")
     is_fixed = isinstance(item, (*_SIMPLE, *CODE, *IMMUTABLE, tuple, bytes, frozenset))
     return not (is_ours or is_fixed) and _contents(item) is NotImplemented
+
+
+def _can_change(item: Any) -> bool:
+    """Whether it is known to. Most objects of libraries, such as paths and dates, cannot."""
+    is_known = isinstance(item, bytearray | Iterator) or is_users_class(type(item))
+    return _contents(item) is not NotImplemented or (is_known and _is_replaced(item))
 
 
 def _shares_memory(arrays: Iterable[Any]) -> set[int]:
@@ -212,6 +229,72 @@ def _shares_memory(arrays: Iterable[Any]) -> set[int]:
                 shared |= {last, each}
             end, last = max((end, last), (high, each))
     return shared
+
+
+class _Places:
+    """Every place in which some variables hold each object that can change, but for scratch.
+
+    A view holds its base.
+    """
+
+    def __init__(self, variables: list[tuple[str, Any]], declared: Iterable[Any]) -> None:
+        self._places: dict[int, set[tuple[int, str]]] = defaultdict(set)
+        """By the object's id, that of its holder or else 0, and the last part of its path."""
+        self._objects: dict[int, Any] = {}
+        paths, avoided = {0: ""}, set(map(id, declared))
+        waiting = deque((0, name, item) for name, item in variables)
+        while waiting:
+            holder, part, item = waiting.popleft()
+            if (
+                (key := id(item)) in avoided
+                or isinstance(item, _SIMPLE)
+                or scratch.is_declared(item)
+            ):
+                continue
+            self._places[key].add((holder, part))
+            if key in paths:
+                continue
+            paths[key], self._objects[key] = paths[holder] + part, item
+            waiting.extend((key, *it) for it in _parts("", item))
+            if isinstance(item, np.ndarray) and root(item) is not item:
+                waiting.append((key, ".base", root(item)))
+        self._objects = {
+            key: it
+            for key, it in self._objects.items()
+            if isinstance(it, tuple | np.ndarray) or _contents(it) is not NotImplemented
+        }
+        self._kinds = Counter(map(self._kind, self._objects.values()))
+        self.aliases = {
+            frozenset(paths[holder] + part for holder, part in self._places[key])
+            for key, it in self._objects.items()
+            if len(self._places[key]) > 1 and not isinstance(it, tuple)
+        }
+        """The paths of each object that has several."""
+
+    @staticmethod
+    def _kind(item: Any) -> Any:
+        return (item.shape, item.dtype) if isinstance(item, np.ndarray) else type(item)
+
+    def has_sure_path(self, item: Any, first: _Places) -> bool:
+        """Whether a new driver, whose places are like `first`, will find `item` by its path.
+
+        A position proves nothing, since the order may come from a set or a folder. Nor does one
+        name of several, if there is a like object to which the others could belong.
+        """
+        waiting, seen = [id(item)], {0, id(item)}
+        while waiting:
+            places = self._places.get(key := waiting.pop())
+            if not places or places != first._places.get(key):
+                return False
+            if len(places) > 1 and self._kinds[self._kind(self._objects.get(key))] > 1:
+                return False
+            for holder, part in places:
+                if part[0] == "[" and part[-2] not in "'\"":
+                    return False
+                if holder not in seen:
+                    seen.add(holder)
+                    waiting.append(holder)
+        return True
 
 
 class _Base:
@@ -279,15 +362,20 @@ def _tied(own: Any, layout: Any, place: tuple[Any, ...], saved: Any) -> Any:
     Otherwise the script has been edited or differs from run to run, and what was saved stands.
     Exports hold this function's name.
     """
-    if type(own) is not np.ndarray or _layout(base := root(own)) != layout:
-        return saved
     dtype, offset, strides, is_writable = place
-    if is_writable and not base.flags.writeable:
-        return saved
-    view = np.ndarray(saved.shape, dtype, base, offset, strides)
-    if not is_writable:
-        view.setflags(write=False)
-    return view if view.tobytes() == saved.astype(dtype).tobytes() else saved
+    is_alike = type(own) is np.ndarray and _layout(root(own)) == layout
+    if is_alike and (root(own).flags.writeable or not is_writable):
+        view = np.ndarray(saved.shape, dtype, root(own), offset, strides)
+        if not is_writable:
+            view.setflags(write=False)
+        if view.tobytes() == saved.astype(dtype).tobytes():
+            return view
+    print(
+        f"the state held a view {saved.shape} of an array that is not as it was; it now holds the "
+        "saved items, and a write to one of the two no longer reaches the other",
+        file=sys.stderr,
+    )
+    return saved
 
 
 def _set_without_fill(array: Any, state: Any) -> None:
@@ -300,7 +388,11 @@ def _global_generators() -> bytes:
     return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)), _PICKLE_PROTOCOL)
 
 
-class _SharedMemory(Exception):
+class _Obstacle(Exception):
+    """Says why a driver could not skip to here, and the fix."""
+
+
+class _SharedMemory(_Obstacle):
     def __str__(self) -> str:
         return (
             "the loop puts views of one array in its stencil.State, which would be restored as "
@@ -317,14 +409,17 @@ class _Codec:
         self.holders = {name: it for name, it in self._restorable.items() if name in vars(state)}
         """The objects that are restored in place, by their paths as the loop began: those that were
         declared, and those within them that something else refers to or shares memory with."""
-        self._shared = {path: it for path, it in _objects(vars(state).items()) if _is_replaced(it)}
+        self._replaced = {at: it for at, it in _objects(vars(state).items()) if _is_replaced(it)}
+        self._shared = self._replaced
         """Those that cannot be, although they have another name. While that is in use, no restart
         point finds one changed, so a new driver can keep its own."""
         if self._shared or len(self._restorable) > len(self.holders):
             shared = around.reachable([state, *self.holders.values()])
             self._shared = {path: it for path, it in self._shared.items() if id(it) in shared}
             arrays = [it for it in self._restorable.values() if isinstance(it, np.ndarray)]
-            shared |= _shares_memory(arrays) | {id(it) for it in arrays if id(root(it)) in shared}
+            others = [it for it in self._replaced.values() if isinstance(it, np.ndarray)]
+            shared |= {id(it) for it in arrays if id(root(it)) in shared}
+            shared |= _shares_memory(arrays + others)
             self.holders |= {path: it for path, it in self._restorable.items() if id(it) in shared}
         inputs = self._named() + around.inputs()
         self._inputs = edits.describe(around.globals_of_state() + inputs)
@@ -334,12 +429,14 @@ class _Codec:
         self._outside = self._find_outside()
         """The script's other objects, by path. They are as they were, so the path is saved."""
         self._outside_paths = {id(item): path for path, item in self._outside.items()}
+        self._around = around
+        self._first_places = self._find_places()
+        self._arrays = self._find_arrays(self._outside)
         self._bases: dict[int, list[str]] = {}
-        """The paths of those that are arrays, by the ids of the arrays that own their memory."""
-        for path, item in self._outside.items():
-            if type(item) is np.ndarray and is_flat(base := root(item)):
+        """Their paths, by the ids of the arrays that own their memory."""
+        for path, item in self._arrays.items():
+            if is_flat(base := root(item)):
                 self._bases.setdefault(id(base), []).append(path)
-        self._shared_paths = {id(item): path for path, item in self._shared.items()}
         self._subclassed = [name for name, it in self.holders.items() if _has_attributes_too(it)]
         plain = [name for name, holder in self.holders.items() if _is_plain_object(holder)]
         self._first_attributes = {
@@ -353,6 +450,15 @@ class _Codec:
 
     def _named(self) -> list[tuple[str, Any]]:
         return [(f"state.{name}", it) for name, it in vars(self._state).items()]
+
+    def _find_arrays(self, outside: dict[str, Any]) -> dict[str, Any]:
+        """The arrays in `outside`, and those that only the script's functions name."""
+        avoided = self._state, *self._restorable.values(), *outside.values()
+        found = _restorable(self._around.all_named(), avoided) | outside
+        return {path: it for path, it in found.items() if type(it) is np.ndarray}
+
+    def _find_places(self) -> _Places:
+        return _Places(self._around.all_named(), [self._state, *self._restorable.values()])
 
     def _objects_outside(self, around: Surroundings) -> dict[str, Any]:
         near = _restorable(around.inputs(), avoided=self._restorable.values())
@@ -387,20 +493,89 @@ class _Codec:
         found: dict[int, tuple[Any, ...]] = {}
         if not self._bases:
             return found
+        arrays_now = cache(lambda: self._find_arrays(outside_now()))
         for _, item in itertools.islice(_objects(self._named()), _PARTS_MAX):
             if type(item) is not np.ndarray or not item.size or item.dtype.hasobject:
                 continue
             base = root(item)
             paths = () if base is item else self._bases.get(id(base), ())
-            if path := next((it for it in paths if outside_now().get(it) is self._outside[it]), ""):
+            if path := next((it for it in paths if arrays_now().get(it) is self._arrays[it]), ""):
                 offset = item.ctypes.data - base.ctypes.data
                 place = item.dtype, offset, item.strides, item.flags.writeable
                 saved = _Reduced(views.get(id(item)) or item.__reduce_ex__(_PICKLE_PROTOCOL))
                 found[id(item)] = _tied, (_Path(path), _layout(base), place, saved)
         return found
 
+    def _check_paths(self, found_by_path: dict[str, Any]) -> None:
+        places = self._find_places()
+        if moved := places.aliases ^ self._first_places.aliases:
+            # Comparing the variables one by one misses this, if the objects are equal.
+            names = ", ".join(f"`{it}`" for it in sorted(set[str]().union(*moved))[:4])
+            raise _Obstacle(
+                f"the loop changes which of {names} are one object; keep what changes in its "
+                "stencil.State"
+            )
+        for path, item in found_by_path.items():
+            if not places.has_sure_path(item, self._first_places):
+                raise _Obstacle(
+                    f"the loop puts `{path}`, or a view of it, in its stencil.State, and a new "
+                    "driver might not have that object there; keep a copy or a key instead, or "
+                    "hold it under one name only, and neither in a list nor as scratch"
+                )
+
+    def _check_copies(self, pickled: list[Any], by_path: Iterable[Any]) -> None:
+        """Nothing that comes back as a copy may be something that the script can also reach.
+
+        `pickled` has such arrays, and the indexes of pandas, which share theirs but never change.
+        """
+        indexes = (it for it in pickled if not isinstance(it, np.ndarray))
+        labels = [np.asarray(a) for it in indexes for a in (it.codes if it.nlevels > 1 else [it])]
+        fixed = {id(root(it)) for it in labels}
+        copies = {
+            id(introspect.memory_of(it)): f"an array {it.shape}"
+            for it in pickled
+            if isinstance(it, np.ndarray) and it.size and id(root(it)) not in fixed
+            if it.flags.writeable or root(it).flags.writeable
+        }
+        held = self._named() + [(f"state.{name}", it) for name, it in self.holders.items()]
+        for path, it in _objects(held, (*by_path, *self._shared.values()), _all_parts):
+            is_other = id(it) not in self._names and not isinstance(it, np.ndarray)
+            if is_other and _can_change(it):
+                copies[id(it)] = f"`{path}`"
+        if not copies:
+            return
+        kept = *self.holders.values(), *self._shared.values()
+        reached = self._around.explore(kept).ids
+        reached |= {id(introspect.memory_of(it)) for it in kept if isinstance(it, np.ndarray)}
+        if shared := [what for key, what in copies.items() if key in reached]:
+            raise _Obstacle(
+                f"the stencil.State holds {shared[0]} that shares its memory with something else "
+                "of the script's, and would be restored apart from that; keep an index instead, or "
+                "a `copy.deepcopy`, which shares no coordinates or fill value either"
+            )
+
+    def encode_first(self) -> tuple[bytes, list[Any]]:
+        """The state as the loop begins, where a new driver can keep whatever is unchanged."""
+        try:
+            return self.encode(0)
+        except _Obstacle:
+            return self._encode(0, self._replaced)[0]
+
     def encode(self, step: int) -> tuple[bytes, list[Any]]:
-        """Raises `_SharedMemory` if a pickle would turn views of one array into separate ones."""
+        """Raises `_Obstacle` if the state might come back with other ties between objects."""
+        encoded, check = self._encode(step, self._shared)
+        check()
+        return encoded
+
+    def _encode(
+        self, step: int, kept: dict[str, Any]
+    ) -> tuple[tuple[bytes, list[Any]], Callable[[], None]]:
+        """A new driver will have its own objects for those of `kept` that are equal."""
+        kept_paths = {id(item): path for path, item in kept.items()}
+        index = getattr(sys.modules.get("pandas"), "Index", ())
+        pickled: list[Any] = []
+        by_path: list[Any] = []
+        found_by_path: dict[str, Any] = {}
         scalars: list[Any] = []
         arrays: dict[int, Any] = {}
         twins: dict[str, Any] = {}
@@ -408,6 +583,7 @@ class _Codec:
 
         def reference(item: Any) -> tuple[Any, ...] | None:
             if type(item) is _Path:
+                found_by_path.setdefault(item, root(self._arrays[item]))
                 return "base", str(item)
             if isinstance(item, np.ndarray) and id(item) not in saved_views:
                 arrays[id(item)] = item
@@ -416,12 +592,16 @@ class _Codec:
             # The path must still lead to this object. One that was replaced there may have changed
             # unnoticed.
             if (path := self._outside_paths.get(id(item))) and outside_now().get(path) is item:
+                found_by_path[path] = root(item) if isinstance(item, np.ndarray) else item
+                by_path.append(item)
                 return "outside", path, type(item).__name__
-            if (path := self._shared_paths.get(id(item))) and (digest := _digest(item)):
+            if (path := kept_paths.get(id(item))) and (digest := _digest(item)):
                 if path not in twins:
                     twins[path] = copy.copy(item)
                 if twins[path] is not item:
                     return "shared", path, digest, twins[path]
+            if (id(item) in arrays and id(item) not in ties) or isinstance(item, index):
+                pickled.append(item)
             if isinstance(item, Variable):
                 return "variable", id(item), item._peek()
             if isinstance(item, Value):
@@ -456,13 +636,21 @@ class _Codec:
         data = io.BytesIO()
         try:
             views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
-            _StatePickler(data, reference, views | self._ties(views, outside_now)).dump(saved)
+            ties = self._ties(views, outside_now)
+            _StatePickler(data, reference, views | ties).dump(saved)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
-        copied = _shares_memory(arrays.values()) - self._names.keys() - self._outside_paths.keys()
-        if step > 0 and any(arrays[each].flags.writeable for each in copied):
-            raise _SharedMemory
-        return data.getvalue(), scalars
+
+        def check() -> None:
+            copied = (
+                _shares_memory(arrays.values()) - self._names.keys() - self._outside_paths.keys()
+            )
+            if any(arrays[each].flags.writeable for each in copied):
+                raise _SharedMemory
+            self._check_paths(found_by_path)
+            self._check_copies(pickled, by_path)
+
+        return (data.getvalue(), scalars), check
 
     def restore(self, data: bytes, scalars: list[Any]) -> int:
         """Puts the saved variables back, and returns the step."""
@@ -480,10 +668,10 @@ class _Codec:
                     variables[key] = Variable(native, more[0])
                 return variables[key]
             if kind == "shared":
-                own = self._shared.get(key)
+                own = self._replaced.get(key)
                 return own if _digest(own) == more[0] else more[1]
             if kind == "base":
-                return self._outside.get(key)
+                return self._arrays.get(key)
             if kind == "code":
                 return self._code.resolve(key, *more)
             places = {"declared": self._restorable, "outside": self._outside}
@@ -607,7 +795,7 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
     if not (is_rerun := native.is_catching_up()) and around.has_caches():
         # The loop's first driver decides this for all that follow it.
         files.cut_early(native, ["python"])
-    saved = native.resume_loop(*codec.encode(0))
+    saved = native.resume_loop(*codec.encode_first())
     try:
         first = 0 if saved is None else codec.restore(*saved)
         if count is not None and count < first:
@@ -632,7 +820,7 @@ def _steps(job: JobCore, count: int | None, state: State, around: Surroundings) 
             if not (obstacle := files.obstacle(native) or around.obstacle()):
                 try:
                     native.restart_point(*codec.encode(step))
-                except _SharedMemory as error:
+                except _Obstacle as error:
                     obstacle = str(error)
             if obstacle and not has_warned:
                 has_warned = True

@@ -294,7 +294,7 @@ def draws(job):
         rng.random()
 
 
-shared_rng, PHASES = np.random.default_rng(0), [{"rate": 1}, {"rate": 2}]
+shared_rng, PHASES = np.random.default_rng(0), {"spin-up": {"rate": 1}, "run": {"rate": 2}}
 
 
 class Ocean:
@@ -311,8 +311,8 @@ class Ocean:
         type(self).steps += 1
 
     def draw(self):
-        self.phase = self.phase or PHASES[1]
-        return shared_rng.random(), self.rng.random(), self.phase is PHASES[1]
+        self.phase = self.phase or PHASES["run"]
+        return shared_rng.random(), self.rng.random(), self.phase is PHASES["run"]
 
 
 class Sea(Ocean):
@@ -689,7 +689,7 @@ FORMS = {
     "trimmed": lambda step: np.convolve(TABLE[step], [0.2, 0.5, 0.3])[1:-1],
     "real": lambda step: np.fft.fft(TABLE[step]).real,
     "broadcast": lambda step: np.broadcast_to(TABLE[step], (3, 4)),
-    "masked": lambda step: np.ma.array(TABLE[step], mask=[0, 1, 0, 0]),
+    "masked": lambda step: np.ma.array(TABLE[step].copy(), mask=[0, 1, 0, 0]),
 }
 
 
@@ -769,7 +769,7 @@ def test_a_view_stays_tied_to_the_scripts_array(cluster, every_step_is_saved, re
 
 
 @pytest.mark.parametrize("edit", ["items", "shape", "kind"])
-def test_but_keeps_its_items_if_that_array_differs(cluster, every_step_is_saved, edit):
+def test_but_keeps_its_items_if_that_array_differs(cluster, every_step_is_saved, edit, capsys):
     def loop(job, steps):
         table = np.ones((2, 4))
         if steps == 40:
@@ -780,7 +780,141 @@ def test_but_keeps_its_items_if_that_array_differs(cluster, every_step_is_saved,
                 state.row = table[1]
         return state.row.tolist(), table[0][0]
 
+    stencil.scratch(capsys)
     assert run_twice(cluster, f"untied {edit}", loop) == ([1] * 4, 1 + (edit == "items"))
+    assert "no longer reaches the other" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("index", [None, 0], ids=["whole", "view"])
+@pytest.mark.parametrize("form", ["list", "shapes", "numbers", "aliases", "reversed", "names"])
+def test_arrays_that_change_places_are_not_mistaken(cluster, every_step_is_saved, form, index):
+    def loop(job, steps):
+        # A set may give them in either order.
+        names = ["heat", "salt"][:: -1 if steps == 40 and form != "reversed" else 1]
+        tables = [np.zeros((2 + (form == "shapes" and it == "salt"), 4)) for it in names]
+        keys = {name: name if form in ("aliases", "names") else n for n, name in enumerate(names)}
+        first = tables[0] if form in ("aliases", "reversed") else None
+        if form in ("numbers", "aliases", "names"):
+            tables = dict(zip(keys.values(), tables, strict=True))
+        state = stencil.State(held=None, driver=steps)
+        for step in job.steps(steps, state):
+            if not step:
+                state.held = tables[keys["heat"]] if index is None else tables[keys["heat"]][index]
+                if form == "reversed":
+                    tables.reverse()
+                state.driver = steps
+            if step == 35:
+                tables[keys["salt"]] += 1
+        return state.held.max(), state.driver == 30, first
+
+    with warnings.catch_warnings(action="ignore"):
+        held, has_skipped, _ = run_twice(cluster, f"exchanged {form} {index}", loop)
+    assert (held, has_skipped) == (form == "reversed", form == "names")
+
+
+def test_nor_are_steps_skipped_that_exchanged_equal_arrays(cluster, every_step_is_saved):
+    def loop(job, steps):
+        tables = [heat := np.zeros(4), np.zeros(4)]
+        state = stencil.State(view=None)
+        for step in job.steps(steps, state):
+            if not step:
+                tables.reverse()
+            if step == 35:
+                state.view = heat[:1]
+                tables[0] += 1
+        return np.any(state.view)
+
+    with pytest.warns(UserWarning, match="which of `heat`, .* are one object"):
+        assert not run_twice(cluster, "reversed", loop)
+
+
+HIDDEN = {
+    "function": ("def get(): return table", "get()[0]", "get()"),
+    "closure": ("get = (lambda it: lambda: it)(table)", "get()[0]", "get()"),
+    "whole": ("def get(): return table", "get()", "get()"),
+    "list": ("rows = [table[0, 0]]\ndef get(): return rows", "get()", "get()[0]"),
+    "xarray": ("data = xarray.DataArray(table)", "data[0]", "data.values"),
+    "masked": ("", "np.ma.array(table[0])", "table"),
+    "buffer": ("raw = bytearray(table)", "np.frombuffer(raw)", "np.frombuffer(raw)"),
+    "scratch": ("stencil.scratch(table)", "table[0]; table[...] = 2", "table"),
+    "locked": ("state.table = table", "np.broadcast_to(table[0], 4)", "state.table"),
+    "locked early": (
+        "state.table, state.held = table, np.broadcast_to(table[0], 4)",
+        "state.held",
+        "state.table",
+    ),
+    "late": ("state.many = [[] for _ in range(2000)]", "[[table[0]]]", "table"),
+}
+
+
+@pytest.mark.parametrize("form", HIDDEN)
+def test_nothing_comes_back_apart_from_what_it_shares(cluster, every_step_is_saved, form):
+    before, held, written = HIDDEN[form]
+    written += "" if form == "list" else "[...]"
+    script = f"""table, state = np.ones((2, 4)), stencil.State(held=None, first=None)\n{before}
+for step in job.steps(steps, state):
+    if not step:
+        state.first = steps
+        state.held = {held}
+    if step == 35:
+        {written} += 1
+got.append((np.max(np.asarray(state.held)), state.first == 30))"""
+
+    def loop(job, steps):
+        names = {"np": np, "xarray": xarray, "stencil": stencil, "job": job, "got": got}
+        exec(compile(script, __file__, "exec"), {"__name__": "model", "steps": steps, **names})
+
+    got = []
+    with warnings.catch_warnings(action="ignore"):
+        run_twice(cluster, f"hidden {form}", loop)
+    assert got[1] == (2 + (form == "scratch"), form == "function")
+
+
+class Slotted:
+    __slots__ = ("count",)
+
+    def __init__(self):
+        self.count = 0
+
+
+@pytest.mark.parametrize("form", ["slots", "set", "depth", "bytes", "iterator"])
+def test_nor_does_an_object_to_which_no_path_leads(cluster, every_step_is_saved, form):
+    def loop(job, steps):
+        makers = {"depth": list, "bytes": bytearray, "iterator": range(9).__iter__}
+        get = (lambda it: lambda: it)(makers.get(form, Slotted)())
+        state = stencil.State(held=None)
+        for step in job.steps(steps, state):
+            if not step:
+                state.held = {get()} if form == "set" else {0.5 if form == "depth" else 0: get()}
+        return next(iter(state.held if form == "set" else state.held.values())) is get()
+
+    with pytest.warns(UserWarning, match="would be restored apart"):
+        assert run_twice(cluster, f"pathless {form}", loop)
+
+
+def test_but_a_state_may_share_labels_and_what_cannot_change(every_step_is_saved):
+    lat, locked = np.arange(3.0), np.ones((2, 3))
+    locked.setflags(write=False)
+    sst = xarray.DataArray(np.ones(3), coords={"lat": lat})
+    table = sst.expand_dims(day=2).to_series()
+    state = stencil.State(mean=xarray.zeros_like(sst), table=table * 0)
+    with stencil.Job(reference=True) as job, warnings.catch_warnings(action="error"):
+        for _ in job.steps(3, state):
+            state.mean, state.row = state.mean + sst * lat, locked[0]
+            state.table += table
+
+
+def test_and_may_swap_buffers_and_hold_lists_of_arrays(every_step_is_saved):
+    monthly = [np.full(3, month) for month in range(12)]
+    first, levels = monthly[0], [np.zeros(3) for _ in range(2)]
+    work, spare = stencil.scratch(np.zeros(3)), stencil.scratch(np.zeros(3))
+    state = stencil.State(a=np.zeros(3), b=np.zeros(3), levels=levels, seen=[])
+    with stencil.Job(reference=True) as job, warnings.catch_warnings(action="error"):
+        for step in job.steps(4, state):
+            state.a, state.b, work, spare = state.b, state.a, spare, work
+            levels.reverse()
+            state.a += monthly[step] - first
+            state.seen.append([monthly[step].copy(), levels[0]])
 
 
 def test_a_power_in_the_state_is_read_as_before(cluster, every_step_is_saved):
@@ -1026,6 +1160,44 @@ def test_a_resume_may_read_values_at_other_steps(cluster, tmp_path, capfd, perio
     assert "differs" not in capfd.readouterr().err
 
 
+@pytest.mark.parametrize("period", [1, 3, 100])
+def test_and_may_change_its_parameters_too(cluster, tmp_path, capfd, period):
+    def drive(job, period=2, steps=6, amount=1.0):
+        u, seen = job.grid((4,), (2,)).field("u"), {}
+        for step in job.steps(steps):
+            job.launch(add, write(u), amount)
+            top, total = u.max(), u.sum()
+            if step % period == 0:
+                seen[step] = float(top), float(total)
+            job.launch(lambda u: add(u, amount), write(u))
+        return u, seen
+
+    exported(cluster, f"parameters{period}", tmp_path, drive)
+    with stencil.Job(f"parameters{period}", cluster=cluster.folder) as job:
+        u, seen = drive(job, period, 10, 5.0)
+        assert u.fetch()[0] == 12 + 40
+    tops = {step: 2 * step + 1 if step < 6 else 10 * step - 43 for step in range(0, 10, period)}
+    assert seen == {step: (top, 4 * top) for step, top in tops.items()}
+    assert "their arguments differ, first in iteration 0" in capfd.readouterr().err
+
+
+def test_though_not_those_of_a_launch_that_reduces(cluster, tmp_path):
+    def drive(job, powers=(1, 2), reads=True):
+        u = job.grid((4,), (2,)).field("u", 2.0)
+        for _ in job.steps(3):
+            for power in powers:
+                moment = job.launch(lambda u, power: u**power, u, power, reduce="sum")
+                if reads:
+                    float(moment)
+
+    exported(cluster, "moments", tmp_path, drive)
+    refusal = pytest.raises(stencil.Error, match="diverged")
+    with refusal, stencil.Job("moments", cluster=cluster.folder) as job:
+        drive(job, (2, 1), reads=False)
+    with stencil.Job("moments", cluster=cluster.folder) as job:
+        drive(job, reads=False)
+
+
 @pytest.mark.parametrize(
     "before, after",
     [
@@ -1135,12 +1307,13 @@ def test_a_resume_may_discard_captured_data_at_other_steps(cluster, tmp_path, mo
 
 def test_an_object_of_the_script_that_the_loop_puts_in_the_state_keeps_its_identity(cluster):
     def loop(job, steps):
-        phases, batch, state = [Model(), Model()], [], stencil.State(phase=None, batch=None)
+        phases = {"spin-up": Model(), "run": Model()}
+        batch, state = [], stencil.State(phase=None, batch=None)
         for step in job.steps(steps, state):
             if step == 0:
                 batch.append(7)
-                state.phase, state.batch, batch = phases[1], batch, []
-        return state.phase is phases[1], state.batch
+                state.phase, state.batch, batch = phases["run"], batch, []
+        return state.phase is phases["run"], state.batch
 
     assert run_twice(cluster, "identity", loop) == (True, [7])
 
