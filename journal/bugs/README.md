@@ -305,7 +305,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | settings by a helper | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
-| package's dependency | [A package that a kernel's package imports is not compared (open)](new-packages-dependency.md) |
+| package's dependency | [A package that a kernel's package imports was not compared](new-packages-dependency.md) |
 | hidden complex | [Complex arithmetic can count as exact (open)](new-hidden-complex.md) |
 | maths through ctypes | [A library that a kernel loads with `ctypes` counts as exact (open)](new-maths-through-ctypes.md) |
 | sign of a NaN | [The sign of a sum of two NaNs depends on the processor (open)](new-sign-of-a-nan.md) |

@@ -33,6 +33,21 @@ int apply(stencil_task *task) {
   return STENCIL_OK;
 }
 """
+FORCES = """
+import importlib, constants as c
+def plain(): return c.gravity()
+def by_default(g=c.gravity()): return g
+def late():
+    import tides
+    return tides.gravity()
+def far():
+    from middle import pull
+    return pull()
+def by_name(): return importlib.import_module("tides").gravity()
+class Body:
+    def __call__(self): return plain()
+def alone(): return 9.81
+"""
 
 pytestmark = pytest.mark.skipif(
     " fma " not in Path("/proc/cpuinfo").read_text(), reason="no older processor can be imitated"
@@ -51,6 +66,15 @@ def install(folder, gravity):
     source = folder / "waves.py"
     source.write_text(f"def gravity(): return {gravity}")
     py_compile.compile(source, folder / "site-packages/waves.pyc")
+    # These are alike, but use those that are not.
+    (folder / "site-packages/lab").mkdir()
+    (folder / "site-packages/lab/__init__.py").write_text("from lab.forces import *")
+    (folder / "site-packages/lab/forces.py").write_text(FORCES)
+    (folder / "site-packages/middle.py").write_text("from tides import gravity as pull")
+    (about := folder / "site-packages/sealed-1.dist-info").mkdir()
+    (about / "METADATA").write_text("Name: sealed\nVersion: 1\nRequires-Dist: Lab-Waves>=1\n")
+    source.write_text("import waves\ndef gravity(): return waves.gravity()")
+    py_compile.compile(source, folder / "site-packages/sealed.pyc")
     return str(folder / "site-packages")
 
 
@@ -256,6 +280,26 @@ def with_waves(u):
 @pytest.mark.parametrize("kernel", [with_tides, with_waves])
 def test_so_is_one_with_another_package_that_only_a_kernel_imports(mixed, kernel):
     result, machines = run(mixed, kernel)
+    np.testing.assert_array_equal(result, START * 9.81)
+    assert machines == {"m0", "m1"}
+
+
+@pytest.mark.parametrize("name", ["plain", "by_default", "late", "far", "by_name", "Body", "alone"])
+def test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used(mixed, name):
+    gravity = getattr(importlib.import_module("lab"), name)
+    gravity = gravity() if name == "Body" else gravity
+    result, machines = run(mixed, lambda u: np.copyto(u, u * gravity()))
+    np.testing.assert_array_equal(result, START * 9.81)
+    assert machines == ({"m0", "m1", "m2"} if name == "alone" else {"m0", "m1"})
+
+
+def test_a_package_with_no_source_counts_with_what_it_requires(mixed):
+    def fall(u):
+        import sealed
+
+        u *= sealed.gravity()
+
+    result, machines = run(mixed, fall)
     np.testing.assert_array_equal(result, START * 9.81)
     assert machines == {"m0", "m1"}
 

@@ -1,8 +1,8 @@
 """One machine of two gives other bits than the driver's, and stays in the job.
 
 With `complex`, `ctypes` or `nan` it has an older processor, which the kernel's names do not show to
-matter. With `dependency` it has another release of a package that the kernel's package imports.
-With --control, the machines are alike.
+matter. With `dependency` it has another release of a package that the kernel's package imports by a
+computed name. With --control, the machines are alike.
 """
 
 import sys
@@ -55,7 +55,7 @@ KERNELS = {
 def install(case, release, gravity):
     folder = f"../{release}/site-packages"
     constants = f"__version__ = '{release}'\ndef gravity(): return {gravity}"
-    model = "import lab_constants\ndef weight(u): return u * lab_constants.gravity()"
+    model = "KIND = 'constants'\ndef weight(u): return u * __import__(f'lab_{KIND}').gravity()"
     case.write(f"{folder}/lab_constants.py", constants)
     case.write(f"{folder}/lab_model.py", model)
     return {"PYTHONPATH": str((case.folder / folder).resolve())}

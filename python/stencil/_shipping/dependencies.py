@@ -1,0 +1,239 @@
+"""Finds the installed packages that a kernel uses only through other installed ones.
+
+It reads their source and imports nothing, so a driver that is run again finds the same ones,
+whatever it has called. A function, a class or an import counts once any code so far has named it.
+"""
+
+import ast
+import functools
+import re
+import sys
+import warnings
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from stencil._capture import platform
+from stencil._capture.origin import is_users_file
+
+_TOOLS = """
+    matplotlib mpl_toolkits seaborn plotly bokeh tqdm rich colorama IPython ipython ipywidgets
+    pytest _pytest pip setuptools pkg_resources distutils packaging typing_extensions
+"""
+"""These draw, print, test or install. Compute nodes often lack them, or have other releases."""
+_IGNORED = {"", "stencil", "cloudpickle", "numpy", *sys.stdlib_module_names, *_TOOLS.split()}
+_ANY_NAME, _ANY_MODULE = "<any name>", "<any module>"
+"""The words of code that computes a name."""
+_DEFINITIONS = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef
+
+
+class _Module(NamedTuple):
+    package: str
+    file: Path
+
+
+class _Part(NamedTuple):
+    """A statement of a module."""
+
+    name: str
+    """What must be named for it to matter. It is empty if an import of the module is enough."""
+    words: frozenset[str]
+    imports: frozenset[tuple[str, bool]]
+    """Each module that it imports, and whether it may do without that."""
+
+
+def of_kernel(
+    packages: set[str], words: set[str], objects: Iterable[Any], looks_up: bool
+) -> platform.Subjects:
+    """What to compare of the packages behind `packages`, for a kernel that holds `objects`."""
+    if not (roots := frozenset(packages - _IGNORED)):
+        return ()
+    named = words | ({_ANY_NAME} if looks_up else set())
+    for each in objects:
+        if type(each) is FunctionType or issubclass(type(each), type):
+            named.update(f"{each.__module__}.{each.__qualname__}".split("."))
+        elif type(each) is ModuleType:
+            named.update(each.__name__.split("."))
+    return _search(roots, frozenset(named))
+
+
+@functools.lru_cache(maxsize=256)
+def _search(roots: frozenset[str], words: frozenset[str]) -> platform.Subjects:
+    search = _Search(roots, words)
+    found = {("requirement", name) for name in search.required - roots}
+    for name, is_optional in search.packages.items():
+        if name not in roots:
+            found.add(("installation" if is_optional else "contents", name))
+    return tuple(sorted(found))
+
+
+class _Search:
+    def __init__(self, roots: Iterable[str], words: Iterable[str]) -> None:
+        self.packages: dict[str, bool] = {}
+        """Those that were reached, and whether any import may do without each."""
+        self.required: set[str] = set()
+        """The distributions that are declared by packages whose source cannot tell."""
+        self._words = set(words)
+        self._waiting: defaultdict[str, list[_Part | _Module]] = defaultdict(list)
+        self._pending: list[_Part | _Module] = []
+        for name in roots:
+            self._import(name, False)
+        seen = set()
+        while self._pending:
+            if (item := self._pending.pop()) in seen:
+                continue
+            seen.add(item)
+            if isinstance(item, _Module):
+                for part in _parts(*item):
+                    self._await(part, part.name, _ANY_NAME)
+            else:
+                self._say(item.words)
+                for module, is_optional in item.imports:
+                    self._import(module, is_optional)
+
+    def _await(self, item: _Part | _Module, *words: str) -> None:
+        if "" in words or self._words.intersection(words):
+            self._pending.append(item)
+        else:
+            for word in words:
+                self._waiting[word].append(item)
+
+    def _say(self, words: Iterable[str]) -> None:
+        for word in words:
+            self._words.add(word)
+            self._pending += self._waiting.pop(word, ())
+
+    def _import(self, module: str, is_optional: bool) -> None:
+        package = module.partition(".")[0]
+        if package in _IGNORED or (found := _files(package)) is None:
+            return
+        if package not in self.packages:
+            files, is_all = found
+            for name, file in files:
+                self._await(
+                    _Module(package, file),
+                    "" if name == package else name,
+                    f"{name}.py",
+                    _ANY_MODULE,
+                )
+            self.required |= set() if is_all else _requirements(package)
+        self.packages[package] = self.packages.get(package, False) or is_optional
+
+
+@functools.cache
+def _files(package: str) -> tuple[list[tuple[str, Path]], bool] | None:
+    """The modules to read, by their last names, and whether those are all of the package's code.
+
+    It is None unless the package is installed.
+    """
+    if (spec := platform.find_spec(package)) is None:
+        return None
+    folders = [*(spec.submodule_search_locations or ())]
+    if all(map(is_users_file, folders or [spec.origin])):
+        return None
+    if package in platform.KNOWN_BY_VERSION:
+        return [], False
+    files = [file for it in folders for file in Path(it).rglob("*")] or [Path(spec.origin or "")]
+    source = [it for it in files if it.suffix == ".py"]
+    if len(source) > platform.SOURCE_FILES_MAX:
+        return [], False
+    named = [(it.parent.name if it.stem == "__init__" else it.stem, it) for it in source]
+    return named, bool(source) and all(it.suffix != ".so" for it in files)
+
+
+@functools.cache
+def _requirements(package: str) -> frozenset[str]:
+    """The distributions that this package's requires, and that those do, without their extras."""
+    from importlib import metadata
+
+    has_own_name = any(metadata.distributions(name=package))
+    own = [package] if has_own_name else metadata.packages_distributions().get(package, [])
+    found, pending = set[str](), [it for it in own if it]
+    while pending:
+        distribution = next(iter(metadata.distributions(name=pending.pop())), None)
+        for line in (distribution.requires if distribution else None) or ():
+            name = re.sub(r"[-.]", "_", re.split(r"[^\w.-]", line)[0]).lower()
+            if name not in _IGNORED | found and not re.search(r";.*\bextra\b", line):
+                found.add(name)
+                pending.append(name)
+    # What else these require, such as a table of time zones, does no arithmetic.
+    is_known = package in platform.KNOWN_BY_VERSION
+    return frozenset(found & platform.KNOWN_BY_VERSION if is_known else found)
+
+
+@functools.cache
+def _parts(package: str, file: Path) -> list[_Part]:
+    with suppress(OSError, SyntaxError, ValueError, RecursionError), warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        module = ast.parse(file.read_bytes())
+        used = {it.id for it in ast.walk(module) if isinstance(it, ast.Name)}
+        return [*_split(module.body, package, used, False)]
+    return []
+
+
+def _split(
+    nodes: Iterable[ast.AST], package: str, used: set[str], is_optional: bool
+) -> Iterator[_Part]:
+    for node in nodes:
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            for alias in node.names:
+                bound = alias.asname or alias.name.partition(".")[0]
+                module = (node.module or "") if isinstance(node, ast.ImportFrom) else ""
+                # The modules of the same package are run, even if nothing of them is named.
+                run = frozenset(f"{it}.py" for it in f"{module}.{alias.name}".split("."))
+                yield _Part("", run, frozenset())
+                imports = {(it, is_optional) for it in _imported(node, alias)}
+                # A module that never uses what it imports from elsewhere may want its effects.
+                is_own = all(it.partition(".")[0] == package for it, _ in imports)
+                name = bound if bound in used or is_own else ""
+                yield _Part(name, frozenset(alias.name.split(".")), frozenset(imports))
+        elif isinstance(node, ast.If) and ast.unparse(node.test) == "__name__ == '__main__'":
+            yield from _split(node.orelse, package, used, is_optional)
+        elif isinstance(node, ast.If | ast.Try | ast.ExceptHandler | ast.With):
+            is_tried = is_optional or not isinstance(node, ast.If)
+            yield from _split(ast.iter_child_nodes(node), package, used, is_tried)
+        elif isinstance(node, _DEFINITIONS):
+            # A decorator or a base class may keep it in a table.
+            is_kept = node.decorator_list or getattr(node, "bases", []) or node.name[:2] == "__"
+            yield _whole("" if is_kept else node.name, node)
+        elif not (isinstance(node, ast.Assign) and ast.unparse(node.targets[0]) == "__all__"):
+            yield _whole("", node)
+
+
+def _imported(node: ast.Import | ast.ImportFrom, alias: ast.alias) -> list[str]:
+    """The module that this names, unless it is relative."""
+    if isinstance(node, ast.Import):
+        return [alias.name]
+    return [] if node.level else [node.module or ""]
+
+
+def _whole(name: str, statement: ast.AST) -> _Part:
+    words: set[str] = set()
+    imports: set[str] = set()
+    for node in ast.walk(statement):
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            for alias in node.names:
+                imports.update(_imported(node, alias))
+                words.update(f"{getattr(node, 'module', '')}.{alias.name}".split("."))
+        elif isinstance(node, ast.Name | ast.Attribute):
+            words.add(node.id if isinstance(node, ast.Name) else node.attr)
+        elif isinstance(node, ast.Constant) and type(node.value) is str and " " not in node.value:
+            words.update(re.findall(r"\w+", node.value))
+        elif isinstance(node, ast.Call) and node.args:
+            called = getattr(node.func, "id", None) or getattr(node.func, "attr", None)
+            first = node.args[0]
+            if called in ("import_module", "__import__"):
+                if isinstance(first, ast.Constant):
+                    imports.add(str(first.value))
+                else:
+                    words.add(_ANY_MODULE)
+            elif called == "getattr" and getattr(first, "id", None) != "self":
+                is_literal = any(isinstance(it, ast.Constant) for it in node.args[1:2])
+                words.update(() if is_literal else [_ANY_NAME])
+    if words & {"globals", "vars", "eval", "exec", "getmembers", "attrgetter"}:
+        words.add(_ANY_NAME)
+    is_optional = bool(words & platform.DO_WITHOUT)
+    return _Part(name, frozenset(words), frozenset((it, is_optional) for it in imports))
