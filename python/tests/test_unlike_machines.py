@@ -141,7 +141,25 @@ def test_numpy_is_held_to_the_instructions_of_the_driver(mixed):
 
 NAME, MATRIX = "exp", np.eye(64) + np.arange(4096).reshape(64, 64) % 7 / 9
 times, call = MATRIX.dot, operator.methodcaller("dot", MATRIX)
+PHASE, SCALAR, PAIR, CLASS = 0.3 + 0.7j, np.complex128(0.3 + 0.7j), np.dtype("c16"), complex
+CODE, OPTIONS = "<c16", {"kind": "D"}
+
+
+def product(z):
+    return (z * z[::-1].copy()).view(float)
+
+
 HIDDEN = {
+    "complex number": lambda u: abs((u + PHASE) * PHASE),
+    "complex scalar": lambda u: abs((u + SCALAR) * SCALAR),
+    "complex in a tuple": lambda u: sum(abs((u + z) * z) for z in (0.3 + 0.7j, 2)),
+    "complex dtype": lambda u: product(u.view(PAIR)),
+    "complex class": lambda u: product(u.view(CLASS)),
+    "complex string": lambda u: product(u.view("c16")),
+    "complex variable": lambda u: product(u.view(CODE)),
+    "complex option": lambda u: product(u.view(OPTIONS["kind"])),
+    "complex letter": lambda u: product(np.float32(u).view("F")).view("f4").astype(float),
+    "complex keyword": lambda u: product(np.float32(u).view(dtype="F")).view("f4").astype(float),
     "getattr": lambda u: getattr(np, NAME)(u),
     "vars": lambda u: vars(np)[NAME](u),
     "chosen power": lambda u: u ** (1.37 if len(u) else 2),
@@ -252,6 +270,16 @@ def test_plain_lookups_and_a_tasks_partition_are_exact(mixed, monkeypatch):
         u = job.grid((4,), (1,)).field("u")
         job.launch(step, write(u), stencil.TASK)
         assert u.fetch().tolist() == [3] * 4
+
+
+def test_names_and_orders_are_not_taken_for_complex_types(mixed, monkeypatch):
+    c8, D = 8.0, 2.0
+
+    def step(u):
+        u += (lambda c16: c16)(c16=c8 * D) + u.astype(float, order="F").ravel("F")
+
+    monkeypatch.setattr(platform, "_measure", lambda kind, _: "2" if "major" in kind else "other")
+    np.testing.assert_array_equal(run(mixed, step)[0], START + (16 + START))
 
 
 def test_a_machine_with_another_package_is_left_out(mixed):

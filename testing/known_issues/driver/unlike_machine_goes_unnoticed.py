@@ -16,14 +16,12 @@ import numpy as np
 import stencil
 import lab_model
 
-PHASE, LIBRARY = 0.3 + 0.7j, os.path.abspath("own.so")
+np.save("phase.npy", [0.3 + 0.7j])
+PHASE, LIBRARY = os.path.abspath("phase.npy"), os.path.abspath("own.so")
 
-def captured_number(u):
-    u[:] = abs((u + PHASE) * PHASE)
-
-def viewed(u):
-    z = u.view("c16")
-    z *= z[::-1].copy()
+def loaded_number(u):
+    phase = np.load(PHASE)
+    u[:] = abs((u + phase) * phase)
 
 def own_library(u):
     ctypes.CDLL(LIBRARY).apply(ctypes.c_void_p(u.ctypes.data), ctypes.c_long(len(u)))
@@ -45,7 +43,7 @@ LIBRARY = """
 void apply(double *x, long n) { for (long i = 0; i < n; i++) x[i] = exp(sin(x[i])); }
 """
 KERNELS = {
-    "complex": ["captured_number", "viewed"],
+    "complex": ["loaded_number"],
     "ctypes": ["own_library"],
     "nan": ["two_nans"],
     "dependency": ["weight"],
