@@ -307,7 +307,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
 | package's dependency | [A package that a kernel's package imports was not compared](new-packages-dependency.md) |
 | hidden complex | [Complex arithmetic could count as exact](new-hidden-complex.md) |
-| maths through ctypes | [A library that a kernel loads with `ctypes` counts as exact (open)](new-maths-through-ctypes.md) |
+| maths through ctypes | [A library that a kernel loads with `ctypes` counted as exact](new-maths-through-ctypes.md) |
 | sign of a NaN | [The sign of a sum of two NaNs depends on the processor (open)](new-sign-of-a-nan.md) |
 | rest of constant field | [An array for a field that cannot fit fills the driver (open)](new-array-fills-the-driver.md) |
 | slow leader | [No controller leads while the leader's network is slow (open)](new-slow-leader.md) |

@@ -181,6 +181,24 @@ def test_maths_that_a_kernel_does_not_plainly_name_is_compared_too(mixed, name):
     assert machines == {"m0", "m1", "m2"}
 
 
+@pytest.mark.parametrize("is_captured", [False, True])
+def test_so_is_that_of_a_library_which_a_kernel_loads(mixed, tmp_path, is_captured):
+    (source := tmp_path / "own.c").write_text(
+        "#include <math.h>\nvoid apply(double *x, int n) { while (n--) x[n] = exp(sin(x[n])); }"
+    )
+    path, opener = f"{source}.so", ctypes.CDLL
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", path, "-lm"], check=True)
+
+    def named(u):
+        ctypes.CDLL(path).apply(ctypes.c_void_p(u.ctypes.data), len(u))
+
+    def captured(u):
+        opener(path).apply(ctypes.c_void_p(u.ctypes.data), len(u))
+
+    named(wanted := START.copy())
+    assert run(mixed, captured if is_captured else named)[0].tobytes() == wanted.tobytes()
+
+
 EXTREMES = {
     "method": lambda row: row.max(),
     "function": lambda row: np.nanmin(row),

@@ -1,8 +1,9 @@
 """One machine of two gives other bits than the driver's, and stays in the job.
 
-With `complex`, `ctypes` or `nan` it has an older processor, which the kernel's names do not show to
+With `complex` or `nan` it has an older processor, which the kernel's names do not show to
 matter. With `dependency` it has another release of a package that the kernel's package imports by a
-computed name. With --control, the machines are alike.
+computed name, and with `ctypes` of a library that the kernel loads.
+With --control, the machines are alike.
 """
 
 import sys
@@ -17,7 +18,7 @@ import stencil
 import lab_model
 
 np.save("phase.npy", [0.3 + 0.7j])
-PHASE, LIBRARY = os.path.abspath("phase.npy"), os.path.abspath("own.so")
+PHASE, LIBRARY = os.path.abspath("phase.npy"), "libown.so"
 
 def loaded_number(u):
     phase = np.load(PHASE)
@@ -39,8 +40,7 @@ with stencil.Job() as job:
     print("ANSWER", hashlib.sha256(u.fetch().tobytes()).hexdigest()[:8])
 """
 LIBRARY = """
-#include <math.h>
-void apply(double *x, long n) { for (long i = 0; i < n; i++) x[i] = exp(sin(x[i])); }
+void apply(double *x, long n) { for (long i = 0; i < n; i++) x[i] *= GRAVITY; }
 """
 KERNELS = {
     "complex": ["loaded_number"],
@@ -56,7 +56,10 @@ def install(case, release, gravity):
     model = "KIND = 'constants'\ndef weight(u): return u * __import__(f'lab_{KIND}').gravity()"
     case.write(f"{folder}/lab_constants.py", constants)
     case.write(f"{folder}/lab_model.py", model)
-    return {"PYTHONPATH": str((case.folder / folder).resolve())}
+    source = case.write("own.c", LIBRARY.replace("GRAVITY", str(gravity)))
+    if case.command("cc", "-shared", "-fPIC", source, "-o", f"{folder}/libown.so").code != 0:
+        raise NoCase("the library could not be compiled")
+    return dict.fromkeys(("PYTHONPATH", "LD_LIBRARY_PATH"), str((case.folder / folder).resolve()))
 
 
 def find(case):
@@ -65,18 +68,15 @@ def find(case):
         "NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__),
         "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-AVX2,-FMA",
     }
-    if sys.argv[1] == "dependency":
+    if is_release := sys.argv[1] in ("dependency", "ctypes"):
         other = install(case, "1.0", 10)
-    source = case.write("own.c", LIBRARY)
-    if case.command("cc", "-shared", "-fPIC", source, "-o", "own.so", "-lm").code != 0:
-        raise NoCase("the library could not be compiled")
     case.up("--controllers", "1", "--machines", "1")
     if case.stencil("up", "--machines", "2", env={} if "--control" in sys.argv else other).code:
         raise NoCase("the second machine did not start")
     script, found = case.write("model.py", SCRIPT), []
     for kernel in KERNELS[sys.argv[1]]:
         wanted, result = case.plain(script, kernel), case.run(script, "--", kernel)
-        if sys.argv[1] != "dependency" and case.plain(script, kernel, env=other) == wanted:
+        if not is_release and case.plain(script, kernel, env=other) == wanted:
             raise NoCase("no unlike processor can be imitated here")
         if is_wrong(result, wanted):
             found.append(f"`{kernel}` gave {result.answer}, and plain Python gives {wanted}")
