@@ -230,6 +230,50 @@ def test_a_maximum_picks_the_zero_that_the_drivers_does(mixed, name):
     assert machines == {"m0", "m1", "m2"}
 
 
+NANS = {
+    "named": lambda u: np.where(u * 977 % 1 > 0.5, np.nan, -np.nan),
+    "made": lambda u: np.where(u * 977 % 1 > 0.5, np.inf - (u + np.inf), -(np.inf - (u + np.inf))),
+}
+
+
+@pytest.mark.parametrize("name", NANS)
+def test_a_sum_keeps_the_nan_that_the_drivers_does(mixed, name):
+    make, show = NANS[name], np.copysign if name == "made" else np.add
+
+    def kernel(u):
+        with np.errstate(invalid="ignore"):
+            z = make(u)
+            u[:] = show(1, z + z[::-1].copy())
+
+    wanted = START.copy()
+    for tile in wanted.reshape(16, -1):
+        kernel(tile)
+    result, machines = run(mixed, kernel)
+    assert result.tobytes() == wanted.tobytes()
+    assert machines == {"m0", "m1", "m2"}
+
+
+def test_a_rerun_is_not_refused_for_the_nans_of_its_processor(mixed, monkeypatch):
+    measure = platform._measure
+
+    def drive(steps):
+        job = stencil.Job("gaps", cluster=mixed.folder)
+        u = job.grid((4,), (2,)).field("u")
+        try:
+            for _ in job.steps(steps):
+                job.launch(lambda u: np.copyto(u, np.where(u < 0, np.nan, u + 1)), write(u))
+            return u.fetch().tolist()
+        finally:
+            abandon(job)
+
+    drive(5)
+    monkeypatch.setattr(platform, "_measure", lambda *it: (0, "") if "nans" in it else measure(*it))
+    try:
+        assert drive(5) == [5] * 4
+    finally:
+        mixed.run("cancel", "gaps")
+
+
 def test_only_numpys_choice_of_a_zero_is_compared(mixed, monkeypatch):
     measure = platform._measure
 

@@ -17,6 +17,7 @@ import numpy as np
 import stencil
 import lab_model
 
+GAP = np.nan
 np.save("phase.npy", [0.3 + 0.7j])
 PHASE, LIBRARY = os.path.abspath("phase.npy"), "libown.so"
 
@@ -28,7 +29,7 @@ def own_library(u):
     ctypes.CDLL(LIBRARY).apply(ctypes.c_void_p(u.ctypes.data), ctypes.c_long(len(u)))
 
 def two_nans(u):
-    z = np.where(u * 977 % 1 > 0.5, np.nan, -np.nan)
+    z = np.where(u * 977 % 1 > 0.5, GAP, -GAP)
     u[:] = z + z[::-1].copy()
 
 def weight(u):
