@@ -309,7 +309,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | hidden complex | [Complex arithmetic could count as exact](new-hidden-complex.md) |
 | maths through ctypes | [A library that a kernel loads with `ctypes` counted as exact](new-maths-through-ctypes.md) |
 | sign of a NaN | [The sign of a sum of two NaNs depends on the processor (narrowed)](new-sign-of-a-nan.md) |
-| rest of constant field | [An array for a field that cannot fit fills the driver (open)](new-array-fills-the-driver.md) |
+| rest of constant field | [An array for a field that could not fit filled the driver](new-array-fills-the-driver.md) |
 | slow leader | [No controller leads while the leader's network is slow (open)](new-slow-leader.md) |
 | driver on an unlike node | [A submitted job fails if its driver moves to a node with another environment (open)](new-driver-on-an-unlike-node.md) |
 | new | [The tests' Slurm could not start, since its port was taken](new-slurm-port-was-taken.md) |

@@ -34,7 +34,7 @@ _DTYPES = ("bool", "uint8", "int32", "uint32", "int64", "uint64", "float32", "fl
 _Index: TypeAlias = int | slice | EllipsisType
 
 _UNASKED_BYTES_MAX = 256 << 20
-"""The driver builds no more from one number until it knows that the job fits."""
+"""The driver builds no more of a field's items until it knows that the job fits."""
 
 
 class Use(NamedTuple):
@@ -77,6 +77,11 @@ class Field(Described):
         """Makes it one of the job's fields, once its declaration has been accepted."""
         self._handle = handle
         self._job._fields.setdefault(self.name, self)
+
+    def _hear_refusal(self, items: int) -> None:
+        """Call it before building so many items, since the leader may have refused the field."""
+        if items * self.dtype.itemsize > _UNASKED_BYTES_MAX:
+            self._job._native.wait_for_issued()
 
     def _label(self) -> None:
         """Tells exports what is known of its axes."""
@@ -160,6 +165,9 @@ class TiledField(Field):
         coordinates.
         """
         grid, dims = self.grid, self._dims
+        is_plain = type(values) is np.ndarray and values.dtype == self.dtype
+        if any(cast(Array, values).strides) if is_plain else getattr(values, "ndim", 0):
+            self._hear_refusal(prod(self.shape))
         with grid._axes.undone_on_error():
             if labels := Labels.of(values):
                 alignment = grid._axes.align(labels, dims, f"the array for `{self.name}`")
@@ -351,6 +359,7 @@ class LocalField(Field):
                 count = f"{len(pieces)} pieces for {len(partitions)} partitions"
                 raise BadInput(f"`{self.name}` was given {count}")
             pieces = dict(zip(partitions, pieces, strict=True))
+        self._hear_refusal(len(pieces) * prod(self.shape or ()))
         data = [
             (at, contents(self.name, self.dtype, pieces[at], self.shape).tobytes())
             for at in sorted(pieces)
@@ -386,9 +395,16 @@ class Messages(Field):
 
 
 def contents(
-    name: str, dtype: np.dtype[Any], values: ArrayLike, shape: tuple[int, ...] | None
+    name: str,
+    dtype: np.dtype[Any],
+    values: ArrayLike,
+    shape: tuple[int, ...] | None,
+    may_not_fit: bool = False,
 ) -> Array:
-    """`values` as the items of a field of this `shape`, or of a list."""
+    """`values` as the items of a field of this `shape`, or of a list.
+
+    If the field may not fit, a large array's items are left for its upload to check and convert.
+    """
     # A plain number has no dtype of its own.
     is_number = type(values) is int or (type(values) is float and dtype.kind == "f")
     array = np.asarray(values, dtype) if is_number else unmasked(values, f"`{name}`")
@@ -396,13 +412,15 @@ def contents(
         input.check_digits(name, dtype, np.asarray(values))
     if array.size:
         input.check_dtype(name, dtype, "what it was given", array.dtype)
+    is_left = may_not_fit and array.size * dtype.itemsize > _UNASKED_BYTES_MAX
+    if array.size and not is_left:
         input.check_digits(name, dtype, array)
     if shape is not None and array.ndim == 0:
         array = np.broadcast_to(array.astype(dtype), shape)
     if array.shape != (shape if shape is not None else (array.size,)):
         wanted = "one axis" if shape is None else f"shape {shape}"
         raise BadInput(f"`{name}` has {wanted}, but was given shape {array.shape}")
-    return array.astype(dtype, copy=False)
+    return array if is_left else array.astype(dtype, copy=False)
 
 
 def _is_basic_index(key: object) -> bool:

@@ -252,7 +252,7 @@ class Grid(Topology, GridCore):
             self._axes.add_coords(dict(zip(own_dims, shape, strict=False)), coords)
             dtype = np.dtype(np.dtype(dtype or np.float64).name)
             if initial is not None:
-                initial = contents(name, dtype, initial, layout.shape)
+                initial = contents(name, dtype, initial, layout.shape, may_not_fit=True)
             field = TiledField(self, name, dtype, layout, own_dims, scratch)
             field.attrs = attrs
             self._axes.add_dims(own_dims)

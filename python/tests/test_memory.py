@@ -115,3 +115,9 @@ def test_a_number_for_a_field_that_cannot_fit_does_not_fill_the_driver(one_worke
     words = [sys.executable, "-c", TOO_LARGE.format(tiles=tiles, number=number), one_worker.folder]
     last = subprocess.run(words, capture_output=True, text=True).stderr.splitlines()[-1]
     assert "Refused: the job does not fit in memory" in last
+
+
+@pytest.mark.parametrize("kind", ["float", "np.float32", "int"])
+def test_nor_does_an_array(one_worker, kind):
+    rows = f"np.broadcast_to(np.arange(1 << 20, dtype={kind}), grid.shape)"
+    test_a_number_for_a_field_that_cannot_fit_does_not_fill_the_driver(one_worker, (256, 256), rows)
