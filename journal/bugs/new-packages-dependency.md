@@ -14,8 +14,11 @@ Of what SciPy, xarray and their like require, only others of that kind count. Pa
 or for lacking one that is imported under `try`. A rerun is refused after an upgrade of such a package, as it is for one that the kernel names.
 The fingerprints of these kernels have changed, so the resume of an earlier export says that they have other code, and goes on.
 
-**What remains.** An import by a computed name, an undeclared or optional need of a large package, and an optional package that only a node has (*rest of package's dependency*).
-To compare every installed distribution would mend the first two. It was not tried, since it would leave out machines for any package at all.
+**What it made worse.** At first a node could not lack a package that was only set to `None` after a failed import, or imported in a class that named `Exception` anywhere.
+Now an import in a function is optional only under a `try` that goes on, or under `suppress`. A dangling link among a package's files no longer fails the launch, and a signal handler's exception is no longer lost in the parsing.
 
-**Tests.** `test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used` and the next in `python/tests/test_unlike_machines.py`.
+**What remains.** An import by a computed name, a package that is found as plain source, as after `pip install -e`, an undeclared or optional need of a large package, and an optional package that only a node has (*rest of package's dependency*).
+To compare every installed distribution would mend most of that. It was not tried, since it would leave out machines for any package at all.
+
+**Tests.** `test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used` and the next three in `python/tests/test_unlike_machines.py`.
 What remains is `driver/unlike_machine_goes_unnoticed.py dependency` among the known issues.

@@ -23,6 +23,7 @@ from test_restart import abandon
 import stencil
 from stencil import write
 from stencil._capture import platform
+from stencil._shipping import dependencies
 
 START = np.linspace(0, 9, 1 << 16)
 SOURCE = """#include <math.h>
@@ -381,6 +382,43 @@ def test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used(mixed
     result, machines = run(mixed, lambda u: np.copyto(u, u * gravity()))
     np.testing.assert_array_equal(result, START * 9.81)
     assert machines == ({"m0", "m1", "m2"} if name == "alone" else {"m0", "m1"})
+
+
+SAVES = {
+    "absent": "try: import tides\nexcept ImportError: tides = None\ndef save(): tides.save()",
+    "effects": "try: import tides\nexcept ImportError: tides = None",
+    "method": "class A(dict):\n  def save(_): import tides\n  def load(_): raise Exception",
+    "needed": "class A(dict):\n  def save(_):\n    try: import tides\n    except Exception: raise",
+    "bare": "def pull():\n  try: import tides\n  except: pass",
+    "quiet": "def pull():\n  with suppress(ImportError): import tides",
+}
+
+
+@pytest.mark.parametrize("name", SAVES)
+def test_a_machine_may_lack_what_a_package_does_not_try_for_the_kernel(tmp_path, monkeypatch, name):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / f"{name}_lab.py").write_text(SAVES[name].replace("tides", f"{name}_tides"))
+    (folder / f"{name}_tides").mkdir()
+    (folder / f"{name}_tides/__init__.py").write_text("")
+    (folder / f"{name}_tides/.#__init__.py").symlink_to("an editor's lock")
+    monkeypatch.syspath_prepend(folder)
+    found = dependencies.of_kernel({f"{name}_lab"}, {"pull"}, (), False)
+    wanted = {"absent": [], "method": ["contents"], "needed": ["contents"]}
+    assert [kind for kind, _ in found] == wanted.get(name, ["installation"])
+    assert all(platform._measure(*it) for it in found)
+
+
+def test_a_handlers_exception_is_not_taken_for_unreadable_source(monkeypatch):
+    def give_up(*_):
+        raise TimeoutError
+
+    monkeypatch.setattr(Path, "read_bytes", lambda _: signal.raise_signal(signal.SIGUSR1))
+    before = signal.signal(signal.SIGUSR1, give_up)
+    try:
+        with pytest.raises(TimeoutError):
+            dependencies._parts("lab", Path("slow.py"))
+    finally:
+        signal.signal(signal.SIGUSR1, before)
 
 
 def test_a_package_with_no_source_counts_with_what_it_requires(mixed):

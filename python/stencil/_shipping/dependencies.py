@@ -11,12 +11,11 @@ import sys
 import warnings
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from stencil._capture import platform
+from stencil._capture import interrupts, platform
 from stencil._capture.origin import is_users_file
 
 _TOOLS = """
@@ -166,10 +165,11 @@ def _requirements(package: str) -> frozenset[str]:
 
 @functools.cache
 def _parts(package: str, file: Path) -> list[_Part]:
-    with suppress(OSError, SyntaxError, ValueError, RecursionError), warnings.catch_warnings():
+    with interrupts.IgnoringFailure(), warnings.catch_warnings():
         warnings.simplefilter("ignore")
         module = ast.parse(file.read_bytes())
-        used = {it.id for it in ast.walk(module) if isinstance(it, ast.Name)}
+        names = (it for it in ast.walk(module) if isinstance(it, ast.Name))
+        used = {it.id for it in names if isinstance(it.ctx, ast.Load)}
         return [*_split(module.body, package, used, False)]
     return []
 
@@ -212,14 +212,20 @@ def _imported(node: ast.Import | ast.ImportFrom, alias: ast.alias) -> list[str]:
 
 def _whole(name: str, statement: ast.AST) -> _Part:
     words: set[str] = set()
-    imports: set[str] = set()
+    imports: set[tuple[str, ast.AST]] = set()
+    tried: set[ast.AST] = set()
     for node in ast.walk(statement):
-        if isinstance(node, ast.Import | ast.ImportFrom):
+        if _survives_failure(node):
+            tried.update(ast.walk(node))
+        elif isinstance(node, ast.Import | ast.ImportFrom):
             for alias in node.names:
-                imports.update(_imported(node, alias))
+                imports.update((it, node) for it in _imported(node, alias))
                 words.update(f"{getattr(node, 'module', '')}.{alias.name}".split("."))
-        elif isinstance(node, ast.Name | ast.Attribute):
-            words.add(node.id if isinstance(node, ast.Name) else node.attr)
+        elif isinstance(node, ast.Attribute):
+            words.add(node.attr)
+        # `h5py = None`, after an import has failed, is no use of it.
+        elif isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load):
+            words.add(node.id)
         elif isinstance(node, ast.Constant) and type(node.value) is str and " " not in node.value:
             words.update(re.findall(r"\w+", node.value))
         elif isinstance(node, ast.Call) and node.args:
@@ -227,7 +233,7 @@ def _whole(name: str, statement: ast.AST) -> _Part:
             first = node.args[0]
             if called in ("import_module", "__import__"):
                 if isinstance(first, ast.Constant):
-                    imports.add(str(first.value))
+                    imports.add((str(first.value), node))
                 else:
                     words.add(_ANY_MODULE)
             elif called == "getattr" and getattr(first, "id", None) != "self":
@@ -235,5 +241,13 @@ def _whole(name: str, statement: ast.AST) -> _Part:
                 words.update(() if is_literal else [_ANY_NAME])
     if words & {"globals", "vars", "eval", "exec", "getmembers", "attrgetter"}:
         words.add(_ANY_NAME)
-    is_optional = bool(words & platform.DO_WITHOUT)
-    return _Part(name, frozenset(words), frozenset((it, is_optional) for it in imports))
+    found = frozenset((it, node in tried or "find_spec" in words) for it, node in imports)
+    return _Part(name, frozenset(words), found)
+
+
+def _survives_failure(node: ast.AST) -> bool:
+    """Whether this statement may go on after an import in it has failed."""
+    if isinstance(node, ast.With):
+        return any("suppress" in ast.unparse(it) for it in node.items)
+    handlers = node.handlers if isinstance(node, ast.Try) else []
+    return any(len(it.body) > 1 or not isinstance(it.body[0], ast.Raise) for it in handlers)
