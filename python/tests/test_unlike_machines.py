@@ -233,6 +233,7 @@ def test_a_maximum_picks_the_zero_that_the_drivers_does(mixed, name):
 
 NANS = {
     "named": lambda u: np.where(u * 977 % 1 > 0.5, np.nan, -np.nan),
+    "spelled": lambda u: np.where(u * 977 % 1 > 0.5, float("nan"), -float("nan")),
     "made": lambda u: np.where(u * 977 % 1 > 0.5, np.inf - (u + np.inf), -(np.inf - (u + np.inf))),
 }
 
@@ -254,25 +255,18 @@ def test_a_sum_keeps_the_nan_that_the_drivers_does(mixed, name):
     assert machines == {"m0", "m1", "m2"}
 
 
-def test_a_rerun_is_not_refused_for_the_nans_of_its_processor(mixed, monkeypatch):
-    measure = platform._measure
-
-    def drive(steps):
-        job = stencil.Job("gaps", cluster=mixed.folder)
-        u = job.grid((4,), (2,)).field("u")
-        try:
-            for _ in job.steps(steps):
-                job.launch(lambda u: np.copyto(u, np.where(u < 0, np.nan, u + 1)), write(u))
-            return u.fetch().tolist()
-        finally:
-            abandon(job)
-
-    drive(5)
-    monkeypatch.setattr(platform, "_measure", lambda *it: (0, "") if "nans" in it else measure(*it))
-    try:
-        assert drive(5) == [5] * 4
-    finally:
-        mixed.run("cancel", "gaps")
+@pytest.mark.parametrize(
+    "kernel",
+    [
+        lambda u: np.copyto(u, np.where(u < 1, np.nan, -u)),
+        lambda u: np.copyto(u, np.copysign(np.minimum(u, 2), u - 1)),
+    ],
+    ids=["land", "limiter"],
+)
+def test_nan_on_land_or_a_copied_sign_runs_everywhere(mixed, monkeypatch, kernel):
+    monkeypatch.setattr(platform, "_measure", lambda kind, _: "2" if "major" in kind else (0, ""))
+    kernel(wanted := START.copy())
+    assert run(mixed, kernel)[0].tobytes() == wanted.tobytes()
 
 
 def test_only_numpys_choice_of_a_zero_is_compared(mixed, monkeypatch):
@@ -288,20 +282,25 @@ def test_only_numpys_choice_of_a_zero_is_compared(mixed, monkeypatch):
         run(mixed, picking_zeros(np.max))
 
 
-def test_a_rerun_is_refused_only_if_its_processor_picks_other_zeros(mixed, monkeypatch):
+@pytest.mark.parametrize("picks", ["zeros", "nans"])
+def test_a_rerun_is_refused_only_if_its_processor_picks_other_zeros(mixed, monkeypatch, picks):
     measure = platform._measure
-    sample, dispatch = measure("zeros", "numpy")
+    sample, dispatch = measure(picks, "numpy")
+    kernels = {
+        "zeros": lambda u: u.fill(u.max() + 1),
+        "nans": lambda u: np.copyto(u, np.where(u < 0, -np.nan, u + 1)),
+    }
 
     def drive(steps, *zeros):
         def pretend(kind, subject):
-            return zeros if kind == "zeros" else measure(kind, subject)
+            return zeros if kind == picks else measure(kind, subject)
 
         monkeypatch.setattr(platform, "_measure", pretend)
         job = stencil.Job("peak", cluster=mixed.folder)
         u = job.grid((4,), (2,)).field("u")
         try:
             for _ in job.steps(steps):
-                job.launch(lambda u: u.fill(u.max() + 1), write(u))
+                job.launch(kernels[picks], write(u))
             return u.fetch().tolist() if steps == 8 else job.wait()
         finally:
             abandon(job)
