@@ -23,6 +23,7 @@ from test_restart import abandon
 import stencil
 from stencil import write
 from stencil._capture import platform
+from stencil._shipping import dependencies
 
 START = np.linspace(0, 9, 1 << 16)
 SOURCE = """#include <math.h>
@@ -32,6 +33,21 @@ int apply(stencil_task *task) {
   for (double *x = u.data; x < (double *)u.data + u.shape[0]; x++) *x = FUNCTION(*x);
   return STENCIL_OK;
 }
+"""
+FORCES = """
+import importlib, constants as c
+def plain(): return c.gravity()
+def by_default(g=c.gravity()): return g
+def late():
+    import tides
+    return tides.gravity()
+def far():
+    from middle import pull
+    return pull()
+def by_name(): return importlib.import_module("tides").gravity()
+class Body:
+    def __call__(self): return plain()
+def alone(): return 9.81
 """
 
 pytestmark = pytest.mark.skipif(
@@ -51,6 +67,15 @@ def install(folder, gravity):
     source = folder / "waves.py"
     source.write_text(f"def gravity(): return {gravity}")
     py_compile.compile(source, folder / "site-packages/waves.pyc")
+    # These are alike, but use those that are not.
+    (folder / "site-packages/lab").mkdir()
+    (folder / "site-packages/lab/__init__.py").write_text("from lab.forces import *")
+    (folder / "site-packages/lab/forces.py").write_text(FORCES)
+    (folder / "site-packages/middle.py").write_text("from tides import gravity as pull")
+    (about := folder / "site-packages/sealed-1.dist-info").mkdir()
+    (about / "METADATA").write_text("Name: sealed\nVersion: 1\nRequires-Dist: Lab-Waves>=1\n")
+    source.write_text("import waves\ndef gravity(): return waves.gravity()")
+    py_compile.compile(source, folder / "site-packages/sealed.pyc")
     return str(folder / "site-packages")
 
 
@@ -117,7 +142,25 @@ def test_numpy_is_held_to_the_instructions_of_the_driver(mixed):
 
 NAME, MATRIX = "exp", np.eye(64) + np.arange(4096).reshape(64, 64) % 7 / 9
 times, call = MATRIX.dot, operator.methodcaller("dot", MATRIX)
+PHASE, SCALAR, PAIR, CLASS = 0.3 + 0.7j, np.complex128(0.3 + 0.7j), np.dtype("c16"), complex
+CODE, OPTIONS = "<c16", {"kind": "D"}
+
+
+def product(z):
+    return (z * z[::-1].copy()).view(float)
+
+
 HIDDEN = {
+    "complex number": lambda u: abs((u + PHASE) * PHASE),
+    "complex scalar": lambda u: abs((u + SCALAR) * SCALAR),
+    "complex in a tuple": lambda u: sum(abs((u + z) * z) for z in (0.3 + 0.7j, 2)),
+    "complex dtype": lambda u: product(u.view(PAIR)),
+    "complex class": lambda u: product(u.view(CLASS)),
+    "complex string": lambda u: product(u.view("c16")),
+    "complex variable": lambda u: product(u.view(CODE)),
+    "complex option": lambda u: product(u.view(OPTIONS["kind"])),
+    "complex letter": lambda u: product(np.float32(u).view("F")).view("f4").astype(float),
+    "complex keyword": lambda u: product(np.float32(u).view(dtype="F")).view("f4").astype(float),
     "getattr": lambda u: getattr(np, NAME)(u),
     "vars": lambda u: vars(np)[NAME](u),
     "chosen power": lambda u: u ** (1.37 if len(u) else 2),
@@ -137,6 +180,24 @@ def test_maths_that_a_kernel_does_not_plainly_name_is_compared_too(mixed, name):
     result, machines = run(mixed, lambda u: np.copyto(u, function(u)))
     assert result.tobytes() == np.array([*map(function, START.reshape(16, -1))]).tobytes()
     assert machines == {"m0", "m1", "m2"}
+
+
+@pytest.mark.parametrize("is_captured", [False, True])
+def test_so_is_that_of_a_library_which_a_kernel_loads(mixed, tmp_path, is_captured):
+    (source := tmp_path / "own.c").write_text(
+        "#include <math.h>\nvoid apply(double *x, int n) { while (n--) x[n] = exp(sin(x[n])); }"
+    )
+    path, opener = f"{source}.so", ctypes.CDLL
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", path, "-lm"], check=True)
+
+    def named(u):
+        ctypes.CDLL(path).apply(ctypes.c_void_p(u.ctypes.data), len(u))
+
+    def captured(u):
+        opener(path).apply(ctypes.c_void_p(u.ctypes.data), len(u))
+
+    named(wanted := START.copy())
+    assert run(mixed, captured if is_captured else named)[0].tobytes() == wanted.tobytes()
 
 
 EXTREMES = {
@@ -170,6 +231,44 @@ def test_a_maximum_picks_the_zero_that_the_drivers_does(mixed, name):
     assert machines == {"m0", "m1", "m2"}
 
 
+NANS = {
+    "named": lambda u: np.where(u * 977 % 1 > 0.5, np.nan, -np.nan),
+    "spelled": lambda u: np.where(u * 977 % 1 > 0.5, float("nan"), -float("nan")),
+    "made": lambda u: np.where(u * 977 % 1 > 0.5, np.inf - (u + np.inf), -(np.inf - (u + np.inf))),
+}
+
+
+@pytest.mark.parametrize("name", NANS)
+def test_a_sum_keeps_the_nan_that_the_drivers_does(mixed, name):
+    make, show = NANS[name], np.copysign if name == "made" else np.add
+
+    def kernel(u):
+        with np.errstate(invalid="ignore"):
+            z = make(u)
+            u[:] = show(1, z + z[::-1].copy())
+
+    wanted = START.copy()
+    for tile in wanted.reshape(16, -1):
+        kernel(tile)
+    result, machines = run(mixed, kernel)
+    assert result.tobytes() == wanted.tobytes()
+    assert machines == {"m0", "m1", "m2"}
+
+
+@pytest.mark.parametrize(
+    "kernel",
+    [
+        lambda u: np.copyto(u, np.where(u < 1, np.nan, -u)),
+        lambda u: np.copyto(u, np.copysign(np.minimum(u, 2), u - 1)),
+    ],
+    ids=["land", "limiter"],
+)
+def test_nan_on_land_or_a_copied_sign_runs_everywhere(mixed, monkeypatch, kernel):
+    monkeypatch.setattr(platform, "_measure", lambda kind, _: "2" if "major" in kind else (0, ""))
+    kernel(wanted := START.copy())
+    assert run(mixed, kernel)[0].tobytes() == wanted.tobytes()
+
+
 def test_only_numpys_choice_of_a_zero_is_compared(mixed, monkeypatch):
     measure = platform._measure
 
@@ -183,20 +282,25 @@ def test_only_numpys_choice_of_a_zero_is_compared(mixed, monkeypatch):
         run(mixed, picking_zeros(np.max))
 
 
-def test_a_rerun_is_refused_only_if_its_processor_picks_other_zeros(mixed, monkeypatch):
+@pytest.mark.parametrize("picks", ["zeros", "nans"])
+def test_a_rerun_is_refused_only_if_its_processor_picks_other_zeros(mixed, monkeypatch, picks):
     measure = platform._measure
-    sample, dispatch = measure("zeros", "numpy")
+    sample, dispatch = measure(picks, "numpy")
+    kernels = {
+        "zeros": lambda u: u.fill(u.max() + 1),
+        "nans": lambda u: np.copyto(u, np.where(u < 0, -np.nan, u + 1)),
+    }
 
     def drive(steps, *zeros):
         def pretend(kind, subject):
-            return zeros if kind == "zeros" else measure(kind, subject)
+            return zeros if kind == picks else measure(kind, subject)
 
         monkeypatch.setattr(platform, "_measure", pretend)
         job = stencil.Job("peak", cluster=mixed.folder)
         u = job.grid((4,), (2,)).field("u")
         try:
             for _ in job.steps(steps):
-                job.launch(lambda u: u.fill(u.max() + 1), write(u))
+                job.launch(kernels[picks], write(u))
             return u.fetch().tolist() if steps == 8 else job.wait()
         finally:
             abandon(job)
@@ -230,6 +334,16 @@ def test_plain_lookups_and_a_tasks_partition_are_exact(mixed, monkeypatch):
         assert u.fetch().tolist() == [3] * 4
 
 
+def test_names_and_orders_are_not_taken_for_complex_types(mixed, monkeypatch):
+    c8, D = 8.0, 2.0
+
+    def step(u):
+        u += (lambda c16: c16)(c16=c8 * D) + u.astype(float, order="F").ravel("F")
+
+    monkeypatch.setattr(platform, "_measure", lambda kind, _: "2" if "major" in kind else "other")
+    np.testing.assert_array_equal(run(mixed, step)[0], START + (16 + START))
+
+
 def test_a_machine_with_another_package_is_left_out(mixed):
     constants = importlib.import_module("constants")
 
@@ -256,6 +370,63 @@ def with_waves(u):
 @pytest.mark.parametrize("kernel", [with_tides, with_waves])
 def test_so_is_one_with_another_package_that_only_a_kernel_imports(mixed, kernel):
     result, machines = run(mixed, kernel)
+    np.testing.assert_array_equal(result, START * 9.81)
+    assert machines == {"m0", "m1"}
+
+
+@pytest.mark.parametrize("name", ["plain", "by_default", "late", "far", "by_name", "Body", "alone"])
+def test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used(mixed, name):
+    gravity = getattr(importlib.import_module("lab"), name)
+    gravity = gravity() if name == "Body" else gravity
+    result, machines = run(mixed, lambda u: np.copyto(u, u * gravity()))
+    np.testing.assert_array_equal(result, START * 9.81)
+    assert machines == ({"m0", "m1", "m2"} if name == "alone" else {"m0", "m1"})
+
+
+SAVES = {
+    "absent": "try: import tides\nexcept ImportError: tides = None\ndef save(): tides.save()",
+    "effects": "try: import tides\nexcept ImportError: tides = None",
+    "method": "class A(dict):\n  def save(_): import tides\n  def load(_): raise Exception",
+    "needed": "class A(dict):\n  def save(_):\n    try: import tides\n    except Exception: raise",
+    "bare": "def pull():\n  try: import tides\n  except: pass",
+    "quiet": "def pull():\n  with suppress(ImportError): import tides",
+}
+
+
+@pytest.mark.parametrize("name", SAVES)
+def test_a_machine_may_lack_what_a_package_does_not_try_for_the_kernel(tmp_path, monkeypatch, name):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / f"{name}_lab.py").write_text(SAVES[name].replace("tides", f"{name}_tides"))
+    (folder / f"{name}_tides").mkdir()
+    (folder / f"{name}_tides/__init__.py").write_text("")
+    (folder / f"{name}_tides/.#__init__.py").symlink_to("an editor's lock")
+    monkeypatch.syspath_prepend(folder)
+    found = dependencies.of_kernel({f"{name}_lab"}, {"pull"}, (), False)
+    wanted = {"absent": [], "method": ["contents"], "needed": ["contents"]}
+    assert [kind for kind, _ in found] == wanted.get(name, ["installation"])
+    assert all(platform._measure(*it) for it in found)
+
+
+def test_a_handlers_exception_is_not_taken_for_unreadable_source(monkeypatch):
+    def give_up(*_):
+        raise TimeoutError
+
+    monkeypatch.setattr(Path, "read_bytes", lambda _: signal.raise_signal(signal.SIGUSR1))
+    before = signal.signal(signal.SIGUSR1, give_up)
+    try:
+        with pytest.raises(TimeoutError):
+            dependencies._parts("lab", Path("slow.py"))
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_a_package_with_no_source_counts_with_what_it_requires(mixed):
+    def fall(u):
+        import sealed
+
+        u *= sealed.gravity()
+
+    result, machines = run(mixed, fall)
     np.testing.assert_array_equal(result, START * 9.81)
     assert machines == {"m0", "m1"}
 

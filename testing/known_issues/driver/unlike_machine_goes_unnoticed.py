@@ -1,7 +1,8 @@
 """One machine of two gives other bits than the driver's, and stays in the job.
 
-With `complex`, `ctypes` or `nan` it has an older processor, which the kernel's names do not show to
-matter. With `dependency` it has another release of a package that the kernel's package imports.
+With `complex` or `nan` it has an older processor, which the kernel's names do not show to
+matter. With `dependency` it has another release of a package that the kernel's package imports by a
+computed name, and with `ctypes` of a library that the kernel loads.
 With --control, the machines are alike.
 """
 
@@ -16,20 +17,19 @@ import numpy as np
 import stencil
 import lab_model
 
-PHASE, LIBRARY = 0.3 + 0.7j, os.path.abspath("own.so")
+GAP = np.nan
+np.save("phase.npy", [0.3 + 0.7j])
+PHASE, LIBRARY = os.path.abspath("phase.npy"), "libown.so"
 
-def captured_number(u):
-    u[:] = abs((u + PHASE) * PHASE)
-
-def viewed(u):
-    z = u.view("c16")
-    z *= z[::-1].copy()
+def loaded_number(u):
+    phase = np.load(PHASE)
+    u[:] = abs((u + phase) * phase)
 
 def own_library(u):
     ctypes.CDLL(LIBRARY).apply(ctypes.c_void_p(u.ctypes.data), ctypes.c_long(len(u)))
 
 def two_nans(u):
-    z = np.where(u * 977 % 1 > 0.5, np.nan, -np.nan)
+    z = np.where(u * 977 % 1 > 0.5, GAP, -GAP)
     u[:] = z + z[::-1].copy()
 
 def weight(u):
@@ -41,11 +41,10 @@ with stencil.Job() as job:
     print("ANSWER", hashlib.sha256(u.fetch().tobytes()).hexdigest()[:8])
 """
 LIBRARY = """
-#include <math.h>
-void apply(double *x, long n) { for (long i = 0; i < n; i++) x[i] = exp(sin(x[i])); }
+void apply(double *x, long n) { for (long i = 0; i < n; i++) x[i] *= GRAVITY; }
 """
 KERNELS = {
-    "complex": ["captured_number", "viewed"],
+    "complex": ["loaded_number"],
     "ctypes": ["own_library"],
     "nan": ["two_nans"],
     "dependency": ["weight"],
@@ -55,10 +54,13 @@ KERNELS = {
 def install(case, release, gravity):
     folder = f"../{release}/site-packages"
     constants = f"__version__ = '{release}'\ndef gravity(): return {gravity}"
-    model = "import lab_constants\ndef weight(u): return u * lab_constants.gravity()"
+    model = "KIND = 'constants'\ndef weight(u): return u * __import__(f'lab_{KIND}').gravity()"
     case.write(f"{folder}/lab_constants.py", constants)
     case.write(f"{folder}/lab_model.py", model)
-    return {"PYTHONPATH": str((case.folder / folder).resolve())}
+    source = case.write("own.c", LIBRARY.replace("GRAVITY", str(gravity)))
+    if case.command("cc", "-shared", "-fPIC", source, "-o", f"{folder}/libown.so").code != 0:
+        raise NoCase("the library could not be compiled")
+    return dict.fromkeys(("PYTHONPATH", "LD_LIBRARY_PATH"), str((case.folder / folder).resolve()))
 
 
 def find(case):
@@ -67,18 +69,15 @@ def find(case):
         "NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__),
         "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-AVX2,-FMA",
     }
-    if sys.argv[1] == "dependency":
+    if is_release := sys.argv[1] in ("dependency", "ctypes"):
         other = install(case, "1.0", 10)
-    source = case.write("own.c", LIBRARY)
-    if case.command("cc", "-shared", "-fPIC", source, "-o", "own.so", "-lm").code != 0:
-        raise NoCase("the library could not be compiled")
     case.up("--controllers", "1", "--machines", "1")
     if case.stencil("up", "--machines", "2", env={} if "--control" in sys.argv else other).code:
         raise NoCase("the second machine did not start")
     script, found = case.write("model.py", SCRIPT), []
     for kernel in KERNELS[sys.argv[1]]:
         wanted, result = case.plain(script, kernel), case.run(script, "--", kernel)
-        if sys.argv[1] != "dependency" and case.plain(script, kernel, env=other) == wanted:
+        if not is_release and case.plain(script, kernel, env=other) == wanted:
             raise NoCase("no unlike processor can be imitated here")
         if is_wrong(result, wanted):
             found.append(f"`{kernel}` gave {result.answer}, and plain Python gives {wanted}")
