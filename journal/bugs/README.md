@@ -26,6 +26,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | rest of driver 2 | [A rerun reset an input before it opened its job](driver-2-rerun-resets-an-input.md) |
 | rest of driver 2 | [A rerun reset an input, and skipped the step that had changed it](driver-2-skipped-step-changed-a-file.md) |
 | driver 2, leader 1 | [Input files were read again after they had changed](driver-2-input-files-read-again.md) |
+| full disks | [A wait for input files does not return while every disk is full](new-wait-with-full-disks.md) (open) |
 | driver 3 | [What only a declared model's methods reached was lost at a restart](driver-3-methods-of-a-declared-model.md) |
 | driver 4 | [A resumed job ran the old library](driver-4-resume-runs-the-old-library.md) |
 | driver 5 | [A set-up call reset what the kernel had captured](driver-5-set-up-resets-captured-state.md) |
@@ -54,6 +55,8 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 29 | [A library differed from build to build, so its job refused the next driver](driver-29-library-differs-by-build.md) |
 | driver 31 | [A rerun was refused for a view or a masked array in its state](driver-31-restored-views.md) |
 | restored view | [A restored view was no longer tied to its array](restored-view.md) |
+| exchanged arrays | [A driver that skipped steps took one array for another](new-exchanged-arrays.md) |
+| wait in a large step | [A resume took an added wait for a cut, and applied a launch twice](new-wait-taken-for-a-cut.md) |
 | state notice | [A resume says that an unchanged kernel differs (fix undone)](state-notice.md) |
 | driver 32 | [A rerun with a wrong argument failed the job](driver-32-wrong-argument-fails-the-job.md) |
 | driver 33 | [A rerun's refusal did not mention the login or the folder](driver-33-refusal-names-no-cause.md) |
@@ -95,9 +98,13 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | grids 20 | [An empty last axis panicked on a fold](grids-20-empty-axis-on-fold.md) |
 | hangs 1, hangs 4, grids 13, driver 24 | [A closed Python host was started again without end](hangs-1-closed-host-starts-again.md) |
 | hangs 2, hangs 3, leader 6 | [A task that stuck just after a rollback was never restarted](hangs-2-stuck-after-a-rollback.md) |
+| rest of hangs 2 | [After every worker was replaced, a stuck task took ten minutes](hangs-2-histories-lost-with-the-workers.md) |
+| rest of hangs 3 | [A slow set-up delays the restart of a task that sticks just after a rollback](hangs-3-stuck-after-a-slow-set-up.md) (open) |
 | hangs 5 | [Three kills from outside failed a Python job](hangs-5-three-kills-fail-a-job.md) |
 | hangs 6, leader 17 | [Tasks that stuck on two workers took five minutes](hangs-6-stuck-on-several-workers.md) |
+| rest of leader 17 | [Tasks that stick on most workers take five minutes](leader-17-stuck-on-most-workers.md) (open) |
 | hangs 7, leader 16 | [A task that stuck in its first launch waited for an operator](hangs-7-stuck-in-a-first-launch.md) |
+| rest of leader 16 | [A task that sticks in its kernel's second launch takes ten minutes](leader-16-stuck-in-a-second-launch.md) (open) |
 | hangs 8 | [A cluster waits after losing a controller with most witnesses (open)](hangs-8-controller-lost-with-witnesses.md) |
 | killed script | [A submitted script that was killed after its job never wrote its results](log-10-script-killed-after-its-job.md) |
 | leader 2 | [A join to a job of many unlinked partitions stalled the cluster](leader-2-join-stalls-the-cluster.md) |
@@ -145,6 +152,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | log 18, driver 38 | [`submit --resume-from --key` was applied twice](log-18-resumed-submission-twice.md) |
 | log 19, saved 31 | [A failed job was forgotten although its checkpoint was kept, and a replaced driver could take its job back](log-19-needed-jobs-and-keys-are-forgotten.md) |
 | log 20 | [A majority of old disks lost the commits of the last 400 ms](log-20-last-commits-lost.md) |
+| log 20 | [A commit that only a joining controller held was undone](log-20-commit-on-a-learner.md) |
 | log 21 (its keys), safety 11 | [A second request under a used key was reported as accepted, and never applied](log-21-one-key-for-two-requests.md) |
 | log 21 (its replacements) | [A replacement that was never made was reported as accepted](log-21-replacement-not-made.md) |
 | log 22 | [A cluster of four machines waits after losing two at once (open)](log-22-half-of-four-witnesses.md) |
@@ -231,6 +239,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A kernel with a progress bar leaked threads, or was refused](new-thread-of-a-progress-bar.md) |
 | new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
 | new | [A long history could leave a saved job to depend on one machine](new-long-history-rested-on-one-machine.md) |
+| provisional holders, rest of saved 28 | [A job that uploads much, on too few disks, must wait now or risk a wait later](saved-28-too-few-disks-for-a-long-history.md) (open) |
 | stale property | [A new object keeps the cached property of an equal, earlier one (open)](new-stale-cached-property.md) |
 | new | [A package's flag reached hosts without what it stands for](new-first-use-flag-of-a-package.md) |
 | new | [A replaced driver could fail its successor's job](new-replaced-driver-fails-the-job.md) |
@@ -312,6 +321,19 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | settings by a helper | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
+| slow leader | [No controller led while the leader's network was slow](new-slow-leader.md) |
+| package's dependency | [A package that a kernel's package imports is not compared (open)](new-packages-dependency.md) |
+| hidden complex | [Complex arithmetic can count as exact (open)](new-hidden-complex.md) |
+| maths through ctypes | [A library that a kernel loads with `ctypes` counts as exact (open)](new-maths-through-ctypes.md) |
+| sign of a NaN | [The sign of a sum of two NaNs depends on the processor (open)](new-sign-of-a-nan.md) |
+| rest of constant field | [An array for a field that cannot fit fills the driver (open)](new-array-fills-the-driver.md) |
+| package's dependency | [A package that a kernel's package imports was not compared](new-packages-dependency.md) |
+| hidden complex | [Complex arithmetic could count as exact](new-hidden-complex.md) |
+| maths through ctypes | [A library that a kernel loads with `ctypes` counted as exact](new-maths-through-ctypes.md) |
+| sign of a NaN | [The sign of a sum of two NaNs depends on the processor (narrowed)](new-sign-of-a-nan.md) |
+| rest of constant field | [An array for a field that could not fit filled the driver](new-array-fills-the-driver.md) |
+| slow leader | [No controller leads while the leader's network is slow (open)](new-slow-leader.md) |
+| driver on an unlike node | [A submitted job fails if its driver moves to a node with another environment (open)](new-driver-on-an-unlike-node.md) |
 | slow leader | [No controller leads while the leader's network is slow (open)](new-slow-leader.md) |
 | driver on an unlike node | [A submitted job failed if its driver moved to a node with another environment](new-driver-on-an-unlike-node.md) |
 | state on an unlike node | [A submitted job with declared state mixes the variables of two nodes (open)](new-state-on-an-unlike-node.md) |
