@@ -14,4 +14,4 @@ Reports: new.
 
 **Tried.** Comparing their pickles. A package's unchanged tuple then lost its identity once the driver had filled a cached property of an object in it, which is one wrong answer for another.
 
-**Test.** `test_a_packages_compared_tuple_has_the_arrays_that_the_script_gave_it` and `test_a_packages_compared_tuple_has_what_repr_leaves_out` in `python/tests/test_captured_objects.py`. A host no longer meets an earlier snapshot's tuple as it loads, so `test_a_host_does_not_take_its_packages_own_for_what_is_only_printed_alike` in `python/tests/test_installed.py` has the package's own.
+**Test.** `test_a_packages_compared_tuple_has_the_arrays_that_the_script_gave_it` and `test_a_packages_compared_tuple_has_what_repr_leaves_out` in `python/tests/test_captured_objects.py`. `test_a_host_does_not_take_its_packages_own_for_what_is_only_printed_alike` in `python/tests/test_installed.py` has a package's own tuples.

@@ -241,73 +241,27 @@ def test_such_a_list_may_be_read_or_filled_by_each_process(lab, line):
     lab(script([line]), ocean=f"{PIPELINE}STAGES.append(Locked())")
 
 
-LAYERED = """
+WORKSPACE = """
 import numpy as np
-LAYERS, ARRAYS = ([1.5], [2.5, 3]), (np.ones(2), "upwind")
-SHARED = ([1.25], [2.25]); TOP = SHARED[0]
-def is_whole(): return SHARED[0] is TOP
+GRID = (2.5, np.zeros(4), [])
+def step(t):
+    GRID[1][:] = t
+    if not GRID[2]: GRID[2].append(4.0)
+    return GRID[1].sum() + GRID[2][0]
 """
-COMPARING = """
+CAPTURING = """
 import ocean, stencil
 def same(first, second): return first is second
-layers, arrays, shared, top = ocean.LAYERS, ocean.ARRAYS, ocean.SHARED, ocean.LAYERS[0]
-kernels = [
-    lambda: same(layers, ocean.LAYERS) + 2 * same(top, ocean.LAYERS[0]) + ocean.LAYERS[0][0],
-    lambda: layers is ocean.LAYERS,
-    lambda: same(arrays, ocean.ARRAYS) + ocean.ARRAYS[0][0],
-    lambda: same(shared, ()) + len(ocean.SHARED) * ocean.is_whole(),
-]
+grid = ocean.GRID
+kernel = lambda: ocean.step(2.0) * grid[0] + same(1, ocean.GRID)
 with stencil.Job() as job:
     job.graph(1)
-    for kernel in KERNELS:
-        assert float(job.launch(kernel, reduce="max")) == kernel(), kernels.index(kernel)
+    assert float(job.launch(kernel, reduce="max")) == 30
 """
 
 
-@pytest.mark.parametrize("order", ["kernels * 2", "kernels[::-1] * 2"])
-def test_a_helper_can_compare_with_a_packages_tuple_of_lists_or_arrays(lab, order):
-    lab(COMPARING.replace("KERNELS", order), ocean=LAYERED)
-
-
-CHANGING = """
-import ocean, stencil
-def same(first, second): return first is second
-layers, shared, arrays = ocean.LAYERS, ocean.SHARED, ocean.ARRAYS
-def kernel():
-    is_own = same(layers, ocean.LAYERS) + same(shared, ocean.SHARED) + same(arrays, ocean.ARRAYS)
-    return is_own + len(layers[0]) + shared[0][0] + arrays[0][0] + arrays[0].flags.writeable
-def check(kernel):
-    assert float(job.launch(kernel, reduce="max")) == kernel()
-with stencil.Job() as job:
-    job.graph(1)
-    check(kernel)
-    {}
-    check(kernel)
-"""
-
-
-@pytest.mark.parametrize(
-    "change",
-    [
-        "ocean.TOP[0] = 7.0; check(lambda: ocean.TOP[0])",
-        "arrays[0][0] += 1e-12",
-        "arrays[0].flags.writeable = False\n"
-        "    kernel = lambda: same(1, ocean.ARRAYS) + arrays[0].flags.writeable",
-        "layers[0][:] = [layers[0], 2]; kernel = lambda: len(layers[0]) + same(1, ocean.LAYERS)",
-        "exec('TOP = [7.0]', vars(ocean)); check(lambda: ocean.TOP[0] + 9 * kernel())",
-        "row = arrays[0][:1]; check(lambda: row[0] + kernel())",
-        "job.setup(lambda: ocean.deepen()); check(lambda: 1); layers[0][1:] = []",
-        "float(job.launch(lambda: ocean.deepen(), reduce='max'))",
-    ],
-)
-def test_and_still_sees_those_as_the_driver_has_them(lab, change):
-    deepen = "def deepen(): LAYERS[0].append(1); return 1"
-    lab(CHANGING.format(change), ocean=LAYERED + deepen)
-
-
-def test_and_may_not_change_them(lab):
-    text = CHANGING.format("check(lambda: same(layers, ocean.LAYERS) and layers[0].append(1) or 1)")
-    assert "changed" in lab(text, code=1, ocean=LAYERED)
+def test_a_package_may_work_in_a_tuple_that_the_kernel_captures(lab):
+    lab(CAPTURING, ocean=WORKSPACE)
 
 
 PRINTED_ALIKE = """

@@ -8,7 +8,7 @@ import importlib.util
 import os
 import sys
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from contextlib import suppress
 from typing import Any
 
@@ -121,21 +121,13 @@ class PackageVariables:
         """The ids of those, and of the containers that have been given their contents."""
         self._guards = Guards()
 
-    def assign(
-        self,
-        kept: tuple[Assignment, ...],
-        free: tuple[Assignment, ...],
-        borrowed: Iterable[int] = (),
-    ) -> None:
-        """Sets these variables, and restores those that were set for the last kernel.
-
-        `borrowed` has the ids of the packages' own lists that the kernel holds.
-        """
+    def assign(self, kept: tuple[Assignment, ...], free: tuple[Assignment, ...]) -> None:
+        """Sets these variables, and restores those that were set for the last kernel."""
         if not (kept or free or self._undo):
             return
         while self._undo:
             _set(*self._undo.pop())
-        self._guards, self._own, self._taken = Guards(), {}, set(borrowed)
+        self._guards, self._own, self._taken = Guards(), {}, set()
         homes = {it[:2]: it[2].homes for it in free if type(it[2]) is settings.Chosen}
         given = [it for it in enumerate((*kept, *free)) if type(it[1][2]) is not settings.Chosen]
         # A choice is looked up in the package as the other assignments leave it.

@@ -32,8 +32,6 @@ CONSTANTS: Homes = {
 """Libraries test for these with `is`, and a NaN is `in` a list only if it is the same object."""
 _NUMBERS = (int, float, complex)
 _KINDS = (*_NUMBERS, tuple, frozenset)
-_PLAIN = (*_NUMBERS, str, bool, NoneType)
-_DEPTH_MAX = 4
 _ANY = "<any variable>"
 
 
@@ -85,26 +83,10 @@ def _parts(thing: Any, indices: tuple[int, ...]) -> Iterator[tuple[int | str, tu
     """The keys of a tuple, and of what would be copied within it, each with its indices."""
     if type(thing) is str:
         yield thing, indices
-    elif (_can_be_copied(thing) and type(thing) is not frozenset) or _is_table(thing, _DEPTH_MAX):
+    elif _can_be_copied(thing) and type(thing) is not frozenset:
         yield id(thing), indices
-        for at, item in enumerate(thing) if type(thing) in (tuple, list) else ():
+        for at, item in enumerate(thing) if type(thing) is tuple else ():
             yield from _parts(item, (*indices, at))
-
-
-def _is_table(thing: Any, depth: int) -> bool:
-    """Whether it is an array or a list of plain data, which cannot lead back to itself."""
-    if type(thing) is np.ndarray:
-        # Numba keeps the address of a larger one, and views are rebuilt as writable.
-        is_small = thing.nbytes <= 10**6
-        return (
-            thing.dtype.kind in "biufc"
-            and thing.flags.owndata
-            and thing.flags.writeable
-            and is_small
-        )
-    if type(thing) not in (tuple, list) or not depth:
-        return False
-    return all(type(it) in _PLAIN or _is_table(it, depth - 1) for it in thing)
 
 
 def _is_fixed(value: Any, held: Collection[int | str]) -> bool:
