@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 import sysconfig
 
 import pytest
@@ -324,6 +325,16 @@ def test_what_cannot_travel_is_still_of_its_class(lab):
     values = "[lock]", "{1: lock}", "lock", "open('run.json', 'rb')", "(lock,)", "lock.acquire"
     text = script(f"ocean.held = {it}" for it in values)
     lab(f"import threading; lock = threading.Lock(){text}", ocean=ASKING)
+
+
+def test_nor_is_it_taken_for_a_number(lab):
+    model = ASKING.replace("io, threading", "io, threading, typing").replace(
+        "kinds = list,", "kinds = typing.SupportsFloat, typing.SupportsIndex, list,"
+    )
+    text = script(["ocean.held = [open('run.json', 'rb')]"])
+    # Before Python 3.12, such a test asks the object for the method, which is refused.
+    is_refused = sys.version_info < (3, 12)
+    assert ("`ocean.held`" in lab(text, code=int(is_refused), ocean=model)) == is_refused
 
 
 def test_and_if_that_is_the_scripts_own_it_cannot_be_asked(lab):

@@ -11,8 +11,11 @@ from stencil._capture.origin import is_users_class
 from stencil._capture.restoring import Withheld, itself
 
 _SPECIAL = frozenset(name for name, it in vars(Withheld).items() if it is Withheld._refuse)
-_TESTED = ("__call__", "__len__", "__iter__", "__contains__", "__hash__")
-"""The methods that `callable` and the abstract classes look for, and do not call."""
+_TESTED = (
+    *("__call__", "__len__", "__iter__", "__contains__", "__hash__"),
+    *("__abs__", "__complex__", "__float__", "__index__", "__int__"),
+)
+"""The methods that `callable`, the abstract classes and `typing` look for, and do not call."""
 _PATTERNS = {1 << 5: Sequence, 1 << 6: Mapping}
 """The flags of a class by which `match` chooses."""
 
