@@ -280,6 +280,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [An export that had lost its description was passed over](new-lost-description-passed-over.md) |
 | new | [An export with no declared state could not be resumed once its output was lost](new-export-needs-its-output.md) |
 | new | [An item that was added to a package's list under another name stayed behind](new-list-by-another-name.md) |
+| new | [An object is rebuilt before its package has the script's settings (open)](new-rebuilt-before-settings.md) |
 | new | [A kernel missed a change to the sign of a package's NaN](new-sign-of-a-packages-nan.md) |
 | new | [A kernel took a package's list that could not be sent for something else](new-class-of-a-stand-in.md) |
 | new | [A package's list that both the driver and tasks fill is refused (open)](new-list-filled-by-both.md) |
