@@ -210,6 +210,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A field that began as a number filled the driver](new-constant-field.md) |
 | new | [A file that was opened through another name for `open` was not flushed](new-alias-of-open.md) |
 | new | [A kernel could not pickle `open`](new-pickled-open.md) |
+| new | [A long task held up the rest of its batch](new-long-task-held-up-its-batch.md) |
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
 | repeated lines | [A rollback to before a file was opened left its lines there twice](new-repeated-lines.md) |
 | repeated header | [A new process writes a file's header again](new-repeated-header.md) |

@@ -5,7 +5,8 @@ mod support;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
 
 use libtest_mimic::{Arguments, Completion, Trial};
 use rustix::process::{Pid, Signal, getpid, kill_process};
@@ -22,6 +23,9 @@ const AS_STENCIL: &str = "as-stencil";
 /// The same, inside the control group that the next argument names.
 const CONFINED: &str = "confined";
 const MEMORY_LIMIT: usize = 512 << 20;
+
+/// So many partitions that a core takes several of their tasks at a time.
+const CROWD: u32 = 1200;
 
 const DEATHS: [(&str, fn(), &str); 8] = [
     ("kill", || kill_self(Signal::KILL), "it sent itself signal 9"),
@@ -68,6 +72,7 @@ fn main() -> ExitCode {
             "a_stuck_task_is_told_from_the_rest_of_its_batch".into(),
             Box::new(|| stuck_task_is_restarted(1200)),
         ),
+        trial("a_long_task_does_not_hold_up_its_batch".into(), Box::new(batch_is_not_held_up)),
         trial("a_frozen_process_is_restarted".into(), Box::new(frozen_process_is_restarted)),
         trial(
             "a_job_with_a_long_history_and_no_saved_checkpoint_survives_restarts".into(),
@@ -136,6 +141,21 @@ fn kernels() -> Registry {
             Ok(())
         });
     }
+    // The task in the middle of an iteration lasts until all the others have begun. That is so in
+    // three iterations, which leaves one of the four cores free.
+    let begun: [AtomicU32; 10] = Default::default();
+    kernels.add("outlast", move |task: &mut Task<'_>| {
+        let begun = &begun[task.iteration.0 as usize];
+        if begun.fetch_add(1, Ordering::Relaxed) == CROWD / 2 && (3..6).contains(&task.iteration.0)
+        {
+            let since = Instant::now();
+            while begun.load(Ordering::Relaxed) < CROWD {
+                assert!(since.elapsed().as_secs() < 60, "tasks wait while cores are idle");
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        }
+        Ok(())
+    });
     kernels.add_configured("once", |config| {
         let marker = PathBuf::from(String::from_utf8_lossy(config).into_owned());
         Ok(move |task: &mut Task<'_>| {
@@ -331,6 +351,13 @@ fn recover_from(misbehaviour: &str, partitions: u32) -> String {
 fn stuck_task_is_restarted(partitions: u32) {
     let reason = recover_from("sleep", partitions);
     assert!(reason.contains("kernel `once` in partition 5 at iteration 3 had run for"), "{reason}");
+}
+
+fn batch_is_not_held_up() {
+    let cluster = start(1);
+    let lab = Lab(cluster.folder());
+    issue(lab, "outlast", CROWD).and_then(|mut job| job.finish()).unwrap();
+    assert_eq!(lab.count_events("outlast", "resumed"), 0);
 }
 
 fn frozen_process_is_restarted() {

@@ -225,6 +225,14 @@ impl Engine {
         }
     }
 
+    /// Takes back a core that has not executed its task, which is then ready again.
+    pub(crate) fn put_back(&mut self, core: &mut Core) {
+        match self.find_run(|run| run.has_started(core)) {
+            Some(run) => run.put_back(core),
+            None => self.earlier.on_ended(&std::mem::take(core)),
+        }
+    }
+
     /// The next thing to be done.
     pub fn poll(&mut self) -> Option<Action> {
         loop {

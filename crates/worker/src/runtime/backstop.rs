@@ -14,9 +14,9 @@ use crate::StallMeter;
 
 const INTERVAL: Duration = Duration::from_millis(25);
 
-/// Polls the network, reports links that keep stalling and the times for which the process was
-/// stopped, and frees cores from kernels that go on after the worker has left their job. A thread
-/// cannot be stopped, so for that the process ends, and the node starts another.
+/// Breaks up stalled batches, polls the network, reports links that keep stalling and the times for
+/// which the process was stopped, and frees cores from kernels that go on after the worker has left
+/// their job. A thread cannot be stopped, so for that the process ends, and the node starts another.
 pub fn run(shared: &Arc<Shared>, timeouts: Timeouts) -> ! {
     let (meter, mut overstay_began) = (PauseMeter::for_this_thread(), None);
     let (mut stalls, began) = (StallMeter::new(timeouts), Instant::now());
@@ -26,6 +26,7 @@ pub fn run(shared: &Arc<Shared>, timeouts: Timeouts) -> ! {
         if ms >= timeouts.heartbeat_ms() {
             shared.tell_leader(FromWorker::Paused { ms });
         }
+        shared.break_up_stalled_batches();
         shared.poll_network();
         let reports = stalls.sample(began.elapsed().as_millis() as u64, || shared.stalled_links());
         reports.into_iter().for_each(|report| shared.tell_leader(report));

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use stencil_net::Link;
 
 use super::TaskObserver;
-use super::batch::{Batch, BatchedTask};
+use super::batch::Batch;
 use super::coalesce;
 use super::links::Unflushed;
 use super::mail::Mail;
@@ -68,19 +68,20 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
         spin_policy: SpinPolicy::new(),
     };
     let mut state = shared.lock();
-    let mut batch = Batch::new(state.is_spinning.len());
+    let (mut batch, mut core) = (shared.batches[index].lock(), Box::<Core>::default());
     loop {
         thread.take_tasks(state, &mut batch);
         let (mut due, mut is_tight) = (None, false);
-        for BatchedTask { core, elapsed } in batch.tasks() {
-            *elapsed = thread.execute(core);
-            let slack = core.slack(*elapsed);
+        while batch.begin(&mut core) {
+            let elapsed = MutexGuard::unlocked(&mut batch, || thread.execute(&mut core));
+            let slack = core.slack(elapsed);
             let allowed = thread.idle_since + coalesce::wait_allowed(slack, core.is_tight());
             due = Some(allowed.min(due.unwrap_or(allowed)));
             is_tight |= core.is_tight();
             if owns_cpu {
                 thread.spin_policy.on_task_ended(slack);
             }
+            batch.end(&mut core, elapsed);
         }
         state = shared.lock_with(shared.collect(false));
         state.coalescer.on_ended(index, due.expect("a batch has a task"), thread.fed.drain(..));

@@ -263,7 +263,7 @@ impl Core {
         self.waited
     }
 
-    /// Ends an executed task, and returns its partition unless that has departed. After a fault the
+    /// Ends a task, and returns its partition unless that has departed. After a fault the
     /// core's scratch memory may be in any state, so it is dropped.
     pub(super) fn release(&mut self) -> Result<Option<Box<Partition>>, WorkerFault> {
         let Some(fault) = self.fault.take() else { return Ok(self.partition.take()) };

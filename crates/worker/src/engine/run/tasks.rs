@@ -48,6 +48,20 @@ impl Run {
         true
     }
 
+    /// Undoes [`Self::start`]. The partition is not walked, since it counts the task's sends as made.
+    pub fn put_back(&mut self, core: &mut Core) {
+        let Ok(Some(mut partition)) = core.release() else {
+            unreachable!("a task that has not run has its partition, and no fault");
+        };
+        let slot = self.slots.get_mut(&partition.id).expect("a running partition has a slot");
+        let kind = core.task_kind();
+        if let TaskKind::Departure { .. } = kind {
+            slot.times = std::mem::take(&mut partition.carried_state.times);
+        }
+        self.ready.push(&partition, kind, self.worker_load.slack(slot.load.iteration_ns), false);
+        (slot.state, slot.partition) = (State::Ready(kind), Some(partition));
+    }
+
     pub fn finish(&mut self, core: &mut Core, elapsed: Duration) {
         let id = core.partition_id();
         let State::Running(cursor) = self.slots[&id].state else {
