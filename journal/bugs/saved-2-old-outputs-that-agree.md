@@ -10,6 +10,9 @@ Reports: rest of saved 2.
 
 **Cost.** An unchanged script needs that variable too, once, if the export has no declared state and neither output's last record is on disk.
 
-**Not tried.** The record's fingerprints depend on the order, but are digests of that release's own kernels and of the stores' full paths, so this release cannot compute them. To match each sum with the level that it is nearest to would be a guess, and a wrong one would silently swap two means.
+**Not tried.** The record's fingerprints depend on the order, but are digests of that release's own kernels and of the stores' full paths, so this release cannot compute them.
+
+**Tried, and undone.** An output was taken for its position if that one's mean was ten times nearer than its rival's to the exported field at the output's levels. The unchanged script then resumed rightly, and the swapped one was refused.
+Then the two levels of the field were exchanged in the export, as a model would leave them that overturns its column in the last step. The unchanged script was refused, and the swapped one exited with 0, with each mean in the other's store.
 
 **Test.** `test_outputs_from_before_manifests_that_nothing_tells_apart_are_refused`.
