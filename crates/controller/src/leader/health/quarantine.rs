@@ -24,7 +24,8 @@ impl Health {
         let Review { state, registry, now, .. } = review;
         // A node that is held up by itself holds no job up. Its workers' answers show that.
         for (machine, record) in &mut self.machines {
-            if record.take_ping(self.tolerances.gap_allowance_ms, now.ms)
+            if !record.round_trips.is_awaited(self.tolerances.stutter_window_ms, now.ms)
+                && record.take_ping(self.tolerances.gap_allowance_ms, now.ms)
                 && let Some(worker) = registry.usable_on(machine)
             {
                 record.round_trips.on_ping(now.ms);
@@ -96,9 +97,22 @@ impl Health {
             state.live.values().any(|job| needs(job.id).lacks_workers && would_help(job));
         let has_vacancy = |job: &Job| job.allocation.staying().count() < job.allocation.strength;
         let at_risk = || state.live.values().filter(|job| has_vacancy(job) || !is_wanted);
-        let is_too_soon = at_risk().any(|job| job.is_making_up_lost_work());
-        // Once that has happened, no time of health shows that it would not happen again.
-        let has_happened = at_risk().any(|job| needs(job.id).was_replay_cut && job.is_replaying());
+        // A replay on a machine that stutters, and that it cannot leave, needs another at once.
+        let mut stuttering = self.excess_losses(STUTTER_WINDOWS, review);
+        stuttering.retain(|(_, lost)| *lost >= STUTTER_SHARE_MIN);
+        let is_trapped = |job: &Job| {
+            let mut own = stuttering.iter().filter(|it| job.allocation.has_ranks_on(it.0));
+            own.any(|&(it, lost)| lost < cost_of_losing(it, job, review) + STUTTER_MARGIN)
+        };
+        let is_making_up = |job: &Job| job.is_making_up_lost_work() && !is_trapped(job);
+        let is_too_soon = at_risk().any(&is_making_up);
+        // No time of health shows that it would not. So time ends the wait only for a job that has
+        // caught up, whose next iteration may never end, and only if no link has cut a replay short.
+        let is_behind = |job: &Job| job.run.committed_mark.statement < job.committed.statement;
+        let is_endless = at_risk().any(|job| {
+            (is_making_up(job) && is_behind(job))
+                || (needs(job.id).was_replay_cut && job.is_replaying())
+        });
         // An end that is too far off was set by a clock that was ahead of this one.
         let to_come = now.wall_ms + 1..now.wall_ms + 2 * self.tolerances.quarantine_ms;
         let mut unsteady = self.excess_losses(1, review);
@@ -121,7 +135,7 @@ impl Health {
                     let is_healthy = self.test_links(machine, peers, review, out) && is_steady;
                     let so_far_ms = self.record_of(machine).observe_probation(is_healthy, now.ms);
                     let must_wait = !peers.is_empty()
-                        && (has_happened
+                        && (is_endless
                             || (is_too_soon && so_far_ms < self.tolerances.probation_in_replay_ms));
                     match must_wait {
                         true => (None, 0),

@@ -40,6 +40,11 @@ impl Committer {
         self.pacer.block_us().unwrap_or(0)
     }
 
+    /// That, or the time that the latest blocks took, whichever is longer.
+    pub fn slowest_block_us(&self) -> u64 {
+        self.block_us().max(self.pacer.latest_block_us().unwrap_or(0))
+    }
+
     /// Notes the count of unsaved progress that the next commit is to log.
     pub fn note_unsaved(&mut self, unsaved: Option<Unsaved>) {
         self.unsaved = unsaved;
@@ -106,6 +111,8 @@ impl Committer {
         let horizon = self.pacer.advance(job, now.us, reached.blocks, expects_patch);
         let block_us = self.pacer.block_us().unwrap_or(job.run.unsaved.block_us);
         let unsaved = self.unsaved.map(|unsaved| Unsaved { block_us, ..unsaved });
-        Some(Advance { values, horizon, unsaved })
+        let is_settled = ranks.is_sound() && job.run.patched <= until;
+        let state_bytes = (is_settled && job.has_lists()).then(|| ranks.state_bytes());
+        Some(Advance { values, horizon, unsaved, state_bytes })
     }
 }
