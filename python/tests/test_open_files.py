@@ -11,6 +11,7 @@ import signal
 import subprocess
 import sys
 import tarfile
+import time
 
 import netCDF4
 import numpy as np
@@ -351,6 +352,45 @@ open_files.flush(task)
     for words in (("5", "w"), ("7", mode), ("5", "w")):
         subprocess.run([sys.executable, "-c", host, *words], check=True)
     assert (tmp_path / "series.txt").read_text().split() == [*"575"]
+
+
+def test_processes_that_take_turns_do_not_overwrite_each_others_lines(tmp_path, monkeypatch):
+    """Each core has a process, so a partition that changes cores writes through several."""
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    series = functools.cache(lambda: open("series.txt", "w"))  # noqa: SIM115
+
+    def report(task):
+        time.sleep(0.001 * ((task.partition + task.iteration) % 3))
+        if task.partition == 0:
+            print(task.iteration, file=series())
+
+    with (
+        Cluster(tmp_path / "cluster", machines=1, cores=2) as cluster,
+        stencil.Job(cluster=cluster.folder) as job,
+    ):
+        job.graph(5)
+        for _ in job.steps(200):
+            job.launch(report, stencil.TASK)
+    assert np.loadtxt("series.txt").tolist() == [*range(200)]
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_file_that_was_not_left_at_its_end_keeps_its_place(tmp_path, monkeypatch, first):
+    monkeypatch.chdir(tmp_path)
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        latest = functools.cache(lambda: open("latest.txt", "w"))  # noqa: SIM115
+
+        def report(task):
+            if task.iteration >= first:
+                print(task.iteration, file=latest())
+            latest().seek(0)
+
+        with stencil.Job(cluster=cluster.folder) as job:
+            job.graph(1)
+            for _ in job.steps(4):
+                job.launch(report, stencil.TASK)
+    assert (tmp_path / "latest.txt").read_text() == "3\n"
 
 
 def test_a_file_stays_open_when_the_driver_changes_an_input(cluster, tmp_path, monkeypatch):

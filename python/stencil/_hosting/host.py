@@ -63,6 +63,7 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
     """Runs the task that `host.next` gave, and replies."""
     key, printer.place, arguments, bins, sized = task
     try:
+        open_files.catch_up()
         try:
             loaded, own = kernels.load(key, arguments)
             began = time.monotonic()

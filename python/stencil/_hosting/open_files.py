@@ -58,6 +58,8 @@ class _Kept:
     """The task that opened it. The mark names that only if it emptied the file."""
     end: int
     """Its offset after the last task."""
+    was_at_end: bool | None = None
+    """Whether that was the file's end, when a task last moved it."""
 
 
 _marks: dict[str, _Kept] = {}
@@ -138,12 +140,26 @@ def _update_marks(task: _Task) -> None:
                     os.removexattr(path, _MARK)
                 continue
             before, kept.end = kept.end, os.lseek(file.fileno(), 0, os.SEEK_CUR)
+            if kept.end != before or kept.was_at_end is None:
+                kept.was_at_end = kept.end == os.fstat(file.fileno()).st_size
             # A partition may lag, and a checkpoint could then hold its task but not the emptier.
             if kept.end != before and task[:2] < kept.emptier[:2]:
                 kept.is_marked, kept.emptier = False, ()
             if not kept.is_marked:
                 kept.is_marked = True
                 os.setxattr(path, _MARK, b" ".join([_job, *(b"%d" % it for it in kept.emptier)]))
+
+
+def catch_up() -> None:
+    """Moves past what other processes have added to the files that this one left at their ends."""
+    for kept in [*_marks.values()]:
+        with suppress(OSError, ValueError):
+            file = kept.file() if kept.was_at_end else None
+            if file is None or os.fstat(file.fileno()).st_size <= kept.end:
+                continue
+            # While the mark names a task, nobody else has opened the file.
+            if _emptier(file.fileno()) == ():
+                kept.end = file.seek(0, os.SEEK_END)
 
 
 class _Open(functools.partial[Any]):
