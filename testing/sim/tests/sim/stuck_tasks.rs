@@ -1,15 +1,20 @@
 //! Tasks that stick where their worker knows little of their kernel, or on several workers.
 
-use stencil_sim::{Micros, Mishap};
+use stencil_programs::Call;
+use stencil_sim::{Micros, Mishap, ring_of_several_kernels};
 
 use crate::*;
 
 /// Five workers with four partitions each.
 fn started(seed: u64) -> World {
+    started_with(seed, ring(20, 150))
+}
+
+fn started_with(seed: u64, calls: Vec<Call>) -> World {
     let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(seed, 5) });
     world.run_for(2 * SECOND);
     let spec = JobSpec { checkpoint_every_ms: Some(3_000), ..spec(NAME) };
-    world.add_job(spec, ring(20, 150), false);
+    world.add_job(spec, calls, false);
     world
 }
 
@@ -104,4 +109,86 @@ fn a_step_that_is_long_on_some_workers_is_restarted_once_whatever_fails_afterwar
     assert!(world.run_until(10_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
     let counts = conclude(world);
     assert_eq!((counts["a rollback for a stuck task"], counts["a job finishes"]), (1, 1));
+}
+
+/// The first kernel paid for the loading at first, and the second does on the new worker.
+#[test]
+fn code_that_one_partition_needs_may_load_slowly_again_after_a_rollback() {
+    for is_all_lost in [false, true] {
+        let mut world = started_with(0, ring_of_several_kernels(2, 20, 150));
+        let long = |every| Mishap::Long { partitions: 1, every, time: 40 * SECOND };
+        world.afflict_tasks(long(Iteration(1000)));
+        world.run_calmly(40 * SECOND);
+        wait_for_task(&mut world, 30);
+        let resumed = if is_all_lost {
+            lose_every_worker(&mut world, true)
+        } else {
+            kill_a_worker(&mut world);
+            wait_for_event(&mut world, is_resumed)
+        };
+        // The second kernel has the odd iterations.
+        world.afflict_tasks(long(Iteration(resumed.iteration.0 | 1)));
+        world.run_for(4 * SECOND);
+        stick(&mut world, 0, 1);
+        assert!(commits_within(&mut world, 45 * SECOND), "{is_all_lost}");
+        assert!(!conclude(world).contains_key("a rollback for a stuck task"), "{is_all_lost}");
+    }
+}
+
+/// Kills every process that has seen a task.
+fn lose_every_worker(world: &mut World, with_leader: bool) -> Event {
+    if with_leader {
+        world.power_cycle(leader_host(world), 5 * SECOND);
+    }
+    world.pids(Role::Worker).into_iter().for_each(|worker| world.kill(worker));
+    wait_for_event(world, is_resumed)
+}
+
+#[test]
+fn a_task_that_sticks_after_every_worker_was_lost_is_restarted_as_soon_as_any() {
+    for with_leader in [false, true] {
+        let mut world = started(0);
+        wait_for_task(&mut world, 30);
+        lose_every_worker(&mut world, with_leader);
+        stick(&mut world, 1, 1);
+        world.run_for(4 * SECOND);
+        stick(&mut world, 0, 1);
+        assert!(commits_within(&mut world, 35 * SECOND), "{with_leader}");
+        assert_eq!(conclude(world)["a rollback for a stuck task"], 1);
+    }
+}
+
+#[test]
+fn a_partition_that_is_always_long_is_left_alone_after_every_worker_was_lost() {
+    let mut world = started_with(0, ring(20, 60));
+    world.afflict_tasks(Mishap::Long { partitions: 1, every: Iteration(1), time: 100 * SECOND });
+    world.run_for(2000 * SECOND);
+    assert!(world.status().jobs[0].checkpoint > Some(Iteration(2)));
+    lose_every_worker(&mut world, true);
+    assert!(world.run_until(10_000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+    assert!(!conclude(world).contains_key("a rollback for a stuck task"));
+}
+
+#[test]
+fn a_second_launch_that_is_far_longer_than_the_first_is_left_alone() {
+    for (partitions, time) in [(1, 30 * SECOND), (20, 400 * SECOND)] {
+        // The third kernel has the iterations 2, 5 and 8.
+        let mut world = started_with(0, ring_of_several_kernels(3, 20, 9));
+        wait_for_task(&mut world, 3);
+        world.afflict_tasks(Mishap::Long { partitions, every: Iteration(5), time });
+        assert!(world.run_until(5000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+        assert_eq!(rollbacks(&world), 0, "{partitions}");
+        conclude(world);
+    }
+}
+
+/// As a step that writes output is, if one worker holds only land.
+#[test]
+fn a_step_that_is_long_on_all_workers_but_one_is_left_alone() {
+    let mut world = started_with(0, ring(20, 60));
+    wait_for_task(&mut world, 10);
+    world.afflict_tasks(Mishap::Long { partitions: 16, every: Iteration(25), time: 30 * SECOND });
+    assert!(world.run_until(2000 * SECOND, |world| world.pids(Role::Driver).is_empty()));
+    assert_eq!(rollbacks(&world), 0);
+    conclude(world);
 }
