@@ -12,4 +12,6 @@ Reports: overwritten lines. `test_a_file_stays_open_when_the_driver_changes_an_i
 
 **What remains.** Tasks that open or write to the file at the same time can still overwrite each other.
 
+**Tried for that, and undone.** Each such file was given `O_APPEND`. All lines then arrived, but a kernel that seeks back to rewrite a line, which is right today, appended instead.
+
 **Test.** `test_processes_that_take_turns_do_not_overwrite_each_others_lines`. `test_a_file_that_was_not_left_at_its_end_keeps_its_place` guards against going too far.
