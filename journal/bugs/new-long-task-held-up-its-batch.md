@@ -11,7 +11,7 @@ and the partitions of those before it could not go on. An error in one of those 
 **Fix.** A batch is behind a lock, which its core frees while it runs a task. The backstop looks every 25 ms, and breaks up a batch in which it finds the same task twice.
 Tasks that have ended are handed back, and the others return to the ready queue.
 
-**Cost.** One uncontended lock for each task. It has not been timed.
+**Cost.** One uncontended lock for each task. With tasks of 1 µs on four cores, the median of five alternating runs fell from 403,000 tasks a second to 356,000. The ranges overlap: 353,000-838,000 before, and 341,000-431,000 after.
 
 **Test.** `a_long_task_does_not_hold_up_its_batch` and `a_task_that_stalls_holds_up_only_those_that_depend_on_it`. The test that found it is unchanged.
 On a busy host it was unfinished after 25 s in 16 of 20 runs before the fix, and in none of 60 after it.
