@@ -6,12 +6,16 @@ Reports: overwritten lines. `test_a_file_stays_open_when_the_driver_changes_an_i
 
 **Cause.** Each core has a Python process, and each of those has its own offset in the file. A partition that came back to a core went on where it had left off there.
 
-**Fix.** Before each task, a process that left such a file at its end goes to the present end, if the file's mark shows that another task has opened it.
+**Fix.** Before each task, a process that left such a file at its end goes to the present end, if another process has gone on at its end in place of emptying it. A second extended attribute records that.
+A first version moved after any other opening, and so misplaced records that two openings wrote side by side, even on one core.
 
-**Cost.** Up to two `fstat` calls in each task for each such file, and a `getxattr` if it has grown.
+**Cost.** Up to two `fstat` calls in each task for each such file, and two `getxattr` calls if it has grown.
 
 **What remains.** Tasks that open or write to the file at the same time can still overwrite each other.
 
-**Tried for that, and undone.** Each such file was given `O_APPEND`. All lines then arrived, but a kernel that seeks back to rewrite a line, which is right today, appended instead.
+The fix also has a price, if two processes both open the file with `"w"` while it is empty. The one that stands at 0 then follows the other to the end. That is wrong if each was meant to fill its own part, or if the kernel writes first and rewinds afterwards, and both were right before.
+That process sees the same in either case as when it should append: an offset of 0, and a file that has grown. Appending is the usual case, so the fix stays. Asking the other process whether it has sought was not tried. A kernel that seeks before it writes, in each task, is not affected.
 
-**Test.** `test_processes_that_take_turns_do_not_overwrite_each_others_lines`. `test_a_file_that_was_not_left_at_its_end_keeps_its_place` guards against going too far.
+**Tried for tasks at once, and undone.** Each such file was given `O_APPEND`. All lines then arrived, but a kernel that seeks back to rewrite a line, which is right today, appended instead.
+
+**Test.** `test_processes_that_take_turns_do_not_overwrite_each_others_lines`. `test_a_file_that_was_not_left_at_its_end_keeps_its_place` and `test_two_openings_in_a_script_keep_their_own_places` guard against going too far.

@@ -393,6 +393,30 @@ def test_a_file_that_was_not_left_at_its_end_keeps_its_place(tmp_path, monkeypat
     assert (tmp_path / "latest.txt").read_text() == "3\n"
 
 
+@pytest.mark.parametrize("mode", ["wb", "r+b"])
+def test_two_openings_in_a_script_keep_their_own_places(tmp_path, monkeypatch, mode):
+    monkeypatch.chdir(tmp_path)
+
+    @functools.cache
+    def stripe(at):
+        file = open("stripes.bin", mode if at else "wb")  # noqa: SIM115
+        file.seek(at)
+        return file
+
+    def report(at, count):
+        stripe(at).write((b"b" if at else b"a") * count)
+
+    with (
+        Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster,
+        stencil.Job(cluster=cluster.folder) as job,
+    ):
+        job.graph(1)
+        for step in job.steps(4):
+            job.launch(report, 0, min(step, 1))
+            job.launch(report, 3, min(step, 1))
+    assert (tmp_path / "stripes.bin").read_bytes() == b"aaabbb"
+
+
 def test_a_file_stays_open_when_the_driver_changes_an_input(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     series = functools.cache(lambda: open("series.txt", "w"))  # noqa: SIM115

@@ -43,6 +43,8 @@ _outer_layers: list[weakref.ref[Any]] = []
 _searched: set[tuple[int, int]] = set()
 """The files, by device and inode, that were open for writing when those were last looked for."""
 _MARK = "user.stencil.kept-open-by"
+_JOINED = "user.stencil.joined-by"
+"""The job, once a process has gone on at the end of a file in place of emptying it."""
 _job = b""
 _Task = tuple[int, ...]
 """A launch's serial, in two numbers, and a partition. It is empty if the task is not known."""
@@ -127,6 +129,8 @@ def _emptier(path: str | int) -> _Task | None:
 def _open_at_end(path: str, flags: int) -> int:
     file = os.open(path, flags & ~os.O_TRUNC, 0o666)
     os.lseek(file, 0, os.SEEK_END)
+    with suppress(OSError):
+        os.setxattr(file, _JOINED, _job)
     return file
 
 
@@ -138,6 +142,7 @@ def _update_marks(task: _Task) -> None:
                 del _marks[path]
                 if kept.is_marked:
                     os.removexattr(path, _MARK)
+                    os.removexattr(path, _JOINED)
                 continue
             before, kept.end = kept.end, os.lseek(file.fileno(), 0, os.SEEK_CUR)
             if kept.end != before or kept.was_at_end is None:
@@ -157,8 +162,8 @@ def catch_up() -> None:
             file = kept.file() if kept.was_at_end else None
             if file is None or os.fstat(file.fileno()).st_size <= kept.end:
                 continue
-            # While the mark names a task, nobody else has opened the file.
-            if _emptier(file.fileno()) == ():
+            # Any other opener would have an offset of its own in plain Python too.
+            if _emptier(file.fileno()) == () and os.getxattr(file.fileno(), _JOINED) == _job:
                 kept.end = file.seek(0, os.SEEK_END)
 
 
