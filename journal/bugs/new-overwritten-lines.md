@@ -8,6 +8,7 @@ Reports: overwritten lines. `test_a_file_stays_open_when_the_driver_changes_an_i
 
 **Fix.** Before each task, a process that left such a file at its end goes to the present end, if another process has gone on at its end in place of emptying it. A second extended attribute records that.
 A first version moved after any other opening, and so misplaced records that two openings wrote side by side, even on one core.
+A process does the same before it ends. Closing a compressed file writes an empty stream, which used to overwrite what another process had added.
 
 **Cost.** Up to two `fstat` calls in each task for each such file, and two `getxattr` calls if it has grown.
 
@@ -18,4 +19,4 @@ That process sees the same in either case as when it should append: an offset of
 
 **Tried for tasks at once, and undone.** Each such file was given `O_APPEND`. All lines then arrived, but a kernel that seeks back to rewrite a line, which is right today, appended instead.
 
-**Test.** `test_processes_that_take_turns_do_not_overwrite_each_others_lines`. `test_a_file_that_was_not_left_at_its_end_keeps_its_place` and `test_two_openings_in_a_script_keep_their_own_places` guard against going too far.
+**Test.** `test_processes_that_take_turns_do_not_overwrite_each_others_lines` and the one after it. `test_a_file_that_was_not_left_at_its_end_keeps_its_place` and `test_two_openings_in_a_script_keep_their_own_places` guard against going too far.

@@ -375,6 +375,27 @@ def test_processes_that_take_turns_do_not_overwrite_each_others_lines(tmp_path, 
     assert np.loadtxt("series.txt").tolist() == [*range(200)]
 
 
+@pytest.mark.parametrize("kind", [gzip, bz2, lzma])
+def test_a_process_that_ends_does_not_overwrite_later_lines(tmp_path, monkeypatch, kind):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    host = f"""
+import subprocess, sys, {kind.__name__} as kind
+from stencil._hosting import open_files
+task = int(sys.argv[1]), 0, 0
+open_files.serve_job(1)
+open_files.watch(lambda: task)
+file = kind.open("series.xz", "wt")
+print(task[0], file=file)
+open_files.flush(task)
+if task[0] == 5:
+    subprocess.run([*sys.orig_argv[:-1], "7"], check=True)
+open_files.close()
+"""
+    subprocess.run([sys.executable, "-c", host, "5"], check=True)
+    assert kind.decompress((tmp_path / "series.xz").read_bytes()) == b"5\n7\n"
+
+
 @pytest.mark.parametrize("first", [0, 1])
 def test_a_file_that_was_not_left_at_its_end_keeps_its_place(tmp_path, monkeypatch, first):
     monkeypatch.chdir(tmp_path)

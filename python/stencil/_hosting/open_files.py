@@ -286,6 +286,8 @@ def _end_stream(file: Any) -> None:
 
 def close() -> None:
     """Closes files from their outermost layers in, and lets go of all that caches hold."""
+    # Closing a compressed file writes to it.
+    catch_up()
     atexit._run_exitfuncs()
     objects = gc.get_objects()
     streams = [each for each in objects if _written and issubclass(type(each), io.IOBase)]
