@@ -813,3 +813,51 @@ def test_a_choice_travels_however_it_is_made(lab, kind):
 def test_the_use_of_what_a_package_has_added_and_cannot_travel_is_refused(lab, line):
     errors = lab(script([f"ocean.{line}"]), code=1, ocean=CHOICES, constants=ORDERS)
     assert "job.setup" in errors
+
+
+REBUILT = """
+GRAVITY, _table, _rivers = 1.0, {}, []
+class Column:
+    def __init__(self, depth): self.__setstate__(depth)
+    def __getstate__(self): return self.depth
+    def __setstate__(self, depth): self.depth, self.pressure = depth, GRAVITY * depth
+class Forcing:
+    def __init__(self): self.__setstate__(True)
+    def __getstate__(self): return True
+    def __setstate__(self, _): self.day = -1.0
+    def at(self, day):
+        import os
+        if self.day != day:
+            self.day, _table[os.getpid()] = day, 10 * day
+        return _table.get(os.getpid(), 0.0)
+class River:
+    def __init__(self): self.__setstate__(True)
+    def __getstate__(self): return True
+    def __setstate__(self, _):
+        import os, time
+        self.opened = time.time()
+        vars(os).setdefault("rivers", []).append(self)
+    def count(self):
+        import os
+        return len(getattr(os, "rivers"))
+"""
+REBUILDS = {
+    "made before the setting": ("ocean.Column(3.0); ocean.GRAVITY = 2.0", "pressure"),
+    "notes what its process has read": ("ocean.Forcing(); it.at(2.0)", "at(2.0)"),
+    "registers itself": ("ocean.River()", "count()"),
+}
+
+
+@pytest.mark.parametrize("kind", REBUILDS)
+def test_a_packages_object_that_rebuilds_itself_gives_pythons_answer(lab, kind):
+    made, used = REBUILDS[kind]
+    text = f"""
+import ocean, stencil
+with stencil.Job() as job:
+    job.graph(1)
+    it = {made}
+    kernel = lambda: ocean.GRAVITY + it.{used}
+    got = float(job.launch(kernel, reduce="max"))
+    assert got == kernel(), (got, kernel())
+"""
+    lab(text, ocean=REBUILT)
