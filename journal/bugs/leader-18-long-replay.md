@@ -10,6 +10,7 @@ Report: *rest of leader 18*. It is narrowed, and still open.
 
 A review found two jobs that this harmed. One had declared more than its remaining workers could hold, while another machine was dead. Nothing was sequenced for it, so it waited for ever.
 The other was left on a machine that stuttered, and stalled for 301 s, against 105 s before. Neither now holds a machine back, and the second keeps the bound.
+At first that missed a machine that stutters so badly that it should be left, while the one that is kept out fills the only place in quarantine. A job on three machines stalled for 309 s.
 
 **Cost.** A replay runs to its end without a machine whose link has been mended, however long that is, and other running jobs do without it too.
 A test required such a machine to return within two minutes, in the middle of the replay, which is this very bug. It now requires it to return within 10 s of the replay's end. Its half for a machine that is needed is as it was.
@@ -23,4 +24,4 @@ A test required such a machine to return within two minutes, in the middle of th
 Before this change as after it, a machine stays out if the other end of its link runs for only a tenth of the time (*untested link*). The link's tests then fail, as if it were still broken. No fix was tried: to return without a test risks rollback after rollback.
 
 **Test.** `a_link_that_seldom_fails_cuts_no_replay_short` and `a_machine_is_kept_out_of_a_replay_only_until_that_ends_or_needs_it`, in `sim/tests/sim/stragglers.rs`. `a_machine_waits_for_two_minutes_*` holds the last exception.
-The review's are `*_of_a_job_that_has_declared_too_much_without_it`, in `controller/src/tests/memory.rs`, and `*_whose_only_other_machine_stutters`.
+The review's are `*_of_a_job_that_has_declared_too_much_without_it`, in `controller/src/tests/memory.rs`, `*_whose_only_other_machine_stutters` and `*_gives_up_its_place_to_one_that_stutters`.

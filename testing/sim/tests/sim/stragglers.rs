@@ -455,6 +455,23 @@ fn a_machine_is_not_kept_out_of_a_replay_whose_only_other_machine_stutters() {
     replay_on_a_machine_that_stutters([400 * MS, 100 * MS]);
 }
 
+/// The job would be faster without the one that stutters, but only one of three may be quarantined.
+#[test]
+fn a_machine_that_is_kept_out_of_a_replay_gives_up_its_place_to_one_that_stutters() {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 3) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(FOR_EVER / MS), ..spec(NAME) };
+    world.add_job(spec, ring(12, 1000), false);
+    world.run_calmly(220 * SECOND);
+    let hosts = world.machine_hosts();
+    world.cut(&hosts[..1], &hosts[1..], true, 30 * SECOND);
+    world.run_calmly(40 * SECOND);
+    world.stutter(hosts[1], [400 * MS, 100 * MS], FOR_EVER);
+    world.run_calmly(1100 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{problems:?}");
+}
+
 #[test]
 #[ignore = "a known issue, which testing/known_issues runs"]
 fn a_machine_returns_though_the_other_end_of_its_link_hardly_runs() {

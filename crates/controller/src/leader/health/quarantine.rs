@@ -100,9 +100,13 @@ impl Health {
         // A replay on a machine that stutters, and that it cannot leave, needs another at once.
         let mut stuttering = self.excess_losses(STUTTER_WINDOWS, review);
         stuttering.retain(|(_, lost)| *lost >= STUTTER_SHARE_MIN);
+        let is_full = registry.quarantine_room(state) == 0;
         let is_trapped = |job: &Job| {
             let mut own = stuttering.iter().filter(|it| job.allocation.has_ranks_on(it.0));
-            own.any(|&(it, lost)| lost < cost_of_losing(it, job, review) + STUTTER_MARGIN)
+            own.any(|&(it, lost)| {
+                (is_full && !state.excluded.contains_key(it))
+                    || lost < cost_of_losing(it, job, review) + STUTTER_MARGIN
+            })
         };
         let is_making_up = |job: &Job| job.is_making_up_lost_work() && !is_trapped(job);
         let is_too_soon = at_risk().any(&is_making_up);
