@@ -11,7 +11,7 @@
 **A second fix.** That missed a draw inside an installed package, as by `sample` of pandas, and one through an alias beside a clock. Names cannot find those, and marks for every cached function would refuse each script that keeps an unset work array in a cache.
 So `_shipping/cached_draws.py` asks the generators. Once a global one is in use, the job marks the first 256 results of every cached function of each kernel, and the generators' states when a kernel first reached each. A rerun is refused if the result and the state both differ.
 Skipped steps move a generator, and an import can draw from an unseeded one. So for a function that names a clock or an unset array, only a seeded generator counts, before any step is skipped. Python's does not show whether it has a seed, so there it counts only if the function names it.
-At first results were compared as they are sent. That refused an unchanged script with a cached k-d tree or spline of SciPy's, or an array of padded records, once its loop drew or it imported JAX. So only the items of arrays count, and none of type `S1`. Nor does declared scratch, and `np.empty` is also looked for in methods and in the user's modules.
+At first results were compared as they are sent. That refused an unchanged script with a cached k-d tree or spline of SciPy's, or an array of padded records, once its loop drew or it imported JAX. So only the items of arrays count, with the points of a tree, and the knots and coefficients of a spline. To leave out the knots, and every array of single letters, let another seed pass. Declared scratch does not count, and `np.empty` is also looked for in methods and in the user's modules.
 
 **Its cost.** Up to some 800 bytes for each of those calls, and one more pickling of their results in each snapshot. A rerun is refused if a cached result differs for another reason, such as an edit, while the generators differ too (*beside a cached draw*).
 

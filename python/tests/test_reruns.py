@@ -280,6 +280,22 @@ def field_of(cached):
     return lambda: cached()["f1"][0]
 
 
+def letter_of(cached):
+    return lambda: float(cached().tobytes())
+
+
+def midpoint_of(cached):
+    return lambda: float(cached()(0.5))
+
+
+def sampled_spline():
+    return UnivariateSpline([0, 1 + sampled()], [0, 1], k=1, s=0)
+
+
+def sampled_letters():
+    return np.array(list(str(sampled())), "S1")
+
+
 PADDED = np.dtype("i1,f8", align=True)
 DRAWS = {
     "copied": in_a_copied_distribution,
@@ -294,6 +310,8 @@ DRAWS = {
     "object": lambda: gain_of(drawn_into_a_cache(lambda: SimpleNamespace(gain=sampled()))),
     "tree": lambda: root_of(drawn_into_a_cache(lambda: KDTree([[sampled()]]))),
     "records": lambda: field_of(drawn_into_a_cache(lambda: np.array([(1, sampled())], PADDED))),
+    "letters": lambda: letter_of(drawn_into_a_cache(sampled_letters)),
+    "knots": lambda: midpoint_of(drawn_into_a_cache(sampled_spline)),
     "word": lambda: in_base_36(drawn_into_a_cache(lambda: np.base_repr(int(sampled()), 36))),
 }
 

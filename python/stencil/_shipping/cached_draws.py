@@ -8,6 +8,7 @@ the result differs and the generators do too. A script that never uses those lea
 import hashlib
 import pickle
 import random
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import PurePath
@@ -159,7 +160,12 @@ class _ResultDescriber(_Describer):
             return 0
         if type(obj).__module__ == "scipy.interpolate._fitpack2" and hasattr(obj, "get_coeffs"):
             # Such a spline keeps its work arrays.
-            obj = _items(obj.get_coeffs())
+            knots = obj.get_knots()
+            parts = *(knots if type(knots) is tuple else [knots]), obj.get_coeffs()
+            obj = b"".join(map(_items, parts))
+        elif issubclass(type(obj), getattr(sys.modules.get("scipy.spatial"), "cKDTree", ())):
+            # Its nodes hold pointers, and follow from its points.
+            obj = _items(obj.data)
         elif type(obj) in (np.ndarray, np.ma.MaskedArray) and not obj.dtype.hasobject:
             obj = obj if type(introspect.root(obj)) is np.memmap else _items(obj)
         is_path = "/" in obj if type(obj) is str else issubclass(type(obj), PurePath)
@@ -172,8 +178,5 @@ def _items(array: Any) -> bytes:
     array = np.ma.filled(array)
     if array.dtype.names:
         return b"".join(_items(array[name]) for name in array.dtype.names)
-    if array.dtype == "S1":
-        # It is raw memory, such as the nodes of a k-d tree with their pointers.
-        return b""
     shorter = {"g": float, "G": complex}.get(array.dtype.char)
     return contents.digest(array.astype(shorter) if shorter else array)
