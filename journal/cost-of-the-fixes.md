@@ -33,4 +33,5 @@ Nor was [the checkpoint that `job.wait()` takes](bugs/driver-2-input-files-read-
 The log, its snapshots, the witnesses' files and the messages have new formats, so export your jobs before you upgrade. Packs are as they were, and earlier exports and outputs still load.
 Each file in [bugs](bugs/README.md) gives its own fix's other costs.
 For one, a capped job whose blocks never recur [waits for the log at each](bugs/leader-15-capped-job-slows-down.md), which made 1,000 tiny blocks ten times as slow or more.
+Every capped job now also holds only two blocks, or one for each minute of its cap. The benchmarks have a cap, and the times above are from before that.
 A kernel that takes NumPy's `max` or `min` [can use fewer unlike machines](bugs/new-sign-of-a-maximum.md), as can one that [sorts or looks a function up by name](bugs/new-hidden-maths.md).

@@ -30,6 +30,8 @@ const DEFAULT_LIMIT_COST_SHARE: f64 = 0.03;
 const MARGIN_COST_SHARE: f64 = 0.01;
 /// A save takes this many times as long beside a running job as while the job is held back.
 const OVERLAP_SLOWDOWN: f64 = 1.3;
+/// No job pauses for a save as short as this, since only `COST_FIXED_MS` would make that seem faster.
+const PAUSE_MIN_MS: u64 = 100;
 /// The user is warned of a limit that costs more than this share of the job's time.
 const WARNING_COST_SHARE: f64 = 0.05;
 const INTERVAL_MIN_MS: u64 = 100;
@@ -402,7 +404,10 @@ impl Schedule {
         self.cap_ms.is_some_and(|cap_ms| match self.fixed_ms {
             // The user's interval stands for as long as saves can be of any use at it.
             Some(_) => self.has_measured_cost() && self.latest_duration_ms() > cap_ms,
-            None => self.pause_share(cap_ms) < self.overlap_share(self.longest_ms(cap_ms)),
+            None => {
+                self.latest_duration_ms() > PAUSE_MIN_MS
+                    && self.pause_share(cap_ms) < self.overlap_share(self.longest_ms(cap_ms))
+            }
         })
     }
 

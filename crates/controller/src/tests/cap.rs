@@ -9,8 +9,8 @@ use super::*;
 use crate::TICK_MS;
 
 const CAP_MS: u64 = 4000;
-/// The workers have a backlog and take a grant of eight a tick, so the cap is this many iterations.
-const CAP_ITERATIONS: u64 = 8 * CAP_MS / TICK_MS;
+/// The workers have a backlog and take a grant of one block a tick, so the cap is this many iterations.
+const CAP_ITERATIONS: u64 = CAP_MS / TICK_MS;
 
 fn slow(checkpoint_every_ms: Option<u64>) -> (World, Driver) {
     let mut world = World::new(3);
@@ -254,7 +254,9 @@ fn granted_after_a_spin_up(work_lost_max_ms: Option<u64>, is_new: bool, template
     world.run(500);
     let granted = granted(&world);
     world.machines[0].worker.is_stuck = false;
-    world.run(200 * TICK_MS);
+    // Workers take a grant a tick, and have 75 ticks to spare.
+    let grant = if work_lost_max_ms == Some(CAP_MS) { 1 } else { 8 };
+    world.run((1000 / grant + 75) * TICK_MS);
     assert_eq!(world.job("job").iteration.0, 6000);
     granted
 }
@@ -262,7 +264,8 @@ fn granted_after_a_spin_up(work_lost_max_ms: Option<u64>, is_new: bool, template
 #[test]
 fn a_capped_job_is_granted_one_block_of_a_new_kind_and_few_of_any() {
     assert_eq!(granted_after_a_spin_up(Some(CAP_MS), true, true), 1);
-    assert!(granted_after_a_spin_up(Some(CAP_MS), false, true) <= 32);
+    assert_eq!(granted_after_a_spin_up(Some(CAP_MS), false, true), 2);
+    assert!(granted_after_a_spin_up(Some(3_600_000), false, true) <= 60);
     assert_eq!(granted_after_a_spin_up(None, true, true), 1000);
 }
 

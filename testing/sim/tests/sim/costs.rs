@@ -22,9 +22,8 @@ fn measure(world: &mut World, mut is_done: impl FnMut(&World) -> bool) -> (u64, 
     total
 }
 
-fn costs(workers: u64, partitions: u64) -> [Fact; 2] {
+fn costs(workers: u64, partitions: u64, spec: JobSpec) -> [Fact; 2] {
     let mut world = cluster(0, workers as u32);
-    let spec = JobSpec { checkpoint_every_ms: Some(1 << 40), ..spec(NAME) };
     world.add_job(spec, ring(partitions as u32, ITERATIONS), false);
     world.hold(NAME, true);
     wait_for_task(&mut world, 0);
@@ -51,13 +50,24 @@ fn costs(workers: u64, partitions: u64) -> [Fact; 2] {
     [Fact::Traffic(traffic), Fact::Patch(patch)]
 }
 
-#[test]
-fn traffic_grows_with_workers_and_patches_with_what_changed() {
+fn check_costs(spec: &JobSpec) {
     let mut history = History::default();
     for (workers, partitions) in [(8, 32), (8, 320), (32, 640)] {
-        costs(workers, partitions).into_iter().for_each(|fact| history.record(0, fact));
+        let facts = costs(workers, partitions, spec.clone());
+        facts.into_iter().for_each(|fact| history.record(0, fact));
     }
     let verdict = check(&history);
     assert!(verdict.is_ok(), "{verdict}");
     assert_eq!([Promise::Traffic, Promise::Patches].map(|p| verdict.checked[&p]), [3, 3]);
+}
+
+#[test]
+fn traffic_grows_with_workers_and_patches_with_what_changed() {
+    check_costs(&JobSpec { checkpoint_every_ms: Some(1 << 40), ..spec(NAME) });
+}
+
+#[test]
+fn so_they_do_in_a_job_whose_cap_allows_only_two_blocks_at_a_time() {
+    let (checkpoint_every_ms, work_lost_max_ms) = (Some(170_000), Some(175_000));
+    check_costs(&JobSpec { checkpoint_every_ms, work_lost_max_ms, ..spec(NAME) });
 }

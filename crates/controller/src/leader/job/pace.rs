@@ -25,7 +25,9 @@ const COMMIT_INTERVAL_US: u64 = AHEAD_US_MIN / 2;
 const AHEAD_BLOCKS_MAX: u64 = 4096;
 /// Blocks may slow down at any time, and a job with a cap on lost work must then wait for them all.
 /// So it is granted no more than would fill its cap if each took this long.
-const CAPPED_BLOCK_MS: u64 = 125;
+const CAPPED_BLOCK_MS: u64 = 60_000;
+/// But it may hold the block that runs, and one to run while that is committed.
+const CAPPED_BLOCKS_MIN: u64 = 2;
 /// Speed is measured over this many commits or this long, whichever is more.
 const SAMPLES_MIN: usize = 8;
 const SAMPLE_SPAN_US: u64 = 100_000;
@@ -119,7 +121,7 @@ impl Pacer {
             .min(job.spec.work_lost_max_ms.unwrap_or(u64::MAX).saturating_mul(1000) / 12);
         let short = (SHORT_GRANT_US / block_us).max(by_count / SHORT_GRANT_DIVISOR);
         let by_count = if expects_patch { by_count.min(short) } else { by_count };
-        let grant = by_count.min(grant_us / block_us).max(1);
+        let mut grant = by_count.min(grant_us / block_us).max(1);
         let by_time = AHEAD_US_MIN.max(4 * self.log_latency_us) / block_us;
         let reserve_us = (AHEAD_US_MIN - COMMIT_INTERVAL_US).max(4 * self.log_latency_us);
         let reserve = (reserve_us / block_us).min(AHEAD_BLOCKS_MAX / 2);
@@ -131,8 +133,9 @@ impl Pacer {
         // and grow by one block for each that is timed, in case the first were only the job's set-up.
         if let Some(cap_ms) = binding_cap_ms(&job.spec) {
             let slow_start = u64::from(before.ahead_blocks) + blocks - timed;
-            ahead = ahead.min((cap_ms / CAPPED_BLOCK_MS).max(GRANTS_AHEAD_MIN * grant));
-            ahead = ahead.min(cap_ms.saturating_mul(500) / block_us).clamp(1, slow_start);
+            let most = (cap_ms / CAPPED_BLOCK_MS).max(CAPPED_BLOCKS_MIN);
+            grant = grant.min(most / GRANTS_AHEAD_MIN).max(1);
+            ahead = ahead.min(most).min(cap_ms.saturating_mul(500) / block_us).clamp(1, slow_start);
         }
         let mut horizon =
             Horizon { grant_blocks: grant.min(ahead) as u32, ahead_blocks: ahead as u32 };
