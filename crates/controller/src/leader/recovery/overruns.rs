@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_model::{Iteration, KernelId, Place};
-use stencil_protocol::worker::ProbeReply;
+use stencil_protocol::worker::{KernelHistory, ProbeReply};
 use stencil_protocol::{Attempt, RankId, Tick};
 
 use crate::leader::tolerances::Tolerances;
+use crate::state::TaskTimes;
 
 /// A task may run this many times as long as the longest task of its kernel so far.
 const LONGEST_FACTOR: u64 = 4;
@@ -21,13 +22,16 @@ const FIRST_LAUNCH_FACTOR: u64 = 40;
 /// The user hears of such a task after this many times the least limit.
 const NOTICE_FACTOR: u64 = 2;
 
-/// What the probes of one job have found. It outlasts rollbacks.
+/// What probes and checkpoints have shown of one job's tasks. It outlasts rollbacks.
 #[derive(Default)]
 pub struct Overruns {
     /// The longest finished task of each kernel, in milliseconds.
     longest_ms: BTreeMap<KernelId, u64>,
     /// The iteration by which each kernel had been launched twice. Until then it has no history.
     known_after: BTreeMap<KernelId, Iteration>,
+    /// The longest task of any kernel. The time to start a process and load the job's code was paid
+    /// by whichever kernel came first, so it is no more than this.
+    loading_ms: u64,
     /// The attempts in which a task of a kernel has been restarted in an iteration.
     restarts: BTreeMap<(KernelId, Iteration), BTreeSet<Attempt>>,
     running: BTreeMap<RankId, Vec<Running>>,
@@ -59,6 +63,34 @@ impl Overruns {
         !self.latest.is_empty()
     }
 
+    /// Takes up what the saved checkpoint has logged.
+    pub fn recall(&mut self, times: &TaskTimes) {
+        self.loading_ms = times.loading_ms.max(self.loading_ms);
+        for (&kernel, &(second_launch, longest_ms)) in &times.kernels {
+            self.learn(kernel, Some(second_launch), longest_ms);
+        }
+    }
+
+    /// What the next is to log.
+    pub fn task_times(&self) -> TaskTimes {
+        let kernels = self.known_after.iter().map(|(id, &at)| (*id, (at, self.longest_ms[id])));
+        TaskTimes { kernels: kernels.collect(), loading_ms: self.loading_ms }
+    }
+
+    pub fn on_histories(&mut self, kernels: &[KernelHistory]) {
+        kernels.iter().for_each(|it| self.learn(it.id, it.second_launch, it.longest_ms));
+    }
+
+    fn learn(&mut self, kernel: KernelId, second_launch: Option<Iteration>, task_ms: u64) {
+        let longest_ms = self.longest_ms.entry(kernel).or_default();
+        *longest_ms = task_ms.max(*longest_ms);
+        self.loading_ms = task_ms.max(self.loading_ms);
+        if let Some(iteration) = second_launch {
+            let known_after = self.known_after.entry(kernel).or_insert(iteration);
+            *known_after = iteration.min(*known_after);
+        }
+    }
+
     pub fn on_probe_reply(&mut self, rank: RankId, probe_reply: &ProbeReply, now_ms: u64) {
         for task in &probe_reply.running {
             self.latest.entry(task.kernel).or_default();
@@ -68,13 +100,8 @@ impl Overruns {
                 let latest = ranks.entry(rank).or_insert(kernel.latest);
                 *latest = kernel.latest.max(*latest);
             }
-            let longest_ms = self.longest_ms.entry(kernel.id).or_default();
-            *longest_ms = kernel.longest_ms.max(*longest_ms);
-            if let Some(iteration) = kernel.second_launch {
-                let known_after = self.known_after.entry(kernel.id).or_insert(iteration);
-                *known_after = iteration.min(*known_after);
-            }
         }
+        self.on_histories(&probe_reply.kernels);
         let before = self.running.remove(&rank).unwrap_or_default();
         // A task also waits for room on a slow link, and a restart would not help with that.
         let tasks =
@@ -151,8 +178,7 @@ impl Overruns {
         if self.is_new(task) {
             limit = limit.max(FIRST_LAUNCH_FACTOR * tolerances.task_min_ms);
         } else if task.is_cold && age_ms >= limit {
-            // The time to start a process and load the job's code was paid by whichever kernel came first.
-            limit = usual(self.longest_ms.values().max()).min(limit.saturating_mul(LENIENCY));
+            limit = usual(Some(&self.loading_ms)).min(limit.saturating_mul(LENIENCY));
         }
         if age_ms < limit {
             return None;
