@@ -46,3 +46,4 @@ Nor was recalling grants. It would not give a bound by itself: a rank whose bloc
 **Test.** `a_capped_job_is_granted_one_block_of_a_new_kind_and_few_of_any` and `long_steps_of_a_new_kind_are_not_granted_at_the_pace_of_the_spin_up`, with `a_capped_job_without_templates_is_granted_one_block_of_a_new_kind`, in `controller/src/tests/cap.rs`.
 `neither_health_nor_an_idle_driver_nor_a_rollback_causes_a_hold` shows the needless pause, and `so_they_do_in_a_job_whose_cap_allows_only_two_blocks_at_a_time` in the simulator checks promises 5 and 6.
 The workers of `cap.rs` take one grant a tick, which is now one block and not eight. So its tests count the same cap of 4 s as 200 iterations and not 1,600.
+A limit of two blocks hid three planted bugs from the tests of new kinds, so those also run with caps of three minutes and of an hour, and catch them again.

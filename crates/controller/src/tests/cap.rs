@@ -11,6 +11,8 @@ use crate::TICK_MS;
 const CAP_MS: u64 = 4000;
 /// The workers have a backlog and take a grant of one block a tick, so the cap is this many iterations.
 const CAP_ITERATIONS: u64 = CAP_MS / TICK_MS;
+/// A cap that allows grants of eight blocks.
+const HOUR_MS: u64 = 3_600_000;
 
 fn slow(checkpoint_every_ms: Option<u64>) -> (World, Driver) {
     let mut world = World::new(3);
@@ -265,13 +267,15 @@ fn granted_after_a_spin_up(work_lost_max_ms: Option<u64>, is_new: bool, template
 fn a_capped_job_is_granted_one_block_of_a_new_kind_and_few_of_any() {
     assert_eq!(granted_after_a_spin_up(Some(CAP_MS), true, true), 1);
     assert_eq!(granted_after_a_spin_up(Some(CAP_MS), false, true), 2);
-    assert!(granted_after_a_spin_up(Some(3_600_000), false, true) <= 60);
+    assert_eq!(granted_after_a_spin_up(Some(HOUR_MS), true, true), 1);
+    assert!(granted_after_a_spin_up(Some(HOUR_MS), false, true) <= 60);
     assert_eq!(granted_after_a_spin_up(None, true, true), 1000);
 }
 
 #[test]
 fn a_capped_job_without_templates_is_granted_one_block_of_a_new_kind() {
     assert_eq!(granted_after_a_spin_up(Some(CAP_MS), true, false), 1);
+    assert_eq!(granted_after_a_spin_up(Some(HOUR_MS), true, false), 1);
     assert!(granted_after_a_spin_up(Some(CAP_MS), false, false) > 1);
 }
 
@@ -304,9 +308,14 @@ fn no_commit_slips_in_behind_the_acknowledgement_that_brings_the_cap_back() {
 
 #[test]
 fn long_steps_of_a_new_kind_are_not_granted_at_the_pace_of_the_spin_up() {
-    const STEP_MS: u64 = CAP_MS / 4;
+    // The longer cap allows three blocks, so only their pace can keep them to two.
+    [CAP_MS, 180_000].into_iter().for_each(check_grants_of_long_steps);
+}
+
+fn check_grants_of_long_steps(cap_ms: u64) {
+    let step_ms = cap_ms / 4;
     let mut world = World::new(3);
-    let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms: Some(CAP_MS), ..spec("job") };
+    let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms: Some(cap_ms), ..spec("job") };
     let mut driver = Driver::open(&mut world, spec, 6);
     driver.iterate(&mut world, 5000);
     world.run(500);
@@ -317,12 +326,12 @@ fn long_steps_of_a_new_kind_are_not_granted_at_the_pace_of_the_spin_up() {
     for _ in 0..6 {
         let until = 5000 + granted(&world) as u64;
         let held = until - world.job("job").iteration.0;
-        assert!(held * STEP_MS <= CAP_MS / 2, "{held} steps are granted");
-        world.run(held * STEP_MS);
+        assert!(held * step_ms <= cap_ms / 2, "{held} steps are granted");
+        world.run(held * step_ms);
         world.machines[0].worker.is_stuck = false;
         while world.job("job").iteration.0 < until {
             world.run(TICK_MS);
-            assert!(world.now_ms < 20 * CAP_MS, "nothing is committed");
+            assert!(world.now_ms < 20 * cap_ms, "nothing is committed");
         }
         world.stall_worker(0);
     }
