@@ -10,9 +10,9 @@ Reports: exchanged arrays.
 A path is sure if every way to the object consists of variables, attributes and keys that are strings, and is as it was when the loop began. If the object has several names, there must be no other of its class, or of its shape and type.
 Nor is a point made once the loop has changed which of the script's paths lead to one object.
 
-Finding an object by its contents was not tried: the arrays of the report are equal.
+The arrays of the report are equal. One that is unlike all others [is now found by its contents](new-withheld-points.md).
 
-**Cost.** A loop with `state.phase = phases[1]` or `state.wind = monthly[3]` had restart points, and now has none until it keeps a key or a copy, or the list becomes a dict by name. Two tests had that form, and now use a dict.
+**Cost.** A loop with `state.phase = phases[1]` or an array that equals another had restart points, and now has none until it keeps a key or a copy, or the list becomes a dict by name. Two tests had that form, and now use a dict.
 Each restart point walks through the script's variables twice more. No format has changed, and points that earlier versions made are trusted as before.
 
 **Limits.** If a variable itself means something else in each run, as an index into such a list does, the script is as if edited: the saved state stands, and the driver names the values that differ.

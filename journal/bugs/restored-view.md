@@ -24,6 +24,6 @@ A list in the order of a set does that, and so does a loop that reverses a list 
 A rerun is also refused, where a copy of the base let it pass, if a kernel captures the view and the rest of a small base differs from run to run.
 
 **Cost.** If the script has arrays, the driver walks through the state once more for a restart point. Earlier versions cannot load one with such a view. Earlier exports hold copies, as before.
-A loop that only reads such a shared object loses its restart points until it keeps a copy. That is *withheld points*. It includes a running mean of masked arrays with a fill value, or of xarray's with a coordinate that is no index, since a later write to either would reach the mean. Its record then grows as with no `State`, by 13 bytes for each statement and 9 for each value on three machines, and its exports allow only the edits that those without one do. With [the fix of *exchanged arrays*](new-exchanged-arrays.md), a point took about four times as long in a script with 20,000 lists, 1.3 s for 0.3 s on a busy machine. Points are spaced to take 2% of the time, so they are then further apart.
+A loop that only reads such a shared object loses its restart points until it keeps a copy. That is *rest of withheld points*; [running means have theirs again](new-withheld-points.md). Its record then grows as with no `State`, by 13 bytes for each statement and 9 for each value on three machines, and its exports allow only the edits that those without one do. With [the fix of *exchanged arrays*](new-exchanged-arrays.md), a point took about four times as long in a script with 20,000 lists, 1.3 s for 0.3 s on a busy machine. Points are spaced to take 2% of the time, so they are then further apart.
 
 **Test.** `test_a_view_stays_tied_to_the_scripts_array` and the one that follows it, and `test_nothing_comes_back_apart_from_what_it_shares` and the three that follow it, in `python/tests/test_restart.py`.

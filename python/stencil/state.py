@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cache, partial
 from types import FrameType, SimpleNamespace
-from typing import Any, NoReturn
+from typing import Any, NoReturn, cast
 
 import numpy as np
 
@@ -43,6 +43,10 @@ _BASES_BYTES_MAX, _PARTS_MAX = 1 << 20, 1000
 _KEYS = (int, str, tuple)
 _GENERATORS = (random.Random, np.random.Generator, np.random.RandomState)
 _SIMPLE = (type(None), int, float, complex, str, np.number, np.bool_)
+_UNTIED = (
+    "the state held {} that is not as it was; it now holds the saved items, and a write to one of "
+    "the two no longer reaches the other"
+)
 
 
 class State(SimpleNamespace):
@@ -180,6 +184,22 @@ def _all_parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
         yield from ((f"{path}[...]", it) for it in inner)
 
 
+def _trimmings(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+    """What the results of arithmetic may share with a masked array or with xarray's data."""
+    xarray = sys.modules.get("xarray")
+    if issubclass(type(item), np.ma.MaskedArray):
+        yield from ((f"{path}.{name}", vars(item).get(name)) for name in ("_fill_value", "_mask"))
+    elif xarray and issubclass(type(item), (xarray.DataArray, xarray.Dataset)):
+        coords = item.coords.variables
+        is_set = isinstance(item, xarray.Dataset)
+        holders = {**item.variables, None: item} if is_set else {**coords, None: item.variable}
+        for name, it in holders.items():
+            if name in coords:
+                yield f"{path}[{name!r}].data", it._data
+            for key, value in (it._attrs or {}).items():
+                yield f"{path}[{name!r}].attrs[{key!r}]", value
+
+
 def _restorable(
     variables: Iterable[tuple[str, Any]], avoided: Iterable[Any] = ()
 ) -> dict[str, Any]:
@@ -275,6 +295,9 @@ class _Places:
     def _kind(item: Any) -> Any:
         return (item.shape, item.dtype) if isinstance(item, np.ndarray) else type(item)
 
+    def has_stayed(self, item: Any, first: _Places) -> bool:
+        return id(item) in self._places and self._places[id(item)] == first._places.get(id(item))
+
     def has_sure_path(self, item: Any, first: _Places) -> bool:
         """Whether a new driver, whose places are like `first`, will find `item` by its path.
 
@@ -309,6 +332,7 @@ class _Base:
 
 
 _READ_ONLY = False, None, None, np.ndarray.setflags
+_REDUCE_MASKED: Any = np.ma.MaskedArray.__reduce__
 
 
 def _views(variables: Iterable[tuple[str, Any]], by_name: set[int]) -> dict[int, tuple[Any, ...]]:
@@ -352,6 +376,10 @@ class _Path(str):
     """Is restored as the script's object at this path, or as None."""
 
 
+class _Trimming(str):
+    """Like `_Path`, for one of `_trimmings`."""
+
+
 def _layout(base: Any) -> tuple[Any, ...]:
     return base.shape, base.dtype, base.strides
 
@@ -365,17 +393,38 @@ def _tied(own: Any, layout: Any, place: tuple[Any, ...], saved: Any) -> Any:
     dtype, offset, strides, is_writable = place
     is_alike = type(own) is np.ndarray and _layout(root(own)) == layout
     if is_alike and (root(own).flags.writeable or not is_writable):
-        view = np.ndarray(saved.shape, dtype, root(own), offset, strides)
+        if dtype.hasobject:
+            first = root(own).ravel("K")[offset // dtype.itemsize :]
+            view = np.lib.stride_tricks.as_strided(first, saved.shape, strides)
+        else:
+            view = np.ndarray(saved.shape, dtype, root(own), offset, strides)
         if not is_writable:
             view.setflags(write=False)
-        if view.tobytes() == saved.astype(dtype).tobytes():
+        if _fingerprint(view) == _fingerprint(saved.astype(dtype)):
             return view
-    print(
-        f"the state held a view {saved.shape} of an array that is not as it was; it now holds the "
-        "saved items, and a write to one of the two no longer reaches the other",
-        file=sys.stderr,
-    )
+    print(_UNTIED.format(f"a view {saved.shape} of an array"), file=sys.stderr)
     return saved
+
+
+def _same(own: Any, saved: Any) -> Any:
+    """Like `_tied`, for all of `own`. Exports hold this function's name."""
+    if type(own) is np.ndarray and _fingerprint(own) == _fingerprint(saved):
+        return own
+    print(_UNTIED.format(f"an array {saved.shape}"), file=sys.stderr)
+    return saved
+
+
+def _fingerprint(array: Any) -> bytes:
+    items = repr(array.tolist()).encode() if array.dtype.hasobject else array.tobytes()
+    digest = hashlib.sha256(repr((array.shape, array.dtype.str)).encode())
+    digest.update(items)
+    return digest.digest()
+
+
+def _set_masked(array: Any, saved: tuple[Any, dict[str, Any]]) -> None:
+    """NumPy would copy the fill value and the mask. Exports hold this function's name."""
+    array.__setstate__(saved[0])
+    vars(array).update(saved[1])
 
 
 def _set_without_fill(array: Any, state: Any) -> None:
@@ -437,6 +486,12 @@ class _Codec:
         for path, item in self._arrays.items():
             if is_flat(base := root(item)):
                 self._bases.setdefault(id(base), []).append(path)
+        self._trimmings = self._find_trimmings()
+        self._trimmed: dict[int, list[str]] = {}
+        """Like `_bases`, for those."""
+        for path, item in self._trimmings.items():
+            self._trimmed.setdefault(id(root(item)), []).append(path)
+        self._fingerprints: dict[str, bytes] = {}
         self._subclassed = [name for name, it in self.holders.items() if _has_attributes_too(it)]
         plain = [name for name, holder in self.holders.items() if _is_plain_object(holder)]
         self._first_attributes = {
@@ -456,6 +511,69 @@ class _Codec:
         avoided = self._state, *self._restorable.values(), *outside.values()
         found = _restorable(self._around.all_named(), avoided) | outside
         return {path: it for path, it in found.items() if type(it) is np.ndarray}
+
+    def _find_trimmings(self) -> dict[str, Any]:
+        def parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+            return (it for it in _parts(path, item) if not scratch.is_declared(it[1]))
+
+        declared = self._state, *self._restorable.values()
+        memory = {id(root(it)) for it in declared if isinstance(it, np.ndarray)}
+        return {
+            path: it
+            for holder in _objects(self._around.all_named(), declared, parts)
+            if not scratch.is_declared(holder[1])
+            for path, it in _trimmings(*holder)
+            if type(it) is np.ndarray and id(root(it)) not in memory
+        }
+
+    def _tie_to_trimming(self, item: Any, now: Callable[[], dict[str, Any]]) -> Any:
+        """How to restore `item` in the memory of one of the script's `_trimmings`, or None."""
+        if type(item) is not np.ndarray or not item.size:
+            return None
+        base = root(item)
+        paths = [
+            it for it in self._trimmed.get(id(base), ()) if now().get(it) is self._trimmings[it]
+        ]
+        if not paths:
+            return None
+        saved = _Reduced(item.__reduce_ex__(_PICKLE_PROTOCOL))
+        if path := next((it for it in paths if self._trimmings[it] is item), ""):
+            return _same, (_Trimming(path), saved)
+        if not base.flags.forc or (base.dtype.hasobject and base.dtype != object):
+            return None
+        place = item.dtype, item.ctypes.data - base.ctypes.data, item.strides, item.flags.writeable
+        return _tied, (_Trimming(paths[0]), _layout(base), place, saved)
+
+    def _paths_of(self, shape: Any, fingerprint: bytes) -> list[str]:
+        """Those of the script's arrays that have these contents."""
+        return [
+            path
+            for path, it in self._arrays.items()
+            if it.shape == shape and not (it.dtype.hasobject or scratch.is_declared(it))
+            if self._fingerprint(path) == fingerprint
+        ]
+
+    def _fingerprint(self, path: str) -> bytes:
+        if path not in self._fingerprints:
+            self._fingerprints[path] = _fingerprint(self._arrays[path])
+        return self._fingerprints[path]
+
+    def _mark(self, path: str, places: _Places) -> tuple[Any, ...]:
+        """The shape and fingerprint of an array, if its path is not sure but they are."""
+        if (item := self._arrays.get(path)) is None:
+            return ()
+        base, first = root(item), self._first_places
+        if places.has_sure_path(base, first) or not places.has_stayed(base, first):
+            return ()
+        mark = item.shape, self._fingerprint(path)
+        return mark if self._paths_of(*mark) == [path] else ()
+
+    def _find_marked(self, path: str, shape: Any, fingerprint: bytes) -> Any:
+        paths = self._paths_of(shape, fingerprint)
+        if len(paths) != 1:
+            doubt = "which its items no longer tell from others; it gets what is there now"
+            print(f"the state held `{path}`, or a view of it, {doubt}", file=sys.stderr)
+        return self._arrays.get(paths[0] if len(paths) == 1 else path)
 
     def _find_places(self) -> _Places:
         return _Places(self._around.all_named(), [self._state, *self._restorable.values()])
@@ -506,8 +624,7 @@ class _Codec:
                 found[id(item)] = _tied, (_Path(path), _layout(base), place, saved)
         return found
 
-    def _check_paths(self, found_by_path: dict[str, Any]) -> None:
-        places = self._find_places()
+    def _check_paths(self, found_by_path: dict[str, Any], places: _Places) -> None:
         if moved := places.aliases ^ self._first_places.aliases:
             # Comparing the variables one by one misses this, if the objects are equal.
             names = ", ".join(f"`{it}`" for it in sorted(set[str]().union(*moved))[:4])
@@ -551,7 +668,7 @@ class _Codec:
             raise _Obstacle(
                 f"the stencil.State holds {shared[0]} that shares its memory with something else "
                 "of the script's, and would be restored apart from that; keep an index instead, or "
-                "a `copy.deepcopy`, which shares no coordinates or fill value either"
+                "a `copy.deepcopy`"
             )
 
     def encode_first(self) -> tuple[bytes, list[Any]]:
@@ -579,12 +696,18 @@ class _Codec:
         scalars: list[Any] = []
         arrays: dict[int, Any] = {}
         twins: dict[str, Any] = {}
-        outside_now = cache(self._find_outside)
+        outside_now, trimmings_now = cache(self._find_outside), cache(self._find_trimmings)
+        places = cache(self._find_places)
+        mark = cache(lambda path: self._mark(path, places()))
+        tie = partial(self._tie_to_trimming, now=trimmings_now)
+        trimmings: set[int] = set()
 
         def reference(item: Any) -> tuple[Any, ...] | None:
             if type(item) is _Path:
                 found_by_path.setdefault(item, root(self._arrays[item]))
-                return "base", str(item)
+                return "base", str(item), *mark(str(item))
+            if type(item) is _Trimming:
+                return "trimming", str(item)
             if isinstance(item, np.ndarray) and id(item) not in saved_views:
                 arrays[id(item)] = item
             if id(item) in self._names:
@@ -594,12 +717,15 @@ class _Codec:
             if (path := self._outside_paths.get(id(item))) and outside_now().get(path) is item:
                 found_by_path[path] = root(item) if isinstance(item, np.ndarray) else item
                 by_path.append(item)
-                return "outside", path, type(item).__name__
+                return "outside", path, type(item).__name__, *mark(path)
             if (path := kept_paths.get(id(item))) and (digest := _digest(item)):
                 if path not in twins:
                     twins[path] = copy.copy(item)
                 if twins[path] is not item:
                     return "shared", path, digest, twins[path]
+            if id(item) in arrays and id(item) not in ties and (made := tie(item)):
+                ties[id(item)] = views[id(item)] = made
+                trimmings.add(id(item))
             if (id(item) in arrays and id(item) not in ties) or isinstance(item, index):
                 pickled.append(item)
             if isinstance(item, Variable):
@@ -637,7 +763,8 @@ class _Codec:
         try:
             views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
             ties = self._ties(views, outside_now)
-            _StatePickler(data, reference, views | ties).dump(saved)
+            views |= ties
+            _StatePickler(data, reference, views, tie).dump(saved)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
 
@@ -645,9 +772,10 @@ class _Codec:
             copied = (
                 _shares_memory(arrays.values()) - self._names.keys() - self._outside_paths.keys()
             )
-            if any(arrays[each].flags.writeable for each in copied):
+            if any(arrays[each].flags.writeable for each in copied - trimmings):
                 raise _SharedMemory
-            self._check_paths(found_by_path)
+            unmarked = {path: it for path, it in found_by_path.items() if not mark(str(path))}
+            self._check_paths(unmarked, places())
             self._check_copies(pickled, by_path)
 
         return (data.getvalue(), scalars), check
@@ -671,11 +799,15 @@ class _Codec:
                 own = self._replaced.get(key)
                 return own if _digest(own) == more[0] else more[1]
             if kind == "base":
-                return self._arrays.get(key)
+                return self._find_marked(key, *more) if more else self._arrays.get(key)
+            if kind == "trimming":
+                return self._trimmings.get(key)
             if kind == "code":
                 return self._code.resolve(key, *more)
             places = {"declared": self._restorable, "outside": self._outside}
             found = places.get(kind, self._job._fields).get(key)
+            if kind == "outside" and more[1:]:
+                found = self._find_marked(key, *more[1:])
             if found is None or (more and type(found).__name__ != more[0]):
                 what = f"the field `{key}`" if kind == "field" else f"`{key}`, a {more[0]}"
                 raise BadInput(f"the saved state holds {what}; declare that before the loop")
@@ -731,13 +863,20 @@ class _Pickler(pickle.Pickler):
 class _StatePickler(_Pickler):
     """Saves arrays so that a kernel which captures them has the same fingerprint afterwards."""
 
-    def __init__(self, file: io.BytesIO, reference: Any, views: dict[int, tuple[Any, ...]]) -> None:
+    def __init__(
+        self, file: io.BytesIO, reference: Any, views: dict[int, tuple[Any, ...]], tie: Any
+    ) -> None:
         super().__init__(file, reference)
-        self._views = views
+        self._views, self._tie = views, tie
 
     def reducer_override(self, item: Any) -> Any:
-        if type(item) is np.ma.MaskedArray and vars(item)["_fill_value"] is None:
-            return *item.__reduce__(), None, None, _set_without_fill
+        if issubclass(type(item), np.ma.MaskedArray) and type(item).__reduce__ is _REDUCE_MASKED:
+            fill = vars(item)["_fill_value"]
+            if shared := {name[1:]: it for name, it in _trimmings("", item) if self._tie(it)}:
+                *made, state = cast(tuple[Any, ...], item.__reduce__())
+                return *made, (state, {"_fill_value": fill} | shared), None, None, _set_masked
+            if type(item) is np.ma.MaskedArray and fill is None:
+                return *item.__reduce__(), None, None, _set_without_fill
         return self._views.get(id(item), NotImplemented)
 
 

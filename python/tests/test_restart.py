@@ -809,7 +809,7 @@ def test_arrays_that_change_places_are_not_mistaken(cluster, every_step_is_saved
 
     with warnings.catch_warnings(action="ignore"):
         held, has_skipped, _ = run_twice(cluster, f"exchanged {form} {index}", loop)
-    assert (held, has_skipped) == (form == "reversed", form == "names")
+    assert (held, has_skipped) == (form == "reversed", form in ("names", "shapes"))
 
 
 def test_nor_are_steps_skipped_that_exchanged_equal_arrays(cluster, every_step_is_saved):
@@ -868,6 +868,59 @@ got.append((np.max(np.asarray(state.held)), state.first == 30))"""
     with warnings.catch_warnings(action="ignore"):
         run_twice(cluster, f"hidden {form}", loop)
     assert got[1] == (2 + (form == "scratch"), form == "function")
+
+
+MASKED = "np.ma.array(np.ones((2, 2)), mask=np.eye(2), fill_value=1e20)"
+LABELLED = """xarray.Dataset(
+    {"sst": (("day", "x"), np.ones((2, 2)), {"range": np.zeros(2)})},
+    {"depth": 5.0, "lat": ("x", [1.0, 2.0]), "name": ("x", np.array(["1", "2"], object)),
+     "noon": ("day", np.array([0, 1], "M8[s]")), "x": ("x", [0, 1], {"range": np.zeros(2)})})"""
+WINDS = "{it: np.full(2, len(it)) for it in ['n', 'sw'][:: -1 if steps == 40 else 1]}"
+SHARED = {
+    "fill": (MASKED, "state.held + data[1] * step", "data.fill_value = 7", "held.fill_value"),
+    "fills": (
+        f"[it := {MASKED}, it * 2, {MASKED}]",
+        "state.held + data[1]",
+        "data[0].fill_value = 7",
+        "held.fill_value",
+    ),
+    "mask": (MASKED, "-data", "data[0, 1] = np.ma.masked", "held.count() + 6"),
+    "scalar": (LABELLED, "state.held + data.sst[1]", "data.depth.data[...] = 7", "held.depth"),
+    "coordinate": (LABELLED, "state.held + data", "data.lat.data[1] = 7", "held.lat[1]"),
+    "name": (LABELLED, "data.sst[0, 1:] * 2", "data.name.data[1] = '7'", "held['name'][0]"),
+    "part": (LABELLED, "data.sst[0, 1:] * 2", "data.lat.data[1] = 7", "held.lat[0]"),
+    "item": (f"[*{WINDS}.values()]", "max(data, key=sum)", "max(data, key=sum)[0] = 7", "held[0]"),
+    "view": (
+        f"[*{WINDS}.values()]",
+        "max(data, key=sum)[1:]",
+        "max(data, key=sum)[1] = 7",
+        "held[0]",
+    ),
+}
+
+
+@pytest.mark.parametrize("form", SHARED)
+def test_steps_are_skipped_and_what_is_shared_stays_so(cluster, every_step_is_saved, form, capfd):
+    data, held, write, answer = SHARED[form]
+    script = f"""data, state = {data}, stencil.State(held=0, first=None)
+for step in job.steps(steps, state):
+    state.first = state.first or steps
+    if step < 5:
+        state.held = {held}
+    if step == 39:
+        {write}
+got.append((float(state.{answer}), state.first))"""
+
+    def loop(job, steps):
+        names = {"np": np, "xarray": xarray, "stencil": stencil, "job": job, "got": got}
+        exec(compile(script, __file__, "exec"), {"__name__": "model", "steps": steps, **names})
+
+    got = []
+    stencil.scratch(capfd)
+    with warnings.catch_warnings(action="error", category=UserWarning):
+        run_twice(cluster, f"shared {form}", loop)
+    assert got[1] == (7, 30)
+    assert "the state held" not in capfd.readouterr().err
 
 
 class Slotted:

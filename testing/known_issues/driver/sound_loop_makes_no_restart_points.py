@@ -4,15 +4,14 @@ from _kit import NoCase, loop, main
 
 BEFORE = """
 import copy, xarray
-monthly = [np.full(3, month) for month in range(12)]
-masked = np.ma.array([1.0, 2.0], mask=[0, 1], fill_value=1e20)
+monthly, phases = [np.zeros(3) for month in range(12)], [{"dt": 1}, {"dt": 2}]
 labelled = xarray.DataArray(np.ones(2), dims="x", coords={"depth": 5.0})
 """
 FORMS = {
-    "control": "copy.deepcopy([monthly[3], masked * 2, labelled * 2])",
-    "item": "monthly[3]",
-    "fill_value": "state.held + masked * step",
-    "coordinate": "state.held + labelled",
+    "control": "copy.deepcopy([monthly[3], phases[1], labelled[:1]])",
+    "equal_item": "monthly[3]",
+    "other_item": "phases[1]",
+    "selection": "labelled[:1]",
 }
 
 
