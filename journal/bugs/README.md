@@ -56,6 +56,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 31 | [A rerun was refused for a view or a masked array in its state](driver-31-restored-views.md) |
 | restored view | [A restored view was no longer tied to its array](restored-view.md) |
 | exchanged arrays | [A driver that skipped steps took one array for another](new-exchanged-arrays.md) |
+| rest of exchanged arrays | [The items of a declared list got each other's contents](new-declared-order.md) |
 | withheld points | [Ordinary loops made no restart points](new-withheld-points.md) |
 | wait in a large step | [A resume took an added wait for a cut, and applied a launch twice](new-wait-taken-for-a-cut.md) |
 | state notice | [A resume says that an unchanged kernel differs (fix undone)](state-notice.md) |

@@ -16,6 +16,6 @@ The arrays of the report are equal. One that is unlike all others [is now found 
 Each restart point walks through the script's variables twice more. No format has changed, and points that earlier versions made are trusted as before.
 
 **Limits.** If a variable itself means something else in each run, as an index into such a list does, the script is as if edited: the saved state stands, and the driver names the values that differ.
-The items of a declared list are still restored by position, with no notice if only their order differs. That is *rest of exchanged arrays*. No fix was tried: withholding points there would take them from every declared list of arrays that have other names.
+A declared list in another order [has its own page](new-declared-order.md).
 
 **Tests.** `test_arrays_that_change_places_are_not_mistaken` and the one that follows it in `python/tests/test_restart.py`.

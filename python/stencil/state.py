@@ -8,6 +8,7 @@ import io
 import itertools
 import pickle
 import random
+import re
 import sys
 import time
 import warnings
@@ -251,6 +252,11 @@ def _shares_memory(arrays: Iterable[Any]) -> set[int]:
     return shared
 
 
+def _is_position(part: str) -> bool:
+    """Whether this last part of a path is an index, or a key that is no string."""
+    return part[0] == "[" and part[-2] not in "'\""
+
+
 class _Places:
     """Every place in which some variables hold each object that can change, but for scratch.
 
@@ -312,7 +318,7 @@ class _Places:
             if len(places) > 1 and self._kinds[self._kind(self._objects.get(key))] > 1:
                 return False
             for holder, part in places:
-                if part[0] == "[" and part[-2] not in "'\"":
+                if _is_position(part):
                     return False
                 if holder not in seen:
                     seen.add(holder)
@@ -486,6 +492,7 @@ class _Codec:
         for path, item in self._arrays.items():
             if is_flat(base := root(item)):
                 self._bases.setdefault(id(base), []).append(path)
+        self._other_names = self._find_other_names()
         self._trimmings = self._find_trimmings()
         self._trimmed: dict[int, list[str]] = {}
         """Like `_bases`, for those."""
@@ -511,6 +518,37 @@ class _Codec:
         avoided = self._state, *self._restorable.values(), *outside.values()
         found = _restorable(self._around.all_named(), avoided) | outside
         return {path: it for path, it in found.items() if type(it) is np.ndarray}
+
+    def _find_other_names(self) -> dict[str, str]:
+        """The paths of the holders that lie at a position, by the script's own names for them."""
+
+        def parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+            return ((path + part, it) for part, it in _parts("", item) if not _is_position(part))
+
+        listed = {key: path for key, path in self._names.items() if re.search(r"\[[^'\"]", path)}
+        if not listed:
+            return {}
+        named = self._around.all_named()
+        holders = _objects(named, (self._state, *self._restorable.values()), parts)
+        found = itertools.chain(named, *(parts(*it) for it in holders))
+        return {name: listed[id(it)] for name, it in found if id(it) in listed}
+
+    def _check_order(self, saved: dict[str, Any]) -> None:
+        """Refuses to give the items of a declared list each other's contents."""
+        then, now = saved.get("other names", {}), self._other_names
+        moved = [name for name in then if now.get(name, then[name]) != then[name]]
+        if not moved:
+            return
+        paths, name = {then[it] for it in moved}, moved[0]
+        change = f"`{name}` is `state.{now[name]}`, and was `state.{then[name]}`"
+        if paths != {now[it] for it in moved}:
+            # An edit may have given the name to another item.
+            print(f"{change}; the saved items keep their positions", file=sys.stderr)
+        elif saved["step"] or len({_digest(saved["contents"][it]) for it in paths}) > 1:
+            raise BadInput(
+                f"{change} when the state was saved, so items would get each other's contents; "
+                "declare them in that order, and not in that of a set"
+            )
 
     def _find_trimmings(self) -> dict[str, Any]:
         def parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
@@ -746,6 +784,7 @@ class _Codec:
             "variables": vars(self._state),
             saved_code.MARK: True,
             "contents": contents,
+            "other names": self._other_names,
             "attributes": {name: self._saved_attributes(name) for name in self._subclassed},
             "seeds": {
                 name: it.state for name in self.holders if (it := _seeds(self.holders[name]))
@@ -814,6 +853,7 @@ class _Codec:
             return found
 
         saved = (unpickler := _Unpickler(io.BytesIO(data), resolve)).load()
+        self._check_order(saved)
         for name in vars(self._state).keys() - saved["variables"].keys():
             print(f"`state.{name}` was not saved, and keeps its first value", file=sys.stderr)
         for change in edits.changes(saved.get("inputs", {}), self._inputs, saved["step"]):

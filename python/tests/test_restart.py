@@ -812,6 +812,28 @@ def test_arrays_that_change_places_are_not_mistaken(cluster, every_step_is_saved
     assert (held, has_skipped) == (form == "reversed", form in ("names", "shapes"))
 
 
+def test_a_declared_list_in_another_order_is_refused(cluster, every_step_is_saved, capsys):
+    def drive(steps, names, probed=0):
+        with stencil.Job("another order", cluster=cluster.folder) as job:
+            job.grid((4,), (2,)).field("u")
+            budgets = {name: np.zeros(2) for name in names}
+            state = stencil.State(budgets=[*budgets.values()], first=steps)
+            probe = state.budgets[probed]
+            for _ in job.steps(steps, state):
+                budgets["heat"] += 1
+            if steps == 6:
+                job.wait()
+                abandon(job)
+        return budgets["heat"][0], probe[0], state.first
+
+    stencil.scratch(capsys)
+    drive(6, ["heat", "salt"])
+    with pytest.raises(stencil.BadInput, match="each other's contents"):
+        drive(8, ["salt", "heat"])
+    assert drive(8, ["heat", "salt"], probed=1) == (8, 0, 6)
+    assert "`probe` is `state.budgets[1]`, and was" in capsys.readouterr().err
+
+
 def test_nor_are_steps_skipped_that_exchanged_equal_arrays(cluster, every_step_is_saved):
     def loop(job, steps):
         tables = [heat := np.zeros(4), np.zeros(4)]
