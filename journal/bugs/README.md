@@ -58,6 +58,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | exchanged arrays | [A driver that skipped steps took one array for another](new-exchanged-arrays.md) |
 | rest of exchanged arrays | [The items of a declared list got each other's contents](new-declared-order.md) |
 | withheld points | [Ordinary loops made no restart points](new-withheld-points.md) |
+| unseen sharing | [Some sharing was neither restored nor seen](new-unseen-sharing.md) |
 | wait in a large step | [A resume took an added wait for a cut, and applied a launch twice](new-wait-taken-for-a-cut.md) |
 | state notice | [A resume says that an unchanged kernel differs (fix undone)](state-notice.md) |
 | driver 32 | [A rerun with a wrong argument failed the job](driver-32-wrong-argument-fails-the-job.md) |

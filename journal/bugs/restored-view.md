@@ -17,7 +17,7 @@ The indexes of pandas are left out, since they never change. If the state is lik
 A table that was edited needs the first two, and a test requires that. One that differs by chance may need the third, and the driver sees the same other bytes in both cases. Repeating the steps is no way out then, since their record is deleted.
 The first form of the check missed objects in sets or under keys such as `0.5`, objects with slots, iterators and byte arrays; it now finds them.
 It does not look into the cache of a function, or for containers inside objects that pickle themselves, and a base that is read-only is taken to stay so. The loop's first point cannot be withheld, so what no path leads to then is still a copy.
-That is *unseen sharing*. No fix was tried: looking further would take the points from every loop that keeps what a cached loader returns, or a row of a mapped file.
+That is *unseen sharing*, [which has since been narrowed](new-unseen-sharing.md).
 
 **What it made worse.** If two arrays with the same items have changed places in the new driver, the view is tied to the wrong one, and a later write to that one spoils an answer that was right with a copy.
 A list in the order of a set does that, and so does a loop that reverses a list of equal arrays, since that change goes unnoticed. Whole arrays were already found by path, with the same flaw. [That has since been fixed](new-exchanged-arrays.md).

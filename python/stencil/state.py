@@ -186,10 +186,16 @@ def _all_parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
 
 
 def _trimmings(path: str, item: Any) -> Iterator[tuple[str, Any]]:
-    """What the results of arithmetic may share with a masked array or with xarray's data."""
+    """What the results of arithmetic may share with a masked array or with xarray's data.
+
+    A read-only array that may be unlocked is restored in the same way, so it counts as its own.
+    """
     xarray = sys.modules.get("xarray")
     if issubclass(type(item), np.ma.MaskedArray):
         yield from ((f"{path}.{name}", vars(item).get(name)) for name in ("_fill_value", "_mask"))
+    elif type(item) is np.ndarray:
+        if root(item).flags.owndata and not root(item).flags.writeable:
+            yield path, item
     elif xarray and issubclass(type(item), (xarray.DataArray, xarray.Dataset)):
         coords = item.coords.variables
         is_set = isinstance(item, xarray.Dataset)
@@ -564,7 +570,9 @@ class _Codec:
             if type(it) is np.ndarray and id(root(it)) not in memory
         }
 
-    def _tie_to_trimming(self, item: Any, now: Callable[[], dict[str, Any]]) -> Any:
+    def _tie_to_trimming(
+        self, item: Any, now: Callable[[], dict[str, Any]], views: dict[int, Any]
+    ) -> Any:
         """How to restore `item` in the memory of one of the script's `_trimmings`, or None."""
         if type(item) is not np.ndarray or not item.size:
             return None
@@ -572,9 +580,9 @@ class _Codec:
         paths = [
             it for it in self._trimmed.get(id(base), ()) if now().get(it) is self._trimmings[it]
         ]
-        if not paths:
+        if not paths or (item.flags.writeable and not base.flags.writeable):
             return None
-        saved = _Reduced(item.__reduce_ex__(_PICKLE_PROTOCOL))
+        saved = _Reduced(views.get(id(item)) or item.__reduce_ex__(_PICKLE_PROTOCOL))
         if path := next((it for it in paths if self._trimmings[it] is item), ""):
             return _same, (_Trimming(path), saved)
         if not base.flags.forc or (base.dtype.hasobject and base.dtype != object):
@@ -650,7 +658,7 @@ class _Codec:
         if not self._bases:
             return found
         arrays_now = cache(lambda: self._find_arrays(outside_now()))
-        for _, item in itertools.islice(_objects(self._named()), _PARTS_MAX):
+        for _, item in itertools.islice(_objects(self._named(), (), _all_parts), _PARTS_MAX):
             if type(item) is not np.ndarray or not item.size or item.dtype.hasobject:
                 continue
             base = root(item)
@@ -737,7 +745,8 @@ class _Codec:
         outside_now, trimmings_now = cache(self._find_outside), cache(self._find_trimmings)
         places = cache(self._find_places)
         mark = cache(lambda path: self._mark(path, places()))
-        tie = partial(self._tie_to_trimming, now=trimmings_now)
+        views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
+        tie = partial(self._tie_to_trimming, now=trimmings_now, views=dict(views))
         trimmings: set[int] = set()
 
         def reference(item: Any) -> tuple[Any, ...] | None:
@@ -800,7 +809,6 @@ class _Codec:
         }
         data = io.BytesIO()
         try:
-            views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
             ties = self._ties(views, outside_now)
             views |= ties
             _StatePickler(data, reference, views, tie).dump(saved)

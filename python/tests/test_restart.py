@@ -911,6 +911,18 @@ SHARED = {
     "coordinate": (LABELLED, "state.held + data", "data.lat.data[1] = 7", "held.lat[1]"),
     "name": (LABELLED, "data.sst[0, 1:] * 2", "data.name.data[1] = '7'", "held['name'][0]"),
     "part": (LABELLED, "data.sst[0, 1:] * 2", "data.lat.data[1] = 7", "held.lat[0]"),
+    "locked": (
+        "np.ones((2, 2)); data.setflags(write=False); state.held = data[:1]",
+        "state.held",
+        "data.setflags(write=True); data[0] = 7",
+        "held[0, 0]",
+    ),
+    "depth": (
+        "np.ones((2, 2)); state.held = {0.5: data[0]}",
+        "state.held",
+        "data[0] = 7",
+        "held[0.5][0]",
+    ),
     "item": (f"[*{WINDS}.values()]", "max(data, key=sum)", "max(data, key=sum)[0] = 7", "held[0]"),
     "view": (
         f"[*{WINDS}.values()]",
@@ -924,7 +936,8 @@ SHARED = {
 @pytest.mark.parametrize("form", SHARED)
 def test_steps_are_skipped_and_what_is_shared_stays_so(cluster, every_step_is_saved, form, capfd):
     data, held, write, answer = SHARED[form]
-    script = f"""data, state = {data}, stencil.State(held=0, first=None)
+    script = f"""state = stencil.State(held=0, first=None)
+data = {data}
 for step in job.steps(steps, state):
     state.first = state.first or steps
     if step < 5:
