@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 import sysconfig
 
 import pytest
@@ -241,49 +242,119 @@ def test_such_a_list_may_be_read_or_filled_by_each_process(lab, line):
     lab(script([line]), ocean=f"{PIPELINE}STAGES.append(Locked())")
 
 
+WORKSPACE = """
+import numpy as np
+GRID = (2.5, np.zeros(4), [])
+def step(t):
+    GRID[1][:] = t
+    if not GRID[2]: GRID[2].append(4.0)
+    return GRID[1].sum() + GRID[2][0]
+"""
+CAPTURING = """
+import ocean, stencil
+def same(first, second): return first is second
+grid = ocean.GRID
+kernel = lambda: ocean.step(2.0) * grid[0] + same(1, ocean.GRID)
+with stencil.Job() as job:
+    job.graph(1)
+    assert float(job.launch(kernel, reduce="max")) == 30
+"""
+
+
+def test_a_package_may_work_in_a_tuple_that_the_kernel_captures(lab):
+    lab(CAPTURING, ocean=WORKSPACE)
+
+
+PRINTED_ALIKE = """
+import numpy as np
+def make(x): return [
+    (np.array([x]),), ([np.array([x])],), ({"a": np.array([x])},), (np.ma.array([x]),),
+    (np.array([(1, x)], "i1,f8"),), (np.array([{0: np.array([x])}]),),
+]
+A, B, C, D, E, F = make(1.0)
+HUGE = 10**5000
+"""
+REPLACING = """
+import ocean, stencil
+def same(first, second): return first is second
+a, b, c, d, e, f = ocean.make(1.0 + 1e-12)
+ocean.A, ocean.B, ocean.C, ocean.D, ocean.E, ocean.F = a, b, c, d, e, f
+ocean.HUGE += 1
+with stencil.Job() as job:
+    job.graph(1)
+    for at, kernel in enumerate([
+        lambda: ocean.A[0][0] * (a is ocean.A),
+        lambda: ocean.B[0][0][0] * (b is ocean.B),
+        lambda: ocean.C[0]["a"][0] * (c is ocean.C),
+        lambda: ocean.D[0][0] * (d is ocean.D),
+        lambda: ocean.E[0][0][1] * (e is ocean.E),
+        lambda: ocean.F[0][0][0][0] * (f is ocean.F),
+        lambda: same(1, 2) + ocean.HUGE % 7,
+    ]):
+        assert float(job.launch(kernel, reduce="max")) == kernel(), at
+"""
+
+
+def test_a_host_does_not_take_its_packages_own_for_what_is_only_printed_alike(lab):
+    lab(REPLACING, ocean=PRINTED_ALIKE)
+
+
+@pytest.mark.parametrize("helper", ["", "(lambda a, b: a is b)(1, 2) + "])
+def test_the_script_may_change_the_sign_of_a_packages_nan(lab, helper):
+    model = "import math\nFILL = float('nan')\ndef step(t): return math.copysign(t, FILL)"
+    text = script(["ocean.FILL = -ocean.FILL"])
+    lab(text.replace("ocean.step(2.0)", f"{helper}ocean.step(ocean.FILL and 2.0)"), ocean=model)
+
+
+ASKING = """
+import collections.abc as abc, io, threading
+held = None
+def shape(it):
+    match it:
+        case list() | dict(): return 1
+        case [*_] | {}: return 2
+    return 0
+def step(t):
+    kinds = list, dict, str, io.IOBase, type(threading.Lock()), abc.Iterable, abc.Hashable
+    answers = [*(isinstance(held, it) for it in kinds), callable(held), shape(held)]
+    return float(sum(it << at for at, it in enumerate(answers)))
+"""
+
+
+def test_what_cannot_travel_is_still_of_its_class(lab):
+    values = "[lock]", "{1: lock}", "lock", "open('run.json', 'rb')", "(lock,)", "lock.acquire"
+    text = script(f"ocean.held = {it}" for it in values)
+    lab(f"import threading; lock = threading.Lock(){text}", ocean=ASKING)
+
+
+def test_nor_is_it_taken_for_a_number(lab):
+    model = ASKING.replace("io, threading", "io, threading, typing").replace(
+        "kinds = list,", "kinds = typing.SupportsFloat, typing.SupportsIndex, list,"
+    )
+    text = script(["ocean.held = [open('run.json', 'rb')]"])
+    # Before Python 3.12, such a test asks the object for the method, which is refused.
+    is_refused = sys.version_info < (3, 12)
+    assert ("`ocean.held`" in lab(text, code=int(is_refused), ocean=model)) == is_refused
+
+
+def test_and_if_that_is_the_scripts_own_it_cannot_be_asked(lab):
+    text = script(["ocean.held = Logs([open('run.json', 'rb')])"])
+    assert "`ocean.held`" in lab(f"class Logs(list): pass{text}", code=1, ocean=ASKING)
+
+
 TIMERS = """
 import threading
 _all = []
 def _register(items, item): items.append(item)
 class Timer:
     def __init__(self): self.lock = threading.Lock(); _register(_all, self)
-"""
-TIMED = """
-import ocean, stencil
-ocean.Timer()
-with stencil.Job() as job:
-    job.graph(2)
-    for t in 1.0, 2.0:
-        assert job.launch(lambda: ocean.step(t), reduce="max") == ocean.step(t)
+def step(t): Timer(); return t * (type(_all) is list)
 """
 
 
-def test_a_task_may_add_to_such_a_list_through_a_helper(lab):
-    lab(TIMED, ocean=f"{TIMERS}def step(t): Timer(); return t")
-
-
-KEPT_ALIVE = """
-def step(t):
-    weakref.finalize(Timer(), os._exit, 1).atexit = False
-    return t
-"""
-
-
-def test_and_what_it_has_added_outlives_its_kernel(lab):
-    later = """
-    for t in range(300):
-        job.launch(eval(f"lambda: {t}"), reduce="max")
-    job.launch(lambda: gc.collect(), reduce="max")
-"""
-    lab(f"import gc{TIMED}{later}", ocean=f"import os, weakref{TIMERS}{KEPT_ALIVE}")
-
-
-@pytest.mark.parametrize(
-    "step",
-    ["def step(t): Timer(); return len(_all)", "def step(t, a=_all): Timer(); return len(a)"],
-)
-def test_but_it_may_not_read_that_by_any_name(lab, step):
-    assert "`ocean._all`" in lab(TIMED, code=1, ocean=TIMERS + step)
+def test_a_task_that_adds_to_such_a_list_and_asks_its_type_is_refused(lab):
+    text = script([]).replace("with stencil", "ocean.Timer()\nwith stencil")
+    assert "`ocean._all`" in lab(text, code=1, ocean=TIMERS)
 
 
 @pytest.mark.parametrize(

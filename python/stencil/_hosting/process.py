@@ -15,9 +15,10 @@ from typing import Any
 from stencil._capture import fortran, platform, settings
 from stencil._capture.guards import Guards, are_equal
 from stencil._capture.introspect import ABSENT, attributes
-from stencil._capture.restoring import Unsent, fill_instance
+from stencil._capture.restoring import fill_instance
 from stencil._capture.scratch import EVERY_VARIABLE
 from stencil._capture.settings import LIBRARIES, Assignment, Path, Settings, Stamps, Step, module_of
+from stencil._capture.unsent import StandIn, Unsent
 from stencil._hosting.effects import refuse
 from stencil._hosting.folder import WorkingDirectory
 
@@ -119,10 +120,6 @@ class PackageVariables:
         self._taken: set[int] = set()
         """The ids of those, and of the containers that have been given their contents."""
         self._guards = Guards()
-        self._unread: list[Unsent] = []
-        """The stand-ins of lists that a task could read only through them."""
-        self._added: list[Any] = []
-        """What tasks have added to those. A package may list things only to keep them alive."""
 
     def assign(self, kept: tuple[Assignment, ...], free: tuple[Assignment, ...]) -> None:
         """Sets these variables, and restores those that were set for the last kernel."""
@@ -130,8 +127,6 @@ class PackageVariables:
             return
         while self._undo:
             _set(*self._undo.pop())
-        while self._unread:
-            vars(self._unread.pop()).pop("append", None)
         self._guards, self._own, self._taken = Guards(), {}, set()
         homes = {it[:2]: it[2].homes for it in free if type(it[2]) is settings.Chosen}
         given = [it for it in enumerate((*kept, *free)) if type(it[1][2]) is not settings.Chosen]
@@ -151,15 +146,10 @@ class PackageVariables:
             elif fortran.is_fortran(owner):
                 fortran.assign(owner, name, value)
             # A package may make the owner on demand, and not have done so here.
-            elif hasattr(owner, "__dict__") and type(owner) is not Unsent:
+            elif hasattr(owner, "__dict__") and not issubclass(type(owner), StandIn):
                 self._assign(owner, name, value, homes.get((module, steps)))
                 if at < len(kept) and type(value) is not Unsent:
                     self._guards.equals((module, name), owner, name)
-
-    def allow_appends(self) -> None:
-        """Lets tasks add to the lists that could not be sent. Any other use is still refused."""
-        for stand_in in self._unread:
-            vars(stand_in)["append"] = self._added.append
 
     def check(self) -> None:
         """Refuses a task that has assigned to one of them."""
@@ -191,11 +181,11 @@ class PackageVariables:
 
     def _assign(self, owner: Any, name: Any, value: Any, homes: tuple[Path, ...] | None) -> None:
         scope = owner if type(owner) is dict else vars(owner)
-        if type(value) is Unsent and value.is_list and _holds_alone(scope, name):
-            self._unread.append(value)
         present: Any = scope.get(name)
-        if type(value) is Unsent and value.kind == settings.kind_of(present):
-            return
+        if type(value) is Unsent:
+            if value.kind == settings.kind_of(present):
+                return
+            value = value.stand_in
         if type(value) is settings.Added and type(value := value.value) is type(present):
             return
         if homes is not None and id(value) not in self._own:
@@ -227,13 +217,6 @@ def is_scratch(assignment: Assignment, declared: Collection[Any]) -> bool:
     return (module, EVERY_VARIABLE) in declared or settings.is_private(path)
 
 
-def _holds_alone(scope: Any, name: Any) -> bool:
-    """Whether `scope` has a list by this name, to which nothing else refers."""
-    probe: dict[Any, Any] = {name: []}
-    is_list = type(scope.get(name)) is list
-    return is_list and sys.getrefcount(scope[name]) == sys.getrefcount(probe[name])
-
-
 def _installed(name: str, is_needed: bool) -> Any:
     """A module; or None, if this machine lacks one that the kernel may never come to use."""
     with suppress(*(() if is_needed else (ImportError,))):
@@ -247,7 +230,7 @@ def _member(owner: Any, step: Step) -> Any:
             return owner[step[0]] if type(owner) in (dict, list, tuple) else None
         return None
     with suppress(AttributeError, ValueError):
-        return None if type(owner) is Unsent else getattr(owner, step)
+        return None if issubclass(type(owner), StandIn) else getattr(owner, step)
     return None
 
 

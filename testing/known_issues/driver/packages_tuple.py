@@ -1,5 +1,6 @@
 """A package's tuple that holds lists loses its identity if only a helper compares it with `is`.
 
+With `strings`, it holds two equal strings that are not one object.
 With `alike`, a kernel that compares it misses a change that `repr` does not show.
 """
 
@@ -36,7 +37,8 @@ with stencil.Job() as job:
 
 def find(case):
     script = case.write("model.py", ALIKE if "alike" in sys.argv else SCRIPT)
-    case.write("site-packages/ocean.py", "LAYERS = ([1.0], [2.0])")
+    items = "'up wind', ' '.join(['up', 'wind'])" if "strings" in sys.argv else "[1.0], [2.0]"
+    case.write("site-packages/ocean.py", f"LAYERS = ({items})")
     path = {"PYTHONPATH": str(case.folder / "site-packages")}
     got, wanted = case.command(STENCIL, "run", script, "--reference", env=path).answer[0].split()
     return [] if got == wanted else [f"the kernel gave {got}, and plain Python gives {wanted}"]
