@@ -290,12 +290,13 @@ class _Places:
             waiting.extend((key, *it) for it in _parts("", item))
             if isinstance(item, np.ndarray) and root(item) is not item:
                 waiting.append((key, ".base", root(item)))
+        self._kinds = {key: self._kind(it) for key, it in self._objects.items()}
+        self._counts = Counter(self._kinds.values())
         self._objects = {
             key: it
             for key, it in self._objects.items()
             if isinstance(it, tuple | np.ndarray) or _contents(it) is not NotImplemented
         }
-        self._kinds = Counter(map(self._kind, self._objects.values()))
         self.aliases = {
             frozenset(paths[holder] + part for holder, part in self._places[key])
             for key, it in self._objects.items()
@@ -321,7 +322,7 @@ class _Places:
             places = self._places.get(key := waiting.pop())
             if not places or places != first._places.get(key):
                 return False
-            if len(places) > 1 and self._kinds[self._kind(self._objects.get(key))] > 1:
+            if len(places) > 1 and self._counts[self._kinds[key]] > 1:
                 return False
             for holder, part in places:
                 if _is_position(part):
@@ -557,6 +558,8 @@ class _Codec:
             )
 
     def _find_trimmings(self) -> dict[str, Any]:
+        """Those of data whose path is sure. They are often equal, so their items prove nothing."""
+
         def parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
             return (it for it in _parts(path, item) if not scratch.is_declared(it[1]))
 
@@ -568,6 +571,7 @@ class _Codec:
             if not scratch.is_declared(holder[1])
             for path, it in _trimmings(*holder)
             if type(it) is np.ndarray and id(root(it)) not in memory
+            if self._first_places.has_sure_path(holder[1], self._first_places)
         }
 
     def _tie_to_trimming(
@@ -658,7 +662,9 @@ class _Codec:
         if not self._bases:
             return found
         arrays_now = cache(lambda: self._find_arrays(outside_now()))
-        for _, item in itertools.islice(_objects(self._named(), (), _all_parts), _PARTS_MAX):
+        # A large set must not use up the limit for what has a path.
+        walks = (_objects(self._named(), (), parts) for parts in (_parts, _all_parts))
+        for _, item in (it for walk in walks for it in itertools.islice(walk, _PARTS_MAX)):
             if type(item) is not np.ndarray or not item.size or item.dtype.hasobject:
                 continue
             base = root(item)

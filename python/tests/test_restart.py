@@ -901,9 +901,9 @@ WINDS = "{it: np.full(2, len(it)) for it in ['n', 'sw'][:: -1 if steps == 40 els
 SHARED = {
     "fill": (MASKED, "state.held + data[1] * step", "data.fill_value = 7", "held.fill_value"),
     "fills": (
-        f"[it := {MASKED}, it * 2, {MASKED}]",
-        "state.held + data[1]",
-        "data[0].fill_value = 7",
+        f"dict(a=(it := {MASKED}), b=it * 2, c={MASKED})",
+        "state.held + data['b']",
+        "data['a'].fill_value = 7",
         "held.fill_value",
     ),
     "mask": (MASKED, "-data", "data[0, 1] = np.ma.masked", "held.count() + 6"),
@@ -922,6 +922,12 @@ SHARED = {
         "state.held",
         "data[0] = 7",
         "held[0.5][0]",
+    ),
+    "beside a set": (
+        "np.ones((2, 2)); state.seen = {(it,) for it in range(1001)}",
+        "[[data[0]]]",
+        "data[0] = 7",
+        "held[0][0][0]",
     ),
     "item": (f"[*{WINDS}.values()]", "max(data, key=sum)", "max(data, key=sum)[0] = 7", "held[0]"),
     "view": (
@@ -956,6 +962,40 @@ got.append((float(state.{answer}), state.first))"""
         run_twice(cluster, f"shared {form}", loop)
     assert got[1] == (7, 30)
     assert "the state held" not in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("form", ["fill", "coordinate", "alias", "locked"])
+def test_nor_is_it_tied_to_an_equal_part_of_other_data(cluster, every_step_is_saved, form):
+    def make():
+        if form == "fill":
+            return np.ma.array([1.0], fill_value=5)
+        if form == "locked":
+            (made := np.full(1, 5.0)).setflags(write=False)
+            return made
+        return xarray.DataArray([1.0], {"depth": 5.0}, "x")
+
+    def loop(job, steps):
+        # A set may give them in either order.
+        names = ["heat", "salt"][:: -1 if steps == 40 else 1]
+        data = {it: make() for it in names} if form == "alias" else [make() for _ in names]
+        heat, salt = ("heat", "salt") if form == "alias" else map(names.index, ("heat", "salt"))
+        first = data[names[0]] if form == "alias" else None
+        state = stencil.State(held=None)
+        for step in job.steps(steps, state):
+            if not step:
+                state.held = data[heat] if form == "locked" else data[heat] * 2
+            if step == 35 and form == "fill":
+                data[salt].fill_value = 7
+            elif step == 35 and form == "locked":
+                data[salt].setflags(write=True)
+                data[salt][0] = 7
+            elif step == 35:
+                data[salt].depth.data[...] = 7
+        return state.held, first
+
+    with warnings.catch_warnings(action="ignore"):
+        held, _ = run_twice(cluster, f"equal part {form}", loop)
+    assert (held.fill_value if form == "fill" else held if form == "locked" else held.depth) == 5
 
 
 class Slotted:

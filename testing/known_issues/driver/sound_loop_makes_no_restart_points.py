@@ -6,12 +6,14 @@ BEFORE = """
 import copy, xarray
 monthly, phases = [np.zeros(3) for month in range(12)], [{"dt": 1}, {"dt": 2}]
 labelled = xarray.DataArray(np.ones(2), dims="x", coords={"depth": 5.0})
+masked = [np.ma.array([1.0, month], mask=[0, 1], fill_value=1e20) for month in range(12)]
 """
 FORMS = {
     "control": "copy.deepcopy([monthly[3], phases[1], labelled[:1]])",
     "equal_item": "monthly[3]",
     "other_item": "phases[1]",
     "selection": "labelled[:1]",
+    "fill_value_in_a_list": "state.held + masked[step]",
 }
 
 
