@@ -8,6 +8,7 @@ import io
 import itertools
 import pickle
 import random
+import re
 import sys
 import time
 import warnings
@@ -16,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cache, partial
 from types import FrameType, SimpleNamespace
-from typing import Any, NoReturn
+from typing import Any, NoReturn, cast
 
 import numpy as np
 
@@ -43,6 +44,10 @@ _BASES_BYTES_MAX, _PARTS_MAX = 1 << 20, 1000
 _KEYS = (int, str, tuple)
 _GENERATORS = (random.Random, np.random.Generator, np.random.RandomState)
 _SIMPLE = (type(None), int, float, complex, str, np.number, np.bool_)
+_UNTIED = (
+    "the state held {} that is not as it was; it now holds the saved items, and a write to one of "
+    "the two no longer reaches the other"
+)
 
 
 class State(SimpleNamespace):
@@ -180,6 +185,28 @@ def _all_parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
         yield from ((f"{path}[...]", it) for it in inner)
 
 
+def _trimmings(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+    """What the results of arithmetic may share with a masked array or with xarray's data.
+
+    A read-only array that may be unlocked is restored in the same way, so it counts as its own.
+    """
+    xarray = sys.modules.get("xarray")
+    if issubclass(type(item), np.ma.MaskedArray):
+        yield from ((f"{path}.{name}", vars(item).get(name)) for name in ("_fill_value", "_mask"))
+    elif type(item) is np.ndarray:
+        if root(item).flags.owndata and not root(item).flags.writeable:
+            yield path, item
+    elif xarray and issubclass(type(item), (xarray.DataArray, xarray.Dataset)):
+        coords = item.coords.variables
+        is_set = isinstance(item, xarray.Dataset)
+        holders = {**item.variables, None: item} if is_set else {**coords, None: item.variable}
+        for name, it in holders.items():
+            if name in coords:
+                yield f"{path}[{name!r}].data", it._data
+            for key, value in (it._attrs or {}).items():
+                yield f"{path}[{name!r}].attrs[{key!r}]", value
+
+
 def _restorable(
     variables: Iterable[tuple[str, Any]], avoided: Iterable[Any] = ()
 ) -> dict[str, Any]:
@@ -231,6 +258,11 @@ def _shares_memory(arrays: Iterable[Any]) -> set[int]:
     return shared
 
 
+def _is_position(part: str) -> bool:
+    """Whether this last part of a path is an index, or a key that is no string."""
+    return part[0] == "[" and part[-2] not in "'\""
+
+
 class _Places:
     """Every place in which some variables hold each object that can change, but for scratch.
 
@@ -258,12 +290,13 @@ class _Places:
             waiting.extend((key, *it) for it in _parts("", item))
             if isinstance(item, np.ndarray) and root(item) is not item:
                 waiting.append((key, ".base", root(item)))
+        self._kinds = {key: self._kind(it) for key, it in self._objects.items()}
+        self._counts = Counter(self._kinds.values())
         self._objects = {
             key: it
             for key, it in self._objects.items()
             if isinstance(it, tuple | np.ndarray) or _contents(it) is not NotImplemented
         }
-        self._kinds = Counter(map(self._kind, self._objects.values()))
         self.aliases = {
             frozenset(paths[holder] + part for holder, part in self._places[key])
             for key, it in self._objects.items()
@@ -274,6 +307,9 @@ class _Places:
     @staticmethod
     def _kind(item: Any) -> Any:
         return (item.shape, item.dtype) if isinstance(item, np.ndarray) else type(item)
+
+    def has_stayed(self, item: Any, first: _Places) -> bool:
+        return id(item) in self._places and self._places[id(item)] == first._places.get(id(item))
 
     def has_sure_path(self, item: Any, first: _Places) -> bool:
         """Whether a new driver, whose places are like `first`, will find `item` by its path.
@@ -286,10 +322,10 @@ class _Places:
             places = self._places.get(key := waiting.pop())
             if not places or places != first._places.get(key):
                 return False
-            if len(places) > 1 and self._kinds[self._kind(self._objects.get(key))] > 1:
+            if len(places) > 1 and self._counts[self._kinds[key]] > 1:
                 return False
             for holder, part in places:
-                if part[0] == "[" and part[-2] not in "'\"":
+                if _is_position(part):
                     return False
                 if holder not in seen:
                     seen.add(holder)
@@ -309,6 +345,7 @@ class _Base:
 
 
 _READ_ONLY = False, None, None, np.ndarray.setflags
+_REDUCE_MASKED: Any = np.ma.MaskedArray.__reduce__
 
 
 def _views(variables: Iterable[tuple[str, Any]], by_name: set[int]) -> dict[int, tuple[Any, ...]]:
@@ -352,6 +389,10 @@ class _Path(str):
     """Is restored as the script's object at this path, or as None."""
 
 
+class _Trimming(str):
+    """Like `_Path`, for one of `_trimmings`."""
+
+
 def _layout(base: Any) -> tuple[Any, ...]:
     return base.shape, base.dtype, base.strides
 
@@ -365,17 +406,38 @@ def _tied(own: Any, layout: Any, place: tuple[Any, ...], saved: Any) -> Any:
     dtype, offset, strides, is_writable = place
     is_alike = type(own) is np.ndarray and _layout(root(own)) == layout
     if is_alike and (root(own).flags.writeable or not is_writable):
-        view = np.ndarray(saved.shape, dtype, root(own), offset, strides)
+        if dtype.hasobject:
+            first = root(own).ravel("K")[offset // dtype.itemsize :]
+            view = np.lib.stride_tricks.as_strided(first, saved.shape, strides)
+        else:
+            view = np.ndarray(saved.shape, dtype, root(own), offset, strides)
         if not is_writable:
             view.setflags(write=False)
-        if view.tobytes() == saved.astype(dtype).tobytes():
+        if _fingerprint(view) == _fingerprint(saved.astype(dtype)):
             return view
-    print(
-        f"the state held a view {saved.shape} of an array that is not as it was; it now holds the "
-        "saved items, and a write to one of the two no longer reaches the other",
-        file=sys.stderr,
-    )
+    print(_UNTIED.format(f"a view {saved.shape} of an array"), file=sys.stderr)
     return saved
+
+
+def _same(own: Any, saved: Any) -> Any:
+    """Like `_tied`, for all of `own`. Exports hold this function's name."""
+    if type(own) is np.ndarray and _fingerprint(own) == _fingerprint(saved):
+        return own
+    print(_UNTIED.format(f"an array {saved.shape}"), file=sys.stderr)
+    return saved
+
+
+def _fingerprint(array: Any) -> bytes:
+    items = repr(array.tolist()).encode() if array.dtype.hasobject else array.tobytes()
+    digest = hashlib.sha256(repr((array.shape, array.dtype.str)).encode())
+    digest.update(items)
+    return digest.digest()
+
+
+def _set_masked(array: Any, saved: tuple[Any, dict[str, Any]]) -> None:
+    """NumPy would copy the fill value and the mask. Exports hold this function's name."""
+    array.__setstate__(saved[0])
+    vars(array).update(saved[1])
 
 
 def _set_without_fill(array: Any, state: Any) -> None:
@@ -437,6 +499,13 @@ class _Codec:
         for path, item in self._arrays.items():
             if is_flat(base := root(item)):
                 self._bases.setdefault(id(base), []).append(path)
+        self._other_names = self._find_other_names()
+        self._trimmings = self._find_trimmings()
+        self._trimmed: dict[int, list[str]] = {}
+        """Like `_bases`, for those."""
+        for path, item in self._trimmings.items():
+            self._trimmed.setdefault(id(root(item)), []).append(path)
+        self._fingerprints: dict[str, bytes] = {}
         self._subclassed = [name for name, it in self.holders.items() if _has_attributes_too(it)]
         plain = [name for name, holder in self.holders.items() if _is_plain_object(holder)]
         self._first_attributes = {
@@ -456,6 +525,105 @@ class _Codec:
         avoided = self._state, *self._restorable.values(), *outside.values()
         found = _restorable(self._around.all_named(), avoided) | outside
         return {path: it for path, it in found.items() if type(it) is np.ndarray}
+
+    def _find_other_names(self) -> dict[str, str]:
+        """The paths of the holders that lie at a position, by the script's own names for them."""
+
+        def parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+            return ((path + part, it) for part, it in _parts("", item) if not _is_position(part))
+
+        listed = {key: path for key, path in self._names.items() if re.search(r"\[[^'\"]", path)}
+        if not listed:
+            return {}
+        named = self._around.all_named()
+        holders = _objects(named, (self._state, *self._restorable.values()), parts)
+        found = itertools.chain(named, *(parts(*it) for it in holders))
+        return {name: listed[id(it)] for name, it in found if id(it) in listed}
+
+    def _check_order(self, saved: dict[str, Any]) -> None:
+        """Refuses to give the items of a declared list each other's contents."""
+        then, now = saved.get("other names", {}), self._other_names
+        moved = [name for name in then if now.get(name, then[name]) != then[name]]
+        if not moved:
+            return
+        paths, name = {then[it] for it in moved}, moved[0]
+        change = f"`{name}` is `state.{now[name]}`, and was `state.{then[name]}`"
+        if paths != {now[it] for it in moved}:
+            # An edit may have given the name to another item.
+            print(f"{change}; the saved items keep their positions", file=sys.stderr)
+        elif saved["step"] or len({_digest(saved["contents"][it]) for it in paths}) > 1:
+            raise BadInput(
+                f"{change} when the state was saved, so items would get each other's contents; "
+                "declare them in that order, and not in that of a set"
+            )
+
+    def _find_trimmings(self) -> dict[str, Any]:
+        """Those of data whose path is sure. They are often equal, so their items prove nothing."""
+
+        def parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+            return (it for it in _parts(path, item) if not scratch.is_declared(it[1]))
+
+        declared = self._state, *self._restorable.values()
+        memory = {id(root(it)) for it in declared if isinstance(it, np.ndarray)}
+        return {
+            path: it
+            for holder in _objects(self._around.all_named(), declared, parts)
+            if not scratch.is_declared(holder[1])
+            for path, it in _trimmings(*holder)
+            if type(it) is np.ndarray and id(root(it)) not in memory
+            if self._first_places.has_sure_path(holder[1], self._first_places)
+        }
+
+    def _tie_to_trimming(
+        self, item: Any, now: Callable[[], dict[str, Any]], views: dict[int, Any]
+    ) -> Any:
+        """How to restore `item` in the memory of one of the script's `_trimmings`, or None."""
+        if type(item) is not np.ndarray or not item.size:
+            return None
+        base = root(item)
+        paths = [
+            it for it in self._trimmed.get(id(base), ()) if now().get(it) is self._trimmings[it]
+        ]
+        if not paths or (item.flags.writeable and not base.flags.writeable):
+            return None
+        saved = _Reduced(views.get(id(item)) or item.__reduce_ex__(_PICKLE_PROTOCOL))
+        if path := next((it for it in paths if self._trimmings[it] is item), ""):
+            return _same, (_Trimming(path), saved)
+        if not base.flags.forc or (base.dtype.hasobject and base.dtype != object):
+            return None
+        place = item.dtype, item.ctypes.data - base.ctypes.data, item.strides, item.flags.writeable
+        return _tied, (_Trimming(paths[0]), _layout(base), place, saved)
+
+    def _paths_of(self, shape: Any, fingerprint: bytes) -> list[str]:
+        """Those of the script's arrays that have these contents."""
+        return [
+            path
+            for path, it in self._arrays.items()
+            if it.shape == shape and not (it.dtype.hasobject or scratch.is_declared(it))
+            if self._fingerprint(path) == fingerprint
+        ]
+
+    def _fingerprint(self, path: str) -> bytes:
+        if path not in self._fingerprints:
+            self._fingerprints[path] = _fingerprint(self._arrays[path])
+        return self._fingerprints[path]
+
+    def _mark(self, path: str, places: _Places) -> tuple[Any, ...]:
+        """The shape and fingerprint of an array, if its path is not sure but they are."""
+        if (item := self._arrays.get(path)) is None:
+            return ()
+        base, first = root(item), self._first_places
+        if places.has_sure_path(base, first) or not places.has_stayed(base, first):
+            return ()
+        mark = item.shape, self._fingerprint(path)
+        return mark if self._paths_of(*mark) == [path] else ()
+
+    def _find_marked(self, path: str, shape: Any, fingerprint: bytes) -> Any:
+        paths = self._paths_of(shape, fingerprint)
+        if len(paths) != 1:
+            doubt = "which its items no longer tell from others; it gets what is there now"
+            print(f"the state held `{path}`, or a view of it, {doubt}", file=sys.stderr)
+        return self._arrays.get(paths[0] if len(paths) == 1 else path)
 
     def _find_places(self) -> _Places:
         return _Places(self._around.all_named(), [self._state, *self._restorable.values()])
@@ -494,7 +662,9 @@ class _Codec:
         if not self._bases:
             return found
         arrays_now = cache(lambda: self._find_arrays(outside_now()))
-        for _, item in itertools.islice(_objects(self._named()), _PARTS_MAX):
+        # A large set must not use up the limit for what has a path.
+        walks = (_objects(self._named(), (), parts) for parts in (_parts, _all_parts))
+        for _, item in (it for walk in walks for it in itertools.islice(walk, _PARTS_MAX)):
             if type(item) is not np.ndarray or not item.size or item.dtype.hasobject:
                 continue
             base = root(item)
@@ -506,8 +676,7 @@ class _Codec:
                 found[id(item)] = _tied, (_Path(path), _layout(base), place, saved)
         return found
 
-    def _check_paths(self, found_by_path: dict[str, Any]) -> None:
-        places = self._find_places()
+    def _check_paths(self, found_by_path: dict[str, Any], places: _Places) -> None:
         if moved := places.aliases ^ self._first_places.aliases:
             # Comparing the variables one by one misses this, if the objects are equal.
             names = ", ".join(f"`{it}`" for it in sorted(set[str]().union(*moved))[:4])
@@ -551,7 +720,7 @@ class _Codec:
             raise _Obstacle(
                 f"the stencil.State holds {shared[0]} that shares its memory with something else "
                 "of the script's, and would be restored apart from that; keep an index instead, or "
-                "a `copy.deepcopy`, which shares no coordinates or fill value either"
+                "a `copy.deepcopy`"
             )
 
     def encode_first(self) -> tuple[bytes, list[Any]]:
@@ -579,12 +748,19 @@ class _Codec:
         scalars: list[Any] = []
         arrays: dict[int, Any] = {}
         twins: dict[str, Any] = {}
-        outside_now = cache(self._find_outside)
+        outside_now, trimmings_now = cache(self._find_outside), cache(self._find_trimmings)
+        places = cache(self._find_places)
+        mark = cache(lambda path: self._mark(path, places()))
+        views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
+        tie = partial(self._tie_to_trimming, now=trimmings_now, views=dict(views))
+        trimmings: set[int] = set()
 
         def reference(item: Any) -> tuple[Any, ...] | None:
             if type(item) is _Path:
                 found_by_path.setdefault(item, root(self._arrays[item]))
-                return "base", str(item)
+                return "base", str(item), *mark(str(item))
+            if type(item) is _Trimming:
+                return "trimming", str(item)
             if isinstance(item, np.ndarray) and id(item) not in saved_views:
                 arrays[id(item)] = item
             if id(item) in self._names:
@@ -594,12 +770,15 @@ class _Codec:
             if (path := self._outside_paths.get(id(item))) and outside_now().get(path) is item:
                 found_by_path[path] = root(item) if isinstance(item, np.ndarray) else item
                 by_path.append(item)
-                return "outside", path, type(item).__name__
+                return "outside", path, type(item).__name__, *mark(path)
             if (path := kept_paths.get(id(item))) and (digest := _digest(item)):
                 if path not in twins:
                     twins[path] = copy.copy(item)
                 if twins[path] is not item:
                     return "shared", path, digest, twins[path]
+            if id(item) in arrays and id(item) not in ties and (made := tie(item)):
+                ties[id(item)] = views[id(item)] = made
+                trimmings.add(id(item))
             if (id(item) in arrays and id(item) not in ties) or isinstance(item, index):
                 pickled.append(item)
             if isinstance(item, Variable):
@@ -620,6 +799,7 @@ class _Codec:
             "variables": vars(self._state),
             saved_code.MARK: True,
             "contents": contents,
+            "other names": self._other_names,
             "attributes": {name: self._saved_attributes(name) for name in self._subclassed},
             "seeds": {
                 name: it.state for name in self.holders if (it := _seeds(self.holders[name]))
@@ -635,9 +815,9 @@ class _Codec:
         }
         data = io.BytesIO()
         try:
-            views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
             ties = self._ties(views, outside_now)
-            _StatePickler(data, reference, views | ties).dump(saved)
+            views |= ties
+            _StatePickler(data, reference, views, tie).dump(saved)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
 
@@ -645,9 +825,10 @@ class _Codec:
             copied = (
                 _shares_memory(arrays.values()) - self._names.keys() - self._outside_paths.keys()
             )
-            if any(arrays[each].flags.writeable for each in copied):
+            if any(arrays[each].flags.writeable for each in copied - trimmings):
                 raise _SharedMemory
-            self._check_paths(found_by_path)
+            unmarked = {path: it for path, it in found_by_path.items() if not mark(str(path))}
+            self._check_paths(unmarked, places())
             self._check_copies(pickled, by_path)
 
         return (data.getvalue(), scalars), check
@@ -671,17 +852,22 @@ class _Codec:
                 own = self._replaced.get(key)
                 return own if _digest(own) == more[0] else more[1]
             if kind == "base":
-                return self._arrays.get(key)
+                return self._find_marked(key, *more) if more else self._arrays.get(key)
+            if kind == "trimming":
+                return self._trimmings.get(key)
             if kind == "code":
                 return self._code.resolve(key, *more)
             places = {"declared": self._restorable, "outside": self._outside}
             found = places.get(kind, self._job._fields).get(key)
+            if kind == "outside" and more[1:]:
+                found = self._find_marked(key, *more[1:])
             if found is None or (more and type(found).__name__ != more[0]):
                 what = f"the field `{key}`" if kind == "field" else f"`{key}`, a {more[0]}"
                 raise BadInput(f"the saved state holds {what}; declare that before the loop")
             return found
 
         saved = (unpickler := _Unpickler(io.BytesIO(data), resolve)).load()
+        self._check_order(saved)
         for name in vars(self._state).keys() - saved["variables"].keys():
             print(f"`state.{name}` was not saved, and keeps its first value", file=sys.stderr)
         for change in edits.changes(saved.get("inputs", {}), self._inputs, saved["step"]):
@@ -731,13 +917,20 @@ class _Pickler(pickle.Pickler):
 class _StatePickler(_Pickler):
     """Saves arrays so that a kernel which captures them has the same fingerprint afterwards."""
 
-    def __init__(self, file: io.BytesIO, reference: Any, views: dict[int, tuple[Any, ...]]) -> None:
+    def __init__(
+        self, file: io.BytesIO, reference: Any, views: dict[int, tuple[Any, ...]], tie: Any
+    ) -> None:
         super().__init__(file, reference)
-        self._views = views
+        self._views, self._tie = views, tie
 
     def reducer_override(self, item: Any) -> Any:
-        if type(item) is np.ma.MaskedArray and vars(item)["_fill_value"] is None:
-            return *item.__reduce__(), None, None, _set_without_fill
+        if issubclass(type(item), np.ma.MaskedArray) and type(item).__reduce__ is _REDUCE_MASKED:
+            fill = vars(item)["_fill_value"]
+            if shared := {name[1:]: it for name, it in _trimmings("", item) if self._tie(it)}:
+                *made, state = cast(tuple[Any, ...], item.__reduce__())
+                return *made, (state, {"_fill_value": fill} | shared), None, None, _set_masked
+            if type(item) is np.ma.MaskedArray and fill is None:
+                return *item.__reduce__(), None, None, _set_without_fill
         return self._views.get(id(item), NotImplemented)
 
 

@@ -809,7 +809,29 @@ def test_arrays_that_change_places_are_not_mistaken(cluster, every_step_is_saved
 
     with warnings.catch_warnings(action="ignore"):
         held, has_skipped, _ = run_twice(cluster, f"exchanged {form} {index}", loop)
-    assert (held, has_skipped) == (form == "reversed", form == "names")
+    assert (held, has_skipped) == (form == "reversed", form in ("names", "shapes"))
+
+
+def test_a_declared_list_in_another_order_is_refused(cluster, every_step_is_saved, capsys):
+    def drive(steps, names, probed=0):
+        with stencil.Job("another order", cluster=cluster.folder) as job:
+            job.grid((4,), (2,)).field("u")
+            budgets = {name: np.zeros(2) for name in names}
+            state = stencil.State(budgets=[*budgets.values()], first=steps)
+            probe = state.budgets[probed]
+            for _ in job.steps(steps, state):
+                budgets["heat"] += 1
+            if steps == 6:
+                job.wait()
+                abandon(job)
+        return budgets["heat"][0], probe[0], state.first
+
+    stencil.scratch(capsys)
+    drive(6, ["heat", "salt"])
+    with pytest.raises(stencil.BadInput, match="each other's contents"):
+        drive(8, ["salt", "heat"])
+    assert drive(8, ["heat", "salt"], probed=1) == (8, 0, 6)
+    assert "`probe` is `state.budgets[1]`, and was" in capsys.readouterr().err
 
 
 def test_nor_are_steps_skipped_that_exchanged_equal_arrays(cluster, every_step_is_saved):
@@ -868,6 +890,112 @@ got.append((np.max(np.asarray(state.held)), state.first == 30))"""
     with warnings.catch_warnings(action="ignore"):
         run_twice(cluster, f"hidden {form}", loop)
     assert got[1] == (2 + (form == "scratch"), form == "function")
+
+
+MASKED = "np.ma.array(np.ones((2, 2)), mask=np.eye(2), fill_value=1e20)"
+LABELLED = """xarray.Dataset(
+    {"sst": (("day", "x"), np.ones((2, 2)), {"range": np.zeros(2)})},
+    {"depth": 5.0, "lat": ("x", [1.0, 2.0]), "name": ("x", np.array(["1", "2"], object)),
+     "noon": ("day", np.array([0, 1], "M8[s]")), "x": ("x", [0, 1], {"range": np.zeros(2)})})"""
+WINDS = "{it: np.full(2, len(it)) for it in ['n', 'sw'][:: -1 if steps == 40 else 1]}"
+SHARED = {
+    "fill": (MASKED, "state.held + data[1] * step", "data.fill_value = 7", "held.fill_value"),
+    "fills": (
+        f"dict(a=(it := {MASKED}), b=it * 2, c={MASKED})",
+        "state.held + data['b']",
+        "data['a'].fill_value = 7",
+        "held.fill_value",
+    ),
+    "mask": (MASKED, "-data", "data[0, 1] = np.ma.masked", "held.count() + 6"),
+    "scalar": (LABELLED, "state.held + data.sst[1]", "data.depth.data[...] = 7", "held.depth"),
+    "coordinate": (LABELLED, "state.held + data", "data.lat.data[1] = 7", "held.lat[1]"),
+    "name": (LABELLED, "data.sst[0, 1:] * 2", "data.name.data[1] = '7'", "held['name'][0]"),
+    "part": (LABELLED, "data.sst[0, 1:] * 2", "data.lat.data[1] = 7", "held.lat[0]"),
+    "locked": (
+        "np.ones((2, 2)); data.setflags(write=False); state.held = data[:1]",
+        "state.held",
+        "data.setflags(write=True); data[0] = 7",
+        "held[0, 0]",
+    ),
+    "depth": (
+        "np.ones((2, 2)); state.held = {0.5: data[0]}",
+        "state.held",
+        "data[0] = 7",
+        "held[0.5][0]",
+    ),
+    "beside a set": (
+        "np.ones((2, 2)); state.seen = {(it,) for it in range(1001)}",
+        "[[data[0]]]",
+        "data[0] = 7",
+        "held[0][0][0]",
+    ),
+    "item": (f"[*{WINDS}.values()]", "max(data, key=sum)", "max(data, key=sum)[0] = 7", "held[0]"),
+    "view": (
+        f"[*{WINDS}.values()]",
+        "max(data, key=sum)[1:]",
+        "max(data, key=sum)[1] = 7",
+        "held[0]",
+    ),
+}
+
+
+@pytest.mark.parametrize("form", SHARED)
+def test_steps_are_skipped_and_what_is_shared_stays_so(cluster, every_step_is_saved, form, capfd):
+    data, held, write, answer = SHARED[form]
+    script = f"""state = stencil.State(held=0, first=None)
+data = {data}
+for step in job.steps(steps, state):
+    state.first = state.first or steps
+    if step < 5:
+        state.held = {held}
+    if step == 39:
+        {write}
+got.append((float(state.{answer}), state.first))"""
+
+    def loop(job, steps):
+        names = {"np": np, "xarray": xarray, "stencil": stencil, "job": job, "got": got}
+        exec(compile(script, __file__, "exec"), {"__name__": "model", "steps": steps, **names})
+
+    got = []
+    stencil.scratch(capfd)
+    with warnings.catch_warnings(action="error", category=UserWarning):
+        run_twice(cluster, f"shared {form}", loop)
+    assert got[1] == (7, 30)
+    assert "the state held" not in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("form", ["fill", "coordinate", "alias", "locked"])
+def test_nor_is_it_tied_to_an_equal_part_of_other_data(cluster, every_step_is_saved, form):
+    def make():
+        if form == "fill":
+            return np.ma.array([1.0], fill_value=5)
+        if form == "locked":
+            (made := np.full(1, 5.0)).setflags(write=False)
+            return made
+        return xarray.DataArray([1.0], {"depth": 5.0}, "x")
+
+    def loop(job, steps):
+        # A set may give them in either order.
+        names = ["heat", "salt"][:: -1 if steps == 40 else 1]
+        data = {it: make() for it in names} if form == "alias" else [make() for _ in names]
+        heat, salt = ("heat", "salt") if form == "alias" else map(names.index, ("heat", "salt"))
+        first = data[names[0]] if form == "alias" else None
+        state = stencil.State(held=None)
+        for step in job.steps(steps, state):
+            if not step:
+                state.held = data[heat] if form == "locked" else data[heat] * 2
+            if step == 35 and form == "fill":
+                data[salt].fill_value = 7
+            elif step == 35 and form == "locked":
+                data[salt].setflags(write=True)
+                data[salt][0] = 7
+            elif step == 35:
+                data[salt].depth.data[...] = 7
+        return state.held, first
+
+    with warnings.catch_warnings(action="ignore"):
+        held, _ = run_twice(cluster, f"equal part {form}", loop)
+    assert (held.fill_value if form == "fill" else held if form == "locked" else held.depth) == 5
 
 
 class Slotted:
