@@ -9,7 +9,7 @@ def force(u):
 """
 STEPS = {
     "control": ("table[0, 1]", "if not step: state.profile = table[1]"),
-    "changing_array": ("0", "state.profile = np.ma.array(table[step // 5], mask=[0, 1, 0, 0])"),
+    "changing_array": ("0", "state.profile = table[step // 5]"),
 }
 
 
