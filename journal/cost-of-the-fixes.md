@@ -33,5 +33,30 @@ Nor was [the checkpoint that `job.wait()` takes](bugs/driver-2-input-files-read-
 The log, its snapshots, the witnesses' files and the messages have new formats, so export your jobs before you upgrade. Packs are as they were, and earlier exports and outputs still load.
 Each file in [bugs](bugs/README.md) gives its own fix's other costs.
 For one, a capped job whose blocks never recur [waits for the log at each](bugs/leader-15-capped-job-slows-down.md), which made 1,000 tiny blocks ten times as slow or more.
-Every capped job now also holds only two blocks, or one for each minute of its cap. The benchmarks have a cap, and the times above are from before that.
+Every capped job now also holds only two blocks, or one for each minute of its cap. The benchmarks have a cap, and the times above are from before that. Those below are from after it.
 A kernel that takes NumPy's `max` or `min` [can use fewer unlike machines](bugs/new-sign-of-a-maximum.md), as can one that [sorts or looks a function up by name](bugs/new-hidden-maths.md).
+
+## At 9ba63f34
+
+**Real,** with the two commands above, on a host of 32 cores, in release builds. The commits took turns, with no warm-up, and gave the same digests. Each figure is the time that the command prints.
+
+| Seconds | Before | 9ba63f34 | Ratio of medians |
+|---|---|---|---|
+| The ocean with three checkpoints, against c052d20 | 19.44, 18.89, 18.84 | 19.01, 18.93, 18.86 | 1.00 |
+| A value read in each step, against c052d20 | 18.14, 16.93, 16.56 | 25.30, 26.54, 22.31 | 1.49 |
+| The same against 719331fd, in a separate series | 20.73, 19.86, 20.87, 22.84 | 20.16, 19.72, 23.50, 24.69 | 1.05 |
+
+In the first turn against c052d20 the virtual CPUs waited 16 and 13 s for real ones, and in all others under 3 s.
+The loop's 1.49 is above the 1.23 of 826a7f5, but 9ba63f34 alone took from 19.7 to 26.5 s, and its median in the last row lies within the range of 719331fd. So these runs neither show nor rule out a small further cost.
+In the ocean, the controller handles 6.05 messages a step, against 0.80 at c052d20.
+
+The main costs of the fixes from 719331fd to cb6ec921 follow, from their own files, which have the rest.
+
+- **Formats.** The log and the messages change again, for [a slow leader](bugs/new-slow-leader.md), [a commit on a learner](bugs/log-20-commit-on-a-learner.md), [kernels' times](bugs/hangs-2-histories-lost-with-the-workers.md), [grown lists](bugs/leader-9-rollback-overfills-workers.md), [a driver's variables](bugs/new-driver-on-an-unlike-node.md) and [repeated lines](bugs/new-repeated-lines.md), which also changes the hosts' protocol. [The digest of code](bugs/driver-27-blocks-end-elsewhere.md) changes too. Export your jobs before you upgrade.
+- **Capped jobs** [hold few blocks](bugs/leader-15-capped-job-slows-down.md), so very short steps wait for the log. An emulated ring of 1 µs tasks took 14.0 s, against 6.0 s before, on a busy host.
+- **Each task** takes [one more lock](bugs/new-long-task-held-up-its-batch.md): 356,000 tasks of 1 µs a second, against 403,000 before, with ranges that overlap. A file that a Python kernel keeps open costs it [a few system calls](bugs/new-overwritten-lines.md).
+- **The driver** [parses its kernels' packages](bugs/new-packages-dependency.md) once, in up to 3.5 s. It sends [every part of a package's tuple](bugs/new-constant-compared-by-a-helper.md), at some 50 µs each, and [waits before a large upload](bugs/new-array-fills-the-driver.md). A loop that can reach an installed function that reads files [loses its fusion](bugs/driver-20-resume-repeats-a-launch.md).
+- **Restart points** are withheld from some loops whose state [holds an item of an undeclared list](bugs/new-exchanged-arrays.md) or [shares memory with the script](bugs/restored-view.md). A point took 1.3 s, against 0.3 s before, in a script with 20,000 lists. Since 9ba63f34, [fewer are withheld](bugs/new-withheld-points.md), with more walks through the variables, and earlier versions cannot load the points that this adds.
+- **Fewer unlike machines** serve kernels that use [`ctypes`](bugs/new-maths-through-ctypes.md), [complex numbers](bugs/new-hidden-complex.md), [the sign of a NaN](bugs/new-sign-of-a-nan.md) or [a package's dependency](bugs/new-packages-dependency.md). The resume of an earlier export says that these have other code, and goes on.
+- **Some sound scripts are refused:** one that [asks the class of an object that cannot be pickled](bugs/new-class-of-a-stand-in.md), an edit that [adds a wait at a cut](bugs/new-wait-taken-for-a-cut.md), one that treats alike [the items of a declared list that changed places](bugs/new-declared-order.md), and a rerun whose [cached result and generator both differ](bugs/new-seed-of-a-cached-draw.md).
+- **Recovery.** A replay [runs to its end without a machine whose link was mended](bugs/leader-18-long-replay.md), and [may roll back for a slow network](bugs/slow-network-in-a-replay.md). Replacing every worker with ones that load far more slowly [can cost a rollback](bugs/hangs-2-histories-lost-with-the-workers.md). Controllers send each other [five more messages a second](bugs/new-slow-leader.md).
