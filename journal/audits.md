@@ -4,6 +4,33 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The seventeenth audit
+
+It had two waves, each on all five shapes at once, on sixteen CPUs of a host whose load average passed 150. **In neither was an answer wrong, a checkpoint lost, or a commit undone. The second found two new bugs, which are open.**
+
+| | First wave | Second wave, after the last fix |
+|---|---|---|
+| Commit | 420c544, merged with 39707ce | cb6ec92 |
+| Seeds | 30063 to 30067, for 10 minutes | 30068 to 30072, for 11 minutes; then 30073 and 30076, for 4.5 |
+| Faults, and jobs | 1,188 among 189 | 1,260 among 276 |
+| Lasting faults, of twenty | 18: no frozen kernel process, and no disk that stays full | All |
+| Finished jobs, values, fetches and exports that were NumPy's | 140; 69,024; 1,861; 315 | 204; 99,217; 2,439; 461 |
+| Checkpoints on three disks | 2,709 | 3,131 |
+| Controllers on empty and old disks | 18 and 39 | 15 and 51 |
+| Breaks | 14 | 19 |
+
+- **Fifteen breaks were [*backups of replaced voters*](bugs/new-backups-of-replaced-voters.md), which stopped seed 30071 for good** in its first storm. Two controllers of three were restored from before their last start on an empty folder, and none led again.
+  The two short runs were added for the lasting faults that it never reached. Its checks also missed two doctored records, both of moves, and we did not find out why.
+- **One was [*unread refusal*](bugs/new-unread-refusal.md).** In seed 30068 a submitted job failed, since its driver was refused on a node whose disk had just hung.
+- Seven were stalls that the documents admit: X1, X4 and X5 once in each wave, and X2 in the first.
+- Ten, in seed 30065, were commits of one job beyond its cap while one machine of three was dead. It had said that it could not save. That is X15, and *leader 20*.
+
+Scripts show both new bugs on cb6ec92. By reading, c052d20 has both causes, but the scripts were not run on it. *Slow leader* did not recur: in seeds 30064 and 30065 the leader's machine got the delay, and another controller took over.
+
+The sixteenth audit's check of promise 12 was repeated by hand on both commits. Of 16 kernels beside an unlike machine, 11 gave the driver's bits, among them all that had not. For four that machine gave the same bits, and one script was rightly refused for a complex field.
+
+Promises 42, 43, 55 to 58, 61, 63 to 66, 69 and 70 were not checked. The simulator was not run.
+
 ## The sixteenth audit
 
 It ran on 719331f, on ten CPUs of a host whose load average passed 170. Seeds 30056 to 30060 covered all five shapes and all twenty lasting faults, for 12 minutes each, and 30062 had storms only.
