@@ -29,7 +29,15 @@ Scripts show both new bugs on cb6ec92. By reading, c052d20 has both causes, but 
 
 The sixteenth audit's check of promise 12 was repeated by hand on both commits. Of 16 kernels beside an unlike machine, 11 gave the driver's bits, among them all that had not. For four that machine gave the same bits, and one script was rightly refused for a complex field.
 
-Promises 42, 43, 55 to 58, 61, 63 to 66, 69 and 70 were not checked. The simulator was not run.
+Of the 206 cases that first showed bugs, 188 held on cb6ec92. None was repeated after a verdict.
+
+| Cases that did not hold | Why |
+|---|---|
+| Nine: the prints of driver 23, driver 28, rest of driver 33, hangs 7, hangs 8, leader 16, log 11, log 22, and log 16 without `--join` | As in the fifteenth audit |
+| Four, with no verdict: leader 20, saved 30, and those of crowded checkpoints and of a slow export | Their set-up failed, as that of the first three did in the fifteenth audit. We did not look into it again |
+| Five, with no verdict | They need gigabytes of disk, so three were left out and two were stopped |
+
+Promises 42, 43, 55 to 58, 61, 63 to 66, 69 and 70 were not checked, but for what those cases touch. The simulator was not run.
 
 ## The sixteenth audit
 
