@@ -328,19 +328,11 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
 | slow leader | [No controller led while the leader's network was slow](new-slow-leader.md) |
-| package's dependency | [A package that a kernel's package imports is not compared (open)](new-packages-dependency.md) |
-| hidden complex | [Complex arithmetic can count as exact (open)](new-hidden-complex.md) |
-| maths through ctypes | [A library that a kernel loads with `ctypes` counts as exact (open)](new-maths-through-ctypes.md) |
-| sign of a NaN | [The sign of a sum of two NaNs depends on the processor (open)](new-sign-of-a-nan.md) |
-| rest of constant field | [An array for a field that cannot fit fills the driver (open)](new-array-fills-the-driver.md) |
 | package's dependency | [A package that a kernel's package imports was not compared](new-packages-dependency.md) |
 | hidden complex | [Complex arithmetic could count as exact](new-hidden-complex.md) |
 | maths through ctypes | [A library that a kernel loads with `ctypes` counted as exact](new-maths-through-ctypes.md) |
 | sign of a NaN | [The sign of a sum of two NaNs depends on the processor (narrowed)](new-sign-of-a-nan.md) |
 | rest of constant field | [An array for a field that could not fit filled the driver](new-array-fills-the-driver.md) |
-| slow leader | [No controller leads while the leader's network is slow (open)](new-slow-leader.md) |
-| driver on an unlike node | [A submitted job fails if its driver moves to a node with another environment (open)](new-driver-on-an-unlike-node.md) |
-| slow leader | [No controller leads while the leader's network is slow (open)](new-slow-leader.md) |
 | driver on an unlike node | [A submitted job failed if its driver moved to a node with another environment](new-driver-on-an-unlike-node.md) |
 | state on an unlike node | [A submitted job with declared state mixes the variables of two nodes (open)](new-state-on-an-unlike-node.md) |
 | unread refusal | [A submitted job fails if its driver's refusal is not read in time (open)](new-unread-refusal.md) |
