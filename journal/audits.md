@@ -4,6 +4,38 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The eighteenth audit
+
+It ran on 907e83f, on ten CPUs of a host whose load average passed 130. Seeds 30077 to 30084 covered all five shapes and all twenty lasting faults, in six runs of 8 to 10 minutes and two of about 4. Seed 30082 had only jobs that read files.
+**In 1,359 faults among 301 jobs, no answer was wrong, no checkpoint was lost, and no commit was undone.** 226 finished jobs, 110,212 values, 2,537 fetches and 704 exports were NumPy's,
+and 3,624 checkpoints were on three disks. Controllers came back on 28 empty and 36 old disks. The four breaks were stalls that the documents admit: X1, X2, X4 and X5, once each.
+
+**Checks by hand found five bugs, three of which give a wrong answer with exit code 0.** They are samples, on local clusters of real processes, and repeat and extend [the fourteenth audit's](#the-promises-that-no-audit-had-checked).
+All but Slurm's ran at least twice. Earlier commits were not compared.
+
+| Promise | What was done | Verdict |
+|---|---|---|
+| 42 | The project's own 17 scenarios, on a real Slurm of four nodes | Held |
+| 43 | `up` after none to five deaths, and after lost folders; `up`, `down` and `recover` killed halfway; a renamed folder; all three controllers replaced under one driver, each with a fault; a lone one replaced | Held, with right answers |
+| 55 | 16 to 4,096 partitions on four workers; again after a failover and a rollback; 64 times the tasks in iterations of one length | Held: the same messages and bytes at each size, and the same CPU within a tenth |
+| 56 | `bench patch` with up to 384,000 partitions; moves in running jobs, with faults | Bytes held. Time held, but for choosing what to move: 30 of them took 1 ms from shares of 20, and 4 ms from shares of 320, which missed our limit of three times. The leader's part took 5 to 12 ms from 1,280 and from 12,800 alike, as [leader 22](bugs/leader-22-patch-walks-whole-shares.md) leads one to expect. For named partitions it took under 1 ms. Patches were not compared with rebuilds |
+| 58 | A worker slowed threefold, a new machine after a failover, a spare, an even job, an ocean, and moves that make tasks slower | **Broken:** [*harmful patch*](bugs/new-harmful-patch.md). The rest held |
+| 61, 63 | The client's certificate for every service on 11 ports; what a submitted driver holds; paths with `..`; the dashboard's methods, hosts, token and markup, in a browser | Held |
+| 64 | 15 kinds of captured data, with faults; 12 undeclared changes; 20 settings, changed by the driver and by a task | **Broken** for eight settings: [*unsent settings* and *lasting settings*](bugs/new-unsent-settings.md) |
+| 65 | Set-up calls and scratch, with faults; ten kinds of state; rebuilt headers, templates and linked libraries, with faults; alarms, limits and modes after jobs that finish, fail or are cancelled | Held |
+| 66 | 45 wrong calls, with faults; 23 ways to write an input; endless loops | **Broken:** [*late write*](bugs/new-late-write.md). The rest held |
+| 70 | NaNs in ten layouts; saved tasks; `--debug` and the shares, with faults; prints in three languages | **Broken:** [*lost prints*](bugs/new-lost-prints.md). The rest held |
+
+Promises 12, 57 and 69 were not checked again, and neither the simulator nor the cases that first showed bugs were run.
+
+**Four faults of the audit were mended.** No run was repeated, and all eight records were checked again with the final checks.
+
+- Moves were checked only in jobs that had ended, and in seed 30071 none had. That is why it missed two doctored records. It now catches both, and that seed's 25 moves hold.
+- A rollback to a provisional checkpoint now needs a sign that it was acknowledged, and none may go back beyond a wait that the job has passed. Of the saves of seeds 30061 and 30082, doctored into rollbacks, 1 of 274 and 2 of 554 still pass, where 10 and 12 did.
+  In those three the job had gone on from that step, or had said that it would. A first draft did not count such a notice, and raised one false alarm in seed 30082. All 35 true rollbacks of that kind pass.
+- A node that is started on an empty folder just before its disk is filled may refuse to start, if it says why. That removes the false alarm of seed 30058, and two more doctored records show that other exits still count.
+- The checks crashed in seed 30082, on an edited driver that was killed before it had said anything.
+
 ## The seventeenth audit
 
 It had two waves, each on all five shapes at once, on sixteen CPUs of a host whose load average passed 150. **In neither was an answer wrong, a checkpoint lost, or a commit undone. The second found two new bugs, which are open.**
