@@ -22,8 +22,8 @@ function that gives up half way tends to return 0.
 - gfortran 12 cannot `associate` a name with the result of a function defined later in the module, which is
   why the table is held by value.
 - Nothing stops C from writing to an input. Protecting pages would cost two system calls a task, so inputs are
-  hashed before and after instead: always in the reference run, and for a kernel's first 16 tasks on a worker.
-  A stray write that happens only later, and only on a cluster, is not caught.
+  hashed before and after instead. Workers at first did so only for a kernel's first 16 tasks,
+  and [missed later writes](bugs/new-late-write.md).
 - The first crash reporter for the reference run kept one global place. The reference runs tasks on many threads.
 
 **Wrong answers that the reference run shared.** Comparing a cluster with the reference run cannot see these, since

@@ -1,11 +1,23 @@
-# A native kernel's later write to its input goes unnoticed (open)
+# A native kernel's later write to its input went unnoticed
 
 Reports: *late write*, from [the eighteenth audit](../audits.md#the-eighteenth-audit).
 
-**How it showed.** A C kernel added to a field that it was given to read, in step 37 only. The job succeeded with the changed field. That breaks promise 66, as [the guide](../../docs/guide.md#debugging-a-port) admits.
+**How it showed.** A C kernel added to a field that it was given to read, in step 37 only. The job succeeded with the changed field. That broke promise 66.
 
-**Cause.** A worker hashes a native task's inputs before and after it only for that kernel's first 16 tasks (`CHECKED_TASKS`, in `kernels/src/native/mod.rs`). Python kernels get theirs in read-only memory.
+**Cause.** A worker hashed a native task's inputs before and after it only for that kernel's first 16 tasks. Python kernels get theirs in read-only memory.
 
-**Fix.** None was tried by the audit, which changes no product code. Hashing in every task would read each input twice more.
+**Fix.** Every task is checked (`kernels/src/native/mod.rs`). A task that runs on a band of a tile hashes only the rows that it is given, with their margins.
 
-**Test.** `testing/known_issues/compiled/late_write_to_an_input.py`. Its control, which writes in the first step, is refused.
+**Cost.** Each input is read twice more, so memory-bound kernels take about twice as long. These are milliseconds a step for the C kernels of `bench/mpi/compare.py`, on one worker of two cores.
+They are medians of three runs in turn, with equal digests, on a host whose load was three times its cores.
+
+| Case | Unchecked | XXH3, which is the fix | XXH3 from a crate that uses AVX2 | Copy and compare |
+|---|---|---|---|---|
+| `0.1ms` | 0.67 | 1.35 | 1.32 | 1.31 |
+| `7ms` | 32 | 75 | 86 | 76 |
+| `solver` | 1.6 | 3.6 | | |
+| `stages` | 984 | 1721 | | |
+
+Neither of the others is cheaper. Read-only pages were not tried. They would crash a kernel that stores the same values again, as Fortran's copy-out does, and that is right today.
+
+**Test.** `test_a_late_write_to_an_input` in `python/tests/test_bad_input.py`.

@@ -49,6 +49,10 @@ int scribbles(stencil_task *task) {
   return STENCIL_OK;
 }
 
+int scribbles_late(stencil_task *task) {
+  return task->iteration == 37 ? scribbles(task) : STENCIL_OK;
+}
+
 int crashes(stencil_task *task) {
   if (task->partition == 1) *(volatile int *)0 = 1;
   return STENCIL_OK;

@@ -148,6 +148,14 @@ def test_native_mistakes(fails, library, name, phrase):
         job.launch(getattr(library, name), u)
 
 
+def test_a_late_write_to_an_input(venue, library):
+    refusal = pytest.raises(stencil.JobFailed, match=r"iteration 37.*wrote to `u`")
+    with refusal, stencil.Job(**venue) as job:
+        u = job.grid((4, 4), (2, 1)).field("u")
+        for _ in job.steps(50):
+            job.launch(library.scribbles_late, u)
+
+
 @pytest.mark.parametrize("name", ["c_shift", "f_shift"])
 @pytest.mark.parametrize(
     ("options", "phrase"),

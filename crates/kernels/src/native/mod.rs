@@ -23,7 +23,7 @@ mod stops;
 mod streams;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Once};
 
 use parking_lot::Mutex;
@@ -40,10 +40,6 @@ use self::library::Library;
 pub use self::setup::SetupCall;
 use self::setup::Setups;
 use crate::{Role, Signature};
-
-/// Nothing stops C from writing to an input, and hashing inputs costs as much as a small kernel.
-/// So a worker checks only this many of a kernel's first tasks.
-const CHECKED_TASKS: u32 = 16;
 
 /// Encoded, it is the [`KernelSpec::config`] of a native kernel.
 #[derive(Serialize, Deserialize)]
@@ -106,7 +102,7 @@ impl Libraries {
         let callable =
             kept::within(schema, hash, || library.find(&spec.name, config, environment))?;
         let name = spec.name.clone();
-        Ok(NativeKernel { name, hash, library, callable, role, checked: 0.into() })
+        Ok(NativeKernel { name, hash, library, callable, role })
     }
 }
 
@@ -135,23 +131,26 @@ pub(crate) struct NativeKernel {
     library: Arc<Library>,
     callable: Callable,
     role: Role,
-    checked: AtomicU32,
 }
 
 impl NativeKernel {
-    fn run_unchecked(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        kept::within(task.schema, self.hash, || self.library.run(&self.callable, task))
-    }
-
+    /// Nothing stops C from writing to an input, so each is hashed before and after the task.
     fn run_checked(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        let before: Vec<u64> = task.reads.iter().map(|input| xxh3_64(input)).collect();
-        let outcome = self.run_unchecked(task);
-        let changed = task.reads.iter().zip(before).position(|(input, old)| xxh3_64(input) != old);
+        let before: Vec<u64> = input_hashes(task).collect();
+        let outcome =
+            kept::within(task.schema, self.hash, || self.library.run(&self.callable, task));
+        let changed = input_hashes(task).zip(before).position(|(new, old)| new != old);
         let Some(index) = changed else { return outcome };
         let name = &task.schema.field(task.launch.reads[index]).name;
         Err(format!("it wrote to `{name}`, which is read-only; launch it with write({name})")
             .into())
     }
+}
+
+/// A hash of each field that the task reads. Of a tile that runs in bands, it is given only its own.
+fn input_hashes<'a>(task: &'a Task<'_>) -> impl Iterator<Item = u64> + 'a {
+    let inputs = task.reads.iter().zip(&task.launch.reads);
+    inputs.map(|(input, &field)| xxh3_64(&input[task.window(field, input.len())]))
 }
 
 impl Kernel for NativeKernel {
@@ -167,10 +166,6 @@ impl Kernel for NativeKernel {
             };
             return if self.role == Role::Isolated { run_and_flood(task, &run) } else { run(task) };
         }
-        if self.checked.load(Relaxed) < CHECKED_TASKS {
-            self.checked.fetch_add(1, Relaxed);
-            return self.run_checked(task);
-        }
-        self.run_unchecked(task)
+        self.run_checked(task)
     }
 }
