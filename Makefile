@@ -62,7 +62,7 @@ test-python-under: toolchain gfortran gdb mpi
 NEWER := target/venv-newer
 NEWER_PACKAGES := "cloudpickle>=3,<4" "numpy>=2" "pytest>=9" pytest-timeout pytest-xdist \
 	jax meson netCDF4 ninja numba pandas scipy tqdm xarray "zarr>=3"
-NEWER_TESTS := branches caches capture captured_objects contract effects f2py guards installed jit open_files repeat reruns restart shipping
+NEWER_TESTS := branches caches capture captured_objects contract effects f2py guards installed jit open_files preferences repeat reruns restart shipping
 test-newer-python: python
 	@set -e; \
 	for newer in python3.13 "$${PYENV_ROOT:-$$HOME/.pyenv}"/versions/3.13*/bin/python3.13 ""; do \

@@ -1,14 +1,24 @@
-# Some settings neither reach a kernel nor end with a task (open)
+# Some settings neither reached a kernel nor ended with a task (narrowed)
 
 Reports: *unsent settings* and *lasting settings*, from [the eighteenth audit](../audits.md#the-eighteenth-audit).
 
 **How it showed.** Kernels gave other answers than plain Python, with exit code 0, after the driver had set NumPy's `formatter` or its symbol for masked items, pandas' `display.precision`, the locale, the first weekday, the limit of `csv` or on an integer's digits,
-or a name in `builtins` that the kernel read with `getattr`. A task's change to any of those but the formatter lasted into other kernels' tasks. Both break promise 64.
-The contract says that NumPy's printing and pandas' settings travel, and that a task's change ends with it. It does not say that the standard library's travel. `job.setup` does not bring the formatter either.
+or a name in `builtins` that the kernel read with `getattr`. A task's change to any of those but the formatter lasted into other kernels' tasks. Both broke promise 64.
 
-**Cause.** Only what `LIBRARIES` lists, in `_capture/settings.py`, is sent and put back. It keeps NumPy's printing options only if they are numbers or strings, and leaves out pandas' `display` options.
+**Cause.** Only what `LIBRARIES` lists, in `_capture/settings.py`, was sent and put back. That keeps NumPy's printing options only if they are numbers or strings, and leaves out pandas' `display` options.
 The standard library counts among `KNOWN_PACKAGES`, so its variables are not followed as other packages' are.
 
-**Fix.** None was tried by the audit, which changes no product code.
+**Fix.** `_capture/preferences.py` lists settings that have known defaults. The driver sends those that differ, outside the fingerprint, and a host gives each kernel those and the defaults of the rest, and puts them back after each task.
+What a module sets as a task imports it stays, as before, since no later task would set it again. To see that, a host wraps the function of `importlib` that runs a module. Looking for a setter's name in the new modules was tried first, and let a task's own change last.
+A formatter is unpickled when it is first called. A machine that lacks the locale refuses only a kernel whose names or formats show that it uses one. A changed builtin that a kernel names is captured like its other data.
 
-**Test.** `testing/known_issues/compiled/setting_stays_behind.py`, with `driver` and with `task`. Both controls hold.
+**Cost.** About 3 microseconds for each Python task, and 0.4 for each launch, on a busy host. A loop that changes one of these settings now counts as carrying state.
+A script that has changed one may be told, on resuming an earlier export, that a kernel captures other data. Fingerprints are as they were, unless a kernel names a changed builtin, which it had failed on or misread.
+
+**What remains.**
+
+- *Edited setting.* An earlier export's record has no trace of these settings. So an unchanged script that sets the first weekday, which must be accepted, looks like one that was edited to set it, which must be refused.
+  Likewise an unchanged script can take a width from its terminal, or a locale from its login. Comparing the other settings in new records alone would need a version in the record, and was not tried.
+- *Rest of unsent settings.* Of two kernels that call a function by a computed name, on a machine that lacks the locale, one reads the locale and must be refused, and the other must run. Their code is the same, and the C library does not say when its locale is read.
+
+**Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `edit` and `locale`.

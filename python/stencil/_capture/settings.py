@@ -24,6 +24,7 @@ from stencil._capture.guards import Guards
 from stencil._capture.introspect import is_plain
 
 _JAX_OF_THE_HOST = ".*(dir|path|platform|dump|log|cache|port|backend|device|profile)"
+_FORMATTERS = ("formatter", "override_repr")
 KNOWN_PACKAGES = {
     *("numpy", "scipy", "pandas", "xarray", "jax", "jaxlib", "numba", "torch", "sklearn"),
     *("stencil", "cloudpickle", "zarr", "netCDF4", "matplotlib", "pytest", "_pytest"),
@@ -126,7 +127,11 @@ def _set_numpy(_: object, settings: Any) -> None:
     np.seterr(**dict(errors))
     np.seterrcall(handler)
     np.setbufsize(buffer)
-    np.set_printoptions(**dict(printing))
+    # NumPy would drop its formatters, which are among the `preferences`.
+    kept: dict[str, Any] = {
+        it: now for it, now in np.get_printoptions().items() if it in _FORMATTERS
+    }
+    np.set_printoptions(**dict(printing) | kept)
 
 
 def _warning_filters(_: object) -> Any:

@@ -229,15 +229,17 @@ class SerialLauncher(Launcher):
             return
         for call in self._calls:
             if call.known:
-                # Whatever else has changed shows in the fingerprint.
+                # Whatever else has changed shows in the fingerprint or the preferences.
                 call.variables = [
                     it for it in call.variables if it[2] is not introspect.read(*it[:2])
                 ]
                 call.objects = [it for it in call.objects if _can_be_put_back(*it)]
                 with call.as_at_launch(), suppress(BadInput):
                     call.is_in_driver = False
-                    marks = self._snapshot(call.known.kernel).snapshot.image.fingerprint
-                    call.is_in_driver = marks == call.known.snapshot.image.fingerprint
+                    now = self._snapshot(call.known.kernel).snapshot.image
+                    then = call.known.snapshot.image
+                    is_alike = now.fingerprint == then.fingerprint
+                    call.is_in_driver = is_alike and now.preferences == then.preferences
         files.forget_writers(self._job)
         try:
             self._job.wait()

@@ -1,5 +1,6 @@
 """Gives a host the settings of each kernel's driver, and undoes what a task does to them."""
 
+import builtins
 import copy
 import functools
 import importlib
@@ -85,6 +86,10 @@ class Process:
             self._guard()
         return changed
 
+    def accept_formatters(self) -> None:
+        """Notes that NumPy's have been set, which shows among its other options."""
+        self._reported["numpy"] = self._read_library("numpy")
+
     def _write_variables(self) -> list[str]:
         differing = sorted({name for name, _ in os.environ.items() ^ self._variables.items()})
         for name in differing:
@@ -134,6 +139,8 @@ class PackageVariables:
         for at, (module, steps, value) in sorted(given, key=lambda it: it[1][:2] in homes):
             *path, name = steps
             owner = functools.reduce(_member, path, _installed(module, is_needed=at < len(kept)))
+            if owner is builtins and isinstance(name, str):
+                owner, name = vars(builtins), (name,)
             if type(value) is settings.Keys:
                 self._keep_only(_member(owner, name), value.keys)
             elif type(owner) is tuple and isinstance(name, tuple):

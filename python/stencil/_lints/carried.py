@@ -40,7 +40,15 @@ from zipfile import ZipFile
 
 import numpy as np
 
-from stencil._capture import code_names, datasets, interrupts, introspect, scratch, settings
+from stencil._capture import (
+    code_names,
+    datasets,
+    interrupts,
+    introspect,
+    preferences,
+    scratch,
+    settings,
+)
 from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import is_users, is_users_class, is_users_file
 from stencil._driver.core import JobCore
@@ -572,6 +580,9 @@ class Surroundings:
         for code in self._code_of_state:
             yield (id(code), f"something that `{code.__name__}` holds or uses"), "", code
         others = {f"the settings of {name}": read() for name, read in self._libraries.items()}
+        for name in preferences.GROUPS:
+            others[f"a setting of {name.lstrip('_')}"] = preferences.read(name)
+        others["what `builtins` holds"] = preferences.changed_builtins()
         others["the working directory"] = os.getcwd()
         others["the environment"] = dict(os.environ)
         others["the set of the job's fields"] = len(self._job._fields)

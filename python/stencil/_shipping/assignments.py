@@ -29,7 +29,7 @@ from stencil._capture.origin import is_importable, is_users, is_users_class, is_
 from stencil._capture.restoring import ANY_VARIABLE
 from stencil._capture.settings import KNOWN_PACKAGES, Assignment, Step
 from stencil._capture.unsent import Unsent, likeness
-from stencil._shipping import fortran_settings, homes
+from stencil._shipping import fortran_settings, homes, preferences
 from stencil._shipping.calls import Calls
 from stencil._shipping.pickler import Pickler
 
@@ -98,7 +98,8 @@ def assignments(
         chooser.locate_choices()
     reached = (packages | kernel.packages) - KNOWN_PACKAGES
     stamps = fortran_settings.add(reached, chooser.meant, chooser.spare, pickler.guards)
-    chosen = tuple(chooser.meant), tuple(chooser.spare)
+    meant, spare = preferences.builtins_for_kernel(pickler, words)
+    chosen = (*chooser.meant, *meant), (*chooser.spare, *spare)
     return Assignments(*chosen, kernel.compiled, kernel.cached, chooser.driver.words, stamps)
 
 

@@ -1,0 +1,190 @@
+"""Settings with known defaults reach kernels, end with a task, and are in no fingerprint."""
+
+import builtins
+import calendar
+import csv
+import locale
+import shutil
+import sys
+import threading
+import time
+import zlib
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import stencil
+from stencil._shipping import snapshots
+from stencil._shipping.pickler import Reach
+
+
+def set_gain(on):
+    vars(builtins).update(GAIN=2) if on else vars(builtins).pop("GAIN", None)
+
+
+SETTINGS = {
+    "formatter": (
+        lambda: np.ones(1) / 3,
+        lambda on: np.set_printoptions(formatter={"float": lambda x: f"{x:.2f}"} if on else None),
+    ),
+    "masked": (
+        lambda: np.ma.masked_all(1),
+        lambda on: np.ma.masked_print_option.set_display("X" if on else "--"),
+    ),
+    "precision": (
+        lambda: pd.Series([1 / 3]),
+        lambda on: pd.set_option("display.precision", 3 if on else 6),
+    ),
+    "float_format": (
+        lambda: pd.Series([1 / 3]),
+        lambda on: pd.set_option("display.float_format", "{:.1f}".format if on else None),
+    ),
+    "locale": (
+        lambda: locale.setlocale(locale.LC_NUMERIC),
+        lambda on: locale.setlocale(locale.LC_NUMERIC, "C.UTF-8" if on else "C"),
+    ),
+    "weekday": (
+        lambda: calendar.monthcalendar(2020, 1),
+        lambda on: calendar.setfirstweekday(6 if on else 0),
+    ),
+    "csv": (lambda: csv.field_size_limit(), lambda on: csv.field_size_limit(77 if on else 131072)),
+    "digits": (
+        lambda: sys.get_int_max_str_digits(),
+        lambda on: sys.set_int_max_str_digits(999 if on else 4300),
+    ),
+    "builtin": (lambda: getattr(builtins, "GAIN", 0), set_gain),
+}
+
+
+@pytest.fixture(autouse=True)
+def defaults():
+    yield
+    for _, change in SETTINGS.values():
+        change(False)
+
+
+def digest_of(probe):
+    return lambda: zlib.crc32(str(probe()).encode())
+
+
+def test_a_kernel_sees_them_as_they_were_at_its_launch(job, subtests):
+    job.graph(1)
+    for name, (probe, change) in SETTINGS.items():
+        with subtests.test(name):
+            kernel, got, wanted = digest_of(probe), [], []
+            for on in (False, True, False):
+                change(on)
+                got.append(job.launch(kernel, reduce="max"))
+                wanted.append(kernel())
+            assert wanted[0] != wanted[1]
+            assert [*map(float, got)] == wanted
+
+
+def changing(kernel, change, on):
+    return lambda: (kernel(), change(on))[0]
+
+
+def test_a_change_ends_with_its_task(job, subtests):
+    job.graph(16)
+    for name, (probe, change) in SETTINGS.items():
+        for on in (True, False) if name != "builtin" else (True,):
+            with subtests.test(name, on=on):
+                change(not on)
+                kernel = digest_of(probe)
+                for each in (changing(kernel, change, on), kernel):
+                    assert float(job.launch(each, reduce="sum")) == 16 * kernel()
+        change(False)
+
+
+def test_what_a_formatter_or_a_builtin_holds_travels(job):
+    job.graph(1)
+    digits, builtins.GAIN = [2], [1]
+    np.set_printoptions(formatter={"float": lambda x: f"{x:.{digits[0]}f}"})
+
+    def kernel():
+        return len(str(np.ones(1))) * GAIN[0]  # noqa: F821
+
+    for held in (digits, builtins.GAIN, digits):
+        held[0] += 1
+        assert float(job.launch(kernel, reduce="max")) == kernel()
+
+
+def test_a_replaced_builtin_travels(job, monkeypatch):
+    job.graph(1)
+
+    def kernel():
+        return len(oct(8))
+
+    assert float(job.launch(kernel, reduce="max")) == 4
+    monkeypatch.setattr(builtins, "oct", lambda x: f"{x:o}")
+    assert float(job.launch(kernel, reduce="max")) == 2
+
+
+def test_they_are_in_no_fingerprint_and_their_defaults_in_no_image():
+    def kernel():
+        return pd.Series, csv.reader, calendar.month, locale.atof
+
+    def image():
+        return snapshots.image_of("kernel", kernel, Reach(), lambda _: b"")[0]
+
+    before = image()
+    assert not before.preferences
+    for name, (_, change) in SETTINGS.items():
+        # Whether NumPy has a formatter has always counted.
+        change(name != "formatter")
+    assert image().data != before.data
+    assert image().fingerprint == before.fingerprint
+
+
+def test_a_formatter_that_cannot_be_pickled_fails_only_its_users():
+    lock = threading.Lock()
+    np.set_printoptions(formatter={"float": lambda x: str(lock.locked())})
+    refusal = pytest.raises(stencil.JobFailed, match="formatter for `float`")
+    with refusal, stencil.Job(reference=True) as job:
+        job.graph(1)
+        assert float(job.launch(lambda: len(str(np.arange(1))), reduce="max")) == 3
+        job.launch(lambda: len(str(np.ones(1))), reduce="max")
+
+
+def test_a_missing_locale_fails_only_its_users(tmp_path, monkeypatch):
+    if not (installed := Path("/usr/lib/locale/C.utf8")).is_dir():
+        pytest.skip("there is no locale to copy")
+    shutil.copytree(installed, tmp_path / "xx_XX.utf8")
+    with monkeypatch.context() as patch:
+        patch.setenv("LOCPATH", str(tmp_path))
+        locale.setlocale(locale.LC_NUMERIC, "xx_XX.utf8")
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        kernel = lambda: {"n": len(time.strftime("%Y") + f"{np.pi:.1f}")}["n"]  # noqa: E731
+        assert float(job.launch(kernel, reduce="max")) == 7
+    for kernel in (
+        lambda: locale.atof("1"),
+        lambda: len(f"{np.pi:n}"),
+        lambda: len(format(np.pi, "n")),
+        lambda: len(time.strftime("%B")),
+    ):
+        refusal = pytest.raises(stencil.JobFailed, match=r"the script's locale, `xx_XX\.utf8`")
+        with refusal, stencil.Job(reference=True) as job:
+            job.graph(1)
+            job.launch(kernel, reduce="max")
+
+
+def test_what_a_package_sets_as_a_task_imports_it_stays_and_no_more(tmp_path, monkeypatch):
+    (tmp_path / "site-packages").mkdir()
+    source = "import builtins, csv\ncsv.field_size_limit(70)\nbuiltins.ROWS = 7"
+    (tmp_path / "site-packages/widetables.py").write_text(source)
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
+
+    def kernel():
+        import widetables  # noqa: F401
+
+        found = csv.field_size_limit(1) + builtins.ROWS
+        builtins.ROWS = 1
+        return found
+
+    with stencil.Job(reference=True) as job:
+        job.graph(64)
+        assert float(job.launch(kernel, reduce="sum")) == 64 * 77
