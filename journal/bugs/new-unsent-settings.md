@@ -12,13 +12,20 @@ The standard library counts among `KNOWN_PACKAGES`, so its variables are not fol
 What a module sets as a task imports it stays, as before, since no later task would set it again. To see that, a host wraps the function of `importlib` that runs a module. Looking for a setter's name in the new modules was tried first, and let a task's own change last.
 A formatter is unpickled when it is first called. A machine that lacks the locale refuses only a kernel whose names or formats show that it uses one. A changed builtin that a kernel names is captured like its other data.
 
+**Review.** The first version broke four kinds of script that had been right, and these are mended. A connection or a library that `job.setup` put in `builtins` was replaced by the driver's.
+A host read pandas' options while another thread was still importing it. The user's own `calendar.py` was taken for Python's. A notebook that first imported pandas in its loop lost its restart points.
+
 **Cost.** About 3 microseconds for each Python task, and 0.4 for each launch, on a busy host. A loop that changes one of these settings now counts as carrying state.
-A script that has changed one may be told, on resuming an earlier export, that a kernel captures other data. Fingerprints are as they were, unless a kernel names a changed builtin, which it had failed on or misread.
+A script that has changed one may be told, on resuming an earlier export, that a kernel captures other data. Fingerprints are as they were, unless a kernel names a changed builtin.
+Data that `job.setup` or a package puts in `builtins` now counts as captured, so a kernel that changes it must declare it as scratch. A kernel fails if it uses a formatter that cannot be pickled, even only to print.
 
 **What remains.**
 
 - *Edited setting.* An earlier export's record has no trace of these settings. So an unchanged script that sets the first weekday, which must be accepted, looks like one that was edited to set it, which must be refused.
   Likewise an unchanged script can take a width from its terminal, or a locale from its login. Comparing the other settings in new records alone would need a version in the record, and was not tried.
 - *Rest of unsent settings.* Of two kernels that call a function by a computed name, on a machine that lacks the locale, one reads the locale and must be refused, and the other must run. Their code is the same, and the C library does not say when its locale is read.
+- *Setting made once.* This held already for NumPy's precision and the rest of `LIBRARIES`, and the fix extends it to these settings. A kernel calls a package, which sets the first weekday and a private variable of its own.
+  If the variable only notes the call, promise 64 needs the setting to end with the task. If it stops later calls from making the setting, their answers need it to stay. After the task a host sees the same two changes.
+  A new process after each such task would serve both, but would take a kernel that sets something in every task from microseconds to most of a second. That was not tried.
 
-**Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `edit` and `locale`.
+**Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `edit`, `locale` and `once`.

@@ -3,8 +3,12 @@
 import builtins
 import calendar
 import csv
+import ctypes
 import locale
+import os
 import shutil
+import sqlite3
+import subprocess
 import sys
 import threading
 import time
@@ -188,3 +192,63 @@ def test_what_a_package_sets_as_a_task_imports_it_stays_and_no_more(tmp_path, mo
     with stencil.Job(reference=True) as job:
         job.graph(64)
         assert float(job.launch(kernel, reduce="sum")) == 64 * 77
+
+
+def test_what_a_set_up_function_opens_in_builtins_is_each_process_s_own(job, monkeypatch):
+    for name in ("TABLES", "LIBS", "WEIGHTS"):
+        monkeypatch.setattr(builtins, name, None, raising=False)
+
+    def set_up():
+        builtins.TABLES, builtins.LIBS = sqlite3.connect(":memory:"), [ctypes.CDLL(None)]
+        builtins.WEIGHTS = [1]
+
+    def kernel():
+        return TABLES.execute("select 4").fetchone()[0] + LIBS[0].abs(-3) * WEIGHTS[0]  # noqa: F821
+
+    job.graph(4)
+    job.setup(set_up)
+    for weight in (1, 2):
+        builtins.WEIGHTS[0] = weight
+        assert float(job.launch(kernel, reduce="max")) == kernel()
+    builtins.TABLES.close()
+
+
+EAGER = """
+import importlib, sys, threading, time
+threading.Thread(target=importlib.import_module, args=["PANDAS".lower()]).start()
+while "pandas" not in sys.modules:
+    time.sleep(0.001)
+DAYS = 360
+"""
+MODEL = """
+import builtins, importlib, types, warnings
+import stencil.state
+stencil.state._Pacer.is_due = lambda *_: True
+warnings.filterwarnings("error", "the loop changes")
+{}
+with stencil.Job(reference=True) as job:
+    job.graph(1)
+    for _ in job.steps(2, stencil.State(count=0)):
+        assert float(job.launch(lambda: {}, reduce="max")) == 360
+        {}
+"""
+IMPORTS = {
+    "own calendar": ("import calendar", "calendar.DAYS", ""),
+    "by a thread": ("", "importlib.import_module('EAGER'.lower()).DAYS", ""),
+    "in a notebook": (
+        "builtins.get_ipython = lambda: types.SimpleNamespace(kernel=None)",
+        "360",
+        "importlib.import_module('pandas')",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", IMPORTS)
+def test_an_import_is_not_taken_for_settings(tmp_path, case):
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "site-packages/eager.py").write_text(EAGER)
+    if case == "own calendar":
+        (tmp_path / "calendar.py").write_text("DAYS = 360")
+    (tmp_path / "model.py").write_text(MODEL.format(*IMPORTS[case]))
+    environment = os.environ | {"PYTHONPATH": str(tmp_path / "site-packages")}
+    subprocess.run([sys.executable, "model.py"], cwd=tmp_path, env=environment, check=True)

@@ -85,16 +85,19 @@ def _set_masked(core: Any, values: Values) -> None:
     core.masked_print_option.enable(values.get("enabled", True))
 
 
-def _display_defaults(pandas: Any) -> Values:
+def _registered(pandas: Any) -> Values:
     options = pandas._config.config._registered_options
-    defaults = {name: it.defval for name, it in options.items() if name.startswith("display.")}
+    return {name: it.defval for name, it in options.items() if name.startswith("display.")}
+
+
+def _display_defaults(pandas: Any) -> Values:
     # This one has another default in a notebook.
-    return defaults | {"display.max_columns": 0}
+    return _registered(pandas) | {"display.max_columns": 0}
 
 
-def _display(pandas: Any) -> Values:
+def _display(pandas: Any, defaults: Values | None = None) -> Values:
     found = {}
-    for name, default in _display_defaults(pandas).items():
+    for name, default in (defaults or _display_defaults(pandas)).items():
         now = functools.reduce(dict.__getitem__, name.split("."), pandas.options.d)
         if not are_equal(now, default):
             found[name] = now
@@ -160,17 +163,33 @@ GROUPS = {
 """By the names of their modules. `docs/kernel-contract.md` lists them."""
 
 
+def _imported(name: str) -> Any:
+    """A group's module, unless a thread is still importing it, or the user's has its name."""
+    module = sys.modules.get(name)
+    is_partial = getattr(getattr(module, "__spec__", None), "_initializing", False)
+    is_other = name == "calendar" and not hasattr(module, "setfirstweekday")
+    return None if is_partial or is_other else module
+
+
 def read(name: str) -> Values:
     """The settings of a group. Its module has the defaults until it is imported."""
-    return GROUPS[name].read(module) if (module := sys.modules.get(name)) else {}
+    return GROUPS[name].read(module) if (module := _imported(name)) else {}
+
+
+def chosen(name: str) -> Values:
+    """Like `read`, but the mere import of pandas in a notebook is no change."""
+    if name == "pandas" and (pandas := _imported(name)):
+        return _display(pandas, _registered(pandas))
+    return read(name)
 
 
 def guard(name: str, guards: Guards) -> None:
     """Guards the settings that a group has now."""
-    if module := sys.modules.get(name):
+    guards.entry(sys.modules, name)
+    if module := _imported(name):
         GROUPS[name].guard(module, guards)
-    else:
-        guards.entry(sys.modules, name)
+    elif name in sys.modules:
+        guards.returns(name, lambda: _imported(name) is None, True)
 
 
 def is_changed_builtin(name: str) -> bool:

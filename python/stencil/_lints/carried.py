@@ -581,7 +581,7 @@ class Surroundings:
             yield (id(code), f"something that `{code.__name__}` holds or uses"), "", code
         others = {f"the settings of {name}": read() for name, read in self._libraries.items()}
         for name in preferences.GROUPS:
-            others[f"a setting of {name.lstrip('_')}"] = preferences.read(name)
+            others[f"a setting of {name.lstrip('_')}"] = preferences.chosen(name)
         others["what `builtins` holds"] = preferences.changed_builtins()
         others["the working directory"] = os.getcwd()
         others["the environment"] = dict(os.environ)

@@ -98,7 +98,7 @@ def assignments(
         chooser.locate_choices()
     reached = (packages | kernel.packages) - KNOWN_PACKAGES
     stamps = fortran_settings.add(reached, chooser.meant, chooser.spare, pickler.guards)
-    meant, spare = preferences.builtins_for_kernel(pickler, words)
+    meant, spare = preferences.builtins_for_kernel(pickler, words, setups)
     chosen = (*chooser.meant, *meant), (*chooser.spare, *spare)
     return Assignments(*chosen, kernel.compiled, kernel.cached, chooser.driver.words, stamps)
 

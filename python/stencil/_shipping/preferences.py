@@ -1,13 +1,16 @@
 """Reads the driver's preferences, and what it has added to `builtins`, for one kernel."""
 
 import builtins
+import ctypes
 import dis
 import itertools
 import re
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from types import CodeType
 from typing import Any
 
-from stencil._capture import code_names, interrupts, preferences, settings
+from stencil._capture import code_names, interrupts, introspect, preferences, settings
 from stencil._capture.guards import Guards
 from stencil._capture.settings import KNOWN_PACKAGES, Assignment
 from stencil._capture.unsent import Unsent, likeness
@@ -21,6 +24,8 @@ _LOCALE_WORDS = {
 _LOCAL_FIELD = re.compile(r"\{[^{}]*:([^{}]*n|[^{}]*%[aAbBcpxX][^{}]*)\}")
 _LOCAL_SPECIFICATION = re.compile(r"[^a-zA-Z]*n|.*%[aAbBcpxX].*")
 _LOCAL_TIME = re.compile(r"%[-_0^#EO]?[aAbBchprxX]")
+_set_up: list[tuple[object, str, Any]] = []
+"""Set-up functions, each with a name in `builtins` and the value that it has put there."""
 
 
 def for_kernel(pickler: Pickler, words: set[str], ship: Ship) -> tuple[Any, ...]:
@@ -80,8 +85,28 @@ def _formats_locally(code: CodeType) -> bool:
     )
 
 
+@contextmanager
+def setting_up(function: Callable[[], object]) -> Iterator[None]:
+    """Notes what a set-up function, which the block calls, puts in `builtins`."""
+    before = preferences.changed_builtins()
+    yield
+    for name, value in preferences.changed_builtins().items():
+        if name not in before or before[name] is not value:
+            _set_up.append((function, name, value))
+
+
+def _is_set_up(name: str, value: Any, setups: Iterable[Any]) -> bool:
+    makers = (maker for maker, key, it in _set_up if key == name and it is value)
+    return any(maker is it for maker in makers for it in setups)
+
+
+def _has_addresses(value: Any) -> bool:
+    parts = introspect.parts([value]).values()
+    return type(value) is int or any(issubclass(type(it), ctypes.CDLL) for it in parts)
+
+
 def builtins_for_kernel(
-    pickler: Pickler, words: set[str]
+    pickler: Pickler, words: set[str], setups: Iterable[Any]
 ) -> tuple[list[Assignment], list[Assignment]]:
     """The added ones that it names, and those that it could reach in other ways."""
     scope = vars(builtins)
@@ -100,7 +125,11 @@ def builtins_for_kernel(
         is_named = name in named or (has_module and name in words)
         if is_named or has_module or (may_use_any and isinstance(value, settings.SIMPLE)):
             pickler.guards.entry(scope, name)
-            if not pickler.can_pickle(value):
+            is_picklable = pickler.can_pickle(value)
+            # Each process makes its own connection, library or address.
+            if _is_set_up(name, value, setups) and (not is_picklable or _has_addresses(value)):
+                continue
+            if not is_picklable:
                 value = Unsent(f"builtins.{name}", settings.kind_of(value), likeness(type(value)))
             (meant if is_named else spare).append(("builtins", (name,), value))
     return meant, spare

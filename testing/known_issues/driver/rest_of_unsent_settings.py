@@ -1,6 +1,7 @@
 """With `edit`, a rerun is accepted although the script now gives a kernel another setting.
 
 With `locale`, a kernel that reaches the locale by a computed name runs on a machine that lacks it.
+With `once`, a setting that a cached function or a package makes on its first call serves only that task.
 """
 
 import shutil
@@ -22,6 +23,25 @@ del os.environ["LOCPATH"]
 def force(u):
     u += len(getattr(locale, {})(locale.LC_NUMERIC))
 """
+ONCE = """
+import calendar, functools
+@functools.cache
+def prepare():
+    {}
+def force(u):
+    prepare()
+    u += calendar.firstweekday() + len(str(np.ones(1) / 3))
+"""
+PACKAGE = """
+import calendar
+_is_ready = False
+def first_day():
+    global _is_ready
+    if not _is_ready:
+        calendar.setfirstweekday(6)
+        _is_ready = True
+    return calendar.firstweekday()
+"""
 BODY = "job.launch(force, write(u))"
 
 
@@ -41,4 +61,16 @@ def locale(case):
     return against_plain(case, {"computed": loop(LOCALE.format('"set-locale".replace("-", "")'), None, BODY, steps=1)})
 
 
-main({"edit": edit, "locale": locale}[sys.argv[1]])
+def once(case):
+    case.write("../site-packages/weeks.py", PACKAGE)
+    case.env["PYTHONPATH"] = str(case.root / "site-packages")
+    scripts = {
+        "control": ONCE.format("pass"),
+        "weekday": ONCE.format("calendar.setfirstweekday(6)"),
+        "precision": ONCE.format("np.set_printoptions(precision=2)"),
+        "package": "import weeks\ndef force(u):\n    u += weeks.first_day()",
+    }
+    return against_plain(case, {name: loop(it, None, BODY, steps=3) for name, it in scripts.items()})
+
+
+main({"edit": edit, "locale": locale, "once": once}[sys.argv[1]])
