@@ -17,8 +17,23 @@ The fingerprints of these kernels have changed, so the resume of an earlier expo
 **What it made worse.** At first a node could not lack a package that was only set to `None` after a failed import, or imported in a class that named `Exception` anywhere.
 Now an import in a function is optional only under a `try` that goes on, or under `suppress`. A dangling link among a package's files no longer fails the launch, and a signal handler's exception is no longer lost in the parsing.
 
-**What remains.** An import by a computed name, a package that is found as plain source, as after `pip install -e`, an undeclared or optional need of a large package, and an optional package that only a node has (*rest of package's dependency*).
-To compare every installed distribution would mend most of that. It was not tried, since it would leave out machines for any package at all.
+## What no source shows
 
-**Tests.** `test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used` and the next three in `python/tests/test_unlike_machines.py`.
-What remains is `driver/unlike_machine_goes_unnoticed.py dependency` among the known issues.
+That left an import by a computed name, an undeclared need of a large or compiled package, and a package that is found as plain source, as after `pip install -e`.
+
+**Fix.** Where the search meets one of those, the kernel carries a *probe* (`_capture/probes.py`): the driver's releases, and checksums of its plain source. A probe is no part of the fingerprint.
+A host on which any of them differs notes who imports what (`_capture/imports.py`). After each task, and before it replies, it compares the packages that the kernel's have imported, directly or not. The machine is then left out as any unlike one is.
+Import statements that the search has judged unused do not count, nor do well-known packages that draw, log, configure or carry data. Of what SciPy, xarray and their like import, only their kind and five accelerators such as `bottleneck` do.
+
+**Cost.** An import is taken for a use, so a machine can be left out for a package that changes nothing. The task that shows it has run, so its files have been written, as before any rollback.
+Such a kernel's image has some 20 bytes for each installed distribution. If those differ in a rerun with a `State`, it says that the kernel has other code, and goes on.
+
+**What remains** (*rest of package's dependency*).
+
+- An optional package that only one of two machines has. Two designs were written and run. To leave such a machine out mended both cases, but failed a sound job whose package tried a helper that changes no bit, and that only the nodes had.
+  To hide the package from the node's process mended `extra` and kept that job, but failed a sound job whose package tries an import in a function and then needs it, with a login node that lacks it. Nor can that give a node a package that it lacks.
+  The three jobs make the same import under the same `try`. Only running the kernel both ways would tell them apart, and a task writes its fields in place.
+- Plain source in a shared folder that is edited during the job. To compare it at each import was tried. That prevented the wrong answer, but every machine then differs from what the driver saw, and a sound job failed for a new comment. The driver's checksum cannot tell that from an edit that matters.
+
+**Tests.** `test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used` and the next six in `python/tests/test_unlike_machines.py`.
+What remains is `driver/unlike_machine_goes_unnoticed.py` with `extra`, `lacking` and `edited` among the known issues.

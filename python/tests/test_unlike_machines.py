@@ -1,6 +1,7 @@
 """A cluster whose machines are not alike gives what plain NumPy gives on the driver's machine."""
 
 import ctypes
+import functools
 import importlib
 import math
 import operator
@@ -22,7 +23,8 @@ from test_restart import abandon
 
 import stencil
 from stencil import write
-from stencil._capture import platform
+from stencil._capture import imports, platform
+from stencil._capture.probes import Copy
 from stencil._shipping import dependencies
 
 START = np.linspace(0, 9, 1 << 16)
@@ -48,6 +50,20 @@ def by_name(): return importlib.import_module("tides").gravity()
 class Body:
     def __call__(self): return plain()
 def alone(): return 9.81
+"""
+UNSEEN = """
+import importlib
+def pick(name): return importlib.import_module(name).gravity()
+def source(): return pick("ti" + "des".lower())
+def release(): return pick("wa" + "ves".lower())
+def loaded(): return pick("con" + "stants".lower())
+def alike(): return pick("log" + "uru".lower()) * 0 + 9.81
+def undeclared():
+    import large
+    return large.gravity()
+def editable():
+    import edited
+    return edited.gravity()
 """
 
 pytestmark = pytest.mark.skipif(
@@ -76,7 +92,15 @@ def install(folder, gravity):
     (about / "METADATA").write_text("Name: sealed\nVersion: 1\nRequires-Dist: Lab-Waves>=1\n")
     source.write_text("import waves\ndef gravity(): return waves.gravity()")
     py_compile.compile(source, folder / "site-packages/sealed.pyc")
-    return str(folder / "site-packages")
+    # No source tells that these do. `large` has too many files to be read.
+    (folder / "site-packages/lab/hidden.py").write_text(UNSEEN)
+    (folder / "site-packages/large").mkdir()
+    for name in "__init__", *range(platform.SOURCE_FILES_MAX):
+        (folder / f"site-packages/large/{name}.py").write_text("from tides import gravity")
+    (folder / "site-packages/loguru.py").write_text(f"def gravity(): return {gravity}")
+    (folder / "src").mkdir()
+    (folder / "src/edited.py").write_text(f"def gravity(): return {gravity}")
+    return f"{folder}/site-packages:{folder}/src"
 
 
 def imitate_an_older_processor(patch):
@@ -97,6 +121,7 @@ def mixed(tmp_path_factory):
             cluster.run("up", "--machines", 3, "--cores", 1)
             patch.undo()
             patch.syspath_prepend(folder / "new/site-packages")
+            patch.syspath_prepend(folder / "new/src")
             yield cluster
 
 
@@ -381,6 +406,37 @@ def test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used(mixed
     result, machines = run(mixed, lambda u: np.copyto(u, u * gravity()))
     np.testing.assert_array_equal(result, START * 9.81)
     assert machines == ({"m0", "m1", "m2"} if name == "alone" else {"m0", "m1"})
+
+
+@pytest.mark.parametrize("name", ["source", "release", "loaded", "undeclared", "editable", "alike"])
+def test_so_is_one_with_another_package_that_no_source_shows_to_be_used(mixed, name):
+    gravity = getattr(importlib.import_module("lab.hidden"), name)
+    result, machines = run(mixed, lambda u: np.copyto(u, u * gravity()))
+    np.testing.assert_array_equal(result, START * 9.81)
+    assert machines == ({"m0", "m1", "m2"} if name == "alike" else {"m0", "m1"})
+
+
+def test_scipy_is_compared_behind_xarray_only_if_that_uses_it(mixed, monkeypatch):
+    xr = pytest.importorskip("xarray")
+
+    def shift(u):
+        u[:] = xr.DataArray(u, dims="x").roll(x=1)
+
+    def interpolate(u):
+        u[:] = xr.DataArray(u, dims="x").interpolate_na("x", "cubic", use_coordinate=False)
+
+    releases = imports.releases() | {"scipy": "0.1", "python_dateutil": "0.1"}
+    monkeypatch.setattr(imports, "releases", functools.cache(lambda: releases))
+    run(mixed, shift)
+    with pytest.raises(stencil.JobFailed, match=r"release of scipy.*driver has 0\.1"):
+        run(mixed, lambda u: (u.put(9, np.nan), interpolate(u))[1])
+
+
+def test_an_edit_in_a_shared_folder_makes_no_machine_unlike():
+    drivers = Copy("one", ("/home/lab", 7), "login", 100)
+    assert not drivers._replace(digest="other", machine="", changed=101).is_unlike(drivers)
+    assert drivers._replace(digest="other", machine="", changed=99).is_unlike(drivers)
+    assert drivers._replace(digest="other", machine="clone", changed=101).is_unlike(drivers)
 
 
 SAVES = {

@@ -22,11 +22,11 @@ def is_users_file(path: str | None) -> bool:
     """Whether `path` is a file outside the standard library and the installed packages."""
     if not path or path.startswith((*_LIBRARIES, "<frozen")) or "-packages/" in path:
         return False
-    return all(_installed(it).isdisjoint((Path(path), *Path(path).parents)) for it in sys.path)
+    return all(installed_in(it).isdisjoint((Path(path), *Path(path).parents)) for it in sys.path)
 
 
 @cache
-def _installed(folder: str) -> set[Path]:
+def installed_in(folder: str) -> set[Path]:
     """The packages and modules that pip has put in a folder of any name, as `--target` does."""
     records = Path(folder).glob("*.dist-info/RECORD")
     lines = (line for record in records for line in record.read_text().splitlines())

@@ -6,26 +6,27 @@ whatever it has called. A function, a class or an import counts once any code so
 
 import ast
 import functools
+import os
 import re
 import sys
+import sysconfig
 import warnings
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from stencil._capture import interrupts, platform
-from stencil._capture.origin import is_users_file
+from stencil._capture import imports, interrupts, platform
+from stencil._capture.imports import IGNORED, NUMERICAL
+from stencil._capture.origin import installed_in, is_users_file
+from stencil._capture.probes import Probe
+from stencil._shipping.files import unheard
 
-_TOOLS = """
-    matplotlib mpl_toolkits seaborn plotly bokeh tqdm rich colorama IPython ipython ipywidgets
-    pytest _pytest pip setuptools pkg_resources distutils packaging typing_extensions
-"""
-"""These draw, print, test or install. Compute nodes often lack them, or have other releases."""
-_IGNORED = {"", "stencil", "cloudpickle", "numpy", *sys.stdlib_module_names, *_TOOLS.split()}
 _ANY_NAME, _ANY_MODULE = "<any name>", "<any module>"
 """The words of code that computes a name."""
+_IMPORTS_BY_NAME = {"import_module", "__import__", "entry_points", "resolve_name", "exec"}
 _DEFINITIONS = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef
 
 
@@ -48,25 +49,82 @@ def of_kernel(
     packages: set[str], words: set[str], objects: Iterable[Any], looks_up: bool
 ) -> platform.Subjects:
     """What to compare of the packages behind `packages`, for a kernel that holds `objects`."""
-    if not (roots := frozenset(packages - _IGNORED)):
+    if not (roots := frozenset(packages - IGNORED)):
         return ()
+    search = _search(roots, _named(words, objects, looks_up))
+    found = {("requirement", name) for name in search.required - roots}
+    for name, is_optional in search.packages.items():
+        if name not in roots:
+            found.add(("installation" if is_optional else "contents", name))
+    return tuple(sorted(found))
+
+
+def probes(
+    packages: set[str], words: set[str], objects: Iterable[Any], looks_up: Callable[[], bool]
+) -> list[Probe]:
+    """A probe of the packages that such a kernel may use although no source says so."""
+    roots = frozenset(packages - IGNORED)
+    if not roots - {"numba"} and words.isdisjoint(_IMPORTS_BY_NAME):
+        return []
+    return _probes(roots, _named(words, objects, looks_up()))
+
+
+def forget() -> None:
+    """Makes a new job look again at what is installed."""
+    for each in _probes, _unreleased, imports.releases, imports.source:
+        each.cache_clear()
+
+
+@functools.lru_cache(maxsize=256)
+@unheard()
+def _probes(roots: frozenset[str], words: frozenset[str]) -> list[Probe]:
+    search, releases, names = _search(roots, words), imports.releases(), set[str]()
+    plain = search.plain - roots
+    if plain or search.unread - NUMERICAL or not search.words.isdisjoint(_IMPORTS_BY_NAME):
+        names = plain | _unreleased()
+    elif search.unread:
+        releases = {name: it for name, it in releases.items() if name in NUMERICAL}
+    else:
+        return []
+    sources = {name: it for name in sorted(names - IGNORED) if (it := imports.source(name))}
+    read = (name for name in search.packages if (_files(name) or [[]])[0])
+    known = (tuple(sorted(it)) for it in (roots.union(search.packages), plain, read))
+    return [imports.Packages._make((*known, releases, sources))]
+
+
+@functools.cache
+def _unreleased() -> set[str]:
+    """The packages that no version describes, but for those beside the script."""
+    script = getattr(sys.modules.get("__main__"), "__file__", None) or "."
+    others = {os.getcwd(), os.path.dirname(os.path.abspath(script)), sysconfig.get_path("stdlib")}
+    found = set[str]()
+    for folder in (it for it in sys.path if type(it) is str and os.path.abspath(it) not in others):
+        released = {it.name for it in installed_in(folder)}
+        for name in imports.listing(folder):
+            place = os.path.join(folder, name)
+            if name.endswith(".py") or os.path.isfile(f"{place}/__init__.py"):
+                found.update(() if name in released else [name.removesuffix(".py")])
+            # It was installed from a folder or a repository, perhaps as editable.
+            elif name.endswith(".dist-info") and os.path.isfile(f"{place}/direct_url.json"):
+                found.add(name.partition("-")[0])
+                with suppress(OSError, ValueError):
+                    found.update(Path(place, "top_level.txt").read_text().split())
+    return {name for name in found - NUMERICAL if name.isidentifier()}
+
+
+def _named(words: set[str], objects: Iterable[Any], looks_up: bool) -> frozenset[str]:
     named = words | ({_ANY_NAME} if looks_up else set())
     for each in objects:
         if type(each) is FunctionType or issubclass(type(each), type):
             named.update(f"{each.__module__}.{each.__qualname__}".split("."))
         elif type(each) is ModuleType:
             named.update(each.__name__.split("."))
-    return _search(roots, frozenset(named))
+    return frozenset(named)
 
 
 @functools.lru_cache(maxsize=256)
-def _search(roots: frozenset[str], words: frozenset[str]) -> platform.Subjects:
-    search = _Search(roots, words)
-    found = {("requirement", name) for name in search.required - roots}
-    for name, is_optional in search.packages.items():
-        if name not in roots:
-            found.add(("installation" if is_optional else "contents", name))
-    return tuple(sorted(found))
+def _search(roots: frozenset[str], words: frozenset[str]) -> "_Search":
+    return _Search(roots, words)
 
 
 class _Search:
@@ -75,7 +133,11 @@ class _Search:
         """Those that were reached, and whether any import may do without each."""
         self.required: set[str] = set()
         """The distributions that are declared by packages whose source cannot tell."""
-        self._words = set(words)
+        self.unread: set[str] = set()
+        """Those packages."""
+        self.plain: set[str] = set()
+        """Those that were reached, and are found but not installed."""
+        self.words = set(words)
         self._waiting: defaultdict[str, list[_Part | _Module]] = defaultdict(list)
         self._pending: list[_Part | _Module] = []
         for name in roots:
@@ -94,7 +156,7 @@ class _Search:
                     self._import(module, is_optional)
 
     def _await(self, item: _Part | _Module, *words: str) -> None:
-        if "" in words or self._words.intersection(words):
+        if "" in words or self.words.intersection(words):
             self._pending.append(item)
         else:
             for word in words:
@@ -102,12 +164,15 @@ class _Search:
 
     def _say(self, words: Iterable[str]) -> None:
         for word in words:
-            self._words.add(word)
+            self.words.add(word)
             self._pending += self._waiting.pop(word, ())
 
     def _import(self, module: str, is_optional: bool) -> None:
         package = module.partition(".")[0]
-        if package in _IGNORED or (found := _files(package)) is None:
+        if package in IGNORED:
+            return
+        if (found := _files(package)) is None:
+            self.plain.update([package] if platform.find_spec(package) else ())
             return
         if package not in self.packages:
             files, is_all = found
@@ -119,6 +184,7 @@ class _Search:
                     _ANY_MODULE,
                 )
             self.required |= set() if is_all else _requirements(package)
+            self.unread.update(() if is_all else [package])
         self.packages[package] = self.packages.get(package, False) or is_optional
 
 
@@ -155,7 +221,7 @@ def _requirements(package: str) -> frozenset[str]:
         distribution = next(iter(metadata.distributions(name=pending.pop())), None)
         for line in (distribution.requires if distribution else None) or ():
             name = re.sub(r"[-.]", "_", re.split(r"[^\w.-]", line)[0]).lower()
-            if name not in _IGNORED | found and not re.search(r";.*\bextra\b", line):
+            if name not in IGNORED | found and not re.search(r";.*\bextra\b", line):
                 found.add(name)
                 pending.append(name)
     # What else these require, such as a table of time zones, does no arithmetic.

@@ -14,7 +14,7 @@ import re
 import sys
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from functools import cache, lru_cache, partial
 from typing import Any
@@ -367,6 +367,15 @@ def _listen() -> None:
 def _names(paths: Iterable[str]) -> set[str]:
     names = set(map(os.path.basename, paths))
     return names | {os.path.splitext(name)[1] for name in names}
+
+
+@contextmanager
+def unheard() -> Iterator[None]:
+    """For Stencil's own looks at files that kernels name."""
+    with ExitStack() as stack:
+        for uses in [it for it in _jobs.values() if it.driver == _here()]:
+            stack.enter_context(uses.unheard())
+        yield
 
 
 def _paths(details: Iterable[Any]) -> list[str]:

@@ -1,9 +1,10 @@
 """One machine of two gives other bits than the driver's, and stays in the job.
 
 With `complex` or `nan` it has an older processor, which the kernel's names do not show to
-matter. With `dependency` it has another release of a package that the kernel's package imports by a
-computed name, and with `ctypes` of a library that the kernel loads.
-With --control, the machines are alike.
+matter. With `extra` it has an optional package that the driver's machine lacks, and with `lacking` it
+lacks one that is imported by a computed name. With `ctypes` it has another release of a library that
+the kernel loads. With `edited` the machines are alike, but a package's plain source is edited during
+the job. With --control, the machines are alike and nothing is edited.
 """
 
 import sys
@@ -32,13 +33,33 @@ def two_nans(u):
     z = np.where(u * 977 % 1 > 0.5, GAP, -GAP)
     u[:] = z + z[::-1].copy()
 
-def weight(u):
-    u[:] = lab_model.weight(u)
+def extra(u):
+    u *= lab_model.tried("lab_extra")
+
+def lacking(u):
+    u *= lab_model.tried("lab_lacking")
+
+def edited(u):
+    u *= lab_model.tried("lab_edited")
 
 with stencil.Job() as job:
     u = job.grid((1 << 16,), tiles=(4,)).field("u", np.linspace(0, 9, 1 << 16))
+    if sys.argv[1] == "edited":
+        open(source := "../src/lab_edited.py", "w").write("GRAVITY = 9.81")
+        lab_model.tried("lab_edited")
+        job.launch(lambda u: u.fill(lab_model.tried("lab_absent")), stencil.write(u))
+        job.wait()
+        if not os.environ.get("CONTROL"):
+            open(source, "w").write("GRAVITY = 10")
     job.launch(globals()[sys.argv[1]], stencil.write(u))
     print("ANSWER", hashlib.sha256(u.fetch().tobytes()).hexdigest()[:8])
+"""
+MODEL = """
+def tried(name):
+    try:
+        return __import__(name).GRAVITY
+    except ImportError:
+        return 9.8
 """
 LIBRARY = """
 void apply(double *x, long n) { for (long i = 0; i < n; i++) x[i] *= GRAVITY; }
@@ -47,20 +68,22 @@ KERNELS = {
     "complex": ["loaded_number"],
     "ctypes": ["own_library"],
     "nan": ["two_nans"],
-    "dependency": ["weight"],
+    "extra": ["extra"],
+    "lacking": ["lacking"],
+    "edited": ["edited"],
 }
 
 
 def install(case, release, gravity):
     folder = f"../{release}/site-packages"
-    constants = f"__version__ = '{release}'\ndef gravity(): return {gravity}"
-    model = "KIND = 'constants'\ndef weight(u): return u * __import__(f'lab_{KIND}').gravity()"
-    case.write(f"{folder}/lab_constants.py", constants)
-    case.write(f"{folder}/lab_model.py", model)
+    case.write(f"{folder}/lab_{'lacking' if release == '2.0' else 'extra'}.py", "GRAVITY = 9.81")
+    case.write(f"{folder}/lab_model.py", MODEL)
+    case.write("../src/lab_edited.py", "")
     source = case.write("own.c", LIBRARY.replace("GRAVITY", str(gravity)))
     if case.command("cc", "-shared", "-fPIC", source, "-o", f"{folder}/libown.so").code != 0:
         raise NoCase("the library could not be compiled")
-    return dict.fromkeys(("PYTHONPATH", "LD_LIBRARY_PATH"), str((case.folder / folder).resolve()))
+    path = f"{(case.folder / folder).resolve()}:{case.root}/src"
+    return dict.fromkeys(("PYTHONPATH", "LD_LIBRARY_PATH"), path)
 
 
 def find(case):
@@ -69,8 +92,9 @@ def find(case):
         "NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__),
         "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-AVX2,-FMA",
     }
-    if is_release := sys.argv[1] in ("dependency", "ctypes"):
-        other = install(case, "1.0", 10)
+    if is_release := sys.argv[1] not in ("complex", "nan"):
+        other = {} if sys.argv[1] == "edited" else install(case, "1.0", 10)
+    case.env["CONTROL"] = "1" if "--control" in sys.argv else ""
     case.up("--controllers", "1", "--machines", "1")
     if case.stencil("up", "--machines", "2", env={} if "--control" in sys.argv else other).code:
         raise NoCase("the second machine did not start")
