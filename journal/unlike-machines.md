@@ -34,6 +34,6 @@ NumPy 2.2 made a function, and `task.partition` looks like `np.partition`. A tes
 
 - Older processors were imitated by disabling instructions. No run has used two real generations.
 - A native kernel's machine is left out, not adapted, since the C library picks its code when the worker starts.
-- Names do not show types, so a product of complex numbers that no name, constant or captured value reveals counts as exact.
+- Names do not show types, so complex numbers that no name, constant or captured value reveals are [noticed only when a task uses them](bugs/new-hidden-complex.md).
 - The facts are part of the shipped code. A driver with inexact kernels that is run again on an unlike machine has changed, and is told so.
   A submitted one is then tried on other machines. With declared state it goes on, and the new machine defines the last bits from there.

@@ -11,8 +11,18 @@ Only values count, since `c8` and `D` are common names of variables, and `"F"` a
 
 **Cost.** Such kernels are compared as those that name `complex` are, even if the number is never multiplied. Their fingerprints have changed, so the resume of an earlier export says that they have other code, and goes on.
 
-**What remains.** A type that comes from a file or from a computed string, and `"F"` as an argument that may be an order (*rest of hidden complex*).
-The driver cannot see those. To count every `np.load` was not tried: it would take machines from the many kernels that load real numbers, and refuse their reruns there.
+## Numbers that only a task can see
 
-**Tests.** `test_maths_that_a_kernel_does_not_plainly_name_is_compared_too` and `test_names_and_orders_are_not_taken_for_complex_types` in `python/tests/test_unlike_machines.py`.
+That left a type that comes from a file or from a computed string, and `"F"` as an argument that may be an order.
+
+**Fix.** A kernel that counts as exact carries [a probe](new-packages-dependency.md#what-no-source-shows) with a sample of 14 of NumPy's loops for complex numbers (`_capture/complex_loops.py`).
+A host whose sample differs wraps just those loops, through NumPy's `PyUFunc_ReplaceLoopBySignature`. If a task runs one, its result is not used, and the machine is left out. Real numbers, and complex sums, keep every machine.
+
+**Cost.** The driver and each host sample once, in under 1 ms. Fingerprints are unchanged, but a rerun with a `State`, on a processor with another sample, says that its kernels have other code.
+The task has already written its fields, so a newer machine cannot be held to the driver's instructions, as it is for a kernel that names `complex`. If no machine is left, the error says so.
+
+**What remains.** Python's `abs` of a lone number calls the C library's `hypot`, and no loop (*rest of hidden complex*). That does not depend on the processor, but does on the release.
+To wrap `abs` on such a host was tried. It mended the case, but Numba then failed to compile a sound kernel that calls `abs`. To compare `hypot` for every kernel that names `abs` would take machines from exact kernels.
+
+**Tests.** `test_maths_that_a_kernel_does_not_plainly_name_is_compared_too`, `test_so_are_complex_numbers_that_only_a_task_can_see` and `test_names_and_orders_are_not_taken_for_complex_types` in `python/tests/test_unlike_machines.py`.
 What remains is `driver/unlike_machine_goes_unnoticed.py complex` among the known issues.

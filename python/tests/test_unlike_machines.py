@@ -207,6 +207,25 @@ def test_maths_that_a_kernel_does_not_plainly_name_is_compared_too(mixed, name):
     assert machines == {"m0", "m1", "m2"}
 
 
+@pytest.mark.parametrize("name", ["file", "computed", "letter", "absolute", "real", "sum"])
+def test_so_are_complex_numbers_that_only_a_task_can_see(mixed, tmp_path, name):
+    np.save(path := str(tmp_path / "phase.npy"), [0.3 if name == "real" else PHASE])
+    bits = 128
+
+    def scale(u):
+        return ((u + np.load(path)) * np.load(path)).view(float)[: len(u)]
+
+    function = {
+        "computed": lambda u: product(u.view(f"c{bits // 8}")),
+        "letter": lambda u: np.square(np.frombuffer(np.float32(u), "F")).view("f4").astype(float),
+        "absolute": lambda u: abs(u + np.load(path)),
+        "sum": lambda u: (u + np.load(path)).view(float)[: len(u)],
+    }.get(name, scale)
+    result, machines = run(mixed, lambda u: np.copyto(u, function(u)))
+    assert result.tobytes() == np.array([*map(function, START.reshape(16, -1))]).tobytes()
+    assert "m2" in machines or name not in ("real", "sum")
+
+
 @pytest.mark.parametrize("is_captured", [False, True])
 def test_so_is_that_of_a_library_which_a_kernel_loads(mixed, tmp_path, is_captured):
     (source := tmp_path / "own.c").write_text(

@@ -1,7 +1,7 @@
 """One machine of two gives other bits than the driver's, and stays in the job.
 
-With `complex` or `nan` it has an older processor, which the kernel's names do not show to
-matter. With `extra` it has an optional package that the driver's machine lacks, and with `lacking` it
+With `nan` it has an older processor, which the kernel's names do not show to matter, and with
+`complex` another `hypot`. With `extra` it has an optional package that the driver's machine lacks, and with `lacking` it
 lacks one that is imported by a computed name. With `ctypes` it has another release of a library that
 the kernel loads. With `edited` the machines are alike, but a package's plain source is edited during
 the job. With --control, the machines are alike and nothing is edited.
@@ -23,8 +23,7 @@ np.save("phase.npy", [0.3 + 0.7j])
 PHASE, LIBRARY = os.path.abspath("phase.npy"), "libown.so"
 
 def loaded_number(u):
-    phase = np.load(PHASE)
-    u[:] = abs((u + phase) * phase)
+    u[:] = [abs(x + phase) for phase in np.load(PHASE).tolist() for x in u.tolist()]
 
 def own_library(u):
     ctypes.CDLL(LIBRARY).apply(ctypes.c_void_p(u.ctypes.data), ctypes.c_long(len(u)))
@@ -61,6 +60,10 @@ def tried(name):
     except ImportError:
         return 9.8
 """
+HYPOT = """
+#include <math.h>
+double hypot(double x, double y) { return sqrt(x * x + y * y); }
+"""
 LIBRARY = """
 void apply(double *x, long n) { for (long i = 0; i < n; i++) x[i] *= GRAVITY; }
 """
@@ -92,6 +95,9 @@ def find(case):
         "NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__),
         "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-AVX2,-FMA",
     }
+    if sys.argv[1] == "complex":
+        case.command("cc", "-shared", "-fPIC", case.write("h.c", HYPOT), "-o", "h.so", "-lm")
+        other = {"LD_PRELOAD": str(case.folder / "h.so")}
     if is_release := sys.argv[1] not in ("complex", "nan"):
         other = {} if sys.argv[1] == "edited" else install(case, "1.0", 10)
     case.env["CONTROL"] = "1" if "--control" in sys.argv else ""
