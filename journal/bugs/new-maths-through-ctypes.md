@@ -10,8 +10,21 @@ Reports: maths through ctypes.
 
 **Cost.** Such a kernel runs, and is run again, only on processors like the driver's, even if its library does no arithmetic. Its fingerprint has changed, so the resume of an earlier export says that it has other code, and goes on.
 
-**What remains.** The library itself is not compared, nor is anything for a program that a kernel starts (*rest of maths through ctypes*).
-Neither was tried: the driver does not know which file a kernel will load, and may not have it.
+## Other releases, and programs
 
-**Test.** `test_so_is_that_of_a_library_which_a_kernel_loads` in `python/tests/test_unlike_machines.py`.
-What remains is `driver/unlike_machine_goes_unnoticed.py ctypes` among the known issues.
+The library itself was not compared, nor was anything for a program that a kernel starts.
+
+**Fix.** The driver finds the libraries and programs that such a kernel's strings may name, and sends their checksums in [a probe](new-packages-dependency.md#what-no-source-shows) (`_capture/programs.py`).
+A checksum covers what the file links to, and samples of the maths functions that it calls. A host compares one only once a task has loaded or started it, and the machine is then left out.
+A file that a task may have compiled is not compared, nor is the driver's own copy in a shared folder if it has been rebuilt since.
+
+**Cost.** As for a native kernel's libraries, other bytes count even if they give the same bits, so nodes that each compile their own can be left out. The driver runs `ldconfig` once, and `ldd` for each such file, and looks at its time at each launch.
+
+**What remains** (*rest of maths through ctypes*).
+
+- A name that no string of the kernel gives, and a program that another starts. The driver cannot tell which of its files to describe, and a host cannot ask it: a job goes on while its driver is away.
+  To describe all that it can find was tried. With the system's libraries, a first launch did not end in two minutes. Without them it mended both cases in 39 s each, but a host cannot see what a program starts, so a sound job that ran `sh -c "echo 1"` failed for a program that it never used.
+- Python, and the programs in `/usr/bin`. To compare those too was tried. It mended the case with `awk`, but failed a sound job in which `awk` only copied lines, on nodes with an older processor than the driver's. The two start the same file.
+
+**Tests.** `test_so_is_that_of_a_library_which_a_kernel_loads`, `test_a_machine_with_another_release_of_what_a_task_runs_is_left_out` and the next in `python/tests/test_unlike_machines.py`.
+What remains is `driver/unlike_machine_goes_unnoticed.py` with `ctypes`, `wrapped` and `system` among the known issues.

@@ -244,6 +244,88 @@ def test_so_is_that_of_a_library_which_a_kernel_loads(mixed, tmp_path, is_captur
     assert run(mixed, captured if is_captured else named)[0].tobytes() == wanted.tobytes()
 
 
+@pytest.fixture(scope="module")
+def releases(tmp_path_factory):
+    """Machines with one processor. `m1` finds other releases of libraries and of a program."""
+    folder = tmp_path_factory.mktemp("releases")
+    for name, gravity in ("new", 9.81), ("old", 10):
+        (own := folder / name).mkdir()
+        (own / "own.c").write_text(f"double gravity(void) {{ return {gravity}; }}")
+        (folder / "far.c").write_text(
+            "double gravity(void);\ndouble pull(void) { return gravity(); }"
+        )
+        for command in "own.c -o libown.so", "../far.c -o libfar.so -L. -lown":
+            subprocess.run(["cc", "-shared", "-fPIC", *command.split()], cwd=own, check=True)
+        (own / "solver").write_text(f"#!/bin/sh\necho {gravity}")
+        (own / "solver").chmod(0o755)
+
+    def variables(name):
+        return {
+            "PATH": f"{folder / name}:{os.environ['PATH']}",
+            "LD_LIBRARY_PATH": f"{folder / name}",
+        }
+
+    with pytest.MonkeyPatch.context() as patch:
+        new, old = variables("new"), variables("old")
+        [patch.setenv(*it) for it in new.items()]
+        with Cluster(folder / "cluster", machines=1, cores=1) as cluster:
+            [patch.setenv(*it) for it in old.items()]
+            cluster.run("up", "--machines", 2, "--cores", 1)
+            patch.undo()
+            yield cluster, os.environ | new
+
+
+GRAVITY = """
+import ctypes, os, subprocess, sys
+import stencil
+
+def call(function):
+    function.restype = ctypes.c_double
+    return function()
+
+stem, is_used = "own", False
+gravity = {}
+with stencil.Job("gravity" + sys.argv[2], cluster=sys.argv[1]) as job:
+    u = job.grid((16,), (16,)).field("u")
+    job.launch(lambda u: u.fill(float(gravity())), stencil.write(u))
+    print(*set(u.fetch().tolist()))
+"""
+RELEASES = {
+    "library": 'call(ctypes.CDLL("libown.so").gravity)',
+    "composed": 'call(ctypes.CDLL(f"lib{stem}.so").gravity)',
+    "linked": 'call(ctypes.CDLL("libfar.so").pull)',
+    "program": 'subprocess.check_output(["solver"])',
+    "command": 'os.popen("cd . && solver --fast").read()',
+    "system": 'open(f"{os.getpid()}").read() if not os.system(f"solver > {os.getpid()}") else 0',
+    "unused": 'ctypes.CDLL("libown.so") if is_used else subprocess.check_output(["echo", "9.81"])',
+}
+
+
+@pytest.mark.parametrize("name", RELEASES)
+def test_a_machine_with_another_release_of_what_a_task_runs_is_left_out(releases, tmp_path, name):
+    cluster, variables = releases
+    (script := tmp_path / "model.py").write_text(GRAVITY.format(f"lambda: {RELEASES[name]}"))
+    command = [sys.executable, script, cluster.folder, name]
+    assert subprocess.check_output(command, env=variables, cwd=tmp_path, text=True).split() == [
+        "9.81"
+    ]
+    assert len(cluster.job(f"gravity{name}")["workers"]) == (2 if name == "unused" else 1)
+
+
+def test_so_is_one_where_its_program_gets_other_maths(mixed, tmp_path):
+    (source := tmp_path / "own.c").write_text(
+        "#include <math.h>\n#include <stdio.h>\nint main(void) { double x;\n"
+        "while (fread(&x, 8, 1, stdin)) { x = exp(sin(x)); fwrite(&x, 8, 1, stdout); } }"
+    )
+    subprocess.run(["cc", source, "-o", tmp_path / "own", "-lm"], check=True)
+
+    def grow(u):
+        u[:] = np.frombuffer(subprocess.check_output([tmp_path / "own"], input=u.tobytes()))
+
+    grow(wanted := START.copy())
+    assert run(mixed, grow)[0].tobytes() == wanted.tobytes()
+
+
 EXTREMES = {
     "method": lambda row: row.max(),
     "function": lambda row: np.nanmin(row),

@@ -32,9 +32,7 @@ def dependencies(library: Path, search: Sequence[str]) -> tuple[dict[str, bytes]
     found = _resolve(library, search)
     for name in sorted(found, key=lambda name: (found[name].stat().st_size, name)):
         path, is_system = found[name], str(found[name].resolve()).startswith(_SYSTEM_FOLDERS)
-        if _RUNTIMES.fullmatch(Path(name).name) or (
-            is_system and _FORTRAN_RUNTIMES.fullmatch(name)
-        ):
+        if is_runtime(name) or (is_system and _FORTRAN_RUNTIMES.fullmatch(name)):
             continue
         if not (is_system or _VENDORS.fullmatch(name)) and path.stat().st_size <= room:
             shipped[name] = path.read_bytes()
@@ -42,6 +40,16 @@ def dependencies(library: Path, search: Sequence[str]) -> tuple[dict[str, bytes]
         else:
             compared[name] = str(path)
     return shipped, compared
+
+
+def is_runtime(name: str) -> bool:
+    return bool(_RUNTIMES.fullmatch(Path(name).name))
+
+
+def linked(file: Path) -> list[Path]:
+    """The libraries that a library or a program needs, but for the runtimes."""
+    found = sorted(_resolve(file, ()).items())
+    return [path for name, path in found if not (is_runtime(name) or _FORTRAN_RUNTIMES.match(name))]
 
 
 def _resolve(library: Path, search: Sequence[str]) -> dict[str, Path]:
