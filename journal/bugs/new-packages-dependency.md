@@ -26,7 +26,10 @@ A host on which any of them differs notes who imports what (`_capture/imports.py
 Import statements that the search has judged unused do not count, nor do well-known packages that draw, log, configure or carry data. Of what SciPy, xarray and their like import, only their kind and five accelerators such as `bottleneck` do.
 
 **Cost.** An import is taken for a use, so a machine can be left out for a package that changes nothing. The task that shows it has run, so its files have been written, as before any rollback.
-Such a kernel's image has some 20 bytes for each installed distribution. If those differ in a rerun with a `State`, it says that the kernel has other code, and goes on.
+If every node differs from the driver, the job then fails and names the package, although its answer might have been right.
+A probe has some 20 bytes for each installed distribution, and adds four words to each launch of its kernel.
+
+**What it made worse.** At first the probe was part of the declared kernel, so a rerun with a `State` said that the kernel had other code after any `pip install`. It now travels beside it.
 
 **What remains** (*rest of package's dependency*).
 
@@ -35,5 +38,5 @@ Such a kernel's image has some 20 bytes for each installed distribution. If thos
   The three jobs make the same import under the same `try`. Only running the kernel both ways would tell them apart, and a task writes its fields in place.
 - Plain source in a shared folder that is edited during the job. To compare it at each import was tried. That prevented the wrong answer, but every machine then differs from what the driver saw, and a sound job failed for a new comment. The driver's checksum cannot tell that from an edit that matters.
 
-**Tests.** `test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used` and the next six in `python/tests/test_unlike_machines.py`.
+**Tests.** `test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used` and the next seven in `python/tests/test_unlike_machines.py`.
 What remains is `driver/unlike_machine_goes_unnoticed.py` with `extra`, `lacking` and `edited` among the known issues.

@@ -533,6 +533,36 @@ def test_scipy_is_compared_behind_xarray_only_if_that_uses_it(mixed, monkeypatch
         run(mixed, lambda u: (u.put(9, np.nan), interpolate(u))[1])
 
 
+def test_what_else_is_installed_or_touched_makes_no_kernel_another(
+    mixed, monkeypatch, tmp_path, capfd
+):
+    gravity, releases = importlib.import_module("lab.hidden").alike, imports.releases()
+    (solver := tmp_path / "solver").write_text("#!/bin/sh\necho 1")
+
+    def step(u):
+        u += gravity() * float(subprocess.check_output([solver]))
+
+    def drive(steps):
+        found = releases | {"unrelated": str(steps)}
+        monkeypatch.setattr(imports, "releases", functools.cache(lambda: found))
+        solver.chmod(0o755)
+        job = stencil.Job("touched", cluster=mixed.folder)
+        u = job.grid((4,), (2,)).field("u")
+        try:
+            for _ in job.steps(steps):
+                job.launch(step, write(u))
+            return u.fetch().tolist() if steps == 2 else job.wait()
+        finally:
+            abandon(job)
+
+    drive(1)
+    try:
+        assert drive(2) == [9.81 * 2] * 4
+    finally:
+        mixed.run("cancel", "touched")
+    assert "other code" not in capfd.readouterr().err
+
+
 def test_an_edit_in_a_shared_folder_makes_no_machine_unlike():
     drivers = Copy("one", ("/home/lab", 7), "login", 100)
     assert not drivers._replace(digest="other", machine="", changed=101).is_unlike(drivers)
