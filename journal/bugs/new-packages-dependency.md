@@ -30,6 +30,7 @@ If every node differs from the driver, the job then fails and names the package,
 A probe has some 20 bytes for each installed distribution, and adds four words to each launch of its kernel.
 
 **What it made worse.** At first the probe was part of the declared kernel, so a rerun with a `State` said that the kernel had other code after any `pip install`. It now travels beside it.
+And another release of Zarr cost a machine if xarray only read a file with it.
 
 **What remains** (*rest of package's dependency*).
 

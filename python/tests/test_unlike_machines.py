@@ -517,18 +517,26 @@ def test_so_is_one_with_another_package_that_no_source_shows_to_be_used(mixed, n
     assert machines == ({"m0", "m1", "m2"} if name == "alike" else {"m0", "m1"})
 
 
-def test_scipy_is_compared_behind_xarray_only_if_that_uses_it(mixed, monkeypatch):
-    xr = pytest.importorskip("xarray")
+def test_scipy_is_compared_behind_xarray_only_if_that_uses_it(mixed, monkeypatch, tmp_path):
+    xr, _ = pytest.importorskip("xarray"), pytest.importorskip("zarr")
+    xr.DataArray([2.0], name="gain").to_zarr(store := tmp_path / "in.zarr", consolidated=False)
 
     def shift(u):
         u[:] = xr.DataArray(u, dims="x").roll(x=1)
 
+    def read(u):
+        u *= xr.open_zarr(store, consolidated=False).gain.values
+
     def interpolate(u):
         u[:] = xr.DataArray(u, dims="x").interpolate_na("x", "cubic", use_coordinate=False)
 
+    version = imports.releases()["scipy"]
     releases = imports.releases() | {"scipy": "0.1", "python_dateutil": "0.1"}
     monkeypatch.setattr(imports, "releases", functools.cache(lambda: releases))
     run(mixed, shift)
+    releases, with_scipy = releases | {"scipy": version, "zarr": "0.1"}, releases
+    run(mixed, read)
+    releases = with_scipy
     with pytest.raises(stencil.JobFailed, match=r"release of scipy.*driver has 0\.1"):
         run(mixed, lambda u: (u.put(9, np.nan), interpolate(u))[1])
 

@@ -30,6 +30,7 @@ _HELPERS = """
     loguru structlog psutil click jinja2 platformdirs filelock six attr attrs yaml toml dateutil
     pytz tzdata requests urllib3 certifi idna chardet charset_normalizer aiohttp fsspec s3fs gcsfs
     boto3 botocore h5py h5netcdf pyarrow numcodecs zstandard lz4 PIL cartopy threadpoolctl joblib
+    netCDF4 zarr
 """
 """These log, configure, store or carry data. Large packages import them whenever they are there."""
 _KERNEL = "<a kernel>"
