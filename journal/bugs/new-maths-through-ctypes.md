@@ -18,7 +18,10 @@ The library itself was not compared, nor was anything for a program that a kerne
 A checksum covers what the file links to, and samples of the maths functions that it calls. A host compares one only once a task has loaded or started it, and the machine is then left out.
 A file that a task may have compiled is not compared, nor is the driver's own copy in a shared folder if it has been rebuilt since.
 
-**Cost.** As for a native kernel's libraries, other bytes count even if they give the same bits, so nodes that each compile their own can be left out. The driver runs `ldconfig` once, and `ldd` for each such file, and looks at its time at each launch.
+**Cost.** As for a native kernel's libraries, other code counts even if it gives the same bits, or only copies or logs. If every node differs from the driver, such a job now fails and names the file.
+The driver runs `ldconfig` once, and `ldd` for each such file, and looks at its time at each launch. Each new snapshot of such a kernel takes some 6 ms more, or 20 ms if it names a folder of 20,000 files.
+
+**What it made worse.** At first every byte counted, so one installation under two paths failed a sound job. Now the folder in a script's first line does not, nor do a binary's search paths, notes and debugging data. A path among its own strings still does.
 
 **What remains** (*rest of maths through ctypes*).
 

@@ -254,10 +254,15 @@ def releases(tmp_path_factory):
         (folder / "far.c").write_text(
             "double gravity(void);\ndouble pull(void) { return gravity(); }"
         )
-        for command in "own.c -o libown.so", "../far.c -o libfar.so -L. -lown":
+        (own / "same.c").write_text("double gravity(void) { return 9.81; }")
+        moved = f"same.c -g -o libmoved.so -Wl,-rpath,{own}/{'far' * int(gravity)}"
+        for command in "own.c -o libown.so", "../far.c -o libfar.so -L. -lown", moved:
             subprocess.run(["cc", "-shared", "-fPIC", *command.split()], cwd=own, check=True)
         (own / "solver").write_text(f"#!/bin/sh\necho {gravity}")
         (own / "solver").chmod(0o755)
+        (own / "shell").symlink_to("/bin/sh")
+        (own / "moved").write_text(f"#!{own}/shell\necho 9.81")
+        (own / "moved").chmod(0o755)
 
     def variables(name):
         return {
@@ -297,6 +302,8 @@ RELEASES = {
     "program": 'subprocess.check_output(["solver"])',
     "command": 'os.popen("cd . && solver --fast").read()',
     "system": 'open(f"{os.getpid()}").read() if not os.system(f"solver > {os.getpid()}") else 0',
+    "same_library": 'call(ctypes.CDLL("libmoved.so").gravity)',
+    "same_script": 'subprocess.check_output(["moved"])',
     "unused": 'ctypes.CDLL("libown.so") if is_used else subprocess.check_output(["echo", "9.81"])',
 }
 
@@ -306,10 +313,11 @@ def test_a_machine_with_another_release_of_what_a_task_runs_is_left_out(releases
     cluster, variables = releases
     (script := tmp_path / "model.py").write_text(GRAVITY.format(f"lambda: {RELEASES[name]}"))
     command = [sys.executable, script, cluster.folder, name]
+    is_alike = name.startswith(("same", "unused"))
     assert subprocess.check_output(command, env=variables, cwd=tmp_path, text=True).split() == [
         "9.81"
     ]
-    assert len(cluster.job(f"gravity{name}")["workers"]) == (2 if name == "unused" else 1)
+    assert len(cluster.job(f"gravity{name}")["workers"]) == (2 if is_alike else 1)
 
 
 def test_so_is_one_where_its_program_gets_other_maths(mixed, tmp_path):

@@ -4,13 +4,14 @@ import functools
 import os
 import re
 import shutil
+import struct
 import subprocess
 import sys
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 from stencil import _native
 from stencil._capture import platform
@@ -26,6 +27,10 @@ _LIBRARY = re.compile(r"((?:lib)?(.+?))\.so[.\d]*")
 _WORD = re.compile(r"""[^\s;|&()<>'"`]+""")
 _FOLDERS_MAX = 20
 _PIECE_BYTES = 16 << 20
+_FOLDER = re.compile(rb"\S*/")
+_SECTION = struct.Struct("<4xIQ8xQQ24x")
+"""The type, flags, place and size in the header of a section of an ELF file."""
+_CODE_OR_DATA, _NAMES, _RELOCATIONS, _IS_LOADED = 1, 3, 4, 2
 
 _wanted: set[str] = set()
 _used: set[str] = set()
@@ -118,7 +123,7 @@ def copy(path: str) -> Copy | None:
 
 @functools.lru_cache(256)
 def _copy(path: str, _version: object) -> Copy | None:
-    with suppress(OSError, BadInput):
+    with suppress(OSError, BadInput, struct.error):
         with open(path, "rb") as file:
             start = file.read(4)
         if start != b"\x7fELF" and not start.startswith(b"#!"):
@@ -130,11 +135,34 @@ def _copy(path: str, _version: object) -> Copy | None:
                 # The names of what a file imports are near its start.
                 piece = file.read(_PIECE_BYTES)
                 maths.update(it for it in platform.ALL_MATHS if f"\0{it}\0".encode() in piece)
-                while piece:
-                    digest, piece = zlib.crc32(piece, digest), file.read(_PIECE_BYTES)
+                for piece in _contents(file):
+                    digest = zlib.crc32(piece, digest)
         samples = repr([_native.sample_maths(it) for it in sorted(maths)]).encode()
         return Copy.of(f"{zlib.crc32(samples, digest):08x}", path, files)
     return None
+
+
+def _contents(file: BinaryIO) -> Iterator[bytes]:
+    """Leaves out where it was built and installed, as its first line or its linker tells that."""
+    file.seek(0)
+    start, sections = file.read(64), [(_CODE_OR_DATA, _IS_LOADED, 0, sys.maxsize)]
+    if start.startswith(b"#!"):
+        file.seek(0)
+        yield _FOLDER.sub(b"", file.readline())
+        sections = [(_CODE_OR_DATA, _IS_LOADED, file.tell(), sys.maxsize)]
+    elif start.startswith(b"\x7fELF\2\1"):
+        place, count = struct.unpack("<40xQ12xH2x", start)
+        file.seek(place)
+        sections = [*_SECTION.iter_unpack(file.read(count * _SECTION.size))] or sections
+    for kind, flags, place, size in sections:
+        file.seek(place)
+        if flags & _IS_LOADED and kind == _NAMES:
+            names = file.read(size).split(b"\0")
+            yield b" ".join(sorted({it for it in names if it and b"/" not in it}))
+        elif flags & _IS_LOADED and kind in (_CODE_OR_DATA, _RELOCATIONS):
+            while piece := file.read(min(size, _PIECE_BYTES)):
+                size -= len(piece)
+                yield piece
 
 
 @functools.cache
