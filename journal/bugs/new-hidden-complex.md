@@ -23,7 +23,9 @@ A loop counts whatever it is given, so a complex number times a real one leaves 
 The task has already written its fields, so a newer machine cannot be held to the driver's instructions, as it is for a kernel that names `complex`. If no machine is left, the error says so.
 
 **What remains.** Python's `abs` of a lone number calls the C library's `hypot`, and no loop (*rest of hidden complex*). That does not depend on the processor, but does on the release.
-To wrap `abs` on such a host was tried. It mended the case, but Numba then failed to compile a sound kernel that calls `abs`. To compare `hypot` for every kernel that names `abs` would take machines from exact kernels.
+To wrap `abs` on such a host was tried. It mended the case, but Numba then failed to compile a sound kernel that calls `abs`.
+With the wrapper named as the builtin is, that happened only where an earlier kernel had imported Numba, which knows `abs` by identity. To spare such processes was not tried: it leaves the bug in them, and any package may know `abs` in that way.
+To compare `hypot` for every kernel that names `abs` would take machines from exact kernels.
 
 **Tests.** `test_maths_that_a_kernel_does_not_plainly_name_is_compared_too`, `test_so_are_complex_numbers_that_only_a_task_can_see` and `test_names_and_orders_are_not_taken_for_complex_types` in `python/tests/test_unlike_machines.py`.
 What remains is `driver/unlike_machine_goes_unnoticed.py complex` among the known issues.

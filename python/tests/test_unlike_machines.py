@@ -549,6 +549,7 @@ def test_scipy_is_compared_behind_xarray_only_if_that_uses_it(mixed, monkeypatch
         run(mixed, lambda u: (u.put(9, np.nan), interpolate(u))[1])
 
 
+@pytest.mark.filterwarnings("ignore:the loop changes")
 def test_what_else_is_installed_or_touched_makes_no_kernel_another(
     mixed, monkeypatch, tmp_path, capfd
 ):
@@ -565,10 +566,11 @@ def test_what_else_is_installed_or_touched_makes_no_kernel_another(
         job = stencil.Job("touched", cluster=mixed.folder)
         u = job.grid((4,), (2,)).field("u")
         try:
-            for _ in job.steps(steps):
+            for _ in job.steps(steps, stencil.State()):
                 job.launch(step, write(u))
             return u.fetch().tolist() if steps == 2 else job.wait()
         finally:
+            job._launcher.close()
             abandon(job)
 
     drive(1)
