@@ -328,6 +328,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
 | slow leader | [No controller led while the leader's network was slow](new-slow-leader.md) |
+| rest of slow leader | [No controller led while every quorum was slow (narrowed)](new-slow-quorums.md) |
 | package's dependency | [A package that a kernel's package imports was not compared](new-packages-dependency.md) |
 | hidden complex | [Complex arithmetic could count as exact](new-hidden-complex.md) |
 | maths through ctypes | [A library that a kernel loads with `ctypes` counted as exact](new-maths-through-ctypes.md) |

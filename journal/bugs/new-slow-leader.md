@@ -1,6 +1,6 @@
 # No controller led while the leader's network was slow
 
-Reports: slow leader. It is fixed if a majority of controllers is quick, and otherwise open as *rest of slow leader*.
+Reports: slow leader. It is fixed if a majority of controllers is quick. [The rest](new-slow-quorums.md) has its own file.
 
 **How it showed.** In [the fifteenth audit](../audits.md#the-fifteenth-audit), a delay of 230 ms each way on the leader's machine left no leader for the 90 s that it lasted. By reading, c052d20 has the same rule.
 
@@ -21,9 +21,4 @@ that was seconds old, since it was waiting for the cut link. A leader that could
 
 **Cost.** Five small messages a second from each controller to each other, and a failover that rolls nothing back. The formats of messages and of the log change.
 
-**What remains.** If every quorum is slow, or each follower has another that does not answer, or the witnesses are away so that the slow controller's vote is needed, nothing has changed. With all links slow, a leader served at 125 ms each way and not at 150 ms,
-and one that was killed was replaced at 50 ms and not at 100 ms. At 230 ms, a heartbeat of 920 ms mended both. The lease is fixed when Raft starts, and is also the time for which followers stay loyal,
-so a longer one slows every failover. That is the operator's choice, by `--heartbeat`. A lease that adapts was not tried, since it needs a change to the Raft library. Nor were longer waits between elections.
-
 **Test.** `consensus/src/tests/slow_links.rs`. The simulator's log has no leases, so `a_leader_that_gives_way_for_its_slow_network_costs_no_rollback` shows only what jobs make of such a failover.
-What remains is `log/controllers_are_far_apart.py` among the known issues, whose control is the first case.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use openraft::ReadPolicy;
@@ -107,16 +107,19 @@ impl Log {
     }
 
     /// True only if a quorum still followed this member, in `term`, after the call began. Takes a
-    /// round trip and no disk write; concurrent calls share it. Gives up after about a lease.
+    /// round trip and no disk write; concurrent calls share it. Gives up after about a lease,
+    /// or some seconds on a slow network.
     pub async fn confirm(&self, term: Term) -> bool {
         let (member, leading) = (&self.member, self.member.leadership.leading());
         let Some((raft, (_, raft_term))) = member.raft().zip(leading.filter(|it| it.0 == term))
         else {
             return false;
         };
+        let began = Instant::now();
         let read = raft.get_read_linearizer(ReadPolicy::ReadIndex);
         let read = tokio::time::timeout(member.config.timing.lapse(), read).await;
         matches!(read, Ok(Ok(read)) if read.noop_log_id().leader_id.term == raft_term)
+            && member.is_followed_since(raft_term, began).await
             && member.leadership.leading() == leading
     }
 

@@ -1,6 +1,6 @@
-"""Every link between controllers gets a lasting delay of 230 ms each way.
+"""Every link between controllers gets a lasting delay of 600 ms each way, and then the leader dies.
 
-With --control, only the leader's links get it. It uses the audit's hosts, so it needs root, nftables and loop devices.
+With --control, the delay is 230 ms. It uses the audit's hosts, so it needs root, nftables and loop devices.
 """
 
 import json
@@ -16,7 +16,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "audit"))
 from lab import Lab
 
 PRIVATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
-WATCH_S = 45
+WATCH_S = 60
 
 
 def settled_leader(lab):
@@ -29,10 +29,11 @@ def settled_leader(lab):
 
 
 def case(lab):
-    slow = settled_leader(lab)
-    hosts = [slow] if "--control" in sys.argv else lab.controllers
-    with lab.cut(hosts, lab.controllers, True, "meta mark set 2"):
+    leader = settled_leader(lab)
+    mark = 2 if "--control" in sys.argv else 3
+    with lab.cut(lab.controllers, lab.controllers, True, f"meta mark set {mark}"):
         time.sleep(5)
+        lab.kill("controller", leader)
         end = time.monotonic() + WATCH_S
         while time.monotonic() < end:
             done = lab.command("op", "submit", "--workers", 1, "--", "sleep", 1)

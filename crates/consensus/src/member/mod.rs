@@ -5,6 +5,7 @@
 //! - `network`, `server`, `certify`: Raft's messages, held back until they may count.
 //! - `selection`, `peer_liveness`: the leader's choice of witnesses.
 //! - `distance`: how far a quorum is, for a leader on a slow network to give way.
+//! - `slow_links`: electing and leading where every quorum is slow.
 
 mod admit;
 pub(crate) mod certify;
@@ -16,6 +17,7 @@ pub(crate) mod recover;
 pub(crate) mod run;
 mod selection;
 pub(crate) mod server;
+mod slow_links;
 mod tail;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -46,6 +48,7 @@ pub(crate) struct Member {
     /// wait as long, so starting one could go on for ever.
     is_recording_election: AtomicBool,
     pub witnesses: WitnessPool,
+    answers: slow_links::Answers,
     applied: Arc<Applied>,
     pub transfer: Mutex<LeadershipTransfer>,
     /// This member helps to elect nobody, itself included, whose log ends below this.
@@ -83,6 +86,7 @@ impl Member {
             snapshots,
             leadership: Arc::new(leadership),
             is_recording_election: AtomicBool::new(false),
+            answers: Default::default(),
             applied: Arc::default(),
             transfer: Mutex::default(),
             catch_up_point: Mutex::default(),

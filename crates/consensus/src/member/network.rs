@@ -2,21 +2,25 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
+use openraft::raft::AppendError;
 use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult};
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
 use crate::error::Fault;
 use crate::member::Member;
 use crate::member::certify::Certifier;
+use crate::member::slow_links::Pulse;
 use crate::raft::link::Link;
 use crate::raft::messages::{Answer, Message, Request};
 use crate::raft::types::{Image, Snapshot, Types, Vote, entry_weight};
@@ -35,14 +39,21 @@ impl RaftNetworkFactory<Types> for Network {
 
     /// Heartbeats, entries and snapshots each get a connection, so none waits behind another.
     async fn new_client(&mut self, id: MemberId, node: &Seat) -> Peer {
-        let Self(member, certifier) = self;
-        let channel = || Channel {
-            id,
-            link: member.dialer.link(&node.addr),
-            member: member.clone(),
-            certifier: certifier.clone(),
-        };
-        Peer { messages: channel(), certification: channel() }
+        let channel = || self.channel(id, node);
+        Peer { messages: channel(), certification: channel(), heartbeats: None }
+    }
+
+    async fn new_heartbeat_client(&mut self, id: MemberId, node: &Seat) -> Peer {
+        let channel = Arc::new(self.channel(id, node).into());
+        let heartbeats = Some(Heartbeats { channel, pulse: Arc::default() });
+        Peer { heartbeats, ..self.new_client(id, node).await }
+    }
+}
+
+impl Network {
+    fn channel(&self, id: MemberId, node: &Seat) -> Channel {
+        let (member, certifier) = (self.0.clone(), self.1.clone());
+        Channel { id, link: member.dialer.link(&node.addr), member, certifier }
     }
 }
 
@@ -50,6 +61,40 @@ pub(super) struct Peer {
     messages: Channel,
     /// For asking whether the member is still in the same run.
     certification: Channel,
+    /// Takes the place of `messages` if Raft uses this peer for its heartbeats.
+    heartbeats: Option<Heartbeats>,
+}
+
+struct Heartbeats {
+    channel: Arc<tokio::sync::Mutex<Channel>>,
+    pulse: Arc<Mutex<Pulse>>,
+}
+
+impl Heartbeats {
+    /// Does not wait for a follower that is slow but alive. The answer that Raft gets instead acknowledges
+    /// no entry, so it renews only the lease. If the follower refuses, Raft gets the real answer to the next.
+    async fn send(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<Held<AppendResult<Types>>, Failure> {
+        let pulse = self.pulse.clone();
+        let is_vouched_for = request.entries.is_empty() && pulse.lock().vouches();
+        let call = async move |mut channel: tokio::sync::OwnedMutexGuard<Channel>| {
+            let began = Instant::now();
+            let outcome = channel.append(request).await;
+            let round_trip =
+                matches!(outcome, Ok(Held { reply: Ok(_), .. })).then(|| began.elapsed());
+            pulse.lock().on_heartbeat(round_trip, channel.member.config.timing);
+            outcome
+        };
+        if !is_vouched_for {
+            return call(self.channel.clone().lock_owned().await).await;
+        }
+        if let Ok(channel) = self.channel.clone().try_lock_owned() {
+            tokio::spawn(async move { drop(call(channel).await) });
+        }
+        Ok(Held { reply: Ok(None), promise: None })
+    }
 }
 
 struct Channel {
@@ -114,6 +159,7 @@ impl Channel {
     ) -> Result<Held<AppendResult<Types>>, Failure> {
         let bytes = request.entries.iter().map(entry_weight).sum();
         let (raft_term, committed) = (request.vote.leader_id.term, request.leader_commit);
+        let sent = Instant::now();
         let (run, reply): (_, StreamAppendResult<Types>) =
             self.call(Message::Append(request), bytes).await?;
         // Raft commits only entries of the present term by counting acknowledgements.
@@ -121,6 +167,9 @@ impl Channel {
             reply.as_ref().ok().and_then(|id| id.filter(|id| id.leader_id.term == raft_term));
         let promise = acked.map(|id| Promise { raft_term, last_log_id: Some(id) });
         let held = self.hold(reply.map_err(Into::into), run, promise);
+        if matches!(held.reply, Ok(_) | Err(AppendError::Conflict { .. })) {
+            self.member.answers.on_followed(self.id, raft_term, sent);
+        }
         Ok(Held { promise: held.promise.filter(|_| acked > committed), ..held })
     }
 
@@ -160,12 +209,15 @@ impl RaftNetworkV2<Types> for Peer {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let Self { messages, certification } = self;
+        let Self { messages, certification, heartbeats } = self;
         let (queue, held) = mpsc::channel(UNCERTIFIED_MAX);
         let send = async move {
             while let Some(request) = input.next().await {
                 let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
-                let outcome = messages.append(request).await;
+                let outcome = match heartbeats {
+                    Some(heartbeats) => heartbeats.send(request).await,
+                    None => messages.append(request).await,
+                };
                 let took_all =
                     matches!(&outcome, Ok(Held { reply: Ok(acked), .. }) if *acked == last);
                 if queue.send(outcome).await.is_err() || !took_all {
@@ -208,7 +260,15 @@ impl RaftNetworkV2<Types> for Peer {
         if self.messages.member.election_unsettled() {
             return Err(unreachable("the last election needs more time").into());
         }
-        Ok(self.messages.call(Message::PreVote(request), 0).await?.1)
+        let began = Instant::now();
+        let answer = self.messages.call(Message::PreVote(request), 0).await;
+        let (Channel { id, member, .. }, took) = (&self.messages, began.elapsed());
+        member.answers.on_pre_vote(*id, answer.is_ok().then_some(took));
+        let (_, reply): (_, VoteResponse<Types>) = answer?;
+        if reply.vote_granted && member.is_pre_vote_untimely(took) {
+            return Err(unreachable("the last election needs more time").into());
+        }
+        Ok(reply)
     }
 
     async fn transfer_leader(

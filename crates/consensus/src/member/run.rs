@@ -115,7 +115,8 @@ async fn keep_leader_reachable(member: &Member, raft: &Raft) -> Infallible {
                 dialled = None;
                 transfer.lock().on_dial(false);
                 // A new leader is busy, and its nodes are still on their way.
-                if led_since.get_or_insert_with(Instant::now).elapsed() >= timing.failure
+                let grace = transfer.lock().grace(timing);
+                if led_since.get_or_insert_with(Instant::now).elapsed() >= grace
                     && let Some(successor) =
                         { transfer.lock().choose(&member.membership(), timing) }
                     && raft.trigger().transfer_leader(successor).await.is_ok()

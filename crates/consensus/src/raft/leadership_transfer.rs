@@ -132,6 +132,12 @@ impl LeadershipTransfer {
         (sorted.len() == ROUND_TRIPS).then(|| [usual.min(latest), usual.max(latest)])
     }
 
+    /// How long a new leader ignores complaints. It needs about ten round trips before it can serve.
+    pub fn grace(&self, timing: Timing) -> Duration {
+        let distance = self.distances().map(|[least, _]| least).filter(|it| *it < timing.failure);
+        timing.failure + 12 * distance.unwrap_or_default()
+    }
+
     /// On the leader: falls silent for long enough that the others elect one of themselves, if it is
     /// far from a quorum and they are not. If they fail to, it leads for twice as long before it tries again.
     pub fn give_way_if_distant(&mut self, raft_term: u64, membership: &Membership, timing: Timing) {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::cluster::Cluster;
+use super::cluster::{A_WHILE, Cluster};
 use super::witnesses::witnessed;
 use crate::Timing;
 use crate::raft::leadership_transfer::LeadershipTransfer;
@@ -78,4 +78,94 @@ async fn followers_that_cannot_reach_each_other_do_not_offer_to_succeed() {
         cluster.cut(follower, other);
         cluster.until("the offer to lapse", || offer(follower).is_none()).await;
     }
+}
+
+fn delay_links(cluster: &Cluster, members: &[usize], ms: u64) {
+    for &a in members {
+        cluster.others(a).into_iter().for_each(|b| cluster.delay(a, b, [ms, ms]));
+    }
+}
+
+/// Waits for the old lease to run out, and then for a confirmation and a commit. Returns the leader.
+async fn is_served(cluster: &Cluster) -> usize {
+    tokio::time::sleep(A_WHILE).await;
+    let began = Instant::now();
+    loop {
+        cluster.commit(1, 0).await;
+        let leader = cluster.leader().await;
+        if let Some(term) = cluster.term_led_by(leader)
+            && cluster.log(leader).confirm(term).await
+        {
+            return leader;
+        }
+        assert!(began.elapsed() < Duration::from_secs(90), "no leader was confirmed");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_that_are_all_far_apart_lead_and_elect() {
+    let case = async |size: usize, ms: u64| {
+        let mut cluster = witnessed(size, 3).await;
+        delay_links(&cluster, &cluster.up(), ms);
+        let leader = is_served(&cluster).await;
+        cluster.stop(leader).await;
+        is_served(&cluster).await;
+    };
+    tokio::join!(case(3, 100), case(3, 230), case(5, 160));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_member_that_every_quorum_needs_stops_nothing() {
+    let case = async |is_leader_slow: bool, fault: &str| {
+        let mut cluster = witnessed(3, 3).await;
+        let leader = cluster.leader().await;
+        let slow = if is_leader_slow { leader } else { cluster.others(leader)[0] };
+        let near = cluster.others(slow);
+        if fault == "witnesses" {
+            cluster.witnesses.iter_mut().for_each(|it| it.stop());
+            cluster.commit(1, 0).await;
+        }
+        delay_links(&cluster, &[slow], 230);
+        match fault {
+            "down" => cluster.stop(if is_leader_slow { near[0] } else { leader }).await,
+            "cut" => cluster.cut(near[0], near[1]),
+            _ if is_leader_slow => {}
+            _ => {
+                cluster.isolate(leader);
+                tokio::time::sleep(A_WHILE).await;
+                cluster.heal();
+            }
+        }
+        is_served(&cluster).await;
+    };
+    let both = async |fault| tokio::join!(case(true, fault), case(false, fault));
+    tokio::join!(both("down"), both("cut"), both("witnesses"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_far_leader_that_is_cut_off_neither_confirms_nor_commits() {
+    let mut cluster = witnessed(3, 3).await;
+    delay_links(&cluster, &cluster.up(), 230);
+    let old = is_served(&cluster).await;
+    let term = cluster.term_led_by(old).unwrap_or(0);
+    cluster.isolate(old);
+    let doomed = cluster.propose(old, 0);
+    assert!(!cluster.log(old).confirm(term).await);
+    cluster.until("it to give up", || cluster.term_led_by(old).is_none()).await;
+    cluster.commit(1, 0).await;
+    cluster.heal();
+    cluster.converge().await;
+    assert!(doomed.is_none_or(|doomed| !cluster.has(old, doomed)));
+}
+
+#[test]
+fn a_far_leader_has_longer_before_it_hands_over() {
+    let (timing, far) = (Timing::default(), Duration::from_millis(460));
+    let grace = |round_trip| {
+        let mut transfer = LeadershipTransfer::default();
+        (0..9).for_each(|_| transfer.on_round_trip(round_trip, None));
+        transfer.grace(timing)
+    };
+    assert!(grace(far) > timing.failure + 10 * far);
+    assert_eq!([grace(Duration::ZERO), grace(Duration::MAX)], [timing.failure; 2]);
 }

@@ -30,6 +30,7 @@ struct Shared {
     work: mpsc::Sender<Work>,
     durable: watch::Receiver<Option<LogId>>,
     election_settled_at: Mutex<Instant>,
+    election_began: Mutex<Option<Instant>>,
 }
 
 impl LogStore {
@@ -44,6 +45,7 @@ impl LogStore {
             work,
             durable,
             election_settled_at,
+            election_began: Mutex::default(),
         })))
     }
 
@@ -118,6 +120,11 @@ impl LogStore {
         Instant::now() < *self.0.election_settled_at.lock()
     }
 
+    /// When this member last voted, unless it has learnt of a leader since.
+    pub fn election_began(&self) -> Option<Instant> {
+        *self.0.election_began.lock()
+    }
+
     /// Waits until every change made so far is durable.
     pub async fn flush(&self) -> io::Result<()> {
         let (done, outcome) = Types::oneshot();
@@ -186,6 +193,7 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let began = Instant::now();
+        *self.0.election_began.lock() = (!vote.committed).then_some(began);
         let earlier = {
             let mut contents = self.0.contents.lock();
             self.queue(Work::Write(Change::Vote(*vote)));
