@@ -337,7 +337,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver on an unlike node | [A submitted job failed if its driver moved to a node with another environment](new-driver-on-an-unlike-node.md) |
 | state on an unlike node | [A submitted job with declared state mixes the variables of two nodes (open)](new-state-on-an-unlike-node.md) |
 | unread refusal | [A submitted job fails if its driver's refusal is not read in time (open)](new-unread-refusal.md) |
-| backups of replaced voters | [No controller led after most were restored from before they were replaced (narrowed)](new-backups-of-replaced-voters.md) |
+| backups of replaced voters | [No controller leads after most are restored from before they were replaced (open)](new-backups-of-replaced-voters.md) |
 | new | [The tests' Slurm could not start, since its port was taken](new-slurm-port-was-taken.md) |
 | new | [The tests of suspension have races](new-suspension-tests-raced.md) |
 | new | [A test of a lost record raced with the repair of its pages](new-lost-record-test-raced.md) |

@@ -1,4 +1,4 @@
-# No controller led after most were restored from before they were replaced (narrowed)
+# No controller leads after most are restored from before they were replaced (open)
 
 Reports: *backups of replaced voters*, from [the seventeenth audit](../audits.md#the-seventeenth-audit). Commit c052d20 has the same rule, by reading.
 
@@ -8,19 +8,16 @@ That breaks promises 44, 45 and 47, and 54 too: `status` said only that the two 
 **Cause.** A controller that joins on an empty folder gets a new identity, and replaces its old one as a voter. The backups brought back the old ones, so only one voter of three still existed, as after the loss of two disks.
 `has_lost_quorum` counts only blank controllers, so nobody asked for `stencil recover`. By hand, that command did end the wait, and the job went on.
 
-**Fix.** A restarted controller becomes the voter at its address again, if other identities answer for half of the voters in the newest log (`vacant_seat` in `rejoin/admission.rs`).
-It is then that voter on an old disk, and is admitted as one. [The witnesses allow for any number of those](../witnesses.md#a-majority-on-old-disks). It first spends its vote in its last term, in which that voter may have voted otherwise.
+**Fix.** Only that of promise 54: `status` now names the remedies (`has_lost_voters` in `rejoin/admission.rs`). That costs nothing, and changes no format. The wait remains.
 
-Here most disks are known to be old, so the witnesses are held to more than at a usual restart. A read quorum must know of nothing beyond the newest log, and neither time nor `--trust-disk` stands in for it.
-A witness whose mark is from before the last change of members does not count, since it may have been restored too. Nor may a surviving voter be excused. With no witnesses listed, every voter had every commit.
-Otherwise `status` names the nodes to start, and `stencil recover`. If the quorum is lost in the moment between a restored controller's admission and its joining, `status` asks for its restart. No test reaches that.
+**What was tried.** A restored controller took the identity of the voter at its address, once a read quorum of witnesses knew of nothing beyond the newest log. A witness did not count if its mark was from before the last change of members.
+That ended the wait with three controllers and with five, and the model check found no violation. It was undone, since real members then lost an applied commit in two cases, with no word to anyone. Both wait without it, and keep the commit if the newest folders are put back.
 
-**Cost.** None to speed, and no format changes.
+- With no witnesses listed, two voters commit without the third, and nothing else records it. To wait in that case would have been easy.
+- Let C lead, and cut it off. A and B commit x, and then both machines are restored, with their witnesses. Every query that C sends carries the highest mark of its run, so it renews the two witnesses as soon as they connect. They then look intact.
 
-**What remains cannot be fixed** (*rest of backups of replaced voters*). Let A, B and C be machines with a controller and a node each, and let the controllers on A and B have joined anew. Cut C off.
-In one history A and B commit x, and a client is told. In the other they commit nothing. Then both machines are restored from before they joined, or their controllers are and their nodes stay away.
-All that is up is the same in both. Promise 44 says to go on in the second, and promise 32 forbids that in the first. Two empty disks still need `stencil recover`, as before.
+In the second case all that is up is as if A and B had committed nothing, and only their controllers had been restored. Promise 44 says to go on there, and promise 32 forbids it here.
+Copies that still have the voters' identities do go on in both, which is [a stated limit](../../docs/promises.md#4-a-request-is-accepted-refused-or-unknown). But to extend it would turn a wait that has a remedy into a silent loss.
+A mark that cannot be renewed was not tried. It needs a new format, and a witness whose copy is from just before x would still look intact.
 
-**Test.** `copies_from_before_most_voters_were_replaced_*` and `copies_of_replaced_voters_wait_*` in `consensus/src/tests/old_majorities.rs`. In the model check, `nor_do_replaced_voters_*` gives old disks another identity and any vote, lets them take seats, and brings the voters' own disks back.
-It found no violation. Nor did it when the vote was not spent, so that rule rests on the argument alone. It does not model the replacement itself.
-What remains is `log/two_backups_of_replaced_voters.py` among the known issues, whose control is the first case.
+**Test.** `copies_from_before_most_voters_were_replaced_*` in `consensus/src/tests/old_majorities.rs` has the second case and the remark. The wait is `testing/known_issues/log/two_backups_of_replaced_voters.py`. None led in three runs of three, and its control held in two of two.

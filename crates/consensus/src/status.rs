@@ -62,11 +62,8 @@ pub enum Waiting {
     },
     /// Most controllers have lost their logs, and only an operator can say to go on without them.
     ForRecovery,
-    /// It and too many others are no longer voters. It can be one again once the witnesses show that no
-    /// commit is lost. Those on these machines have not answered.
-    ToTakeSeat(Vec<String>),
-    /// The same, but it has found that out only after Raft had started.
-    ForRestart,
+    /// The same, but some are on copies from before they last joined, and so are no longer voters.
+    ForLostVoters,
     /// It is to found the cluster anew, once these are running on empty folders.
     ToRecover(Vec<Address>),
     /// It lacks entries that another member has, or is not yet a voter.
@@ -80,20 +77,9 @@ pub enum Waiting {
 const PUT_BACK_OR_RECOVER: &str = "put the newest folders back, or if those commits are gone for \
     good, stop this controller and run `stencil recover` on its folder";
 
-const RESTART: &str = "too few voters are left to take this controller in; restart it, so that it \
-    can take its seat back";
-
-fn to_take_seat(machines: &[String]) -> String {
-    let start = match machines {
-        [] => String::new(),
-        _ => format!("start the nodes on {}, or ", machines.join(", ")),
-    };
-    format!(
-        "most controllers have lost their logs, or are on copies from before they last joined, and \
-         too few witnesses show that no commit is lost; {start}put the newest folders back, or stop \
-         the controller with the newest log and run `stencil recover` on its folder"
-    )
-}
+const LOST_VOTERS: &str = "most controllers have lost their logs, or are on copies from before they \
+    last joined; put the newest folders back, or stop the controller with the newest log and run \
+    `stencil recover` on its folder";
 
 fn or_nodes(controllers: &[Address], machines: &[String]) -> String {
     match (controllers, machines) {
@@ -165,8 +151,7 @@ impl fmt::Display for Waiting {
                 "most controllers have lost their logs; stop one that has not, and run `stencil \
                  recover` on its folder; if none is left, empty every folder to start afresh"
             ),
-            Self::ToTakeSeat(machines) => f.write_str(&to_take_seat(machines)),
-            Self::ForRestart => f.write_str(RESTART),
+            Self::ForLostVoters => f.write_str(LOST_VOTERS),
             Self::ToRecover(missing) => write!(
                 f,
                 "waiting for {} to start on an empty folder, with the same list of controllers, to \

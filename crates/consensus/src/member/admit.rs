@@ -14,10 +14,9 @@ use crate::error::Fault;
 use crate::member::{Member, tail};
 use crate::raft::machine::Raft;
 use crate::raft::messages::{Joined, Request};
-use crate::raft::store::Identity;
 use crate::raft::types::Vote;
 use crate::rejoin::{CatchUpPoint, PeerReports, WitnessList, WitnessReplies};
-use crate::{Address, GroupId, MemberId, Waiting};
+use crate::{Address, GroupId, Waiting};
 
 const RETRY_MIN: Duration = Duration::from_millis(20);
 const RETRY_MAX: Duration = Duration::from_millis(250);
@@ -49,10 +48,6 @@ async fn catch_up_point_from_reports(
     loop {
         let peer_reports = gather_reports(member).await?;
         let conclusion = match sound_catch_up_point(member, &peer_reports).await? {
-            Ok(_) if let Some(voter) = peer_reports.vacant_seat() => {
-                take_seat(member, voter).await?;
-                continue;
-            }
             // The operator's word stands in for those who are away, and never overrules evidence.
             Err(Waiting::ForControllers(_) | Waiting::ForWitnesses { .. })
                 if member.disk_trusted.load(Ordering::Relaxed) =>
@@ -73,16 +68,6 @@ async fn catch_up_point_from_reports(
         member.set_waiting(peer_reports.missing_to_form().map(Waiting::ToForm).or(Some(waiting)));
         back_off(began).await;
     }
-}
-
-/// Makes this member the `voter` that once replaced it. It must then be admitted as that voter.
-async fn take_seat(member: &Member, voter: MemberId) -> Result<(), Fault> {
-    tracing::warn!(%voter, "this disk is from before this controller last joined; taking its seat back");
-    // That voter may have voted otherwise in our last term.
-    member.store.clone().save_vote(&Vote::new(member.store.raft_term(), voter)).await?;
-    let group_id = member.group_id();
-    member.store.update_identity(|_| Identity { id: voter, group_id });
-    Ok(member.store.flush().await?)
 }
 
 async fn catch_up_point_from_fence(
@@ -162,8 +147,9 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
         }
         // The reports of one round are from different moments. While a cluster forms, they can show
         // both blank members and a log. Members that are still blank in the next round have lost theirs.
+        let are_blank = peer_reports.has_lost_quorum();
         let seemed_lost_before =
-            std::mem::replace(&mut seemed_lost, peer_reports.has_lost_quorum());
+            std::mem::replace(&mut seemed_lost, are_blank || peer_reports.has_lost_voters());
         let mut waiting = peer_reports.missing_to_form().map(Waiting::ToForm);
         if peer_reports.has_diverged() {
             waiting = Some(Waiting::Diverged);
@@ -181,10 +167,7 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
                 waiting = Some(Waiting::ToBeAdded);
             }
         } else if seemed_lost_before && seemed_lost {
-            waiting = Some(Waiting::ForRecovery);
-        } else if peer_reports.vacant_seat().is_some() {
-            // Raft cannot change its identity while it runs.
-            waiting = Some(Waiting::ForRestart);
+            waiting = Some(if are_blank { Waiting::ForRecovery } else { Waiting::ForLostVoters });
         } else if !absent.is_empty()
             && peer_reports.catch_up_point().last_log_id < *member.catch_up_point.lock()
         {

@@ -163,9 +163,6 @@ impl PeerReports {
         let has_reported =
             |id: &MemberId| membership.get_node(id).is_some_and(|it| self.has_heard(&it.addr));
         let absent: Vec<_> = membership.voter_ids().filter(|id| !has_reported(id)).collect();
-        if self.vacant_seat().is_some() {
-            self.check_no_commit_is_lost(witness_replies, &absent, own_machine)?;
-        }
         let machines = witnesses.absent_machines(|id| witness_replies.contains_key(&id));
         // A learner may be ahead because every voter's disk is old, and then further commits may have
         // followed its last entry. Only their witnesses can tell.
@@ -179,48 +176,6 @@ impl PeerReports {
             false if more_may_answer => Err(Waiting::ForNodes(machines)),
             _ => Ok(catch_up_point),
         }
-    }
-
-    /// The voter at this member's address, if that is another identity, and so many voters have been
-    /// displaced like this that no leader can be elected to replace them.
-    ///
-    /// This member may become that voter, since it is then no worse than that voter on an old disk.
-    pub fn vacant_seat(&self) -> Option<MemberId> {
-        let membership = &self.newest().membership;
-        let address_of = |id: &MemberId| membership.get_node(id).map(|seat| &seat.addr);
-        let is_here = |id: &MemberId| address_of(id) == Some(&self.address);
-        let is_displaced = |id: &&MemberId| {
-            let holder = address_of(id).and_then(|address| self.others.get(address));
-            is_here(id) || holder.is_some_and(|report| report.id != **id)
-        };
-        if self.own.group_id.is_none() || membership.voter_ids().any(|id| id == self.own.id) {
-            return None;
-        }
-        let mut without_quorum = (membership.get_joint_config().iter())
-            .filter(|voters| 2 * voters.iter().filter(is_displaced).count() >= voters.len());
-        without_quorum.find_map(|voters| voters.iter().copied().find(is_here))
-    }
-
-    /// The displaced voters may have committed more than the newest log has. Most disks are known to
-    /// be old, so only witnesses can rule that out, and only those that were not restored with them.
-    fn check_no_commit_is_lost(
-        &self,
-        witness_replies: &WitnessReplies,
-        absent: &[MemberId],
-        own_machine: &str,
-    ) -> Result<(), Waiting> {
-        let Report { membership, witnesses, committed, .. } = self.newest();
-        let seated = committed.map(|it| it.log_id).min(*membership.log_id());
-        let mut recent = witness_replies.clone();
-        recent.retain(|_, mark| mark.last_log_id >= seated);
-        let was_left_out = witnesses.excused().any(|id| self.kin().any(|report| report.id == id));
-        // With no witnesses, every voter had every commit.
-        if witnesses.is_empty()
-            || !was_left_out && witnesses.is_read_quorum(&recent, absent, own_machine)
-        {
-            return Ok(());
-        }
-        Err(Waiting::ToTakeSeat(witnesses.absent_machines(|id| witness_replies.contains_key(&id))))
     }
 
     pub fn leader(&self) -> Option<&Address> {
@@ -276,6 +231,20 @@ impl PeerReports {
     fn listed_members(&self) -> BTreeMap<MemberId, Seat> {
         let id_at = |address| self.others.get(address).unwrap_or(&self.own).id;
         self.own.listed.iter().map(|address| (id_at(address), Seat::new(address))).collect()
+    }
+
+    /// Whether other identities answer for so many of the newest log's voters that no quorum can ever form.
+    pub fn has_lost_voters(&self) -> bool {
+        let Report { membership, group_id, .. } = self.newest();
+        let is_displaced = |id: &&MemberId| {
+            let address = membership.get_node(*id).map(|seat| &seat.addr);
+            let mut all = self.others.iter().chain([(&self.address, &self.own)]);
+            all.find(|(at, _)| Some(*at) == address).is_some_and(|(_, holder)| {
+                holder.id != **id && (holder.group_id.is_none() || holder.group_id == *group_id)
+            })
+        };
+        (membership.get_joint_config().iter())
+            .any(|voters| 2 * voters.iter().filter(is_displaced).count() > voters.len())
     }
 
     /// Whether so many controllers have lost their logs that no quorum can ever form.

@@ -433,66 +433,41 @@ fn a_history_tells_leaders_of_one_term_apart_and_trusts_what_it_has_forgotten() 
     }
 }
 
-/// Members 0 and 1 join again on empty folders. Returns copies of all folders from before that.
-async fn replace_two(cluster: &mut Cluster) -> Vec<PathBuf> {
-    let copies = back_up_all(cluster).await;
-    for i in [1, 0] {
+/// Only they and two witnesses had the last commit, and all of those are restored. The former leader
+/// then renews those witnesses' marks, so nothing shows that they are old.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_from_before_most_voters_were_replaced_wait_and_name_the_remedy() {
+    let mut cluster = witnessed(3, 3).await;
+    let files: Vec<_> = cluster.witnesses.iter().map(|it| it.back_up()).collect();
+    let copies = back_up_all(&mut cluster).await;
+    let intact = cluster.leader().await;
+    let old = cluster.others(intact);
+    for &i in &old {
         cluster.wipe(i).await;
         cluster.start(i).await;
         cluster.converge().await;
         cluster.until("it to vote", || (0..3).all(|i| cluster.log(i).member.is_settled())).await;
     }
     cluster.converge().await;
-    copies
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn copies_from_before_most_voters_were_replaced_take_their_seats_back() {
-    for (witnesses, restored) in [(0, &[0, 1][..]), (4, &[0, 1]), (4, &[0])] {
-        let mut cluster = witnessed(3, witnesses).await;
-        let copies = replace_two(&mut cluster).await;
-        let x = cluster.commit(1, 0).await;
-        cluster.converge().await;
-        restore(&mut cluster, restored, &copies).await;
-        if !restored.contains(&1) {
-            cluster.wipe(1).await;
-        }
-        cluster.start_all().await;
-        cluster.converge().await;
-        assert!((0..3).all(|i| cluster.has(i, x)));
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn copies_of_replaced_voters_wait_unless_witnesses_show_that_no_commit_is_lost() {
-    let mut cluster = witnessed(3, 3).await;
-    let files: Vec<_> = cluster.witnesses.iter().map(|it| it.back_up()).collect();
-    let copies = replace_two(&mut cluster).await;
-    cluster.stop(2).await;
     cluster.witnesses[2].stop();
+    cluster.isolate(intact);
+    cluster.until("it to give up", || cluster.term_led_by(intact).is_none()).await;
     let x = cluster.commit(1, 0).await;
-    cluster.stop_all().await;
-    let intact: Vec<_> = (0..3).map(|i| cluster.copy_folder_of(i)).collect();
-    let intact_files: Vec<_> = cluster.witnesses.iter().map(|it| it.back_up()).collect();
-    restore(&mut cluster, &[0, 1], &copies).await;
-    cluster.start_all().await;
-    wait_for_reason(&cluster, &[0], |it| matches!(it, Waiting::ForLostEntries(_))).await;
-    cluster.assert_no_leader_among(&[0, 1, 2]).await;
-
-    // The two witnesses of the commit are away, and then they are restored too.
-    cluster.stop_all().await;
-    (0..2).for_each(|w| cluster.witnesses[w].stop());
+    let newest = [cluster.back_up(old[0]).await, cluster.back_up(old[1]).await];
+    for (w, &i) in old.iter().enumerate() {
+        cluster.restore(i, &copies[i]).await;
+        cluster.witnesses[w].restore(Some(&files[w]));
+    }
     cluster.witnesses[2].start();
+    cluster.heal();
     cluster.start_all().await;
-    let is_for_two = |it: &Waiting| matches!(it, Waiting::ToTakeSeat(away) if away.len() == 2);
-    wait_for_reason(&cluster, &[0], is_for_two).await;
-    cluster.assert_no_leader_among(&[0, 1, 2]).await;
-    (0..2).for_each(|w| cluster.witnesses[w].restore(Some(&files[w])));
-    wait_until_waiting(&cluster, 0, Waiting::ToTakeSeat(vec![])).await;
+    wait_until_waiting(&cluster, old[0], Waiting::ForLostVoters).await;
     cluster.assert_no_leader_among(&[0, 1, 2]).await;
 
-    restore(&mut cluster, &[0], &intact).await;
-    (0..2).for_each(|w| cluster.witnesses[w].restore(Some(&intact_files[w])));
+    cluster.stop_all().await;
+    for (&i, folder) in old.iter().zip(&newest) {
+        cluster.restore(i, folder).await;
+    }
     cluster.start_all().await;
     cluster.converge().await;
     assert!((0..3).all(|i| cluster.has(i, x)));

@@ -24,8 +24,6 @@ const OLD_MAJORITY_SEEDS: u64 = 2_000_000;
 /// From this seed on, any members come back on old disks at any moment, and nobody goes on without
 /// the witnesses. Before it, they always do so when all voters answer, as if no node were in reach.
 const ANY_OLD_SEEDS: u64 = 3_000_000;
-/// From this seed on, those old disks may be of the identities that the voters have replaced.
-const PREDECESSOR_SEEDS: u64 = 3_500_000;
 /// From this seed on, those four kinds of run come again with a learner, which reports too.
 const LEARNER_SEEDS: u64 = 4_000_000;
 /// From this seed on, every voter comes back on an old disk, and only the learner is intact.
@@ -59,8 +57,6 @@ struct Disk {
     raft_term: u64,
     voted_for: Option<usize>,
     log: Vec<Entry>,
-    /// It has another identity than the voter at its address, and so takes no part.
-    is_predecessor: bool,
 }
 
 impl Disk {
@@ -145,8 +141,6 @@ struct Model {
     majority_forgets: bool,
     /// Whether any members forget at any time, and everyone waits for the witnesses.
     any_forget: bool,
-    has_predecessors: bool,
-    seats_taken: usize,
     /// The disks that backups have replaced, which the operator may put back.
     displaced: Vec<Disk>,
     /// The witnesses that the leader has reached, in the background, since a commit that no backup has.
@@ -188,8 +182,6 @@ impl Model {
             excuses_voters: (EXCUSING_SEEDS..OLD_MAJORITY_SEEDS).contains(&seed),
             majority_forgets: (OLD_MAJORITY_SEEDS..ANY_OLD_SEEDS).contains(&seed),
             any_forget: seed >= ANY_OLD_SEEDS,
-            has_predecessors: seed >= PREDECESSOR_SEEDS,
-            seats_taken: 0,
             displaced: Vec::new(),
             told_since_backup: BTreeSet::new(),
             old_majorities: 0,
@@ -204,8 +196,7 @@ impl Model {
         };
         let lists = WitnessLists { log_id: None, current: model.random_list(), next: None };
         let log = vec![Entry { raft_term: 0, value: 0, lists }];
-        model.disks =
-            vec![Disk { raft_term: 0, voted_for: None, log, is_predecessor: false }; size];
+        model.disks = vec![Disk { raft_term: 0, voted_for: None, log }; size];
         model.backups = model.disks.clone();
         model.learner = has_learner.then(|| model.disks[0].clone());
         model.written = model.disks[0].last();
@@ -333,20 +324,12 @@ impl Model {
 
     /// Gives most members their backups, however recent. The others may well be running.
     fn restore_any(&mut self) {
-        let are_predecessors = self.has_predecessors && self.random.random_bool(0.5);
         if self.displaced.is_empty() {
             self.displaced = self.disks.clone();
         }
         for i in 0..self.disks.len() {
             if self.random.random_bool(0.8) {
-                let raft_term = self.disks[i].raft_term;
                 self.disks[i] = self.backups[i].clone();
-                if are_predecessors {
-                    // Its vote was its own, and may differ from the voter's in the very same term.
-                    self.disks[i].raft_term = raft_term.max(self.disks[i].raft_term);
-                    let voted_for = Some(self.random.random_range(0..self.disks.len()));
-                    (self.disks[i].is_predecessor, self.disks[i].voted_for) = (true, voted_for);
-                }
                 self.restart(i);
             }
         }
@@ -356,11 +339,7 @@ impl Model {
     /// Ends a wait for lost entries, so that the run goes on.
     fn put_disks_back(&mut self) {
         for (i, disk) in std::mem::take(&mut self.displaced).into_iter().enumerate() {
-            // The voter's own disk also comes back after another has taken its seat.
-            if disk.last() > self.disks[i].last()
-                || self.disks[i].is_predecessor
-                || self.has_predecessors && self.random.random_bool(0.2)
-            {
+            if disk.last() > self.disks[i].last() {
                 self.disks[i] = disk;
                 self.restart(i);
             }
@@ -369,7 +348,7 @@ impl Model {
 
     fn report(&self, i: usize, disk: &Disk) -> Report {
         Report {
-            id: MemberId::from(i as u64 + 100 * u64::from(disk.is_predecessor)),
+            id: MemberId::from(i as u64),
             group_id: Some(GroupId(1)),
             raft_term: disk.raft_term,
             last_log_id: disk.last(),
@@ -418,13 +397,6 @@ impl Model {
         memory.catch_up_point = peer_reports
             .witnessed_catch_up_point(&witness_replies, !skips_witnesses, &peer_reports.address)
             .ok();
-        if self.disks[i].is_predecessor {
-            if memory.catch_up_point.take().and(peer_reports.vacant_seat()).is_some() {
-                (self.disks[i].is_predecessor, self.disks[i].voted_for) = (false, Some(i));
-                self.seats_taken += 1;
-            }
-            return Ok(());
-        }
         if let Some(((_, report), learner)) =
             peer_reports.source_of_tail().zip(self.learner.as_ref())
             && memory.catch_up_point.is_some()
@@ -680,11 +652,6 @@ fn nor_do_any_old_disks_while_the_witnesses_are_in_reach() {
 }
 
 #[test]
-fn nor_do_replaced_voters_that_take_their_seats_back() {
-    check_seeds_from(PREDECESSOR_SEEDS);
-}
-
-#[test]
 fn a_learner_neither_undoes_a_commit_nor_holds_up_the_voters() {
     for kind in [0, EXCUSING_SEEDS, OLD_MAJORITY_SEEDS, ANY_OLD_SEEDS] {
         check_seeds_from(LEARNER_SEEDS + kind);
@@ -699,7 +666,6 @@ fn a_commit_that_only_a_learner_holds_is_not_undone() {
 /// Returns how often a majority came back on old disks.
 fn check_seeds_from(first: u64) -> usize {
     let (mut commits, mut terms, mut restarts, mut old_majorities) = (0, 0, 0, 0);
-    let mut seats_taken = 0;
     for seed in first..first + runs() {
         let mut model = Model::new(seed, None);
         assert_eq!((0..STEPS).try_for_each(|_| model.step()), Ok(()), "seed {seed}");
@@ -707,9 +673,7 @@ fn check_seeds_from(first: u64) -> usize {
         terms += model.leaders.len();
         restarts += model.witnessed_restarts;
         old_majorities += model.old_majorities;
-        seats_taken += model.seats_taken;
     }
-    assert!(first != PREDECESSOR_SEEDS || seats_taken as u64 > runs() / 2, "{seats_taken} seats");
     println!("{commits} commits, {terms} leaders, {restarts} restarts admitted by witnesses");
     assert!([commits, terms, restarts].iter().all(|&count| count as u64 > runs()));
     println!("{old_majorities} majorities on old disks");
