@@ -20,4 +20,6 @@ An attempt gave the handshake longer if its socket had been slow to open. On rea
 Followers also lose sight of the leader between heartbeats there. It was dropped, since it only moved the limit, and made every restart wait longer for a distant controller.
 
 **Test.** `members_that_are_all_far_apart_*`, `a_slow_member_that_every_quorum_needs_*`, `a_far_leader_that_is_cut_off_*` and `a_far_leader_has_longer_*` in `consensus/src/tests/slow_links.rs`. Neither the simulator nor the model check has leases.
+Nine minutes of the audit's load, with 230 ms on every link between controllers while they were killed, paused and cut off, broke no promise (seed 31001, 60 faults). The longest stall was 33 s.
+With five controllers (seed 31003, 48 faults) one job missed the 60 s bound. An election took 18 s, and it then replayed 38 iterations at about one a second until the delay ended. Two of its machines shared a slow link, as in *rest of simulator seeds*.
 What remains is `log/controllers_are_far_apart.py` among the known issues, whose control is the first case with a failover.
