@@ -1,6 +1,7 @@
 """A cluster whose machines are not alike gives what plain NumPy gives on the driver's machine."""
 
 import ctypes
+import functools
 import importlib
 import math
 import operator
@@ -22,7 +23,8 @@ from test_restart import abandon
 
 import stencil
 from stencil import write
-from stencil._capture import platform
+from stencil._capture import imports, platform
+from stencil._capture.probes import Copy
 from stencil._shipping import dependencies
 
 START = np.linspace(0, 9, 1 << 16)
@@ -48,6 +50,20 @@ def by_name(): return importlib.import_module("tides").gravity()
 class Body:
     def __call__(self): return plain()
 def alone(): return 9.81
+"""
+UNSEEN = """
+import importlib
+def pick(name): return importlib.import_module(name).gravity()
+def source(): return pick("ti" + "des".lower())
+def release(): return pick("wa" + "ves".lower())
+def loaded(): return pick("con" + "stants".lower())
+def alike(): return pick("log" + "uru".lower()) * 0 + 9.81
+def undeclared():
+    import large
+    return large.gravity()
+def editable():
+    import edited
+    return edited.gravity()
 """
 
 pytestmark = pytest.mark.skipif(
@@ -76,7 +92,15 @@ def install(folder, gravity):
     (about / "METADATA").write_text("Name: sealed\nVersion: 1\nRequires-Dist: Lab-Waves>=1\n")
     source.write_text("import waves\ndef gravity(): return waves.gravity()")
     py_compile.compile(source, folder / "site-packages/sealed.pyc")
-    return str(folder / "site-packages")
+    # No source tells that these do. `large` has too many files to be read.
+    (folder / "site-packages/lab/hidden.py").write_text(UNSEEN)
+    (folder / "site-packages/large").mkdir()
+    for name in "__init__", *range(platform.SOURCE_FILES_MAX):
+        (folder / f"site-packages/large/{name}.py").write_text("from tides import gravity")
+    (folder / "site-packages/loguru.py").write_text(f"def gravity(): return {gravity}")
+    (folder / "src").mkdir()
+    (folder / "src/edited.py").write_text(f"def gravity(): return {gravity}")
+    return f"{folder}/site-packages:{folder}/src"
 
 
 def imitate_an_older_processor(patch):
@@ -97,6 +121,7 @@ def mixed(tmp_path_factory):
             cluster.run("up", "--machines", 3, "--cores", 1)
             patch.undo()
             patch.syspath_prepend(folder / "new/site-packages")
+            patch.syspath_prepend(folder / "new/src")
             yield cluster
 
 
@@ -182,6 +207,25 @@ def test_maths_that_a_kernel_does_not_plainly_name_is_compared_too(mixed, name):
     assert machines == {"m0", "m1", "m2"}
 
 
+@pytest.mark.parametrize("name", ["file", "computed", "letter", "absolute", "real", "sum"])
+def test_so_are_complex_numbers_that_only_a_task_can_see(mixed, tmp_path, name):
+    np.save(path := str(tmp_path / "phase.npy"), [0.3 if name == "real" else PHASE])
+    bits = 128
+
+    def scale(u):
+        return ((u + np.load(path)) * np.load(path)).view(float)[: len(u)]
+
+    function = {
+        "computed": lambda u: product(u.view(f"c{bits // 8}")),
+        "letter": lambda u: np.square(np.frombuffer(np.float32(u), "F")).view("f4").astype(float),
+        "absolute": lambda u: abs(u + np.load(path)),
+        "sum": lambda u: (u + np.load(path)).view(float)[: len(u)],
+    }.get(name, scale)
+    result, machines = run(mixed, lambda u: np.copyto(u, function(u)))
+    assert result.tobytes() == np.array([*map(function, START.reshape(16, -1))]).tobytes()
+    assert "m2" in machines or name not in ("real", "sum")
+
+
 @pytest.mark.parametrize("is_captured", [False, True])
 def test_so_is_that_of_a_library_which_a_kernel_loads(mixed, tmp_path, is_captured):
     (source := tmp_path / "own.c").write_text(
@@ -198,6 +242,96 @@ def test_so_is_that_of_a_library_which_a_kernel_loads(mixed, tmp_path, is_captur
 
     named(wanted := START.copy())
     assert run(mixed, captured if is_captured else named)[0].tobytes() == wanted.tobytes()
+
+
+@pytest.fixture(scope="module")
+def releases(tmp_path_factory):
+    """Machines with one processor. `m1` finds other releases of libraries and of a program."""
+    folder = tmp_path_factory.mktemp("releases")
+    for name, gravity in ("new", 9.81), ("old", 10):
+        (own := folder / name).mkdir()
+        (own / "own.c").write_text(f"double gravity(void) {{ return {gravity}; }}")
+        (folder / "far.c").write_text(
+            "double gravity(void);\ndouble pull(void) { return gravity(); }"
+        )
+        (own / "same.c").write_text("double gravity(void) { return 9.81; }")
+        moved = f"same.c -g -o libmoved.so -Wl,-rpath,{own}/{'far' * int(gravity)}"
+        for command in "own.c -o libown.so", "../far.c -o libfar.so -L. -lown", moved:
+            subprocess.run(["cc", "-shared", "-fPIC", *command.split()], cwd=own, check=True)
+        (own / "solver").write_text(f"#!/bin/sh\necho {gravity}")
+        (own / "solver").chmod(0o755)
+        (own / "shell").symlink_to("/bin/sh")
+        (own / "moved").write_text(f"#!{own}/shell\necho 9.81")
+        (own / "moved").chmod(0o755)
+
+    def variables(name):
+        return {
+            "PATH": f"{folder / name}:{os.environ['PATH']}",
+            "LD_LIBRARY_PATH": f"{folder / name}",
+        }
+
+    with pytest.MonkeyPatch.context() as patch:
+        new, old = variables("new"), variables("old")
+        [patch.setenv(*it) for it in new.items()]
+        with Cluster(folder / "cluster", machines=1, cores=1) as cluster:
+            [patch.setenv(*it) for it in old.items()]
+            cluster.run("up", "--machines", 2, "--cores", 1)
+            patch.undo()
+            yield cluster, os.environ | new
+
+
+GRAVITY = """
+import ctypes, os, subprocess, sys
+import stencil
+
+def call(function):
+    function.restype = ctypes.c_double
+    return function()
+
+stem, is_used = "own", False
+gravity = {}
+with stencil.Job("gravity" + sys.argv[2], cluster=sys.argv[1]) as job:
+    u = job.grid((16,), (16,)).field("u")
+    job.launch(lambda u: u.fill(float(gravity())), stencil.write(u))
+    print(*set(u.fetch().tolist()))
+"""
+RELEASES = {
+    "library": 'call(ctypes.CDLL("libown.so").gravity)',
+    "composed": 'call(ctypes.CDLL(f"lib{stem}.so").gravity)',
+    "linked": 'call(ctypes.CDLL("libfar.so").pull)',
+    "program": 'subprocess.check_output(["solver"])',
+    "command": 'os.popen("cd . && solver --fast").read()',
+    "system": 'open(f"{os.getpid()}").read() if not os.system(f"solver > {os.getpid()}") else 0',
+    "same_library": 'call(ctypes.CDLL("libmoved.so").gravity)',
+    "same_script": 'subprocess.check_output(["moved"])',
+    "unused": 'ctypes.CDLL("libown.so") if is_used else subprocess.check_output(["echo", "9.81"])',
+}
+
+
+@pytest.mark.parametrize("name", RELEASES)
+def test_a_machine_with_another_release_of_what_a_task_runs_is_left_out(releases, tmp_path, name):
+    cluster, variables = releases
+    (script := tmp_path / "model.py").write_text(GRAVITY.format(f"lambda: {RELEASES[name]}"))
+    command = [sys.executable, script, cluster.folder, name]
+    is_alike = name.startswith(("same", "unused"))
+    assert subprocess.check_output(command, env=variables, cwd=tmp_path, text=True).split() == [
+        "9.81"
+    ]
+    assert len(cluster.job(f"gravity{name}")["workers"]) == (2 if is_alike else 1)
+
+
+def test_so_is_one_where_its_program_gets_other_maths(mixed, tmp_path):
+    (source := tmp_path / "own.c").write_text(
+        "#include <math.h>\n#include <stdio.h>\nint main(void) { double x;\n"
+        "while (fread(&x, 8, 1, stdin)) { x = exp(sin(x)); fwrite(&x, 8, 1, stdout); } }"
+    )
+    subprocess.run(["cc", source, "-o", tmp_path / "own", "-lm"], check=True)
+
+    def grow(u):
+        u[:] = np.frombuffer(subprocess.check_output([tmp_path / "own"], input=u.tobytes()))
+
+    grow(wanted := START.copy())
+    assert run(mixed, grow)[0].tobytes() == wanted.tobytes()
 
 
 EXTREMES = {
@@ -381,6 +515,77 @@ def test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used(mixed
     result, machines = run(mixed, lambda u: np.copyto(u, u * gravity()))
     np.testing.assert_array_equal(result, START * 9.81)
     assert machines == ({"m0", "m1", "m2"} if name == "alone" else {"m0", "m1"})
+
+
+@pytest.mark.parametrize("name", ["source", "release", "loaded", "undeclared", "editable", "alike"])
+def test_so_is_one_with_another_package_that_no_source_shows_to_be_used(mixed, name):
+    gravity = getattr(importlib.import_module("lab.hidden"), name)
+    result, machines = run(mixed, lambda u: np.copyto(u, u * gravity()))
+    np.testing.assert_array_equal(result, START * 9.81)
+    assert machines == ({"m0", "m1", "m2"} if name == "alike" else {"m0", "m1"})
+
+
+def test_scipy_is_compared_behind_xarray_only_if_that_uses_it(mixed, monkeypatch, tmp_path):
+    xr, _ = pytest.importorskip("xarray"), pytest.importorskip("zarr")
+    xr.DataArray([2.0], name="gain").to_zarr(store := tmp_path / "in.zarr", consolidated=False)
+
+    def shift(u):
+        u[:] = xr.DataArray(u, dims="x").roll(x=1)
+
+    def read(u):
+        u *= xr.open_zarr(store, consolidated=False).gain.values
+
+    def interpolate(u):
+        u[:] = xr.DataArray(u, dims="x").interpolate_na("x", "cubic", use_coordinate=False)
+
+    version = imports.releases()["scipy"]
+    releases = imports.releases() | {"scipy": "0.1", "python_dateutil": "0.1"}
+    monkeypatch.setattr(imports, "releases", functools.cache(lambda: releases))
+    run(mixed, shift)
+    releases, with_scipy = releases | {"scipy": version, "zarr": "0.1"}, releases
+    run(mixed, read)
+    releases = with_scipy
+    with pytest.raises(stencil.JobFailed, match=r"release of scipy.*driver has 0\.1"):
+        run(mixed, lambda u: (u.put(9, np.nan), interpolate(u))[1])
+
+
+@pytest.mark.filterwarnings("ignore:the loop changes")
+def test_what_else_is_installed_or_touched_makes_no_kernel_another(
+    mixed, monkeypatch, tmp_path, capfd
+):
+    gravity, releases = importlib.import_module("lab.hidden").alike, imports.releases()
+    (solver := tmp_path / "solver").write_text("#!/bin/sh\necho 1")
+
+    def step(u):
+        u += gravity() * float(subprocess.check_output([solver]))
+
+    def drive(steps):
+        found = releases | {"unrelated": str(steps)}
+        monkeypatch.setattr(imports, "releases", functools.cache(lambda: found))
+        solver.chmod(0o755)
+        job = stencil.Job("touched", cluster=mixed.folder)
+        u = job.grid((4,), (2,)).field("u")
+        try:
+            for _ in job.steps(steps, stencil.State()):
+                job.launch(step, write(u))
+            return u.fetch().tolist() if steps == 2 else job.wait()
+        finally:
+            job._launcher.close()
+            abandon(job)
+
+    drive(1)
+    try:
+        assert drive(2) == [9.81 * 2] * 4
+    finally:
+        mixed.run("cancel", "touched")
+    assert "other code" not in capfd.readouterr().err
+
+
+def test_an_edit_in_a_shared_folder_makes_no_machine_unlike():
+    drivers = Copy("one", ("/home/lab", 7), "login", 100)
+    assert not drivers._replace(digest="other", machine="", changed=101).is_unlike(drivers)
+    assert drivers._replace(digest="other", machine="", changed=99).is_unlike(drivers)
+    assert drivers._replace(digest="other", machine="clone", changed=101).is_unlike(drivers)
 
 
 SAVES = {
