@@ -26,6 +26,8 @@ from stencil._capture.introspect import CODE, IMMUTABLE, attributes, is_flat, is
 from stencil._capture.origin import is_users_class
 from stencil._driver import saved_code
 from stencil._driver.core import JobCore
+from stencil._driver.finding import Finder, Mark
+from stencil._driver.finding import fingerprint as _fingerprint
 from stencil._lints import edits
 from stencil._lints.carried import Surroundings
 from stencil._shipping import files
@@ -156,11 +158,17 @@ def _seeds(holder: Any) -> np.random.SeedSequence | None:
     return found if isinstance(found, np.random.SeedSequence) else None
 
 
-def _digest(item: Any) -> bytes | None:
+def _digest(item: Any, names_code: bool = False) -> bytes | None:
     """That of its pickle, if it has one. What belongs to the job is left out."""
+
+    def reference(it: Any) -> Any:
+        if names_code and isinstance(it, CODE):
+            return it.__name__
+        return 0 if isinstance(it, Field | Value) else None
+
     data = io.BytesIO()
     try:
-        _Pickler(data, lambda it: 0 if isinstance(it, Field | Value) else None).dump(item)
+        _Pickler(data, reference).dump(item)
     except Exception as error:
         interrupts.pass_on(error)
         return None
@@ -185,6 +193,11 @@ def _all_parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
         yield from ((f"{path}[...]", it) for it in inner)
 
 
+def _is_locked(array: Any) -> bool:
+    """Whether its memory is read-only, and the script could unlock it."""
+    return bool(root(array).flags.owndata and not root(array).flags.writeable)
+
+
 def _trimmings(path: str, item: Any) -> Iterator[tuple[str, Any]]:
     """What the results of arithmetic may share with a masked array or with xarray's data.
 
@@ -194,7 +207,7 @@ def _trimmings(path: str, item: Any) -> Iterator[tuple[str, Any]]:
     if issubclass(type(item), np.ma.MaskedArray):
         yield from ((f"{path}.{name}", vars(item).get(name)) for name in ("_fill_value", "_mask"))
     elif type(item) is np.ndarray:
-        if root(item).flags.owndata and not root(item).flags.writeable:
+        if _is_locked(item):
             yield path, item
     elif xarray and issubclass(type(item), (xarray.DataArray, xarray.Dataset)):
         coords = item.coords.variables
@@ -238,8 +251,49 @@ def _is_replaced(item: Any) -> bool:
 
 def _can_change(item: Any) -> bool:
     """Whether it is known to. Most objects of libraries, such as paths and dates, cannot."""
-    is_known = isinstance(item, bytearray | Iterator) or is_users_class(type(item))
+    is_known = issubclass(type(item), bytearray | Iterator) or is_users_class(type(item))
     return _contents(item) is not NotImplemented or (is_known and _is_replaced(item))
+
+
+def _may_change(item: Any) -> bool:
+    """Like `_can_change`, with the objects of libraries that are not hashed by their values."""
+    is_index = issubclass(type(item), getattr(sys.modules.get("pandas"), "Index", ()))
+    is_fixed = is_index or str(type(item).__module__).partition(".")[0] in ("jax", "jaxlib")
+    has_no_value = cast(Any, type(item)).__hash__ in (None, object.__hash__)
+    return _can_change(item) or (has_no_value and not is_fixed and _is_replaced(item))
+
+
+def _inner_parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+    """Like `_all_parts`, with those of objects that have slots or pickle themselves."""
+    yield from _all_parts(path, item)
+    if str(type(item).__module__).partition(".")[0] in ("xarray", "pandas"):
+        # Their other parts are their own affair, but for the arrays.
+        yield from _trimmings(path, item)
+    elif isinstance(item, partial):
+        yield from ((f"{path}.{it}", getattr(item, it)) for it in ("args", "keywords"))
+    elif _is_replaced(item) and _may_change(item) and not isinstance(item, np.ndarray):
+        yield from ((f"{path}.{name}", it) for name, it in attributes(item).items())
+
+
+def _pathless(variables: list[tuple[str, Any]]) -> dict[str, Any]:
+    """What lies in sets and under other keys, with all that it holds, by paths made of digests."""
+
+    def parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+        if isinstance(item, dict | set | frozenset):
+            counts = Counter[bytes | None]()
+            for key in item:
+                value = item[key] if isinstance(item, dict) else None
+                is_simple = isinstance(key, _SIMPLE) and isinstance(value, _SIMPLE)
+                if not (is_simple or (isinstance(item, dict) and isinstance(key, _KEYS))):
+                    counts[digest := _digest(key)] += 1
+                    at = f"{path}[{(digest or b'').hex()} {counts[digest]}]"
+                    yield from ((f"{at}[0]", key), (f"{at}[1]", value))
+
+    def both(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+        return itertools.chain(_parts(path, item), parts(path, item))
+
+    first = [it for holder in _objects(variables) for it in parts(*holder)]
+    return {path: it for path, it in _objects(first, (), both) if _may_change(it)}
 
 
 def _shares_memory(arrays: Iterable[Any]) -> set[int]:
@@ -393,6 +447,10 @@ class _Trimming(str):
     """Like `_Path`, for one of `_trimmings`."""
 
 
+class _Marked(tuple[Any, ...]):
+    """Is restored as the script's only object with this `Mark`, or as None."""
+
+
 def _layout(base: Any) -> tuple[Any, ...]:
     return base.shape, base.dtype, base.strides
 
@@ -427,13 +485,6 @@ def _same(own: Any, saved: Any) -> Any:
     return saved
 
 
-def _fingerprint(array: Any) -> bytes:
-    items = repr(array.tolist()).encode() if array.dtype.hasobject else array.tobytes()
-    digest = hashlib.sha256(repr((array.shape, array.dtype.str)).encode())
-    digest.update(items)
-    return digest.digest()
-
-
 def _set_masked(array: Any, saved: tuple[Any, dict[str, Any]]) -> None:
     """NumPy would copy the fill value and the mask. Exports hold this function's name."""
     array.__setstate__(saved[0])
@@ -459,6 +510,15 @@ class _SharedMemory(_Obstacle):
         return (
             "the loop puts views of one array in its stencil.State, which would be restored as "
             "separate arrays; make the views before the loop, or keep a copy or an index instead"
+        )
+
+
+class _Apart(_Obstacle):
+    def __str__(self) -> str:
+        return (
+            f"the stencil.State holds {self.args[0]} that shares its memory with something else "
+            "of the script's, and would be restored apart from that; keep an index instead, or "
+            "a `copy.deepcopy`"
         )
 
 
@@ -506,6 +566,15 @@ class _Codec:
         for path, item in self._trimmings.items():
             self._trimmed.setdefault(id(root(item)), []).append(path)
         self._fingerprints: dict[str, bytes] = {}
+        declared = self._state, *self._restorable.values()
+        self._finder = Finder(self._explore().objects, declared)
+        self._others = {
+            path: it
+            for path, it in _objects(around.all_named(), declared)
+            if _is_replaced(it) and _may_change(it)
+        }
+        """The script's objects that cannot be restored in place, by path."""
+        self._other_paths = {id(item): path for path, item in self._others.items()}
         self._subclassed = [name for name, it in self.holders.items() if _has_attributes_too(it)]
         plain = [name for name, holder in self.holders.items() if _is_plain_object(holder)]
         self._first_attributes = {
@@ -519,6 +588,33 @@ class _Codec:
 
     def _named(self) -> list[tuple[str, Any]]:
         return [(f"state.{name}", it) for name, it in vars(self._state).items()]
+
+    def _held(self) -> list[tuple[str, Any]]:
+        return self._named() + [(f"state.{name}", it) for name, it in self.holders.items()]
+
+    def _explore(self) -> Any:
+        return self._around.explore((*self.holders.values(), *self._shared.values()))
+
+    def _find_borrowed(self, reached: Callable[[], Any]) -> dict[int, str]:
+        """By id, the paths in the state of what may change, and the script also reaches."""
+        found = {}
+
+        def parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+            is_other = id(item) not in self._names and not isinstance(item, np.ndarray)
+            if is_other and _may_change(item) and id(item) in reached().objects:
+                if not (scratch.is_declared(item) or isinstance(item, Variable)):
+                    found[id(item)] = path
+            else:
+                yield from _inner_parts(path, item)
+
+        deque(_objects(self._held(), self._shared.values(), parts), 0)
+        return found
+
+    def _place_of(self, item: Any, places: _Places) -> str | Mark | None:
+        """Where a new driver will find its own object for one of `_find_borrowed`."""
+        if id(item) in self._other_paths and places.has_sure_path(item, self._first_places):
+            return self._other_paths[id(item)]
+        return self._finder.mark(item)
 
     def _find_arrays(self, outside: dict[str, Any]) -> dict[str, Any]:
         """The arrays in `outside`, and those that only the script's functions name."""
@@ -575,7 +671,11 @@ class _Codec:
         }
 
     def _tie_to_trimming(
-        self, item: Any, now: Callable[[], dict[str, Any]], views: dict[int, Any]
+        self,
+        item: Any,
+        now: Callable[[], dict[str, Any]],
+        reached: Callable[[], Any],
+        views: dict[int, Any],
     ) -> Any:
         """How to restore `item` in the memory of one of the script's `_trimmings`, or None."""
         if type(item) is not np.ndarray or not item.size:
@@ -584,15 +684,19 @@ class _Codec:
         paths = [
             it for it in self._trimmed.get(id(base), ()) if now().get(it) is self._trimmings[it]
         ]
-        if not paths or (item.flags.writeable and not base.flags.writeable):
+        owners: list[tuple[Any, Any]] = [(_Trimming(it), self._trimmings[it]) for it in paths]
+        is_unnamed = not paths and _is_locked(base) and id(base) in reached().objects
+        if is_unnamed and type(base) is np.ndarray and (mark := self._finder.mark(base)):
+            owners.append((_Marked(mark), base))
+        if not owners or (item.flags.writeable and not base.flags.writeable):
             return None
         saved = _Reduced(views.get(id(item)) or item.__reduce_ex__(_PICKLE_PROTOCOL))
-        if path := next((it for it in paths if self._trimmings[it] is item), ""):
-            return _same, (_Trimming(path), saved)
+        if own := next((own for own, it in owners if it is item), None):
+            return _same, (own, saved)
         if not base.flags.forc or (base.dtype.hasobject and base.dtype != object):
             return None
         place = item.dtype, item.ctypes.data - base.ctypes.data, item.strides, item.flags.writeable
-        return _tied, (_Trimming(paths[0]), _layout(base), place, saved)
+        return _tied, (owners[0][0], _layout(base), place, saved)
 
     def _paths_of(self, shape: Any, fingerprint: bytes) -> list[str]:
         """Those of the script's arrays that have these contents."""
@@ -692,7 +796,9 @@ class _Codec:
                     "hold it under one name only, and neither in a list nor as scratch"
                 )
 
-    def _check_copies(self, pickled: list[Any], by_path: Iterable[Any]) -> None:
+    def _check_copies(
+        self, pickled: list[Any], by_path: Iterable[Any], explored: Callable[[], Any]
+    ) -> None:
         """Nothing that comes back as a copy may be something that the script can also reach.
 
         `pickled` has such arrays, and the indexes of pandas, which share theirs but never change.
@@ -704,31 +810,26 @@ class _Codec:
             id(introspect.memory_of(it)): f"an array {it.shape}"
             for it in pickled
             if isinstance(it, np.ndarray) and it.size and id(root(it)) not in fixed
-            if it.flags.writeable or root(it).flags.writeable
+            if it.flags.writeable or root(it).flags.writeable or _is_locked(it)
         }
-        held = self._named() + [(f"state.{name}", it) for name, it in self.holders.items()]
-        for path, it in _objects(held, (*by_path, *self._shared.values()), _all_parts):
+        for path, it in _objects(self._held(), (*by_path, *self._shared.values()), _all_parts):
             is_other = id(it) not in self._names and not isinstance(it, np.ndarray)
             if is_other and _can_change(it):
                 copies[id(it)] = f"`{path}`"
         if not copies:
             return
         kept = *self.holders.values(), *self._shared.values()
-        reached = self._around.explore(kept).ids
-        reached |= {id(introspect.memory_of(it)) for it in kept if isinstance(it, np.ndarray)}
+        reached = {id(introspect.memory_of(it)) for it in kept if isinstance(it, np.ndarray)}
+        reached |= explored().objects.keys()
         if shared := [what for key, what in copies.items() if key in reached]:
-            raise _Obstacle(
-                f"the stencil.State holds {shared[0]} that shares its memory with something else "
-                "of the script's, and would be restored apart from that; keep an index instead, or "
-                "a `copy.deepcopy`"
-            )
+            raise _Apart(shared[0])
 
     def encode_first(self) -> tuple[bytes, list[Any]]:
         """The state as the loop begins, where a new driver can keep whatever is unchanged."""
         try:
             return self.encode(0)
         except _Obstacle:
-            return self._encode(0, self._replaced)[0]
+            return self._encode(0, self._replaced | _pathless(self._named()))[0]
 
     def encode(self, step: int) -> tuple[bytes, list[Any]]:
         """Raises `_Obstacle` if the state might come back with other ties between objects."""
@@ -752,10 +853,24 @@ class _Codec:
         places = cache(self._find_places)
         mark = cache(lambda path: self._mark(path, places()))
         views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
-        tie = partial(self._tie_to_trimming, now=trimmings_now, views=dict(views))
+        reached = cache(self._explore)
+        tie = partial(self._tie_to_trimming, now=trimmings_now, reached=reached, views=dict(views))
+        borrowed = self._find_borrowed(reached)
+        stand_ins: dict[int, tuple[Any, ...] | None] = {}
+        apart: list[str] = []
         trimmings: set[int] = set()
 
+        def stand_in(item: Any) -> tuple[Any, ...] | None:
+            if (twin := copy.copy(item)) is item:
+                return None
+            if (place := self._place_of(item, places())) and (digest := _digest(item, True)):
+                return "other", place, digest, twin
+            apart.append(f"`{borrowed[id(item)]}`")
+            return None
+
         def reference(item: Any) -> tuple[Any, ...] | None:
+            if type(item) is _Marked:
+                return "marked", tuple(item)
             if type(item) is _Path:
                 found_by_path.setdefault(item, root(self._arrays[item]))
                 return "base", str(item), *mark(str(item))
@@ -767,7 +882,10 @@ class _Codec:
                 return "declared", self._names[id(item)], type(item).__name__
             # The path must still lead to this object. One that was replaced there may have changed
             # unnoticed.
-            if (path := self._outside_paths.get(id(item))) and outside_now().get(path) is item:
+            path = self._outside_paths.get(id(item))
+            if path and id(item) in kept_paths:
+                path = path if places().has_sure_path(item, self._first_places) else None
+            if path and outside_now().get(path) is item:
                 found_by_path[path] = root(item) if isinstance(item, np.ndarray) else item
                 by_path.append(item)
                 return "outside", path, type(item).__name__, *mark(path)
@@ -775,7 +893,13 @@ class _Codec:
                 if path not in twins:
                     twins[path] = copy.copy(item)
                 if twins[path] is not item:
-                    return "shared", path, digest, twins[path]
+                    kind = "shared" if path in self._replaced else "pathless"
+                    return kind, path, digest, twins[path]
+            elif id(item) in borrowed:
+                if id(item) not in stand_ins:
+                    stand_ins[id(item)] = stand_in(item)
+                if stand_ins[id(item)]:
+                    return stand_ins[id(item)]
             if id(item) in arrays and id(item) not in ties and (made := tie(item)):
                 ties[id(item)] = views[id(item)] = made
                 trimmings.add(id(item))
@@ -829,13 +953,16 @@ class _Codec:
                 raise _SharedMemory
             unmarked = {path: it for path, it in found_by_path.items() if not mark(str(path))}
             self._check_paths(unmarked, places())
-            self._check_copies(pickled, by_path)
+            self._check_copies(pickled, by_path, reached)
+            if apart:
+                raise _Apart(apart[0])
 
         return (data.getvalue(), scalars), check
 
     def restore(self, data: bytes, scalars: list[Any]) -> int:
         """Puts the saved variables back, and returns the step."""
         native, variables = self._job._native, {}
+        pathless = cache(lambda: _pathless(self._named()))
 
         def resolve(reference: tuple[Any, ...]) -> Any:
             kind, key, *more = reference
@@ -851,6 +978,15 @@ class _Codec:
             if kind == "shared":
                 own = self._replaced.get(key)
                 return own if _digest(own) == more[0] else more[1]
+            if kind in ("other", "pathless"):
+                named = self._others if kind == "other" else pathless()
+                own = named.get(key) if type(key) is str else self._finder.find(key)
+                if _digest(own, names_code=kind == "other") == more[0]:
+                    return own
+                print(_UNTIED.format(f"a {type(more[1]).__name__}"), file=sys.stderr)
+                return more[1]
+            if kind == "marked":
+                return self._finder.find(key)
             if kind == "base":
                 return self._find_marked(key, *more) if more else self._arrays.get(key)
             if kind == "trimming":

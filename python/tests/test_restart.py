@@ -898,6 +898,7 @@ LABELLED = """xarray.Dataset(
     {"depth": 5.0, "lat": ("x", [1.0, 2.0]), "name": ("x", np.array(["1", "2"], object)),
      "noon": ("day", np.array([0, 1], "M8[s]")), "x": ("x", [0, 1], {"range": np.zeros(2)})})"""
 WINDS = "{it: np.full(2, len(it)) for it in ['n', 'sw'][:: -1 if steps == 40 else 1]}"
+CLOSED = "(lambda it: lambda: it)(%s)"
 SHARED = {
     "fill": (MASKED, "state.held + data[1] * step", "data.fill_value = 7", "held.fill_value"),
     "fills": (
@@ -929,6 +930,44 @@ SHARED = {
         "data[0] = 7",
         "held[0][0][0]",
     ),
+    "library": ("[array.array('d', [1]), 0][0]", "data", "data[0] = 7", "held[0]"),
+    "library in a list": (
+        f"[array.array('d', it) for it in {WINDS}.values()]",
+        "max(data, key=sum)",
+        "max(data, key=sum)[0] = 7",
+        "held[0]",
+    ),
+    "library twins": (
+        "dict(a=array.array('d', [1]), b=array.array('d', [1]))",
+        "data['b']",
+        "data['b'][0] = 7",
+        "held[0]",
+    ),
+    "argument": (CLOSED % "[1, 2]", "partial(max, data())", "data()[0] = 7", "held()"),
+    "scheme": (
+        "[partial(abs, 6), partial(abs, 7)]",
+        "data[1]",
+        "pass",
+        "held()",
+    ),
+    "attribute": (
+        "xarray.DataArray([1.0], attrs={'levels': [1, 2]})",
+        "data.copy(False, [2.0])",
+        "data.levels[0] = 7",
+        "held.levels[0]",
+    ),
+    "locked in a closure": (
+        CLOSED % "np.ones((2, 2))" + "; data().setflags(write=False)",
+        "data()[1]",
+        "data().setflags(write=True); data()[1] = 7",
+        "held[0]",
+    ),
+    "locked in a list": (
+        f"[it.setflags(write=False) or it for it in {WINDS}.values()]",
+        "max(data, key=sum)",
+        "max(data, key=sum).setflags(write=True); max(data, key=sum)[0] = 7",
+        "held[0]",
+    ),
     "item": (f"[*{WINDS}.values()]", "max(data, key=sum)", "max(data, key=sum)[0] = 7", "held[0]"),
     "view": (
         f"[*{WINDS}.values()]",
@@ -942,7 +981,8 @@ SHARED = {
 @pytest.mark.parametrize("form", SHARED)
 def test_steps_are_skipped_and_what_is_shared_stays_so(cluster, every_step_is_saved, form, capfd):
     data, held, write, answer = SHARED[form]
-    script = f"""state = stencil.State(held=0, first=None)
+    script = f"""import array; from functools import partial
+state = stencil.State(held=0, first=None)
 data = {data}
 for step in job.steps(steps, state):
     state.first = state.first or steps
@@ -996,6 +1036,54 @@ def test_nor_is_it_tied_to_an_equal_part_of_other_data(cluster, every_step_is_sa
     with warnings.catch_warnings(action="ignore"):
         held, _ = run_twice(cluster, f"equal part {form}", loop)
     assert (held.fill_value if form == "fill" else held if form == "locked" else held.depth) == 5
+
+
+@pytest.mark.parametrize("make", ["array.array('d', [1])", "np.ones(1)"])
+def test_equal_objects_that_may_change_later_are_not_copied(cluster, every_step_is_saved, make):
+    script = f"""import array
+def lock(it, is_locked): return type(it) is np.ndarray and it.setflags(write=not is_locked) or it
+data, state = [lock({make}, True) for _ in range(2)], stencil.State(held=None)
+for step in job.steps(steps, state):
+    state.held = state.held if step else data[1]
+    if step == 39:
+        lock(data[1], False)[0] = 7
+got.append(state.held[0])"""
+    with pytest.warns(UserWarning, match="would be restored apart"):
+        assert run_text(cluster, f"equal {make[:2]}", script) == 7
+
+
+FIRST = {
+    "key": ("np.ones((2, 2))", "{0.5: data()[0]}", "data()[0] = 7", "held[0.5][0]"),
+    "list": ("[1]", "{0.5: [data()]}", "data()[0] = 7", "held[0.5][0][0]"),
+    "set": ("Slotted()", "{data(), 'a', 'b'}", "data().count = 7", "held.pop().count"),
+}
+
+
+@pytest.mark.parametrize("form", FIRST)
+def test_nor_is_what_the_first_state_shares(cluster, form):
+    data, held, write, answer = FIRST[form]
+    script = f"""data = {CLOSED % data}
+state = stencil.State(held={held})
+for step in job.steps(steps, state):
+    if step == 39:
+        {write}
+        {"state.held -= {'a', 'b'}" * (form == "set")}
+got.append(state.{answer})"""
+    with warnings.catch_warnings(action="ignore"):
+        assert run_text(cluster, f"first {form}", script) == 7
+
+
+def run_text(cluster, name, script):
+    """Like `run_twice`, for a script that gives its answer to `got.append`."""
+
+    def loop(job, steps):
+        got = []
+        stencil.scratch(got)
+        names = {"np": np, "stencil": stencil, "Slotted": Slotted, "job": job, "got": got}
+        exec(compile(script, __file__, "exec"), {"__name__": "model", "steps": steps, **names})
+        return got[0]
+
+    return run_twice(cluster, name, loop)
 
 
 class Slotted:

@@ -332,12 +332,16 @@ class _Explorer(_Hasher):
     def __init__(self, declared: set[int], ignored_globals: set[tuple[int, str]]) -> None:
         super().__init__(declared, ignored_globals, {})
         self.functions: dict[int, Any] = {}
-        self.ids: set[int] = set()
-        """Those of the objects, and of what owns the arrays' memory."""
+        self.objects: dict[int, Any] = {}
+        """By id, all but plain values, with what owns the memory in place of a plain array."""
         self.skipped = set()
 
     def persistent_id(self, item: Any) -> Any:
-        self.ids.add(id(introspect.memory_of(item) if isinstance(item, np.ndarray) else item))
+        owner = introspect.memory_of(item) if isinstance(item, np.ndarray) else item
+        if type(item) not in (int, float, str, bytes, tuple):
+            self.objects[id(owner)] = owner
+            if type(item) is not np.ndarray:
+                self.objects[id(item)] = item
         if _is_users_function(item):
             self.functions[id(item)] = item
         is_numbers = type(item) is np.ndarray and not item.dtype.hasobject

@@ -5,8 +5,6 @@ from _kit import loop, main, run_again
 BEFORE = """
 import functools
 table = np.ones((2, 4))
-locked = (lambda it: lambda: it)(np.ones((2, 4)))
-locked().setflags(write=False)
 @functools.cache
 def load():
     return np.ones((2, 4))
@@ -21,7 +19,6 @@ job.launch(add, write(u), state.rows[0.5][1])
 FORMS = {
     "control": ("{}", "state.rows[0.5] = table[0]", "table"),
     "cached": ("{}", "state.rows[0.5] = load()[0]", "load()"),
-    "unlocked": ("{}", "state.rows[0.5] = locked()[0]", "locked().setflags(write=True); locked()"),
 }
 SCRIPTS = {name: loop(BEFORE, f"rows={it[0]}", BODY % it[1:]) for name, it in FORMS.items()}
 
