@@ -26,7 +26,7 @@ from stencil._capture.introspect import CODE, IMMUTABLE, attributes, is_flat, is
 from stencil._capture.origin import is_users_class
 from stencil._driver import saved_code
 from stencil._driver.core import JobCore
-from stencil._driver.finding import Finder, Mark
+from stencil._driver.finding import Finder
 from stencil._driver.finding import fingerprint as _fingerprint
 from stencil._lints import edits
 from stencil._lints.carried import Surroundings
@@ -43,9 +43,11 @@ _COST_SHARE = 0.02
 _PICKLE_PROTOCOL = 5
 _BASES_BYTES_MAX, _PARTS_MAX = 1 << 20, 1000
 """How much a restart point may grow by the bases of views, among how many of the state's parts."""
+_OVERLAP_WORK = 10_000
 _KEYS = (int, str, tuple)
 _GENERATORS = (random.Random, np.random.Generator, np.random.RandomState)
 _SIMPLE = (type(None), int, float, complex, str, np.number, np.bool_)
+_DOUBT = "which its items no longer tell from others; it gets what is there now"
 _UNTIED = (
     "the state held {} that is not as it was; it now holds the saved items, and a write to one of "
     "the two no longer reaches the other"
@@ -220,6 +222,37 @@ def _trimmings(path: str, item: Any) -> Iterator[tuple[str, Any]]:
                 yield f"{path}[{name!r}].attrs[{key!r}]", value
 
 
+def _items(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+    """The writable arrays that a selection shares with a masked array or with xarray's data."""
+    if type(item) is np.ma.MaskedArray:
+        arrays = {path: item}
+    else:
+        arrays = {f"{at}.data": it._data for at, it in _variables(path, item)}
+    yield from (it for it in arrays.items() if root(it[1]).flags.writeable)
+
+
+def _variables(path: str, item: Any) -> Iterator[tuple[str, Any]]:
+    """Those of xarray's data that are no coordinates, and hold a plain array."""
+    xarray = sys.modules.get("xarray")
+    if xarray and issubclass(type(item), (xarray.DataArray, xarray.Dataset)):
+        is_set = isinstance(item, xarray.Dataset)
+        for name in item.data_vars if is_set else [None]:
+            variable = item.variables[name] if is_set else item.variable
+            if type(variable._data) is np.ndarray:
+                yield f"{path}[{name!r}]", variable
+
+
+def _part_of(at: str, holder: Any, path: str) -> Any:
+    """The one of its `_trimmings`, `_items` and `_variables` that has this path, or None."""
+    parts = (it for each in (_trimmings, _items, _variables) for it in each(at, holder))
+    return dict(parts).get(path)
+
+
+def _holds_writable_array(item: Any) -> bool:
+    arrays = (it for it in introspect.parts([item]).values() if isinstance(it, np.ndarray))
+    return any(it.size and it.flags.writeable for it in arrays)
+
+
 def _restorable(
     variables: Iterable[tuple[str, Any]], avoided: Iterable[Any] = ()
 ) -> dict[str, Any]:
@@ -269,6 +302,7 @@ def _inner_parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
     if str(type(item).__module__).partition(".")[0] in ("xarray", "pandas"):
         # Their other parts are their own affair, but for the arrays.
         yield from _trimmings(path, item)
+        yield from _variables(path, item)
     elif isinstance(item, partial):
         yield from ((f"{path}.{it}", getattr(item, it)) for it in ("args", "keywords"))
     elif _is_replaced(item) and _may_change(item) and not isinstance(item, np.ndarray):
@@ -447,8 +481,16 @@ class _Trimming(str):
     """Like `_Path`, for one of `_trimmings`."""
 
 
+class _Other(str):
+    """Like `_Path`, for an object that cannot be restored in place."""
+
+
+class _Part(tuple[Any, ...]):
+    """Is restored as a `_part_of` data. It has its own path, the data's, and any mark of that."""
+
+
 class _Marked(tuple[Any, ...]):
-    """Is restored as the script's only object with this `Mark`, or as None."""
+    """Is restored as the script's only object with this mark, or as None."""
 
 
 def _layout(base: Any) -> tuple[Any, ...]:
@@ -483,6 +525,37 @@ def _same(own: Any, saved: Any) -> Any:
         return own
     print(_UNTIED.format(f"an array {saved.shape}"), file=sys.stderr)
     return saved
+
+
+def _selected(own: Any, layout: Any, place: Any, saved: Any, is_items: bool) -> Any:
+    """Like `_tied`, but the offset is from `own`, and no `place` means all of it.
+
+    A selection from `_items` has whatever this driver has there, as if the steps were repeated.
+    Exports hold this function's name.
+    """
+    view = None
+    if isinstance(own, np.ndarray) and _layout(own) == layout:
+        if not place:
+            view = own
+        elif (base := root(own)).flags.forc and (base.flags.writeable or not place[3]):
+            dtype, offset, strides, is_writable = place
+            offset += own.ctypes.data - base.ctypes.data
+            view = np.ndarray(saved.shape, dtype, base, offset, strides)
+            view.setflags(write=is_writable)
+    if view is not None and _fingerprint(view) == _fingerprint(saved.astype(view.dtype)):
+        return view
+    if view is not None and is_items:
+        print(f"a selection {saved.shape} in the state now has other items", file=sys.stderr)
+        return view
+    print(_UNTIED.format(f"a part {saved.shape} of data"), file=sys.stderr)
+    return saved
+
+
+def _masked(items: Any, attributes: dict[str, Any]) -> Any:
+    """A masked array that shares its `items`. Exports hold this function's name."""
+    array = items.view(np.ma.MaskedArray)
+    vars(array).update(attributes)
+    return array
 
 
 def _set_masked(array: Any, saved: tuple[Any, dict[str, Any]]) -> None:
@@ -565,6 +638,19 @@ class _Codec:
         """Like `_bases`, for those."""
         for path, item in self._trimmings.items():
             self._trimmed.setdefault(id(root(item)), []).append(path)
+        self._data = self._find_data()
+        self._in_data: dict[int, list[tuple[str, str, Any, bool]]] = defaultdict(list)
+        """By the id of its root, each of `_trimmings` and `_items`, after its holder's path and its
+        own, and with whether it is one of the latter."""
+        self._parts_of_data: dict[int, list[tuple[str, str, Any]]] = defaultdict(list)
+        """Likewise by their own ids, the variables and the other attributes of that data."""
+        for at, holder in self._data.items():
+            for path, item in (*_trimmings(at, holder), *_variables(at, holder)):
+                self._parts_of_data[id(item)].append((at, path, item))
+            for parts in _trimmings, _items:
+                for path, item in parts(at, holder):
+                    if isinstance(item, np.ndarray):
+                        self._in_data[id(root(item))].append((at, path, item, parts is _items))
         self._fingerprints: dict[str, bytes] = {}
         declared = self._state, *self._restorable.values()
         self._finder = Finder(self._explore().objects, declared)
@@ -600,7 +686,8 @@ class _Codec:
         found = {}
 
         def parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
-            is_other = id(item) not in self._names and not isinstance(item, np.ndarray)
+            is_array = isinstance(item, np.ndarray) and id(item) not in self._other_paths
+            is_other = id(item) not in self._names and not is_array and type(item) is not np.ndarray
             if is_other and _may_change(item) and id(item) in reached().objects:
                 if not (scratch.is_declared(item) or isinstance(item, Variable)):
                     found[id(item)] = path
@@ -610,11 +697,17 @@ class _Codec:
         deque(_objects(self._held(), self._shared.values(), parts), 0)
         return found
 
-    def _place_of(self, item: Any, places: _Places) -> str | Mark | None:
+    def _place_of(self, item: Any, places: _Places) -> _Other | _Part | _Marked | None:
         """Where a new driver will find its own object for one of `_find_borrowed`."""
         if id(item) in self._other_paths and places.has_sure_path(item, self._first_places):
-            return self._other_paths[id(item)]
-        return self._finder.mark(item)
+            return _Other(self._other_paths[id(item)])
+        for at, path, _ in self._parts_of_data.get(id(item), ()):
+            holder, first = self._data[at], self._first_places
+            if _part_of(at, holder, path) is item and places.has_stayed(holder, first):
+                mark = None if places.has_sure_path(holder, first) else self._finder.mark(holder)
+                if mark or places.has_sure_path(holder, first):
+                    return _Part((path, at, mark))
+        return _Marked(mark) if (mark := self._finder.mark(item)) else None
 
     def _find_arrays(self, outside: dict[str, Any]) -> dict[str, Any]:
         """The arrays in `outside`, and those that only the script's functions name."""
@@ -669,6 +762,49 @@ class _Codec:
             if type(it) is np.ndarray and id(root(it)) not in memory
             if self._first_places.has_sure_path(holder[1], self._first_places)
         }
+
+    def _find_data(self) -> dict[str, Any]:
+        """The script's masked arrays and xarray's data, by path, but for what is declared."""
+        xarray = sys.modules.get("xarray")
+        kinds = np.ma.MaskedArray, *((xarray.DataArray, xarray.Dataset) if xarray else ())
+        declared = self._state, *self._restorable.values(), *self._shared.values()
+        memory = {id(root(it)) for it in declared if isinstance(it, np.ndarray)}
+        found = {}
+        for path, item in _objects(self._around.all_named(), declared):
+            if issubclass(type(item), kinds):
+                parts = (it for _, it in (*_trimmings(path, item), *_items(path, item)))
+                arrays = (it for it in parts if isinstance(it, np.ndarray))
+                if not any(id(root(it)) in memory or scratch.is_declared(it) for it in arrays):
+                    found[path] = item
+        return found
+
+    def _tie_to_data(self, item: Any, places: Callable[[], _Places]) -> Any:
+        """How to restore `item` in the memory of any of the script's masked or xarray data."""
+        if type(item) is not np.ndarray or not item.size or item.dtype.hasobject:
+            return None
+        base, (low, high) = root(item), np.lib.array_utils.byte_bounds(item)
+        if not base.flags.forc or (item.flags.writeable and not base.flags.writeable):
+            return None
+        near = self._in_data.get(id(base), ())
+        near = [it for it in near if np.may_share_memory(it[2], item, cast(Any, _OVERLAP_WORK))]
+        for at, path, own, is_items in near:
+            start, end = np.lib.array_utils.byte_bounds(own)
+            if low < start or end < high or not (is_flat(own) or len(near) == 1):
+                continue
+            holder = self._data[at]
+            is_there = _part_of(at, holder, path) is own
+            if not (is_there and places().has_stayed(holder, self._first_places)):
+                continue
+            if is_items and places().has_sure_path(holder, self._first_places):
+                mark = None
+            elif is_items or not (mark := self._finder.mark(holder)):
+                continue
+            offset = item.ctypes.data - own.ctypes.data
+            place = item.dtype, offset, item.strides, item.flags.writeable
+            saved = _Reduced(item.__reduce_ex__(_PICKLE_PROTOCOL))
+            part = _Part((path, at, mark))
+            return _selected, (part, _layout(own), None if own is item else place, saved, is_items)
+        return None
 
     def _tie_to_trimming(
         self,
@@ -725,8 +861,7 @@ class _Codec:
     def _find_marked(self, path: str, shape: Any, fingerprint: bytes) -> Any:
         paths = self._paths_of(shape, fingerprint)
         if len(paths) != 1:
-            doubt = "which its items no longer tell from others; it gets what is there now"
-            print(f"the state held `{path}`, or a view of it, {doubt}", file=sys.stderr)
+            print(f"the state held `{path}`, or a view of it, {_DOUBT}", file=sys.stderr)
         return self._arrays.get(paths[0] if len(paths) == 1 else path)
 
     def _find_places(self) -> _Places:
@@ -854,13 +989,32 @@ class _Codec:
         mark = cache(lambda path: self._mark(path, places()))
         views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
         reached = cache(self._explore)
-        tie = partial(self._tie_to_trimming, now=trimmings_now, reached=reached, views=dict(views))
+        untied = dict(views)
+
+        def tie(item: Any) -> Any:
+            made = self._tie_to_trimming(item, trimmings_now, reached, untied)
+            if made or not step:
+                return made
+            if type(item) is not np.ma.MaskedArray:
+                return self._tie_to_data(item, places)
+            # The script's own could be given another mask or fill value.
+            if id(root(item)) in self._in_data and id(item) not in reached().objects:
+                made = self._tie_to_data(np.ndarray.view(item, np.ndarray), places)
+            return made and (_masked, (_Reduced(made), dict(vars(item))))
+
         borrowed = self._find_borrowed(reached)
         stand_ins: dict[int, tuple[Any, ...] | None] = {}
         apart: list[str] = []
         trimmings: set[int] = set()
 
         def stand_in(item: Any) -> tuple[Any, ...] | None:
+            path = self._other_paths.get(id(item))
+            has_array = path and step and _holds_writable_array(item)
+            if has_array and places().has_sure_path(item, self._first_places):
+                by_path.append(item)
+                return "named", path, type(item).__name__
+            if isinstance(item, np.ndarray):
+                return None
             if (twin := copy.copy(item)) is item:
                 return None
             if (place := self._place_of(item, places())) and (digest := _digest(item, True)):
@@ -869,6 +1023,10 @@ class _Codec:
             return None
 
         def reference(item: Any) -> tuple[Any, ...] | None:
+            if type(item) is _Other:
+                return "own", str(item)
+            if type(item) is _Part:
+                return "part", *item
             if type(item) is _Marked:
                 return "marked", tuple(item)
             if type(item) is _Path:
@@ -899,6 +1057,7 @@ class _Codec:
                 if id(item) not in stand_ins:
                     stand_ins[id(item)] = stand_in(item)
                 if stand_ins[id(item)]:
+                    arrays.pop(id(item), None)
                     return stand_ins[id(item)]
             if id(item) in arrays and id(item) not in ties and (made := tie(item)):
                 ties[id(item)] = views[id(item)] = made
@@ -979,12 +1138,21 @@ class _Codec:
                 own = self._replaced.get(key)
                 return own if _digest(own) == more[0] else more[1]
             if kind in ("other", "pathless"):
-                named = self._others if kind == "other" else pathless()
-                own = named.get(key) if type(key) is str else self._finder.find(key)
+                # The key of another is its own object by now, or None.
+                own = key if kind == "other" else pathless().get(key)
                 if _digest(own, names_code=kind == "other") == more[0]:
                     return own
                 print(_UNTIED.format(f"a {type(more[1]).__name__}"), file=sys.stderr)
                 return more[1]
+            if kind == "part":
+                at, mark = more
+                if (holder := mark and self._finder.find(mark)) is None:
+                    holder = self._data.get(at)
+                    if mark:
+                        print(f"the state held a part of `{at}`, {_DOUBT}", file=sys.stderr)
+                return _part_of(at, holder, key)
+            if kind == "own":
+                return self._others.get(key)
             if kind == "marked":
                 return self._finder.find(key)
             if kind == "base":
@@ -993,7 +1161,7 @@ class _Codec:
                 return self._trimmings.get(key)
             if kind == "code":
                 return self._code.resolve(key, *more)
-            places = {"declared": self._restorable, "outside": self._outside}
+            places = {"declared": self._restorable, "outside": self._outside, "named": self._others}
             found = places.get(kind, self._job._fields).get(key)
             if kind == "outside" and more[1:]:
                 found = self._find_marked(key, *more[1:])
@@ -1060,7 +1228,8 @@ class _StatePickler(_Pickler):
         self._views, self._tie = views, tie
 
     def reducer_override(self, item: Any) -> Any:
-        if issubclass(type(item), np.ma.MaskedArray) and type(item).__reduce__ is _REDUCE_MASKED:
+        is_masked = issubclass(type(item), np.ma.MaskedArray) and id(item) not in self._views
+        if is_masked and type(item).__reduce__ is _REDUCE_MASKED:
             fill = vars(item)["_fill_value"]
             if shared := {name[1:]: it for name, it in _trimmings("", item) if self._tie(it)}:
                 *made, state = cast(tuple[Any, ...], item.__reduce__())

@@ -683,12 +683,15 @@ def test_generators_and_subclasses_come_back_whole(cluster, every_step_is_saved)
 
 
 TABLE = np.arange(400.0).reshape(100, 4)
+WINDS_BY_STEP, MASKED_TABLE = xarray.DataArray(TABLE.copy()), np.ma.masked_equal(TABLE, 5.0)
 FORMS = {
     "row": lambda step: TABLE[step],
     "column": lambda step: np.asfortranarray(TABLE * step)[::-2, 1],
     "trimmed": lambda step: np.convolve(TABLE[step], [0.2, 0.5, 0.3])[1:-1],
     "real": lambda step: np.fft.fft(TABLE[step]).real,
     "broadcast": lambda step: np.broadcast_to(TABLE[step], (3, 4)),
+    "selection": lambda step: WINDS_BY_STEP[step].data,
+    "masked selection": lambda step: MASKED_TABLE[step],
     "masked": lambda step: np.ma.array(TABLE[step].copy(), mask=[0, 1, 0, 0]),
 }
 
@@ -889,7 +892,7 @@ got.append((np.max(np.asarray(state.held)), state.first == 30))"""
     got = []
     with warnings.catch_warnings(action="ignore"):
         run_twice(cluster, f"hidden {form}", loop)
-    assert got[1] == (2 + (form == "scratch"), form == "function")
+    assert got[1] == (2 + (form == "scratch"), form in ("function", "xarray"))
 
 
 MASKED = "np.ma.array(np.ones((2, 2)), mask=np.eye(2), fill_value=1e20)"
@@ -966,6 +969,46 @@ SHARED = {
         f"[it.setflags(write=False) or it for it in {WINDS}.values()]",
         "max(data, key=sum)",
         "max(data, key=sum).setflags(write=True); max(data, key=sum)[0] = 7",
+        "held[0]",
+    ),
+    "listed fill": (
+        f"[np.ma.array(it, fill_value=5) for it in {WINDS}.values()]",
+        "max(data, key=sum) * 2",
+        "max(data, key=sum).fill_value = 7",
+        "held.fill_value",
+    ),
+    "listed coordinate": (
+        f"[xarray.DataArray(it, {{'depth': 5.0}}, 'x') for it in {WINDS}.values()]",
+        "max(data, key=sum) * 2",
+        "max(data, key=sum).depth.data[...] = 7",
+        "held.depth",
+    ),
+    "equal attributes": (
+        f"[xarray.DataArray(it, attrs=dict(levels=[1])) for it in {WINDS}.values()]",
+        "max(data, key=sum).copy(False, [2, 2])",
+        "max(data, key=sum).levels[0] = 7",
+        "held.levels[0]",
+    ),
+    "equal variables": (
+        "xarray.Dataset({it: ('x', np.ones(2)) for it in 'uv'})",
+        "data.v",
+        "data.v.values = [7, 7]",
+        "held[0]",
+    ),
+    "selection": (LABELLED, "data.isel(day=1)", "data.sst[1, 0] = 7", "held.sst[0]"),
+    "variable": (LABELLED, "data.sst", "data.sst.values = np.full((2, 2), 7)", "held[0, 0]"),
+    "selection of chance": (
+        "xarray.DataArray(np.full((2, 2), steps))",
+        "data[1, ::-1]",
+        "data[1] = 7",
+        "held[0]",
+    ),
+    "masked selection": (MASKED, "data[1]", "data[1, 1] = 6", "held.sum()"),
+    "masked copy": (MASKED + ".copy()", "data.T[:, 1]", "data[1, 1] = 6", "held.sum()"),
+    "rows by name": (
+        f"dict(zip({WINDS}, map(np.ma.array, np.ones((2, 2)))))",
+        "data['n'][:1]",
+        "data['n'][0] = 7",
         "held[0]",
     ),
     "item": (f"[*{WINDS}.values()]", "max(data, key=sum)", "max(data, key=sum)[0] = 7", "held[0]"),
@@ -1050,6 +1093,24 @@ for step in job.steps(steps, state):
 got.append(state.held[0])"""
     with pytest.warns(UserWarning, match="would be restored apart"):
         assert run_text(cluster, f"equal {make[:2]}", script) == 7
+
+
+@pytest.mark.parametrize("form", ["slot", "edit"])
+def test_nor_is_an_item_of_a_list_taken_for_another(cluster, every_step_is_saved, form):
+    def loop(job, steps):
+        # A set may give them in either order.
+        names = ["heat", "salt"][:: -1 if steps == 40 and form == "slot" else 1]
+        items = [{"name": name, "slot": at} for at, name in enumerate(names)]
+        if form == "edit":
+            items = [{"dt": dt * (1 + (steps == 40))} for dt in (2, 1)]
+        state = stencil.State(held=None)
+        for step in job.steps(steps, state):
+            if not step:
+                state.held = items[names.index("heat")]
+        return names[items.index(state.held)]
+
+    with warnings.catch_warnings(action="ignore"):
+        assert run_twice(cluster, f"another item {form}", loop) == "heat"
 
 
 FIRST = {
