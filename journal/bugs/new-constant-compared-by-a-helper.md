@@ -19,6 +19,11 @@ But a package that uses such an array as its workspace, or fills such a list on 
 A host also had to restore the packages' variables before it loaded a kernel. An object that reads one as it is unpickled then gave 2 for 4, where the previous kernel's value had served.
 Another attempt put the kernel's copy in the place of the package's own tuple, if nothing else referred to that. A package whose set-up function had kept the tuple then found, in the next kernel, that it was not its own: 0 for 1.
 
+**Tried and failed, for dictionaries, objects, and large or read-only arrays.** A host took its package's own for each of these too, and three kernels were run on each, with and without guards. The tuple kept its identity in all four.
+With guards, a kernel was refused whose package uses the item as its workspace, unlocking it if need be. That kernel is right today. Without them, a kernel that adds 1 to the item through its captured name gave 2.5 and then 3.5, a result that depends on what its process has run. That kernel is refused today.
+Once the captured item and the package's are one object, a host sees the same change after either task. It tells them apart today only because they are two.
+To keep two objects and rewrite `is` in the kernel's bytecode was not tried. It would need new jumps and exception tables for each release of Python, and would not reach a helper in a package.
+
 **Tried and undone, for strings.** A host kept its own tuple if its strings were only equal to the kernel's. But all equal strings of a snapshot are one object, [as a rerun needs](new-equal-constants.md), so `second = ocean.TWINS[1]` arrives as the first. The tuple then kept its identity, but `same(second, given[1])`, which is right today, turned false.
 
 **What remains.** A tuple that holds a list, an array or another object that is copied, or a string that is only equal to another in such a tuple (*rest of package's tuple*).
