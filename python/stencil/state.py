@@ -13,7 +13,7 @@ import sys
 import time
 import warnings
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import suppress
 from functools import cache, partial
 from types import FrameType, SimpleNamespace
@@ -160,11 +160,16 @@ def _seeds(holder: Any) -> np.random.SeedSequence | None:
     return found if isinstance(found, np.random.SeedSequence) else None
 
 
-def _digest(item: Any, names_code: bool = False) -> bytes | None:
-    """That of its pickle, if it has one. What belongs to the job is left out."""
+def _digest(item: Any, declared: Container[int] | None = None) -> bytes | None:
+    """That of its pickle, if it has one. What belongs to the job is left out.
+
+    If the ids of `declared` objects are given, so are those and scratch, and code counts by name.
+    """
 
     def reference(it: Any) -> Any:
-        if names_code and isinstance(it, CODE):
+        if declared is not None and (id(it) in declared or scratch.is_declared(it)):
+            return 0
+        if declared is not None and isinstance(it, CODE):
             return it.__name__
         return 0 if isinstance(it, Field | Value) else None
 
@@ -314,14 +319,16 @@ def _pathless(variables: list[tuple[str, Any]]) -> dict[str, Any]:
 
     def parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
         if isinstance(item, dict | set | frozenset):
-            counts = Counter[bytes | None]()
+            entries = defaultdict(list)
             for key in item:
                 value = item[key] if isinstance(item, dict) else None
                 is_simple = isinstance(key, _SIMPLE) and isinstance(value, _SIMPLE)
                 if not (is_simple or (isinstance(item, dict) and isinstance(key, _KEYS))):
-                    counts[digest := _digest(key)] += 1
-                    at = f"{path}[{(digest or b'').hex()} {counts[digest]}]"
-                    yield from ((f"{at}[0]", key), (f"{at}[1]", value))
+                    entries[_digest(key)].append((key, value))
+            for digest, equal in entries.items():
+                # Equal members come in another order in each run.
+                if digest and len(equal) == 1:
+                    yield from _parts(f"{path}[{digest.hex()}]", equal[0])
 
     def both(path: str, item: Any) -> Iterator[tuple[str, Any]]:
         return itertools.chain(_parts(path, item), parts(path, item))
@@ -527,7 +534,7 @@ def _same(own: Any, saved: Any) -> Any:
     return saved
 
 
-def _selected(own: Any, layout: Any, place: Any, saved: Any, is_items: bool) -> Any:
+def _selected(own: Any, layout: Any, place: Any, saved: Any) -> Any:
     """Like `_tied`, but the offset is from `own`, and no `place` means all of it.
 
     A selection from `_items` has whatever this driver has there, as if the steps were repeated.
@@ -542,13 +549,12 @@ def _selected(own: Any, layout: Any, place: Any, saved: Any, is_items: bool) -> 
             offset += own.ctypes.data - base.ctypes.data
             view = np.ndarray(saved.shape, dtype, base, offset, strides)
             view.setflags(write=is_writable)
-    if view is not None and _fingerprint(view) == _fingerprint(saved.astype(view.dtype)):
-        return view
-    if view is not None and is_items:
+    if view is None:
+        print(_UNTIED.format(f"a selection {saved.shape} from data"), file=sys.stderr)
+        return saved
+    if _fingerprint(view) != _fingerprint(saved.astype(view.dtype)):
         print(f"a selection {saved.shape} in the state now has other items", file=sys.stderr)
-        return view
-    print(_UNTIED.format(f"a part {saved.shape} of data"), file=sys.stderr)
-    return saved
+    return view
 
 
 def _masked(items: Any, attributes: dict[str, Any]) -> Any:
@@ -639,18 +645,15 @@ class _Codec:
         for path, item in self._trimmings.items():
             self._trimmed.setdefault(id(root(item)), []).append(path)
         self._data = self._find_data()
-        self._in_data: dict[int, list[tuple[str, str, Any, bool]]] = defaultdict(list)
-        """By the id of its root, each of `_trimmings` and `_items`, after its holder's path and its
-        own, and with whether it is one of the latter."""
+        self._in_data: dict[int, list[tuple[str, str, Any]]] = defaultdict(list)
+        """By the id of its root, each of their `_items`, after its holder's path and its own."""
         self._parts_of_data: dict[int, list[tuple[str, str, Any]]] = defaultdict(list)
         """Likewise by their own ids, the variables and the other attributes of that data."""
         for at, holder in self._data.items():
             for path, item in (*_trimmings(at, holder), *_variables(at, holder)):
                 self._parts_of_data[id(item)].append((at, path, item))
-            for parts in _trimmings, _items:
-                for path, item in parts(at, holder):
-                    if isinstance(item, np.ndarray):
-                        self._in_data[id(root(item))].append((at, path, item, parts is _items))
+            for path, item in _items(at, holder):
+                self._in_data[id(root(item))].append((at, path, item))
         self._fingerprints: dict[str, bytes] = {}
         declared = self._state, *self._restorable.values()
         self._finder = Finder(self._explore().objects, declared)
@@ -707,7 +710,10 @@ class _Codec:
                 mark = None if places.has_sure_path(holder, first) else self._finder.mark(holder)
                 if mark or places.has_sure_path(holder, first):
                     return _Part((path, at, mark))
-        return _Marked(mark) if (mark := self._finder.mark(item)) else None
+        # An edit can give another of its kind these contents. But a loop that picks one of several
+        # functions must keep its points.
+        mark = self._finder.mark(item) if callable(item) or self._finder.is_alone(item) else None
+        return _Marked(mark) if mark else None
 
     def _find_arrays(self, outside: dict[str, Any]) -> dict[str, Any]:
         """The arrays in `outside`, and those that only the script's functions name."""
@@ -779,7 +785,7 @@ class _Codec:
         return found
 
     def _tie_to_data(self, item: Any, places: Callable[[], _Places]) -> Any:
-        """How to restore `item` in the memory of any of the script's masked or xarray data."""
+        """How to restore `item` among the items of the script's masked or xarray data."""
         if type(item) is not np.ndarray or not item.size or item.dtype.hasobject:
             return None
         base, (low, high) = root(item), np.lib.array_utils.byte_bounds(item)
@@ -787,23 +793,19 @@ class _Codec:
             return None
         near = self._in_data.get(id(base), ())
         near = [it for it in near if np.may_share_memory(it[2], item, cast(Any, _OVERLAP_WORK))]
-        for at, path, own, is_items in near:
+        for at, path, own in near:
             start, end = np.lib.array_utils.byte_bounds(own)
             if low < start or end < high or not (is_flat(own) or len(near) == 1):
                 continue
             holder = self._data[at]
             is_there = _part_of(at, holder, path) is own
-            if not (is_there and places().has_stayed(holder, self._first_places)):
-                continue
-            if is_items and places().has_sure_path(holder, self._first_places):
-                mark = None
-            elif is_items or not (mark := self._finder.mark(holder)):
+            if not (is_there and places().has_sure_path(holder, self._first_places)):
                 continue
             offset = item.ctypes.data - own.ctypes.data
             place = item.dtype, offset, item.strides, item.flags.writeable
             saved = _Reduced(item.__reduce_ex__(_PICKLE_PROTOCOL))
-            part = _Part((path, at, mark))
-            return _selected, (part, _layout(own), None if own is item else place, saved, is_items)
+            part = _Part((path, at, None))
+            return _selected, (part, _layout(own), None if own is item else place, saved)
         return None
 
     def _tie_to_trimming(
@@ -1017,7 +1019,7 @@ class _Codec:
                 return None
             if (twin := copy.copy(item)) is item:
                 return None
-            if (place := self._place_of(item, places())) and (digest := _digest(item, True)):
+            if (place := self._place_of(item, places())) and (digest := _digest(item, self._names)):
                 return "other", place, digest, twin
             apart.append(f"`{borrowed[id(item)]}`")
             return None
@@ -1140,7 +1142,7 @@ class _Codec:
             if kind in ("other", "pathless"):
                 # The key of another is its own object by now, or None.
                 own = key if kind == "other" else pathless().get(key)
-                if _digest(own, names_code=kind == "other") == more[0]:
+                if _digest(own, self._names if kind == "other" else None) == more[0]:
                     return own
                 print(_UNTIED.format(f"a {type(more[1]).__name__}"), file=sys.stderr)
                 return more[1]

@@ -934,19 +934,13 @@ SHARED = {
         "held[0][0][0]",
     ),
     "library": ("[array.array('d', [1]), 0][0]", "data", "data[0] = 7", "held[0]"),
-    "library in a list": (
-        f"[array.array('d', it) for it in {WINDS}.values()]",
-        "max(data, key=sum)",
-        "max(data, key=sum)[0] = 7",
-        "held[0]",
-    ),
     "library twins": (
         "dict(a=array.array('d', [1]), b=array.array('d', [1]))",
         "data['b']",
         "data['b'][0] = 7",
         "held[0]",
     ),
-    "argument": (CLOSED % "[1, 2]", "partial(max, data())", "data()[0] = 7", "held()"),
+    "argument": (CLOSED % "[1] * 23", "partial(max, data())", "data()[0] = 7", "held()"),
     "scheme": (
         "[partial(abs, 6), partial(abs, 7)]",
         "data[1]",
@@ -970,18 +964,6 @@ SHARED = {
         "max(data, key=sum)",
         "max(data, key=sum).setflags(write=True); max(data, key=sum)[0] = 7",
         "held[0]",
-    ),
-    "listed fill": (
-        f"[np.ma.array(it, fill_value=5) for it in {WINDS}.values()]",
-        "max(data, key=sum) * 2",
-        "max(data, key=sum).fill_value = 7",
-        "held.fill_value",
-    ),
-    "listed coordinate": (
-        f"[xarray.DataArray(it, {{'depth': 5.0}}, 'x') for it in {WINDS}.values()]",
-        "max(data, key=sum) * 2",
-        "max(data, key=sum).depth.data[...] = 7",
-        "held.depth",
     ),
     "equal attributes": (
         f"[xarray.DataArray(it, attrs=dict(levels=[1])) for it in {WINDS}.values()]",
@@ -1113,6 +1095,23 @@ def test_nor_is_an_item_of_a_list_taken_for_another(cluster, every_step_is_saved
         assert run_twice(cluster, f"another item {form}", loop) == "heat"
 
 
+@pytest.mark.parametrize("form", ["library", "fill"])
+def test_nor_is_one_that_has_anothers_old_contents(cluster, every_step_is_saved, form):
+    make, held, part = "array.array('d', [it])", "data[0]", "[0]"
+    if form == "fill":
+        make, held, part = "np.ma.array([it], fill_value=1)", "data[0] * 2", ".fill_value"
+    script = f"""import array
+data = [{make} for it in ((1, 2) if steps == 30 else (0, 1))]
+state = stencil.State(held=None)
+for step in job.steps(steps, state):
+    state.held = state.held if step else {held}
+    if step == 39:
+        data[1]{part} = 7
+got.append(state.held{part})"""
+    with warnings.catch_warnings(action="ignore"):
+        assert run_text(cluster, f"old contents {form}", script) != 7
+
+
 FIRST = {
     "key": ("np.ones((2, 2))", "{0.5: data()[0]}", "data()[0] = 7", "held[0.5][0]"),
     "list": ("[1]", "{0.5: [data()]}", "data()[0] = 7", "held[0.5][0][0]"),
@@ -1132,6 +1131,17 @@ for step in job.steps(steps, state):
 got.append(state.{answer})"""
     with warnings.catch_warnings(action="ignore"):
         assert run_text(cluster, f"first {form}", script) == 7
+
+
+def test_nor_are_equal_members_of_its_set_exchanged(cluster):
+    script = """pair = [*{Slotted(), Slotted()}]
+data = (lambda it: lambda: it)(pair)
+state = stencil.State(held={*pair}, one=pair[steps == 40])
+for step in job.steps(steps, state):
+    assert data()
+got.append((len(state.held), state.one is pair[steps == 40]))"""
+    with warnings.catch_warnings(action="ignore"):
+        assert run_text(cluster, "equal members", script) == (2, True)
 
 
 def run_text(cluster, name, script):

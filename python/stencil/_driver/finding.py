@@ -50,6 +50,11 @@ class Finder:
         mark = _kind(item), digest
         return mark if self.find(mark) is item else None
 
+    def is_alone(self, item: Any) -> bool:
+        """Whether no other has its class and size."""
+        kind = _kind(item)
+        return all(it is item or _kind(it) != kind for it in self._objects.values())
+
     def find(self, mark: Mark) -> Any:
         """The only object that has this mark, or else None."""
         kind, digest = mark

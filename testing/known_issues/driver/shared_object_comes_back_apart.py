@@ -5,6 +5,9 @@ from _kit import loop, main, run_again
 BEFORE = """
 import functools
 table = np.ones((2, 4))
+class Probe:
+    gain = 1.0
+probes = (lambda it: lambda: it)([Probe(), Probe()])
 @functools.cache
 def load():
     return np.ones((2, 4))
@@ -21,6 +24,15 @@ FORMS = {
     "cached": ("{}", "state.rows[0.5] = load()[0]", "load()"),
 }
 SCRIPTS = {name: loop(BEFORE, f"rows={it[0]}", BODY % it[1:]) for name, it in FORMS.items()}
+SCRIPTS["equal_members"] = loop(
+    BEFORE,
+    "probes={*probes()}",
+    """
+    if step == 65:
+        probes()[0].gain = 2.0
+    job.launch(add, write(u), sum(it.gain for it in state.probes))
+    """,
+)
 
 
 def find(case):

@@ -3,18 +3,20 @@
 from _kit import NoCase, loop, main
 
 BEFORE = """
-import copy, xarray
+import array, copy, xarray
 monthly, phases = [np.zeros(3) for month in range(12)], [{"dt": 1}, {"dt": 2}]
 labelled = [xarray.DataArray([1.0, month], dims="x") for month in range(12)]
-masked = [np.ma.array([1.0, 2.0], mask=[0, 1], fill_value=1e20) for month in range(12)]
+masked = [np.ma.array([1.0, month], mask=[0, 1], fill_value=1e20) for month in range(12)]
+columns = [array.array("d", [month]) for month in range(12)]
 tables = {"heat": (heat := np.zeros(5)), "salt": np.zeros(5)}
 """
 FORMS = {
     "control": "copy.deepcopy([monthly[3], phases[1], labelled[3][:1]])",
     "equal_item": "monthly[3]",
     "other_item": "phases[1]",
+    "librarys_item": "columns[3]",
     "selection_in_a_list": "labelled[3][:1]",
-    "fill_value_of_equal_data": "state.held + masked[step]",
+    "fill_value_in_a_list": "state.held + masked[step]",
     "several_names": "[heat, len(tables)]",
 }
 
