@@ -43,11 +43,9 @@ _COST_SHARE = 0.02
 _PICKLE_PROTOCOL = 5
 _BASES_BYTES_MAX, _PARTS_MAX = 1 << 20, 1000
 """How much a restart point may grow by the bases of views, among how many of the state's parts."""
-_OVERLAP_WORK = 10_000
 _KEYS = (int, str, tuple)
 _GENERATORS = (random.Random, np.random.Generator, np.random.RandomState)
 _SIMPLE = (type(None), int, float, complex, str, np.number, np.bool_)
-_DOUBT = "which its items no longer tell from others; it gets what is there now"
 _UNTIED = (
     "the state held {} that is not as it was; it now holds the saved items, and a write to one of "
     "the two no longer reaches the other"
@@ -227,35 +225,9 @@ def _trimmings(path: str, item: Any) -> Iterator[tuple[str, Any]]:
                 yield f"{path}[{name!r}].attrs[{key!r}]", value
 
 
-def _items(path: str, item: Any) -> Iterator[tuple[str, Any]]:
-    """The writable arrays that a selection shares with a masked array or with xarray's data."""
-    if type(item) is np.ma.MaskedArray:
-        arrays = {path: item}
-    else:
-        arrays = {f"{at}.data": it._data for at, it in _variables(path, item)}
-    yield from (it for it in arrays.items() if root(it[1]).flags.writeable)
-
-
-def _variables(path: str, item: Any) -> Iterator[tuple[str, Any]]:
-    """Those of xarray's data that are no coordinates, and hold a plain array."""
-    xarray = sys.modules.get("xarray")
-    if xarray and issubclass(type(item), (xarray.DataArray, xarray.Dataset)):
-        is_set = isinstance(item, xarray.Dataset)
-        for name in item.data_vars if is_set else [None]:
-            variable = item.variables[name] if is_set else item.variable
-            if type(variable._data) is np.ndarray:
-                yield f"{path}[{name!r}]", variable
-
-
 def _part_of(at: str, holder: Any, path: str) -> Any:
-    """The one of its `_trimmings`, `_items` and `_variables` that has this path, or None."""
-    parts = (it for each in (_trimmings, _items, _variables) for it in each(at, holder))
-    return dict(parts).get(path)
-
-
-def _holds_writable_array(item: Any) -> bool:
-    arrays = (it for it in introspect.parts([item]).values() if isinstance(it, np.ndarray))
-    return any(it.size and it.flags.writeable for it in arrays)
+    """The one of its `_trimmings` that has this path, or None."""
+    return dict(_trimmings(at, holder)).get(path)
 
 
 def _restorable(
@@ -307,7 +279,6 @@ def _inner_parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
     if str(type(item).__module__).partition(".")[0] in ("xarray", "pandas"):
         # Their other parts are their own affair, but for the arrays.
         yield from _trimmings(path, item)
-        yield from _variables(path, item)
     elif isinstance(item, partial):
         yield from ((f"{path}.{it}", getattr(item, it)) for it in ("args", "keywords"))
     elif _is_replaced(item) and _may_change(item) and not isinstance(item, np.ndarray):
@@ -534,36 +505,6 @@ def _same(own: Any, saved: Any) -> Any:
     return saved
 
 
-def _selected(own: Any, layout: Any, place: Any, saved: Any) -> Any:
-    """Like `_tied`, but the offset is from `own`, and no `place` means all of it.
-
-    A selection from `_items` has whatever this driver has there, as if the steps were repeated.
-    Exports hold this function's name.
-    """
-    view = None
-    if isinstance(own, np.ndarray) and _layout(own) == layout:
-        if not place:
-            view = own
-        elif (base := root(own)).flags.forc and (base.flags.writeable or not place[3]):
-            dtype, offset, strides, is_writable = place
-            offset += own.ctypes.data - base.ctypes.data
-            view = np.ndarray(saved.shape, dtype, base, offset, strides)
-            view.setflags(write=is_writable)
-    if view is None:
-        print(_UNTIED.format(f"a selection {saved.shape} from data"), file=sys.stderr)
-        return saved
-    if _fingerprint(view) != _fingerprint(saved.astype(view.dtype)):
-        print(f"a selection {saved.shape} in the state now has other items", file=sys.stderr)
-    return view
-
-
-def _masked(items: Any, attributes: dict[str, Any]) -> Any:
-    """A masked array that shares its `items`. Exports hold this function's name."""
-    array = items.view(np.ma.MaskedArray)
-    vars(array).update(attributes)
-    return array
-
-
 def _set_masked(array: Any, saved: tuple[Any, dict[str, Any]]) -> None:
     """NumPy would copy the fill value and the mask. Exports hold this function's name."""
     array.__setstate__(saved[0])
@@ -645,15 +586,11 @@ class _Codec:
         for path, item in self._trimmings.items():
             self._trimmed.setdefault(id(root(item)), []).append(path)
         self._data = self._find_data()
-        self._in_data: dict[int, list[tuple[str, str, Any]]] = defaultdict(list)
-        """By the id of its root, each of their `_items`, after its holder's path and its own."""
-        self._parts_of_data: dict[int, list[tuple[str, str, Any]]] = defaultdict(list)
-        """Likewise by their own ids, the variables and the other attributes of that data."""
+        self._parts_of_data: dict[int, list[tuple[str, str]]] = defaultdict(list)
+        """By id, the paths of that data's attributes, each after its holder's."""
         for at, holder in self._data.items():
-            for path, item in (*_trimmings(at, holder), *_variables(at, holder)):
-                self._parts_of_data[id(item)].append((at, path, item))
-            for path, item in _items(at, holder):
-                self._in_data[id(root(item))].append((at, path, item))
+            for path, item in _trimmings(at, holder):
+                self._parts_of_data[id(item)].append((at, path))
         self._fingerprints: dict[str, bytes] = {}
         declared = self._state, *self._restorable.values()
         self._finder = Finder(self._explore().objects, declared)
@@ -689,8 +626,7 @@ class _Codec:
         found = {}
 
         def parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
-            is_array = isinstance(item, np.ndarray) and id(item) not in self._other_paths
-            is_other = id(item) not in self._names and not is_array and type(item) is not np.ndarray
+            is_other = id(item) not in self._names and not isinstance(item, np.ndarray)
             if is_other and _may_change(item) and id(item) in reached().objects:
                 if not (scratch.is_declared(item) or isinstance(item, Variable)):
                     found[id(item)] = path
@@ -704,7 +640,7 @@ class _Codec:
         """Where a new driver will find its own object for one of `_find_borrowed`."""
         if id(item) in self._other_paths and places.has_sure_path(item, self._first_places):
             return _Other(self._other_paths[id(item)])
-        for at, path, _ in self._parts_of_data.get(id(item), ()):
+        for at, path in self._parts_of_data.get(id(item), ()):
             holder, first = self._data[at], self._first_places
             if _part_of(at, holder, path) is item and places.has_stayed(holder, first):
                 mark = None if places.has_sure_path(holder, first) else self._finder.mark(holder)
@@ -770,43 +706,12 @@ class _Codec:
         }
 
     def _find_data(self) -> dict[str, Any]:
-        """The script's masked arrays and xarray's data, by path, but for what is declared."""
-        xarray = sys.modules.get("xarray")
-        kinds = np.ma.MaskedArray, *((xarray.DataArray, xarray.Dataset) if xarray else ())
+        """The script's data of xarray, by path, but for what is declared."""
+        if not (xarray := sys.modules.get("xarray")):
+            return {}
         declared = self._state, *self._restorable.values(), *self._shared.values()
-        memory = {id(root(it)) for it in declared if isinstance(it, np.ndarray)}
-        found = {}
-        for path, item in _objects(self._around.all_named(), declared):
-            if issubclass(type(item), kinds):
-                parts = (it for _, it in (*_trimmings(path, item), *_items(path, item)))
-                arrays = (it for it in parts if isinstance(it, np.ndarray))
-                if not any(id(root(it)) in memory or scratch.is_declared(it) for it in arrays):
-                    found[path] = item
-        return found
-
-    def _tie_to_data(self, item: Any, places: Callable[[], _Places]) -> Any:
-        """How to restore `item` among the items of the script's masked or xarray data."""
-        if type(item) is not np.ndarray or not item.size or item.dtype.hasobject:
-            return None
-        base, (low, high) = root(item), np.lib.array_utils.byte_bounds(item)
-        if not base.flags.forc or (item.flags.writeable and not base.flags.writeable):
-            return None
-        near = self._in_data.get(id(base), ())
-        near = [it for it in near if np.may_share_memory(it[2], item, cast(Any, _OVERLAP_WORK))]
-        for at, path, own in near:
-            start, end = np.lib.array_utils.byte_bounds(own)
-            if low < start or end < high or not (is_flat(own) or len(near) == 1):
-                continue
-            holder = self._data[at]
-            is_there = _part_of(at, holder, path) is own
-            if not (is_there and places().has_sure_path(holder, self._first_places)):
-                continue
-            offset = item.ctypes.data - own.ctypes.data
-            place = item.dtype, offset, item.strides, item.flags.writeable
-            saved = _Reduced(item.__reduce_ex__(_PICKLE_PROTOCOL))
-            part = _Part((path, at, None))
-            return _selected, (part, _layout(own), None if own is item else place, saved)
-        return None
+        found = _objects(self._around.all_named(), declared)
+        return {at: it for at, it in found if type(it) in (xarray.DataArray, xarray.Dataset)}
 
     def _tie_to_trimming(
         self,
@@ -863,7 +768,8 @@ class _Codec:
     def _find_marked(self, path: str, shape: Any, fingerprint: bytes) -> Any:
         paths = self._paths_of(shape, fingerprint)
         if len(paths) != 1:
-            print(f"the state held `{path}`, or a view of it, {_DOUBT}", file=sys.stderr)
+            doubt = "which its items no longer tell from others; it gets what is there now"
+            print(f"the state held `{path}`, or a view of it, {doubt}", file=sys.stderr)
         return self._arrays.get(paths[0] if len(paths) == 1 else path)
 
     def _find_places(self) -> _Places:
@@ -991,32 +897,13 @@ class _Codec:
         mark = cache(lambda path: self._mark(path, places()))
         views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
         reached = cache(self._explore)
-        untied = dict(views)
-
-        def tie(item: Any) -> Any:
-            made = self._tie_to_trimming(item, trimmings_now, reached, untied)
-            if made or not step:
-                return made
-            if type(item) is not np.ma.MaskedArray:
-                return self._tie_to_data(item, places)
-            # The script's own could be given another mask or fill value.
-            if id(root(item)) in self._in_data and id(item) not in reached().objects:
-                made = self._tie_to_data(np.ndarray.view(item, np.ndarray), places)
-            return made and (_masked, (_Reduced(made), dict(vars(item))))
-
+        tie = partial(self._tie_to_trimming, now=trimmings_now, reached=reached, views=dict(views))
         borrowed = self._find_borrowed(reached)
         stand_ins: dict[int, tuple[Any, ...] | None] = {}
         apart: list[str] = []
         trimmings: set[int] = set()
 
         def stand_in(item: Any) -> tuple[Any, ...] | None:
-            path = self._other_paths.get(id(item))
-            has_array = path and step and _holds_writable_array(item)
-            if has_array and places().has_sure_path(item, self._first_places):
-                by_path.append(item)
-                return "named", path, type(item).__name__
-            if isinstance(item, np.ndarray):
-                return None
             if (twin := copy.copy(item)) is item:
                 return None
             if (place := self._place_of(item, places())) and (digest := _digest(item, self._names)):
@@ -1059,7 +946,6 @@ class _Codec:
                 if id(item) not in stand_ins:
                     stand_ins[id(item)] = stand_in(item)
                 if stand_ins[id(item)]:
-                    arrays.pop(id(item), None)
                     return stand_ins[id(item)]
             if id(item) in arrays and id(item) not in ties and (made := tie(item)):
                 ties[id(item)] = views[id(item)] = made
@@ -1148,11 +1034,7 @@ class _Codec:
                 return more[1]
             if kind == "part":
                 at, mark = more
-                if (holder := mark and self._finder.find(mark)) is None:
-                    holder = self._data.get(at)
-                    if mark:
-                        print(f"the state held a part of `{at}`, {_DOUBT}", file=sys.stderr)
-                return _part_of(at, holder, key)
+                return _part_of(at, self._finder.find(mark) if mark else self._data.get(at), key)
             if kind == "own":
                 return self._others.get(key)
             if kind == "marked":
@@ -1163,7 +1045,7 @@ class _Codec:
                 return self._trimmings.get(key)
             if kind == "code":
                 return self._code.resolve(key, *more)
-            places = {"declared": self._restorable, "outside": self._outside, "named": self._others}
+            places = {"declared": self._restorable, "outside": self._outside}
             found = places.get(kind, self._job._fields).get(key)
             if kind == "outside" and more[1:]:
                 found = self._find_marked(key, *more[1:])
@@ -1230,8 +1112,7 @@ class _StatePickler(_Pickler):
         self._views, self._tie = views, tie
 
     def reducer_override(self, item: Any) -> Any:
-        is_masked = issubclass(type(item), np.ma.MaskedArray) and id(item) not in self._views
-        if is_masked and type(item).__reduce__ is _REDUCE_MASKED:
+        if issubclass(type(item), np.ma.MaskedArray) and type(item).__reduce__ is _REDUCE_MASKED:
             fill = vars(item)["_fill_value"]
             if shared := {name[1:]: it for name, it in _trimmings("", item) if self._tie(it)}:
                 *made, state = cast(tuple[Any, ...], item.__reduce__())

@@ -683,15 +683,12 @@ def test_generators_and_subclasses_come_back_whole(cluster, every_step_is_saved)
 
 
 TABLE = np.arange(400.0).reshape(100, 4)
-WINDS_BY_STEP, MASKED_TABLE = xarray.DataArray(TABLE.copy()), np.ma.masked_equal(TABLE, 5.0)
 FORMS = {
     "row": lambda step: TABLE[step],
     "column": lambda step: np.asfortranarray(TABLE * step)[::-2, 1],
     "trimmed": lambda step: np.convolve(TABLE[step], [0.2, 0.5, 0.3])[1:-1],
     "real": lambda step: np.fft.fft(TABLE[step]).real,
     "broadcast": lambda step: np.broadcast_to(TABLE[step], (3, 4)),
-    "selection": lambda step: WINDS_BY_STEP[step].data,
-    "masked selection": lambda step: MASKED_TABLE[step],
     "masked": lambda step: np.ma.array(TABLE[step].copy(), mask=[0, 1, 0, 0]),
 }
 
@@ -892,7 +889,7 @@ got.append((np.max(np.asarray(state.held)), state.first == 30))"""
     got = []
     with warnings.catch_warnings(action="ignore"):
         run_twice(cluster, f"hidden {form}", loop)
-    assert got[1] == (2 + (form == "scratch"), form in ("function", "xarray"))
+    assert got[1] == (2 + (form == "scratch"), form == "function")
 
 
 MASKED = "np.ma.array(np.ones((2, 2)), mask=np.eye(2), fill_value=1e20)"
@@ -970,28 +967,6 @@ SHARED = {
         "max(data, key=sum).copy(False, [2, 2])",
         "max(data, key=sum).levels[0] = 7",
         "held.levels[0]",
-    ),
-    "equal variables": (
-        "xarray.Dataset({it: ('x', np.ones(2)) for it in 'uv'})",
-        "data.v",
-        "data.v.values = [7, 7]",
-        "held[0]",
-    ),
-    "selection": (LABELLED, "data.isel(day=1)", "data.sst[1, 0] = 7", "held.sst[0]"),
-    "variable": (LABELLED, "data.sst", "data.sst.values = np.full((2, 2), 7)", "held[0, 0]"),
-    "selection of chance": (
-        "xarray.DataArray(np.full((2, 2), steps))",
-        "data[1, ::-1]",
-        "data[1] = 7",
-        "held[0]",
-    ),
-    "masked selection": (MASKED, "data[1]", "data[1, 1] = 6", "held.sum()"),
-    "masked copy": (MASKED + ".copy()", "data.T[:, 1]", "data[1, 1] = 6", "held.sum()"),
-    "rows by name": (
-        f"dict(zip({WINDS}, map(np.ma.array, np.ones((2, 2)))))",
-        "data['n'][:1]",
-        "data['n'][0] = 7",
-        "held[0]",
     ),
     "item": (f"[*{WINDS}.values()]", "max(data, key=sum)", "max(data, key=sum)[0] = 7", "held[0]"),
     "view": (
@@ -1110,6 +1085,28 @@ for step in job.steps(steps, state):
 got.append(state.held{part})"""
     with warnings.catch_warnings(action="ignore"):
         assert run_text(cluster, f"old contents {form}", script) != 7
+
+
+@pytest.mark.parametrize("form", ["other items", "equal items", "masked", "scratch"])
+def test_nor_is_a_selection_taken_from_another_row(cluster, every_step_is_saved, form):
+    rows = "[[0.0], [0.0]]" if form == "equal items" else "[[float(it == 'salt')] for it in names]"
+    make, held = "xarray.DataArray(rows, {'name': names}, ('name', 'x'))", "data.sel(name='heat')"
+    if form == "masked":
+        make, held = "np.ma.array(rows)", "data[names.index('heat')]"
+    if form == "scratch":
+        make, held = "xarray.DataArray(rows[0]); stencil.scratch(rows)", "data; rows[0] = 0"
+    script = f"""import xarray
+names = ['heat', 'salt'][:: -1 if steps == 40 else 1]  # A set may give them in either order.
+rows, state = np.array({rows}), stencil.State(held=None)
+data = {make}
+for step in job.steps(steps, state):
+    if not step:
+        state.held = {held}
+    if step == 39 and {form != "scratch"}:
+        rows[names.index('salt')] = 7
+got.append(float(state.held[0]))"""
+    with warnings.catch_warnings(action="ignore"):
+        assert run_text(cluster, f"another row {form}", script) == 0
 
 
 FIRST = {

@@ -5,17 +5,19 @@ from _kit import NoCase, loop, main
 BEFORE = """
 import array, copy, xarray
 monthly, phases = [np.zeros(3) for month in range(12)], [{"dt": 1}, {"dt": 2}]
-labelled = [xarray.DataArray([1.0, month], dims="x") for month in range(12)]
+winds = xarray.DataArray(np.ones(2), dims="x", coords={"depth": 5.0})
+alike = [xarray.DataArray([1.0], attrs={"levels": [1, 2]}) for month in range(12)]
 masked = [np.ma.array([1.0, month], mask=[0, 1], fill_value=1e20) for month in range(12)]
 columns = [array.array("d", [month]) for month in range(12)]
 tables = {"heat": (heat := np.zeros(5)), "salt": np.zeros(5)}
 """
 FORMS = {
-    "control": "copy.deepcopy([monthly[3], phases[1], labelled[3][:1]])",
+    "control": "copy.deepcopy([monthly[3], phases[1], winds[:1]])",
     "equal_item": "monthly[3]",
     "other_item": "phases[1]",
     "librarys_item": "columns[3]",
-    "selection_in_a_list": "labelled[3][:1]",
+    "selection": "winds[:1]",
+    "attribute": "alike[step].copy(False, [2.0])",
     "fill_value_in_a_list": "state.held + masked[step]",
     "several_names": "[heat, len(tables)]",
 }
