@@ -18,12 +18,15 @@ The two loops are the same up to a write that comes after the point, when the re
 Two ways to restore the tie were not tried, since each spoils a script that is right today. Calling the function again repeats its effects, such as taking the next file from a queue. Putting the saved array in the cache hides an edit of the loader or of its file from a resumed job.
 
 At first contents served for every library's object. After an edit that shifted a list of them, the state was tied to the neighbour, where a copy had been right (`test_nor_is_one_that_has_anothers_old_contents`).
+The same happened to read-only arrays, callable objects and attributes of data. Contents now serve only if all objects of that class and size hold what they did; otherwise the state gets the saved copy, as it always had, with a notice.
 Equal members of a set in the first state were numbered in the set's order. That order follows their addresses, so a new driver gave the state the wrong one where it also held one of them by name. `test_nor_are_equal_members_of_its_set_exchanged` keeps that out.
 
 **What remains.** Caches, and such equal members or keys, which are copied as before.
-An object that is found by its contents is the one that has the saved contents. If an edit exchanges those of two read-only arrays or callable objects in a list, or of the data whose attribute it is, the state follows the contents, as it does for writable arrays.
+If an edit exchanges the contents of two read-only arrays or callable objects in a list, or of the data whose attribute is shared, the state follows the contents, as it does for writable arrays (*ties after an edit*). So it does if a set's order gives them to each other.
+That is new, and is wrong if the script later writes to the other object. But `[a, b]` becoming `[b, a]` looks the same to a new driver whether the skipped steps took the first item or took `a`, and those need opposite ties.
+The fix is kept because a copy was worse: it missed every later write to the shared object, with no edit at all.
 
 **Cost.** If a kernel captures a view of a small read-only array whose other items differ in the new driver, the rerun is refused, as with a writable one. A driver says so if such an array no longer has the saved items.
-A loop whose state holds one of several equal read-only arrays, or of several unnamed objects of a library's class, loses its points, even if nothing changes them ([*rest of withheld points*](new-withheld-points.md)). The script's objects are walked once more as the loop begins, and the state once more for each point. Earlier versions cannot load a point with such a tie.
+A loop whose state holds one of several equal read-only arrays, or of several unnamed objects of a library's class, or a list in the attributes of xarray's data that has an equal or lies in a closure or under a key such as a date, loses its points, even if nothing changes them ([*rest of withheld points*](new-withheld-points.md)). The script's objects are walked once more as the loop begins, and the state once more for each point. A point took twice as long in a script with 20,000 callable objects. Read-only arrays and data that are found by their contents are hashed once in each driver, which took 0.2 s for 190 MB. Earlier versions cannot load a point with such a tie.
 
 **Test.** The forms from `locked` to `locked in a list` of `test_steps_are_skipped_and_what_is_shared_stays_so`, `test_equal_objects_that_may_change_later_are_not_copied` and `test_nor_is_what_the_first_state_shares`, in `python/tests/test_restart.py`.

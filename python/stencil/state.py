@@ -200,7 +200,8 @@ def _all_parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
 
 def _is_locked(array: Any) -> bool:
     """Whether its memory is read-only, and the script could unlock it."""
-    return bool(root(array).flags.owndata and not root(array).flags.writeable)
+    flags = root(array).flags
+    return bool(flags.owndata and not flags.writeable and array is not np.ma.masked)
 
 
 def _trimmings(path: str, item: Any) -> Iterator[tuple[str, Any]]:
@@ -646,7 +647,7 @@ class _Codec:
                 mark = None if places.has_sure_path(holder, first) else self._finder.mark(holder)
                 if mark or places.has_sure_path(holder, first):
                     return _Part((path, at, mark))
-        # An edit can give another of its kind these contents. But a loop that picks one of several
+        # An edit can exchange its contents with another's. But a loop that picks one of several
         # functions must keep its points.
         mark = self._finder.mark(item) if callable(item) or self._finder.is_alone(item) else None
         return _Marked(mark) if mark else None

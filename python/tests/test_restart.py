@@ -962,6 +962,13 @@ SHARED = {
         "max(data, key=sum).setflags(write=True); max(data, key=sum)[0] = 7",
         "held[0]",
     ),
+    "locked beside a twin": (
+        "[np.ones(2), np.ones(2)]; data[1].setflags(write=False)",
+        "data[1]",
+        "data[1].setflags(write=True); data[1][0] = 7",
+        "held[0]",
+    ),
+    "missing": ("[np.ma.masked, 7]", "data[0]", "pass", "held is data[0] and data[1]"),
     "equal attributes": (
         f"[xarray.DataArray(it, attrs=dict(levels=[1])) for it in {WINDS}.values()]",
         "max(data, key=sum).copy(False, [2, 2])",
@@ -1070,17 +1077,30 @@ def test_nor_is_an_item_of_a_list_taken_for_another(cluster, every_step_is_saved
         assert run_twice(cluster, f"another item {form}", loop) == "heat"
 
 
-@pytest.mark.parametrize("form", ["library", "fill"])
+SHIFTED = {
+    "library": ("array.array('d', [it])", "data[0]", "[0]"),
+    "fill": ("np.ma.array([it], fill_value=1)", "data[0] * 2", ".fill_value"),
+    "locked": ("lock(np.full(1, it))", "data[0]", "[0]"),
+    "callable": ("functools.partial(dict, dt=it)", "data[0]", ".keywords['dt']"),
+    "attribute": (
+        "xarray.DataArray([it], attrs={'at': [1]})",
+        "data[0].copy(False, [2])",
+        ".at[0]",
+    ),
+}
+
+
+@pytest.mark.parametrize("form", SHIFTED)
 def test_nor_is_one_that_has_anothers_old_contents(cluster, every_step_is_saved, form):
-    make, held, part = "array.array('d', [it])", "data[0]", "[0]"
-    if form == "fill":
-        make, held, part = "np.ma.array([it], fill_value=1)", "data[0] * 2", ".fill_value"
-    script = f"""import array
+    make, held, part = SHIFTED[form]
+    script = f"""import array, functools, xarray
+def lock(it): return it.setflags(write=False) or it
 data = [{make} for it in ((1, 2) if steps == 30 else (0, 1))]
 state = stencil.State(held=None)
 for step in job.steps(steps, state):
     state.held = state.held if step else {held}
     if step == 39:
+        {"data[1].setflags(write=True)" * (form == "locked")}
         data[1]{part} = 7
 got.append(state.held{part})"""
     with warnings.catch_warnings(action="ignore"):

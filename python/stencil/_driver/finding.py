@@ -10,8 +10,8 @@ import numpy as np
 from stencil._capture import datasets, interrupts, scratch
 from stencil._capture.introspect import CODE
 
-Mark = tuple[tuple[str, Any], bytes]
-"""An object's class and size, and a digest of what it holds."""
+Mark = tuple[tuple[str, Any], bytes, bytes]
+"""An object's class and size, and digests of what it holds and of what all of that kind do."""
 
 _PARTS_MAX = 10_000
 _ATOMS = (type(None), int, float, complex, str, bytes, np.generic, np.dtype)
@@ -26,8 +26,9 @@ def fingerprint(array: Any) -> bytes:
 
 def _kind(item: Any) -> tuple[str, Any]:
     kind = type(item)
-    size = item.shape if kind is np.ndarray else len(item) if kind in (list, dict, set) else None
-    return kind.__qualname__, size
+    if kind is np.ndarray:
+        return kind.__qualname__, (item.shape, item.flags.writeable)
+    return kind.__qualname__, len(item) if kind in (list, dict, set) else None
 
 
 class Finder:
@@ -40,14 +41,14 @@ class Finder:
         self._objects = objects
         unread = filter(datasets.is_read_on_demand, objects.values())
         self._changing = {*map(id, declared), *map(id, unread)}
-        self._groups: dict[tuple[str, Any], dict[bytes | None, list[Any]]] = {}
+        self._groups: dict[tuple[str, Any], tuple[dict[bytes, list[Any]], bytes]] = {}
         self._digests: dict[int, bytes | None] = {}
 
     def mark(self, item: Any) -> Mark | None:
         """What tells `item` from all others, if anything does."""
         if id(item) not in self._objects or not (digest := self._digest(item)):
             return None
-        mark = _kind(item), digest
+        mark = _kind(item), digest, self._group(_kind(item))[1]
         return mark if self.find(mark) is item else None
 
     def is_alone(self, item: Any) -> bool:
@@ -56,15 +57,24 @@ class Finder:
         return all(it is item or _kind(it) != kind for it in self._objects.values())
 
     def find(self, mark: Mark) -> Any:
-        """The only object that has this mark, or else None."""
-        kind, digest = mark
+        """The only object that has this mark, or else None.
+
+        If others of its kind have changed, an edit may have given these contents to one of them.
+        """
+        kind, digest, digest_of_all = mark
+        group, now = self._group(kind)
+        found = group.get(digest, [])
+        return found[0] if len(found) == 1 and now == digest_of_all else None
+
+    def _group(self, kind: tuple[str, Any]) -> tuple[dict[bytes, list[Any]], bytes]:
+        """The objects of this kind by their digests, and a digest of all those."""
         if kind not in self._groups:
-            group = self._groups[kind] = {}
+            group: dict[bytes, list[Any]] = {}
             for it in self._objects.values():
-                if _kind(it) == kind:
-                    group.setdefault(self._digest(it), []).append(it)
-        found = self._groups[kind].get(digest, [])
-        return found[0] if len(found) == 1 else None
+                if _kind(it) == kind and (digest := self._digest(it)):
+                    group.setdefault(digest, []).append(it)
+            self._groups[kind] = group, hashlib.sha256(b"".join(sorted(group))).digest()
+        return self._groups[kind]
 
     def _digest(self, item: Any) -> bytes | None:
         if id(item) not in self._digests:
