@@ -472,10 +472,24 @@ fn a_machine_that_is_kept_out_of_a_replay_gives_up_its_place_to_one_that_stutter
     assert!(problems.is_empty(), "{problems:?}");
 }
 
+/// The bound counts from the last fault, which is the stutter.
 #[test]
 #[ignore = "a known issue, which testing/known_issues runs"]
 fn a_machine_returns_though_the_other_end_of_its_link_hardly_runs() {
-    replay_on_a_machine_that_stutters([2150 * MS, 200 * MS]);
+    for rhythm in [[2150, 200], [1800, 200], [2500, 100], [2700, 300], [1000, 100]] {
+        let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
+        world.run_for(2 * SECOND);
+        world.add_job(spec(NAME), ring(4, 2000), false);
+        world.run_for(220 * SECOND);
+        let hosts = world.machine_hosts();
+        world.cut(&hosts[..1], &hosts[1..], true, 30 * SECOND);
+        world.run_for(40 * SECOND);
+        let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+        world.stutter(busy, rhythm.map(|ms| ms * MS), FOR_EVER);
+        world.run_calmly(500 * SECOND);
+        let problems = world.conclude().problems;
+        assert!(problems.is_empty(), "{rhythm:?}: {problems:?}");
+    }
 }
 
 /// The link works for 150 s at a time, and the replay takes longer than that on both machines. `run`
