@@ -21,7 +21,7 @@ A test required such a machine to return within two minutes, in the middle of th
 - One that cannot otherwise leave a machine that stutters.
 - One that has caught up, and has not ended an iteration when the link has worked for two minutes. That may be one long iteration, or the rest of a script that counts none.
 
-Before this change as after it, a machine stays out if the other end of its link runs for only a tenth of the time (*untested link*). The link's tests then fail, as if it were still broken. No fix was tried: to return without a test risks rollback after rollback.
+The review also found that a machine [stayed out while the other end of its link hardly ran](untested-link.md).
 
 **Test.** `a_link_that_seldom_fails_cuts_no_replay_short` and `a_machine_is_kept_out_of_a_replay_only_until_that_ends_or_needs_it`, in `sim/tests/sim/stragglers.rs`. `a_machine_waits_for_two_minutes_*` holds the last exception.
 The review's are `*_of_a_job_that_has_declared_too_much_without_it`, in `controller/src/tests/memory.rs`, `*_whose_only_other_machine_stutters` and `*_gives_up_its_place_to_one_that_stutters`.

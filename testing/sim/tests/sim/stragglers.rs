@@ -474,7 +474,6 @@ fn a_machine_that_is_kept_out_of_a_replay_gives_up_its_place_to_one_that_stutter
 
 /// The bound counts from the last fault, which is the stutter.
 #[test]
-#[ignore = "a known issue, which testing/known_issues runs"]
 fn a_machine_returns_though_the_other_end_of_its_link_hardly_runs() {
     for rhythm in [[2150, 200], [1800, 200], [2500, 100], [2700, 300], [1000, 100]] {
         let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
@@ -490,6 +489,17 @@ fn a_machine_returns_though_the_other_end_of_its_link_hardly_runs() {
         let problems = world.conclude().problems;
         assert!(problems.is_empty(), "{rhythm:?}: {problems:?}");
     }
+}
+
+#[test]
+fn pauses_of_the_other_end_do_not_excuse_a_link_that_is_still_broken() {
+    let (mut world, hosts) = unsaved(0, 2000);
+    world.cut(&hosts[..1], &hosts[1..], true, FOR_EVER);
+    world.run_for(40 * SECOND);
+    let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+    world.stutter(busy, [2150 * MS, 200 * MS], FOR_EVER);
+    world.run_for(300 * SECOND);
+    assert_eq!((rollbacks(&world), world.status().excluded.len()), (1, 1));
 }
 
 /// The link works for 150 s at a time, and the replay takes longer than that on both machines. `run`

@@ -27,9 +27,16 @@ impl Leader {
             FromWorker::Pong => return self.health.on_pong(machine, now),
             FromWorker::LinkWorks { address } => {
                 let to = self.registry.all_usable().find(|worker| worker.address == *address);
-                return to
-                    .iter()
-                    .for_each(|to| self.health.on_link_works(machine, &to.name.machine, now));
+                let Some(to) = to else { return };
+                // A machine that stutters is running now, so this is the time for the reverse test.
+                if self.health.longest_stall_ms(machine, now) > 0
+                    && state.is_quarantined(&to.name.machine)
+                    && !state.is_quarantined(machine)
+                {
+                    let test = ToWorker::TestLink { address: worker.address };
+                    self.registry.tell_worker(&mut self.out, to, test);
+                }
+                return self.health.on_link_works(machine, &to.name.machine, now);
             }
             FromWorker::LinkStalls { address, percent } => {
                 let to = self.registry.all_usable().find(|worker| worker.address == *address);

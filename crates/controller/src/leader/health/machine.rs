@@ -88,6 +88,13 @@ impl MachineRecord {
         lost(&self.pauses).max(lost(&self.gaps) * GAP_WEIGHT) / window_ms as f64
     }
 
+    /// The longest of its pauses and gaps in the latest few windows.
+    pub fn longest_stall_ms(&self, now_ms: u64, tolerances: &Tolerances) -> u64 {
+        let from = now_ms.saturating_sub(STUTTER_WINDOWS * tolerances.stutter_window_ms);
+        let stalls = self.pauses.0.iter().chain(&self.gaps.0);
+        stalls.map(|&(start, end)| end.saturating_sub(start.max(from))).max().unwrap_or(0)
+    }
+
     /// Returns how many probations in a row this makes.
     pub fn begin_probation(&mut self, now_ms: u64) -> u32 {
         let count = self.probations.map_or(0, |earlier| earlier.count) + 1;

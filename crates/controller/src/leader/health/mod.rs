@@ -101,8 +101,14 @@ impl Health {
 
     /// A test of the link from one machine to another has got through.
     pub fn on_link_works(&mut self, from: &MachineName, to: &MachineName, now_ms: u64) {
-        self.tested_links.retain(|_, at_ms| *at_ms + self.tolerances.link_test_valid_ms > now_ms);
+        let kept_ms = self.tolerances.link_test_valid_ms + self.tolerances.stutter_window_ms;
+        self.tested_links.retain(|_, at_ms| *at_ms + kept_ms > now_ms);
         self.tested_links.insert((from.clone(), to.clone()), now_ms);
+    }
+
+    /// The longest time for which a machine has lately not run, or not been heard from.
+    pub fn longest_stall_ms(&self, machine: &MachineName, now_ms: u64) -> u64 {
+        self.machines.get(machine).map_or(0, |it| it.longest_stall_ms(now_ms, &self.tolerances))
     }
 
     /// The share of the latest window in which a machine did not run, or kept its jobs waiting.
@@ -115,11 +121,14 @@ impl Health {
         self.machines.get(machine).map_or(0.0, |it| it.stalled_share(now_ms, &self.tolerances))
     }
 
-    /// Whether recent tests got through in both directions.
+    /// Whether recent tests got through in both directions. None can while an end is paused, so they
+    /// may be older by as much as one pause.
     fn link_works(&self, one: &MachineName, other: &MachineName, now_ms: u64) -> bool {
+        let pause_ms = self.longest_stall_ms(one, now_ms).max(self.longest_stall_ms(other, now_ms));
+        let valid_ms = self.tolerances.link_test_valid_ms + pause_ms;
         [(one, other), (other, one)].into_iter().all(|(from, to)| {
             let at_ms = self.tested_links.get(&(from.clone(), to.clone()));
-            at_ms.is_some_and(|at_ms| at_ms + self.tolerances.link_test_valid_ms > now_ms)
+            at_ms.is_some_and(|at_ms| at_ms + valid_ms > now_ms)
         })
     }
 

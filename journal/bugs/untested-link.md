@@ -1,0 +1,16 @@
+# A machine stayed out while the other end of its link hardly ran
+
+Report: *untested link*.
+
+**How it showed.** A link was mended, but its other end then ran for a tenth of the time. The sound machine never returned, and in the simulator a job on two machines stalled for 419 s.
+
+**Cause.** A test of a link counted for 2.5 s, and none gets through while an end is paused. Pauses of nearly that length looked like a broken link.
+The simulator also drops a test that finds its peer paused, where a real one waits for up to 20 s, so shorter pauses did the same there.
+
+**Fix.** A test counts for longer, by the longest pause of either end in the last 18 s. When a test from an end that pauses gets through, the reverse test is started at once, while that end runs.
+No machine returns without a test in each direction. The job above now leaves the machine that stutters after 36 s.
+
+**Cost.** While an end stutters, the tests can miss an outage that is longer by one pause, and there are half as many tests again.
+
+**Test.** `a_machine_returns_though_the_other_end_of_its_link_hardly_runs` and `pauses_of_the_other_end_do_not_excuse_a_link_that_is_still_broken`, in `sim/tests/sim/stragglers.rs`.
+The first used to count the bound from the cut of the link, 40 s before the stutter began, and by that count the job takes 77 s. It now counts from the last fault, as promise 9 does.
