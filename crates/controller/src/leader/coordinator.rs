@@ -43,14 +43,8 @@ pub struct JobCoordinator {
 impl JobCoordinator {
     pub fn needs(&self) -> JobNeeds {
         let lacks_workers = self.notices.get(Topic::Workers).is_some();
-        let was_replay_cut = self.recovery.was_replay_cut();
         let waiting_share = self.waiting_share();
-        JobNeeds {
-            state_bytes: self.ranks.state_bytes(),
-            lacks_workers,
-            waiting_share,
-            was_replay_cut,
-        }
+        JobNeeds { state_bytes: self.ranks.state_bytes(), lacks_workers, waiting_share }
     }
 
     /// The share of its time that the busiest rank spends waiting. No reports come while a grant

@@ -537,6 +537,22 @@ fn a_link_that_has_cut_a_replay_short_does_not_do_so_again() {
 }
 
 #[test]
+fn a_link_that_has_cut_a_replay_short_does_not_do_so_again_under_a_new_leader() {
+    let run = |world: &mut World, time: Micros| {
+        let before = rollbacks(world);
+        world.run_for(time);
+        if before == 3 && rollbacks(world) == 4 {
+            world.run_for(5 * SECOND);
+            world.kill(world.leader().expect("a controller leads"));
+            world.run_for(10 * SECOND);
+        }
+    };
+    let world = replay_beside_a_link_that_seldom_fails(run, 2);
+    assert_eq!(rollbacks(&world), 4);
+    conclude(world);
+}
+
+#[test]
 #[ignore = "a known issue, which testing/known_issues runs"]
 fn a_link_that_seldom_fails_cuts_no_replay_short_after_kills() {
     let world = replay_beside_a_link_that_seldom_fails(World::run_for, 2);

@@ -291,7 +291,6 @@ impl Leader {
             return wait_for_workers(job, ranks, registry, notices, now, out);
         };
         notices.set(Topic::Workers, None);
-        recovery.on_rollback(job, &incident);
         self.health.record(incident, actions, state, now, out);
         ranks.await_change(out.propose_for_attempt(job, AttemptOp::Rollback(rollback.into())));
     }

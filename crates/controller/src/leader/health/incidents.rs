@@ -10,10 +10,12 @@ use super::links::BrokenLinks;
 use super::{Health, Incident};
 use crate::State;
 use crate::leader::{Clock, Output, Registry};
-use crate::state::{Op, Quarantine, QuarantineEnd};
+use crate::state::{Job, Op, Quarantine, QuarantineEnd};
 
 /// A machine that has caused this many rollbacks is flapping.
 const STRIKES_MAX: usize = 3;
+/// How the reason for a quarantine for broken links ends. The rollback's reason quotes it.
+const ARE_BROKEN: &str = " are broken";
 
 /// What a rollback does about machines.
 #[derive(Default)]
@@ -53,7 +55,7 @@ impl Health {
         // The count at most doubles, so a passing fault of the whole network costs one machine.
         for &machine in new.into_iter().take(known.len() + 1) {
             let peers: Vec<_> = links.others(machine).iter().map(|&peer| peer.clone()).collect();
-            let reason = format!("its links to {} are broken", list(&peers));
+            let reason = format!("its links to {}{ARE_BROKEN}", list(&peers));
             actions.unfit.insert(machine.clone(), reason);
             actions.cut_off.insert(machine.clone(), peers);
         }
@@ -125,4 +127,11 @@ impl Health {
         (record.is_cut_off, record.probations) = (true, record.probations.max(shared));
         QuarantineEnd::Probation { healthy_ms: self.begin_probation(name, now), peers }
     }
+}
+
+/// Whether a job last rolled back for a broken link, and was then still making up for an earlier
+/// rollback. This follows from the log, so a new leader knows it too.
+pub(super) fn was_replay_cut(job: &Job) -> bool {
+    let mut reasons = job.events.rollbacks_since_commit();
+    reasons.next().is_some_and(|latest| latest.contains(ARE_BROKEN)) && reasons.next().is_some()
 }

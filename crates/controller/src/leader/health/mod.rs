@@ -66,8 +66,6 @@ pub struct JobNeeds {
     pub lacks_workers: bool,
     /// The share of its time in which its workers have orders, and yet run no task.
     pub waiting_share: f64,
-    /// Whether it last rolled back because a link broke during a replay.
-    pub was_replay_cut: bool,
 }
 
 /// What one review reads.

@@ -3,6 +3,7 @@
 use stencil_protocol::MachineName;
 use stencil_protocol::worker::{ToWorker, WorkerInfo};
 
+use super::incidents::was_replay_cut;
 use super::machine::STUTTER_WINDOWS;
 use super::{Health, Review};
 use crate::leader::Output;
@@ -114,8 +115,7 @@ impl Health {
         // caught up, whose next iteration may never end, and only if no link has cut a replay short.
         let is_behind = |job: &Job| job.run.committed_mark.statement < job.committed.statement;
         let is_endless = at_risk().any(|job| {
-            (is_making_up(job) && is_behind(job))
-                || (needs(job.id).was_replay_cut && job.is_replaying())
+            (is_making_up(job) && is_behind(job)) || (job.is_replaying() && was_replay_cut(job))
         });
         // An end that is too far off was set by a clock that was ahead of this one.
         let to_come = now.wall_ms + 1..now.wall_ms + 2 * self.tolerances.quarantine_ms;

@@ -34,14 +34,12 @@ const RESTART_MS: u64 = 700;
 /// How often a recovery that lacks machines or workers looks again.
 const RETRY_MS: u64 = 100;
 
-/// What has gone wrong in a job's attempt. Only the first three fields outlast it.
+/// What has gone wrong in a job's attempt. Only the first two fields outlast it.
 #[derive(Default)]
 pub(super) struct Recovery {
     overruns: Overruns,
     /// How many attempts in a row have committed nothing.
     futile_attempts: u32,
-    /// Whether the latest rollback was for a link that broke while the job was making up lost work.
-    was_replay_cut: bool,
     watchdog: Watchdog,
     /// Whether a hang or a stuck task would be ended by a rollback, if the checkpoint were in reach.
     is_thwarted: bool,
@@ -81,18 +79,8 @@ impl Recovery {
         *self = Self {
             overruns: std::mem::take(&mut self.overruns),
             futile_attempts,
-            was_replay_cut: self.was_replay_cut,
             ..Self::default()
         };
-    }
-
-    /// A rollback is being proposed for `incident`.
-    pub fn on_rollback(&mut self, job: &Job, incident: &Incident) {
-        self.was_replay_cut = job.is_replaying() && !incident.links.is_empty();
-    }
-
-    pub fn was_replay_cut(&self) -> bool {
-        self.was_replay_cut
     }
 
     pub fn on_fault(

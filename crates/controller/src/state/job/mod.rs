@@ -171,7 +171,7 @@ impl Job {
             && self.waiting.is_empty()
             && self.unadmitted().is_none()
             && self.run.committed_mark.statement < self.history.head.statement
-            && self.events.has_resumed_since_commit()
+            && self.events.rollbacks_since_commit().next().is_some()
     }
 
     /// Whether it is replaying, with no sign that its workers are too few for that.

@@ -47,11 +47,13 @@ impl Events {
         })
     }
 
-    /// Whether the job has rolled back since it last committed a new iteration.
-    pub fn has_resumed_since_commit(&self) -> bool {
+    /// The reason for each rollback since the job last committed a new iteration, newest first.
+    pub fn rollbacks_since_commit(&self) -> impl Iterator<Item = &str> {
         let kinds = self.kept.iter().rev().map(|event| &event.kind);
-        let mut since = kinds.take_while(|kind| **kind != EventKind::Committed);
-        since.any(|kind| matches!(kind, EventKind::Resumed { .. }))
+        kinds.take_while(|kind| **kind != EventKind::Committed).filter_map(|kind| match kind {
+            EventKind::Resumed { reason, .. } => Some(reason.as_str()),
+            _ => None,
+        })
     }
 
     /// How often the job has hung since it last made progress.
