@@ -19,7 +19,7 @@ A test required such a machine to return within two minutes, in the middle of th
 
 - One that has lacked memory, or has rolled back three times in a row. Workers that a watchdog kills for memory look just like those that are killed for no reason. The first job gets no further without the machine, and the second is safer without it.
 - One that cannot otherwise leave a machine that stutters.
-- One that has caught up, and has not ended an iteration when the link has worked for two minutes. That may be one long iteration, or the rest of a script that counts none.
+- One that has caught up, and has not ended an iteration when the link has worked for two minutes. That may be one long iteration, or the rest of a script that counts none. This was [narrowed later](leader-18-long-iteration.md).
 
 The review also found that a machine [stayed out while the other end of its link hardly ran](untested-link.md).
 

@@ -9,7 +9,7 @@ Reports: leader 18.
 **Fix.** A probation for links does not end while a job that has rolled back has work left and has committed no new iteration. Waiting for a saved checkpoint would never end on fewer than three machines.
 The machine does not wait if a job that lacks workers would get it. A queued job would not while the replaying one has a vacancy, so it then changes nothing.
 Nor does the machine wait for a job that has just lacked memory, keeps rolling back, or waits for its checkpoint.
-Two minutes of unbroken health also end the wait once the job has caught up, since its next iteration may never end. At first they did so [during the replay too](leader-18-long-replay.md).
+Two minutes of unbroken health also end the wait once the job has caught up, if [its next iteration may never end](leader-18-long-iteration.md). At first they did so [during the replay too](leader-18-long-replay.md).
 
 **Cost.** After a link has healed, a replay runs without its machine.
 

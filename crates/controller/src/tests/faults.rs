@@ -1,6 +1,6 @@
 //! Checkpoints, rollbacks and failovers.
 
-use stencil_model::{Failure, Iteration, PartitionId, Place};
+use stencil_model::{Block, Failure, Iteration, PartitionId, Place, Statement};
 use stencil_protocol::client::{Outcome, Reply, Request};
 use stencil_protocol::node::{FromNode, WorkerEnd};
 use stencil_protocol::status::{EventKind, JobState};
@@ -243,13 +243,15 @@ fn a_machine_does_not_wait_for_the_replay_of_a_job_that_lacked_memory() {
     }
 }
 
+/// The rest of the script may count no iteration, so the wait must not last until the next.
 #[test]
 fn a_machine_waits_for_two_minutes_for_the_next_iteration_of_a_job_that_has_caught_up() {
     let (mut world, mut driver) = running(3, |_| ());
     break_links(&mut world, 1, &[0, 2]);
     world.run(3000);
     world.stall_worker(2);
-    driver.iterate(&mut world, 1);
+    let Statement::Block(block) = fixtures::iteration(0) else { unreachable!() };
+    driver.issue(&mut world, vec![Statement::Block(Block { ends_iteration: false, ..block })]);
     for is_back in [false, true] {
         for _ in 0..130 {
             for (from, to) in [(0, 1), (1, 0), (1, 2), (2, 1)] {

@@ -1,5 +1,7 @@
 //! Tasks, machines and links that hold a job up without failing, and others that only seem to.
 
+use stencil_model::Statement;
+use stencil_programs::Call;
 use stencil_protocol::client::Request;
 use stencil_sim::{Micros, Mishap, ring_of_several_kernels};
 
@@ -565,6 +567,40 @@ fn a_link_that_seldom_fails_cuts_no_replay_short() {
     let world = replay_beside_a_link_that_seldom_fails(World::run_calmly, 0);
     assert_eq!(rollbacks(&world), 1, "the replay began again");
     conclude(world);
+}
+
+/// The job has 20 s to repeat, of an iteration that takes ten minutes on one machine. The link works
+/// for 150 s at a time. The driver may wait for the job after every block.
+fn long_iteration_beside_a_link_that_seldom_fails(driver_waits: bool) {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
+    world.run_for(2 * SECOND);
+    let (mut calls, mut blocks) = (Vec::new(), 0);
+    for mut call in ring(4, 1500) {
+        if let Call::Issue(Statement::Block(block)) = &mut call {
+            blocks += 1;
+            block.ends_iteration = blocks == 1500;
+            calls.extend(driver_waits.then_some(Call::Wait));
+        }
+        calls.push(call);
+    }
+    world.add_job(spec(NAME), calls, false);
+    world.run_for(10 * SECOND);
+    let hosts = world.machine_hosts();
+    world.flicker(hosts[0], vec![hosts[1]], [25 * SECOND, 150 * SECOND], FOR_EVER);
+    world.run_calmly(700 * SECOND);
+    assert_eq!(rollbacks(&world), 1, "the iteration began again");
+    conclude(world);
+}
+
+#[test]
+fn a_link_that_seldom_fails_cuts_no_long_iteration_short() {
+    long_iteration_beside_a_link_that_seldom_fails(false);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_link_that_seldom_fails_cuts_no_iteration_short_whose_end_is_not_in_sight() {
+    long_iteration_beside_a_link_that_seldom_fails(true);
 }
 
 /// Drained machines keep their work when no others can take it. A network partition among them must

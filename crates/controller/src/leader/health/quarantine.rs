@@ -113,9 +113,12 @@ impl Health {
         let is_too_soon = at_risk().any(&is_making_up);
         // No time of health shows that it would not. So time ends the wait only for a job that has
         // caught up, whose next iteration may never end, and only if no link has cut a replay short.
-        let is_behind = |job: &Job| job.run.committed_mark.statement < job.committed.statement;
+        let has_goal = |job: &Job| {
+            job.run.committed_mark.statement < job.committed.statement
+                || job.committed.iteration < job.history.head.iteration
+        };
         let is_endless = at_risk().any(|job| {
-            (is_making_up(job) && is_behind(job)) || (job.is_replaying() && was_replay_cut(job))
+            (is_making_up(job) && has_goal(job)) || (job.is_replaying() && was_replay_cut(job))
         });
         // An end that is too far off was set by a clock that was ahead of this one.
         let to_come = now.wall_ms + 1..now.wall_ms + 2 * self.tolerances.quarantine_ms;
