@@ -457,7 +457,7 @@ fn a_machine_is_not_kept_out_of_a_replay_whose_only_other_machine_stutters() {
     replay_on_a_machine_that_stutters([400 * MS, 100 * MS]);
 }
 
-/// The job would be faster without the one that stutters, but only one of three may be quarantined.
+/// The job would be faster without the one that stutters, and one of three is quarantined already.
 #[test]
 fn a_machine_that_is_kept_out_of_a_replay_gives_up_its_place_to_one_that_stutters() {
     let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 3) });
@@ -601,6 +601,39 @@ fn a_link_that_seldom_fails_cuts_no_long_iteration_short() {
 #[ignore = "a known issue, which testing/known_issues runs"]
 fn a_link_that_seldom_fails_cuts_no_iteration_short_whose_end_is_not_in_sight() {
     long_iteration_beside_a_link_that_seldom_fails(true);
+}
+
+/// Of three machines, two have a link that works for 150 s at a time, and the third begins to stutter
+/// during the replay.
+fn replay_between_a_link_and_a_stutter(rhythm: [Micros; 2]) {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 3) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(FOR_EVER / MS), ..spec(NAME) };
+    world.add_job(spec, ring(12, 1000), false);
+    world.run_for(220 * SECOND);
+    let hosts = world.machine_hosts();
+    world.flicker(hosts[0], vec![hosts[1]], [25 * SECOND, 150 * SECOND], FOR_EVER);
+    world.run_for(40 * SECOND);
+    world.stutter(hosts[2], rhythm, FOR_EVER);
+    let reached = world.status().jobs[0].iteration;
+    assert!(within(&mut world, 3000 * SECOND, |world| world.status().jobs[0].iteration > reached));
+    let is_for_link = |event: &Event| matches!(&event.kind, EventKind::Resumed { reason, .. } if reason.contains("broke"));
+    let breaks = world.events(JOB).into_iter().filter(is_for_link).count();
+    assert_eq!(breaks, 1, "{rhythm:?}: the replay began again");
+    conclude(world);
+}
+
+#[test]
+fn a_replay_leaves_a_machine_that_stutters_without_taking_back_one_whose_link_broke() {
+    replay_between_a_link_and_a_stutter([400 * MS, 100 * MS]);
+    replay_between_a_link_and_a_stutter([2150 * MS, 200 * MS]);
+}
+
+/// The job would be slower without the machine that stutters, unless it gets the other back.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_link_that_seldom_fails_cuts_no_replay_short_beside_a_mild_stutter() {
+    replay_between_a_link_and_a_stutter([600 * MS, SECOND]);
 }
 
 /// Drained machines keep their work when no others can take it. A network partition among them must

@@ -257,7 +257,12 @@ impl Registry {
     /// faults, the machines are not the cause. One that is gone does not count, since it may never
     /// pass its probation.
     pub fn quarantine_room(&self, state: &State) -> usize {
-        let quarantined = self.connected_nodes().filter(|(name, _)| state.is_quarantined(name));
+        self.room_beside(|name| state.is_quarantined(name))
+    }
+
+    /// The same, if only these machines take up places.
+    pub fn room_beside(&self, counts: impl Fn(&MachineName) -> bool) -> usize {
+        let quarantined = self.connected_nodes().filter(|(name, _)| counts(name));
         (self.nodes.len() / 3).max(1).saturating_sub(quarantined.count())
     }
 
