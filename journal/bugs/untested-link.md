@@ -1,6 +1,6 @@
 # A machine stayed out while the other end of its link hardly ran
 
-Report: *untested link*.
+Report: *untested link*. It is fixed for a link that has been mended.
 
 **How it showed.** A link was mended, but its other end then ran for a tenth of the time. The sound machine never returned, and in the simulator a job on two machines stalled for 419 s.
 
@@ -11,6 +11,10 @@ The simulator also drops a test that finds its peer paused, where a real one wai
 No machine returns without a test in each direction. The job above now leaves the machine that stutters after 36 s.
 
 **Cost.** While an end stutters, the tests can miss an outage that is longer by one pause, and there are half as many tests again.
+
+**What remains.** If the link is still broken, the job stays on the end that stutters (*rest of untested link*).
+An exchange of the two ends was tried, once one lost 65% of its time and its job had committed nothing new for 24 s. Nothing can be handed over across that link, so it always costs a rollback.
+Under a lasting stutter it kept the bound, which was missed by 78 s before. But a stutter of 45 s, which had cost no rollback and kept the bound, now cost two, missed the bound, and set the job back from 62 s to 720 s. So it was not kept.
 
 **Test.** `a_machine_returns_though_the_other_end_of_its_link_hardly_runs` and `pauses_of_the_other_end_do_not_excuse_a_link_that_is_still_broken`, in `sim/tests/sim/stragglers.rs`.
 The first used to count the bound from the cut of the link, 40 s before the stutter began, and by that count the job takes 77 s. It now counts from the last fault, as promise 9 does.

@@ -504,6 +504,23 @@ fn pauses_of_the_other_end_do_not_excuse_a_link_that_is_still_broken() {
     assert_eq!((rollbacks(&world), world.status().excluded.len()), (1, 1));
 }
 
+/// An iteration takes 12 s of the job's only core. The sound machine is out for its link to that one.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_job_leaves_the_end_of_a_broken_link_that_stutters_for_the_other() {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(120, 20), false);
+    let hosts = world.machine_hosts();
+    world.cut(&hosts[..1], &hosts[1..], true, FOR_EVER);
+    world.run_for(60 * SECOND);
+    let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+    world.stutter(busy, [2150 * MS, 200 * MS], FOR_EVER);
+    world.run_calmly(400 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{problems:?}");
+}
+
 /// The link works for 150 s at a time, and the replay takes longer than that on both machines. `run`
 /// runs the world until the job has got further. The replay begins with so many `kills` of its worker.
 fn replay_beside_a_link_that_seldom_fails(run: fn(&mut World, Micros), kills: usize) -> World {
