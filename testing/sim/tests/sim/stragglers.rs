@@ -579,6 +579,27 @@ fn a_link_that_seldom_fails_cuts_no_replay_short_after_kills() {
     conclude(world);
 }
 
+/// A watchdog kills a worker whenever the job has had only two for a minute, and leaves no sign why.
+#[test]
+fn a_machine_is_not_kept_out_of_a_replay_whose_workers_are_killed_without_it() {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 3) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(FOR_EVER / MS), ..spec(NAME) };
+    world.add_job(spec, ring(6, 2000), false);
+    world.run_for(320 * SECOND);
+    let hosts = world.machine_hosts();
+    world.cut(&hosts[..1], &hosts[1..], true, 25 * SECOND);
+    world.run_for(90 * SECOND);
+    while !world.status().excluded.is_empty() {
+        assert!(rollbacks(&world) < 3, "the job gets nowhere");
+        let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+        let workers = world.pids(Role::Worker);
+        world.kill(workers.into_iter().find(|&pid| world.host_of(pid) == busy).unwrap());
+        world.run_for(60 * SECOND);
+    }
+    conclude(world);
+}
+
 #[test]
 fn a_link_that_seldom_fails_cuts_no_replay_short() {
     let world = replay_beside_a_link_that_seldom_fails(World::run_calmly, 0);
