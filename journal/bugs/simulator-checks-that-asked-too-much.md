@@ -22,5 +22,5 @@ The starts are still forced, but that computing keeps its credit. All waiting co
 
 In seed 51981434 the only machine has a slow network. In 74992710 and 72916187 the job's only machine stutters, and other jobs hold the rest.
 Counting the delay of frames, and those pauses, as computing made them pass. A review took both excuses out again: such a job is waiting, so it does miss the bound of promise 9.
-They stay known issues (*rest of simulator seeds*). The job has nowhere to go, and taking a worker from another job was not tried.
+They stay known issues (*rest of simulator seeds*). The job has nowhere to go, and [taking a worker from another job](simulator-nowhere-to-go.md) harms that one.
 The last two seeds now take another course and pass, so the scenario `a_job_whose_only_available_machine_stutters_*` shows their bug.

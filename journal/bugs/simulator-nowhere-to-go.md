@@ -1,6 +1,6 @@
 # A job with nowhere to go misses the bound
 
-Report: *rest of simulator seeds*. It is open, and cannot be fixed in general. No fix was tried for the cases in which one might help.
+Report: *rest of simulator seeds*. It is open, and cannot be fixed in general.
 
 **How it shows.** A job's only machine stutters, or all its machines have a slow network. It goes at their pace, and commits nothing new for over a minute.
 Seeds 51981434, 74992710 and 72916187 found it. All three now take another course and pass, which shows nothing.
@@ -11,12 +11,14 @@ Seeds 51981434, 74992710 and 72916187 found it. All three now take another cours
   One job must miss the bound, and to rescue either makes it the other.
 - A job fits only on two machines, between which a message takes 240 ms. An iteration has 300 rounds, each of which needs the other machine's halo from the round before. That is 72 s of waiting in any order that gives the right answer.
 
-**Not tried.** Each of these would help some jobs, and is a new policy that can harm a sound one.
+**Tried.** Three policies were coded and run in the simulator. Each helped some jobs and harmed a sound one, so none was kept.
 
-| Idea | The harm |
-|---|---|
-| Take a worker from a job that has several | That job slows, and may no longer fit, for a fault that is not its own. It does not help where each job has one |
-| Gather a job that fits on one worker, if every network is slow | Grants cannot be recalled, so it needs a rollback to be in time. A slow link is promised to cost none, and on two machines that undoes all the work |
-| Judge round trips against the quickest machine, so that a slow majority is seen | A leader whose own machine is the slow one sees just the same, and would leave out all the sound ones. Workers would have to time their own links |
+| Policy | What it mended | What it harmed |
+|---|---|---|
+| Take a worker from a job that has several, for one whose machines all lose half their time | A stall of 235 s was gone | The other job, which had no fault, committed 210 iterations in place of 397. So it did where the first job had kept the bound anyway. It does not help where each job has one worker |
+| Gather a replay on one machine, once it has waited for 20 s while the typical round trip is 100 ms or more | A stall of 110 s was gone, though the next iteration came after 526 s in place of 375 s | Grants cannot be recalled, so it takes a rollback. A delay of 35 s, which had cost none and kept the bound, put the next iteration off from 46 s to 526 s |
+| Judge round trips against the quickest machine, and let any number go | With three of five machines slow, a replay took 30 s in place of 747 s | Where the controllers and one idle machine were 100 ms from the rest, it left out two or three sound machines, and the job was up to 8% slower. The leader sees the same round trips in both cases |
 
-**Test.** `leader/only_available_machine_stutters` and `leader/every_network_is_slow`, among the known issues.
+Having workers time their own links would tell the last two cases apart. That was not tried: it needs new messages, and helps neither job for which no fix is general.
+
+**Test.** `leader/only_available_machine_stutters`, `leader/every_network_is_slow` and `leader/links_between_workers_are_slow`, among the known issues. The three seeds are in `the_seeds_that_once_stalled_*`.

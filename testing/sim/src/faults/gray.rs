@@ -81,6 +81,12 @@ impl World {
         self.network.delays.insert(host, delay);
     }
 
+    /// Delays only the packets between `host`'s workers and others, until the next healing.
+    pub fn slow_mesh(&mut self, host: Host, delay: Micros) {
+        self.note_fault(format!("delay the mesh of h{host} by {delay} us"));
+        self.network.mesh_delays.insert(host, delay);
+    }
+
     /// Has something go wrong with tasks from now on. Healing does not end it.
     pub fn afflict_tasks(&mut self, mishap: Mishap) {
         self.note_fault(format!("afflict tasks: {mishap:?}"));

@@ -161,6 +161,7 @@ impl World {
         (self.is_stormy, self.lasting, self.healings) = (false, None, self.healings + 1);
         self.network.cuts.clear();
         self.network.delays.clear();
+        self.network.mesh_delays.clear();
         for machine in self.machines.values_mut() {
             machine.disk.set_capacity(None);
             machine.is_rigged = false;

@@ -73,7 +73,11 @@ impl World {
     pub(super) fn transmit(&mut self, id: ConnectionId, side: usize, packet: Packet) {
         let [a, b] = &self.connection(id).ends;
         let (a, b) = (a.host, b.host);
-        let (latency, now) = (self.latency(a, b), self.now);
+        let (mut latency, now) = (self.latency(a, b), self.now);
+        if self.connection(id).service == Service::Mesh {
+            latency +=
+                [a, b].iter().filter_map(|it| self.network.mesh_delays.get(it)).sum::<Micros>();
+        }
         let outgoing = &mut self.connection(id).ends[side].outgoing;
         let at = outgoing.back().map_or(0, |&(at, _)| at).max(now + latency);
         outgoing.push_back((at, packet));

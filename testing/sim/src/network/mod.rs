@@ -77,6 +77,8 @@ pub(crate) struct Network {
     pub cuts: BTreeMap<(Host, Host, bool), u32>,
     /// What is added to each packet from or to a host.
     pub delays: BTreeMap<Host, Micros>,
+    /// The same, for only the packets between workers.
+    pub mesh_delays: BTreeMap<Host, Micros>,
     connections: BTreeMap<ConnectionId, Connection>,
     next: ConnectionId,
 }

@@ -823,6 +823,23 @@ fn a_replay_commits_within_the_bound_though_every_network_is_slow() {
     assert!(problems.is_empty(), "{problems:?}");
 }
 
+/// The leader times only its own round trips, so it sees nothing.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_replay_commits_within_the_bound_though_links_between_workers_are_slow() {
+    let mut world = World::new(Setup { task_time: 200, cores_max: 1, ..setup(0, 5) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(600_000), ..spec(NAME) };
+    world.add_job(spec, ring(10, 3000), false);
+    wait_for_task(&mut world, 2000);
+    world.kill(*world.pids(Role::Worker).last().unwrap());
+    wait_for_event(&mut world, is_resumed);
+    world.slow_mesh(world.machine_hosts()[0], 240 * MS);
+    world.run_calmly(300 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{problems:?}");
+}
+
 /// A machine gets a `delay` just after a rollback, while the workers hold grants for many quick
 /// iterations. `run` runs the world until the job has got further. Returns how long that took.
 fn replay_beside_a_slow_network(run: fn(&mut World, Micros), delay: Micros) -> (World, Micros) {
