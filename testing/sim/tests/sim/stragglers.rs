@@ -571,6 +571,34 @@ fn a_link_that_has_cut_a_replay_short_does_not_do_so_again_under_a_new_leader() 
     conclude(world);
 }
 
+/// Both jobs span the link. The young one commits between outages, and the old one has much to repeat.
+#[test]
+fn a_link_that_has_cut_a_replay_short_does_not_do_so_again_beside_another_job() {
+    let mut world =
+        World::new(Setup { task_time: 100 * MS, cores_max: 1, workers_max: 3, ..setup(9, 2) });
+    world.run_for(2 * SECOND);
+    assert_eq!(world.pids(Role::Worker).len(), 6);
+    for (name, workers, steps, time) in
+        [("brief", 2, 30, 1), ("old", 2, 2000, 320), ("young", 4, 2500, 2)]
+    {
+        world.add_job(JobSpec { workers: Some(workers), ..spec(name) }, ring(4, steps), false);
+        world.run_for(time * SECOND);
+    }
+    let hosts = world.machine_hosts();
+    world.flicker(hosts[0], vec![hosts[1]], [25 * SECOND, 150 * SECOND], FOR_EVER);
+    world.run_for(30 * SECOND);
+    for _ in 0..2 {
+        let busy = world.status().jobs[1].workers[0].0.machine.clone();
+        let mut workers = world.pids(Role::Worker);
+        workers.retain(|&pid| world.host_of(pid).machine_name() == busy);
+        workers.into_iter().for_each(|pid| world.kill(pid));
+        world.run_for(3 * SECOND);
+    }
+    let reached = world.status().jobs[1].iteration;
+    assert!(within(&mut world, 3000 * SECOND, |world| world.status().jobs[1].iteration > reached));
+    assert_eq!(world.events(JobId(1)).iter().filter(|it| is_resumed(&it.kind)).count(), 4);
+}
+
 #[test]
 #[ignore = "a known issue, which testing/known_issues runs"]
 fn a_link_that_seldom_fails_cuts_no_replay_short_after_kills() {

@@ -9,6 +9,7 @@ use stencil_protocol::words::list;
 use super::links::BrokenLinks;
 use super::{Health, Incident};
 use crate::State;
+use crate::leader::recovery::THE_LINK_FROM;
 use crate::leader::{Clock, Output, Registry};
 use crate::state::{Job, Op, Quarantine, QuarantineEnd};
 
@@ -132,6 +133,8 @@ impl Health {
 /// Whether a job last rolled back for a broken link, and was then still making up for an earlier
 /// rollback. This follows from the log, so a new leader knows it too.
 pub(super) fn was_replay_cut(job: &Job) -> bool {
+    // Of several jobs that lose one link, only the first has the machine quarantined.
+    let is_for_link = |it: &str| it.starts_with(THE_LINK_FROM) || it.contains(ARE_BROKEN);
     let mut reasons = job.events.rollbacks_since_commit();
-    reasons.next().is_some_and(|latest| latest.contains(ARE_BROKEN)) && reasons.next().is_some()
+    reasons.next().is_some_and(is_for_link) && reasons.next().is_some()
 }

@@ -33,6 +33,8 @@ use crate::state::{AttemptOp, Job, JobOp, TaskTimes};
 const RESTART_MS: u64 = 700;
 /// How often a recovery that lacks machines or workers looks again.
 const RETRY_MS: u64 = 100;
+/// How the reason for a rollback for a broken link begins, unless ranks were lost too.
+pub(super) const THE_LINK_FROM: &str = "the link from";
 
 /// What has gone wrong in a job's attempt. Only the first two fields outlast it.
 #[derive(Default)]
@@ -109,7 +111,7 @@ impl Recovery {
             WorkerFault::Failed(failure) => _ = out.propose_for_job(job, JobOp::Fail(failure)),
             WorkerFault::LinkBroken(peer) => {
                 let Some(other) = name(peer) else { return };
-                ranks.raise(format!("the link from {worker} to {other} broke"));
+                ranks.raise(format!("{THE_LINK_FROM} {worker} to {other} broke"));
                 self.broken_links.insert((rank, peer));
             }
             WorkerFault::Unreadable(pack) => {
