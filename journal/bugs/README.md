@@ -127,7 +127,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A link cut a long replay short again and again](new-replay-cut-again-and-again.md) |
 | leader 18 | [A link that worked for two minutes cut a longer replay short](leader-18-long-replay.md) |
 | leader 18 | [A link that worked for two minutes cut a longer iteration short](leader-18-long-iteration.md) |
-| leader 18 | [A stutter brought back a machine whose link kept failing](leader-18-stutter-brings-a-machine-back.md) |
+| leader 18 | [A stutter brings back a machine whose link keeps failing](leader-18-stutter-brings-a-machine-back.md) |
 | leader 18 | [A job that may need a machine cannot be kept from its link](leader-18-what-cannot-be-known.md) |
 | untested link | [A machine stayed out while the other end of its link hardly ran](untested-link.md) |
 | leader 15 | [A capped job that slowed down stalled, and lost far more than its cap](leader-15-capped-job-slows-down.md) |

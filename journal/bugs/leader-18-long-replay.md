@@ -18,7 +18,7 @@ A test required such a machine to return within two minutes, in the middle of th
 **What remains.** Three kinds of job are still given the machine, since to keep it out could harm them for ever. The link can then cost a replay one rollback, [and no more](new-replay-cut-again-and-again.md). [No rule avoids that](leader-18-what-cannot-be-known.md).
 
 - One that has lacked memory, or has rolled back three times in a row. Workers that a watchdog kills for memory look just like those that are killed for no reason. The first job gets no further without the machine, and the second is safer without it.
-- One that cannot otherwise leave a machine that stutters. This was [narrowed later](leader-18-stutter-brings-a-machine-back.md).
+- One that cannot otherwise leave a machine that stutters. [An attempt to narrow this](leader-18-stutter-brings-a-machine-back.md) failed.
 - One that has caught up, and has not ended an iteration when the link has worked for two minutes. That may be one long iteration, or the rest of a script that counts none. This was [narrowed later](leader-18-long-iteration.md).
 
 The review also found that a machine [stayed out while the other end of its link hardly ran](untested-link.md).

@@ -16,6 +16,8 @@ and a script that counted no more iterations did not get the machine back. So it
 | It replays on a machine that stutters, and would be slower without that one | The link is mended, and the replay is so long that the pauses add up to over 60 s | The stutter is about to end, and the link will fail during the replay |
 | It has caught up, and its driver has issued no end of an iteration | The script counts no more iterations, since a machine is promised to return when the replay ends | The iteration will end in some minutes, and the link will fail before that |
 
+The second pair does not cover a job that would be faster without the machine that stutters. [Two attempts at that](leader-18-stutter-brings-a-machine-back.md) failed.
+In the third, keeping the machine out would stall no job, but it could then stay out until the job ends.
 To wait for one more kill, or for longer, only moves that moment. To evict the machine that stutters anyway would break the promise that it stays if the job is faster with it, and the job may not fit without it.
 In the third case the machine also returns whenever the job is idle, so the link can break more than once in one iteration.
 

@@ -690,9 +690,42 @@ fn replay_between_a_link_and_a_stutter(rhythm: [Micros; 2]) {
 }
 
 #[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
 fn a_replay_leaves_a_machine_that_stutters_without_taking_back_one_whose_link_broke() {
     replay_between_a_link_and_a_stutter([400 * MS, 100 * MS]);
     replay_between_a_link_and_a_stutter([2150 * MS, 200 * MS]);
+}
+
+/// One of three machines is out for links that are down for `outage`. The others then stutter, the
+/// second after a `delay`.
+fn replay_beside_stutters(outage: Micros, rhythms: &[[Micros; 2]], delay: Micros) {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 3) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(FOR_EVER / MS), ..spec(NAME) };
+    world.add_job(spec, ring(12, 420), false);
+    world.run_for(120 * SECOND);
+    let mut hosts = world.machine_hosts();
+    world.cut(&hosts[..1], &hosts[1..], true, outage);
+    world.run_for(40 * SECOND);
+    hosts.retain(|&host| has_work(&mut world, host));
+    for (index, &rhythm) in rhythms.iter().enumerate() {
+        world.run_for(index as Micros * delay);
+        world.stutter(hosts[index], rhythm.map(|ms| ms * MS), FOR_EVER);
+    }
+    world.run_calmly(600 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{rhythms:?}: {problems:?}");
+}
+
+#[test]
+fn a_machine_that_stutters_is_evicted_beside_one_whose_links_stay_broken() {
+    replay_beside_stutters(FOR_EVER, &[[2150, 200]], 0);
+}
+
+#[test]
+fn a_machine_is_not_kept_out_of_a_replay_whose_two_other_machines_stutter() {
+    replay_beside_stutters(30 * SECOND, &[[400, 100], [300, 1200]], 0);
+    replay_beside_stutters(30 * SECOND, &[[2150, 200], [600, 1000]], 60 * SECOND);
 }
 
 /// The job would be slower without the machine that stutters, unless it gets the other back.

@@ -56,9 +56,12 @@ impl Health {
     fn eviction(&mut self, review: Review) -> Option<Op> {
         let Review { state, now, .. } = review;
         let is_worth_evicting = |&(machine, lost): &(&MachineName, f64)| {
+            let hosted = state.live.values().filter(|job| job.allocation.has_ranks_on(machine));
+            let costs = hosted.map(|job| cost_of_losing(machine, job, review));
+            let is_repaid = |cost| lost >= cost + STUTTER_MARGIN;
             lost >= STUTTER_SHARE_MIN
                 && !state.excluded.contains_key(machine)
-                && is_eviction_repaid(machine, lost, review)
+                && costs.reduce(f64::max).is_some_and(is_repaid)
         };
         let losses = self.excess_losses(STUTTER_WINDOWS, review);
         let worst = losses.into_iter().rfind(is_worth_evicting);
@@ -98,13 +101,13 @@ impl Health {
         // A replay on a machine that stutters, and that it cannot leave, needs another at once.
         let mut stuttering = self.excess_losses(STUTTER_WINDOWS, review);
         stuttering.retain(|(_, lost)| *lost >= STUTTER_SHARE_MIN);
-        let is_full = !has_room_for_a_stutter(review);
+        // So it does if leaving would put over a third of the machines out, and leave it too few.
+        let is_full = registry.quarantine_room(state) == 0;
         let is_trapped = |job: &Job| {
             let mut own = stuttering.iter().filter(|it| job.allocation.has_ranks_on(it.0));
-            // The earliest window may hold only the start of the stutter, so the latest says more.
-            own.any(|&(it, _)| {
+            own.any(|&(it, lost)| {
                 (is_full && !state.excluded.contains_key(it))
-                    || !is_eviction_repaid(it, self.lost_share(it, now.ms), review)
+                    || lost < cost_of_losing(it, job, review) + STUTTER_MARGIN
             })
         };
         let is_making_up = |job: &Job| job.is_making_up_lost_work() && !is_trapped(job);
@@ -210,7 +213,7 @@ impl Health {
 }
 
 /// Whether one more machine may be quarantined for a stutter. Those that are out for their links take
-/// no place from it, or they would have to return for it to leave.
+/// no place from it, since they may never be able to return.
 fn has_room_for_a_stutter(Review { state, registry, .. }: Review) -> bool {
     let is_out_for_links = |name: &MachineName| match state.excluded.get(name) {
         Some(Exclusion::Quarantined(it)) => {
@@ -219,13 +222,6 @@ fn has_room_for_a_stutter(Review { state, registry, .. }: Review) -> bool {
         _ => false,
     };
     registry.room_beside(|name| state.is_quarantined(name) && !is_out_for_links(name)) > 0
-}
-
-/// Whether a machine that has `lost` this share of its time has jobs, and all would be faster without it.
-fn is_eviction_repaid(machine: &MachineName, lost: f64, review: Review) -> bool {
-    let hosted = review.state.live.values().filter(|job| job.allocation.has_ranks_on(machine));
-    let costs = hosted.map(|job| cost_of_losing(machine, job, review));
-    costs.reduce(f64::max).is_some_and(|cost| lost >= cost + STUTTER_MARGIN)
 }
 
 /// The share of its speed that a job would lose with a machine's cores, after replacements. It is
