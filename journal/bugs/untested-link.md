@@ -1,6 +1,6 @@
 # A machine stayed out while the other end of its link hardly ran
 
-Report: *untested link*. It is fixed for a link that has been mended.
+Report: *untested link*. It is narrowed, and still open.
 
 **How it showed.** A link was mended, but its other end then ran for a tenth of the time. The sound machine never returned, and in the simulator a job on two machines stalled for 419 s.
 
@@ -18,4 +18,6 @@ An exchange of the two ends was tried, once one lost 65% of its time and its job
 Under a lasting stutter it kept the bound, which was missed by 78 s before. But a stutter of 45 s, which had cost no rollback and kept the bound, now cost two, missed the bound, and set the job back from 62 s to 720 s. So it was not kept.
 
 **Test.** `a_machine_returns_though_the_other_end_of_its_link_hardly_runs` and `pauses_of_the_other_end_do_not_excuse_a_link_that_is_still_broken`, in `sim/tests/sim/stragglers.rs`.
-The first used to count the bound from the cut of the link, 40 s before the stutter began, and by that count the job takes 77 s. It now counts from the last fault, as promise 9 does.
+The first counts the bound from the last fault, as promise 9 does. The scenario that showed the bug counts from the cut of the link, 40 s before the stutter begins, which is stricter.
+By that count the stall has fallen from 437 s to 77 s, so it still fails. It is kept unchanged, as `leader/stalls_of_a_link_and_a_stutter_add_up`, among the known issues.
+To pass, the job would have to roll back within 20 s of the first pause, and it takes 15 s or more to tell a stutter from a bad moment. That was not tried, since an eviction is promised to cost no rollback if the machine can hand over.

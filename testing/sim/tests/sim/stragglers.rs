@@ -493,6 +493,13 @@ fn a_machine_returns_though_the_other_end_of_its_link_hardly_runs() {
     }
 }
 
+/// The bound counts from the cut, so the stalls for the link and for the stutter add up.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_broken_link_and_then_an_end_that_hardly_runs_together_keep_the_bound() {
+    replay_on_a_machine_that_stutters([2150 * MS, 200 * MS]);
+}
+
 #[test]
 fn pauses_of_the_other_end_do_not_excuse_a_link_that_is_still_broken() {
     let (mut world, hosts) = unsaved(0, 2000);
