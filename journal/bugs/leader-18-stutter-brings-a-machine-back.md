@@ -14,5 +14,6 @@ If that one stuttered too, it seemed typical, and the sound machine stayed out. 
 Judging stutters against the steadiest machine mended five of them, and made two others miss it. So neither was kept.
 
 **Cost.** A third of the machines can be out for stuttering, beside those that are out for their links. Each is still evicted only if its jobs are faster without it.
+The job then has fewer machines if another stutters too. Of 88 scenarios with links that stay broken, 35 now keep the bound, and two with a second stutter no longer do.
 
 **Test.** `a_machine_that_stutters_is_evicted_beside_*` and `*_whose_two_other_machines_stutter`, in `sim/tests/sim/stragglers.rs`. `leader/link_cuts_a_replay_beside_a_bad_stutter` is among the known issues.

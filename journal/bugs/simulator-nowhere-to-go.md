@@ -19,6 +19,8 @@ Seeds 51981434, 74992710 and 72916187 found it. All three now take another cours
 | Gather a replay on one machine, once it has waited for 20 s while the typical round trip is 100 ms or more | A stall of 110 s was gone, though the next iteration came after 526 s in place of 375 s | Grants cannot be recalled, so it takes a rollback. A delay of 35 s, which had cost none and kept the bound, put the next iteration off from 46 s to 526 s |
 | Judge round trips against the quickest machine, and let any number go | With three of five machines slow, a replay took 30 s in place of 747 s | Where the controllers and one idle machine were 100 ms from the rest, it left out two or three sound machines, and the job was up to 8% slower. The leader sees the same round trips in both cases |
 
+A job also stays on machines that stutter if most do. [Judging them against the steadiest](leader-18-stutter-brings-a-machine-back.md), to bring back a machine that was out, cut one such stall from 977 s to 654 s, and made others miss the bound.
+
 Having workers time their own links would tell the last two cases apart. That was not tried: it needs new messages, and helps neither job for which no fix is general.
 
-**Test.** `leader/only_available_machine_stutters`, `leader/every_network_is_slow` and `leader/links_between_workers_are_slow`, among the known issues. The three seeds are in `the_seeds_that_once_stalled_*`.
+**Test.** `leader/only_available_machine_stutters`, `leader/most_machines_stutter`, `leader/every_network_is_slow` and `leader/links_between_workers_are_slow`, among the known issues. The three seeds are in `the_seeds_that_once_stalled_*`.

@@ -735,6 +735,13 @@ fn a_machine_is_not_kept_out_of_a_replay_whose_two_other_machines_stutter() {
     replay_beside_stutters(30 * SECOND, &[[2150, 200], [600, 1000]], 60 * SECOND);
 }
 
+/// What a typical machine loses is held against none, so neither seems to stutter much.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_replay_commits_within_the_bound_though_most_machines_stutter() {
+    replay_beside_stutters(30 * SECOND, &[[2150, 200], [400, 100]], 0);
+}
+
 /// The job would be slower without the machine that stutters, unless it gets the other back.
 #[test]
 #[ignore = "a known issue, which testing/known_issues runs"]
