@@ -12,3 +12,4 @@ Report: *rest of leader 18*. It is narrowed, and still open.
 
 **Test.** `a_link_that_seldom_fails_cuts_no_long_iteration_short`, in `sim/tests/sim/stragglers.rs`.
 `a_machine_waits_for_two_minutes_*` required the machine to return in the middle of such an iteration, which is this very bug. Its block now ends no iteration, and its times are as they were.
+Its former workload is kept in `a_machine_waits_for_the_end_of_an_iteration_*`, which requires the machine to return within 5 s once that iteration can end.

@@ -265,6 +265,26 @@ fn a_machine_waits_for_two_minutes_for_the_next_iteration_of_a_job_that_has_caug
 }
 
 #[test]
+fn a_machine_waits_for_the_end_of_an_iteration_that_has_been_issued_and_no_longer() {
+    let (mut world, mut driver) = running(3, |_| ());
+    break_links(&mut world, 1, &[0, 2]);
+    world.run(3000);
+    world.stall_worker(2);
+    driver.iterate(&mut world, 1);
+    for (rounds, is_back) in [(260, false), (10, true)] {
+        for _ in 0..rounds {
+            for (from, to) in [(0, 1), (1, 0), (1, 2), (2, 1)] {
+                let address = world.machines[to].worker.logic.info.address;
+                world.worker_says(from, FromWorker::LinkWorks { address });
+            }
+            world.run(500);
+        }
+        assert_eq!(excluded(&mut world).is_empty(), is_back);
+        world.machines[2].worker.is_instant = true;
+    }
+}
+
+#[test]
 fn a_machine_that_was_undrained_is_left_out_when_its_links_break_again() {
     let (mut world, mut driver) = running(4, |_| ());
     for _ in 0..2 {
