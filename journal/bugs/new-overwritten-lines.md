@@ -14,8 +14,7 @@ A process does the same before it ends. Closing a compressed file writes an empt
 
 **What remains.** Tasks that open or write to the file at the same time can still overwrite each other.
 
-The fix also has a price, if two processes both open the file with `"w"` while it is empty. The one that stands at 0 then follows the other to the end. That is wrong if each was meant to fill its own part, or if the kernel writes first and rewinds afterwards, and both were right before.
-That process sees the same in either case as when it should append: an offset of 0, and a file that has grown. Appending is the usual case, so the fix stays. Asking the other process whether it has sought was not tried. A kernel that seeks before it writes, in each task, is not affected.
+The fix also sent processes to the end that were meant to stay, which [has been mended](new-misplaced-records.md).
 
 **Tried for tasks at once, and undone.** Each such file was given `O_APPEND`. All lines then arrived, but a kernel that seeks back to rewrite a line, which is right today, appended instead.
 

@@ -438,6 +438,107 @@ def test_two_openings_in_a_script_keep_their_own_places(tmp_path, monkeypatch, m
     assert (tmp_path / "stripes.bin").read_bytes() == b"aaabbb"
 
 
+def take_turns(tmp_path, report, steps):
+    """Has two processes run `report(turn, step)`, one after the other."""
+
+    def kernel(task, turn):
+        if task.partition == turn:
+            report(turn, task.iteration)
+        return 0
+
+    with (
+        Cluster(tmp_path / "cluster", machines=2, cores=1) as cluster,
+        stencil.Job(cluster=cluster.folder, workers=2, balance=False) as job,
+    ):
+        job.graph(2)
+        for _ in job.steps(steps):
+            for turn in range(2):
+                float(job.launch(kernel, stencil.TASK, turn, reduce="sum"))
+
+
+@pytest.mark.parametrize("other", [None, len])
+def test_processes_keep_to_their_own_parts_of_a_file(tmp_path, monkeypatch, other):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+
+    @functools.cache
+    def stripe(turn, other):
+        file = open("stripes.bin", "wb")  # noqa: SIM115
+        file.seek(3 * turn)
+        return file
+
+    def report(turn, step):
+        stripe(turn, other).write(b"ab"[turn : turn + min(step, 1)])
+
+    take_turns(tmp_path, report, 4)
+    assert (tmp_path / "stripes.bin").read_bytes() == b"aaabbb"
+
+
+@pytest.mark.parametrize(("files", "wanted"), [(2, b"aaa-bbb"), (1, b"\0\0\0-ababab")])
+def test_so_do_those_that_hold_it_in_scratch(tmp_path, monkeypatch, files, wanted):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    opened = stencil.scratch({})
+
+    def report(turn, step):
+        if turn % files not in opened:
+            opened[turn % files] = open("stripes.bin", "wb")  # noqa: SIM115
+        if step:
+            opened[turn % files].write(b"ab"[turn : turn + 1])
+        elif turn:
+            opened[turn % files].seek(3)
+            opened[turn % files].write(b"-")
+
+    take_turns(tmp_path, report, 4)
+    assert (tmp_path / "stripes.bin").read_bytes() == wanted
+
+
+def test_a_seek_on_opening_does_not_send_other_processes_back(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+
+    @functools.cache
+    def series():
+        file = open("series", "wb")  # noqa: SIM115
+        file.seek(2)
+        return file
+
+    take_turns(tmp_path, lambda turn, step: series().write(b"" if turn else b"%d" % step), 4)
+    assert (tmp_path / "series").read_bytes() == b"\x00\x000123"
+
+
+USES = {
+    "rewinds": lambda file, at: (file.write(b"%d" % at), file.seek(0)),
+    "rewinds later": lambda file, at: at > 2 and (file.write(b"%d" % at), file.seek(0)),
+    "steps back": lambda file, at: (file.write(b"%d.." % at), file.seek(-2, 1)),
+    "skips": lambda file, at: file.seek(2, 1) if at % 3 == 1 else file.write(b"%d" % at),
+    "pads": lambda file, at: (file.seek(2, 1), file.write(b"%d" % at)),
+    "appends zeros": lambda file, at: np.float64(at).tofile(file),
+    "counts": lambda file, at: (
+        (file.seek(0), file.write(b"%d" % at), file.seek(0, 2))
+        if at % 3 == 0
+        else file.write(b"row")
+    ),
+}
+
+
+def test_processes_share_the_offset_of_one_opening(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    opened = functools.cache(lambda name: open(name, "wb"))  # noqa: SIM115
+
+    def report(turn, step):
+        for name, use in USES.items():
+            use(opened(name), 2 * step + turn)
+
+    take_turns(tmp_path, report, 4)
+    for name, use in USES.items():
+        with open("plain", "wb") as plain:
+            for at in range(8):
+                use(plain, at)
+        assert (tmp_path / name).read_bytes() == (tmp_path / "plain").read_bytes(), name
+
+
 def test_a_file_stays_open_when_the_driver_changes_an_input(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     series = functools.cache(lambda: open("series.txt", "w"))  # noqa: SIM115

@@ -7,6 +7,8 @@ are synced. Any others are whole only once closed.
 Plain Python would open such a file once, and here each process does. So a file that was emptied
 and is kept open bears its job's mark, and the job's next process goes on at its end, unless it
 repeats the very task that emptied the file, and no other task has opened that since.
+The file also bears the place at which a task last left it, for the processes whose openings would
+be the same one in plain Python.
 """
 
 import atexit
@@ -31,6 +33,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from stencil._capture.introspect import CACHED_FUNCTION
+from stencil._hosting import openings
 
 _INNER_LAYERS = (io.BufferedWriter, io.BufferedRandom, io.FileIO)
 _COMPRESSED = (gzip.GzipFile, bz2.BZ2File, lzma.LZMAFile)
@@ -45,6 +48,9 @@ _searched: set[tuple[int, int]] = set()
 _MARK = "user.stencil.kept-open-by"
 _JOINED = "user.stencil.joined-by"
 """The job, once a process has gone on at the end of a file in place of emptying it."""
+_PLACE = "user.stencil.left-at"
+"""The job, the name of the opening that was last moved, and where that was left."""
+_END = -1
 _job = b""
 _Task = tuple[int, ...]
 """A launch's serial, in two numbers, and a partition. It is empty if the task is not known."""
@@ -58,10 +64,23 @@ class _Kept:
     is_marked: bool
     emptier: _Task
     """The task that opened it. The mark names that only if it emptied the file."""
-    end: int
+    name: bytes
+    """That of the cached call that opened it, or of its holder, or else empty."""
+    end: int = 0
     """Its offset after the last task."""
-    was_at_end: bool | None = None
+    was_at_end: bool = True
     """Whether that was the file's end, when a task last moved it."""
+    has_sought: bool = False
+    """Whether this task has, even if that has brought it back to the same offset."""
+    has_skipped: bool = False
+    """Whether it has been moved past the end. Only then is its holder worth a search."""
+    seen: tuple[bytes, int] | None = None
+    """The name and the place that the file bore when this process last looked."""
+
+    def go_to(self, file: Any, place: int) -> None:
+        self.was_at_end = place == _END
+        self.end = file.seek(0, os.SEEK_END) if self.was_at_end else file.seek(place)
+        self.has_sought = False
 
 
 _marks: dict[str, _Kept] = {}
@@ -134,6 +153,59 @@ def _open_at_end(path: str, flags: int) -> int:
     return file
 
 
+def _place(file: str | int) -> tuple[bytes, int] | None:
+    with suppress(OSError, ValueError):
+        job, name, place = os.getxattr(file, _PLACE).split(b" ")
+        return (name, int(place)) if job == _job else None
+    return None
+
+
+def _keep(path: str, file: Any, is_marked: bool, task: _Task, is_emptied: bool) -> None:
+    """Begins to follow a file that has just been opened."""
+    call = openings.cached_call()
+    kept = _Kept(weakref.ref(file), is_marked, task, openings.name(call) if call else b"")
+    _marks[path] = kept
+    buffer = getattr(file, "buffer", file)
+    raw, number = weakref.ref(getattr(buffer, "raw", buffer)), file.fileno()
+
+    def seek(offset: int, whence: int = os.SEEK_SET, /) -> int:
+        kept.has_sought |= (offset, whence) != (0, os.SEEK_CUR)
+        if not kept.name and whence == os.SEEK_SET and offset > os.fstat(number).st_size:
+            kept.has_skipped = True
+        # The collector clears weak references before it closes a file.
+        return (
+            io.FileIO.seek(it, offset, whence)
+            if (it := raw())
+            else os.lseek(number, offset, whence)
+        )
+
+    def go_on() -> None:
+        with suppress(OSError, ValueError):
+            kept.seen = _place(number)
+            if (file := kept.file()) is not None and kept.seen and kept.seen[0] == kept.name:
+                file.flush()
+                # A seek on opening holds for this process, but must not send the others back.
+                stays = kept.has_sought and file.tell() != os.fstat(number).st_size
+                kept.go_to(file, file.tell() if stays else kept.seen[1])
+
+    vars(raw())["seek"] = seek
+    with suppress(OSError):
+        kept.end = os.lseek(number, 0, os.SEEK_CUR)
+        if is_emptied:
+            os.removexattr(number, _PLACE)
+    if call and openings.is_exact(kept.name) and not is_emptied:
+        openings.on_return(call, go_on)
+
+
+def _note_place(kept: _Kept, file: int) -> None:
+    size = os.fstat(file).st_size
+    kept.was_at_end, kept.has_sought = kept.end == size, False
+    if (place := (kept.name, _END if kept.was_at_end else kept.end)) != kept.seen:
+        with suppress(OSError):
+            os.setxattr(file, _PLACE, b"%s %s %d" % (_job, *place))
+            kept.seen = place
+
+
 def _update_marks(task: _Task) -> None:
     """Marks the files that have stayed open, where the file system has extended attributes."""
     for path, kept in [*_marks.items()]:
@@ -141,12 +213,15 @@ def _update_marks(task: _Task) -> None:
             if (file := kept.file()) is None or file not in _written:
                 del _marks[path]
                 if kept.is_marked:
-                    os.removexattr(path, _MARK)
-                    os.removexattr(path, _JOINED)
+                    for name in (_MARK, _PLACE, _JOINED):
+                        with suppress(OSError):
+                            os.removexattr(path, name)
                 continue
             before, kept.end = kept.end, os.lseek(file.fileno(), 0, os.SEEK_CUR)
-            if kept.end != before or kept.was_at_end is None:
-                kept.was_at_end = kept.end == os.fstat(file.fileno()).st_size
+            if kept.has_skipped and not kept.name:
+                kept.name = openings.name_by_holder(file)
+            if kept.end != before or kept.has_sought:
+                _note_place(kept, file.fileno())
             # A partition may lag, and a checkpoint could then hold its task but not the emptier.
             if kept.end != before and task[:2] < kept.emptier[:2]:
                 kept.is_marked, kept.emptier = False, ()
@@ -156,15 +231,31 @@ def _update_marks(task: _Task) -> None:
 
 
 def catch_up() -> None:
-    """Moves past what other processes have added to the files that this one left at their ends."""
+    """Moves each kept file to where the tasks of other processes have left it."""
     for kept in [*_marks.values()]:
         with suppress(OSError, ValueError):
-            file = kept.file() if kept.was_at_end else None
-            if file is None or os.fstat(file.fileno()).st_size <= kept.end:
-                continue
             # Any other opener would have an offset of its own in plain Python too.
-            if _emptier(file.fileno()) == () and os.getxattr(file.fileno(), _JOINED) == _job:
-                kept.end = file.seek(0, os.SEEK_END)
+            if (file := kept.file()) is None or not _is_joined(number := file.fileno()):
+                continue
+            before, kept.seen = kept.seen, _place(number)
+            name, place = kept.seen or (b"", _END)
+            if name == kept.name and openings.is_exact(name) and kept.seen != before:
+                kept.go_to(file, place)
+            elif kept.was_at_end and place == _END and os.fstat(number).st_size > kept.end:
+                if name and not kept.name:
+                    kept.name = openings.name_by_holder(file)
+                if not (openings.are_unlike(name, kept.name) and _is_blank(number, kept.end)):
+                    kept.go_to(file, _END)
+
+
+def _is_joined(file: int) -> bool:
+    return os.getxattr(file, _JOINED) == _job and _emptier(file) == ()
+
+
+def _is_blank(file: int, offset: int) -> bool:
+    """Whether what was written further on may have passed over this offset."""
+    with io.FileIO(f"/proc/self/fd/{file}") as reader:
+        return os.pread(reader.fileno(), 1, offset) == b"\0"
 
 
 class _Open(functools.partial[Any]):
@@ -188,7 +279,7 @@ def watch(task: Callable[[], _Task]) -> None:
             options["opener"] = _open_at_end
         file = plain(*arguments, **options)
         if path and path not in _marks:
-            _marks[path] = _Kept(weakref.ref(file), emptier is not None, task(), 0)
+            _keep(path, file, emptier is not None, task(), "opener" not in options)
         if file.writable():
             _written.add(file)
             # After a rollback, this task could run again before the emptier does.

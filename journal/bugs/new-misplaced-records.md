@@ -1,0 +1,21 @@
+# Records went to the end of a file that several processes kept open
+
+Reports: overwritten lines. [Its first fix](new-overwritten-lines.md) caused this.
+
+**How it showed.** Two machines each opened one file with `"wb"`, and sought their own part. The file held `a\0\0babab` in place of `aaabbb`. A kernel that wrote and then rewound was hit too.
+
+**Cause.** A process that stood at the end followed any growth. It knew neither whether the other process's opening would be the same one in plain Python, nor where that had been left.
+
+**Fix.** An opening is named after the cached function that made it, and that call's arguments (`_hosting/openings.py`). A third extended attribute holds the name of the opening that moved last, and its place: an offset, or the end.
+A process with the same name goes to that place before each task. So does a new one, as its cached function returns, unless that has sought.
+Any other follows only to the end, only if the last one was left there, and not if that has another name and has left a zero byte where this one stands.
+A file in scratch is named by the number under which a dict or list holds it. Such a name, like that of a call with other objects among its arguments, only tells openings apart.
+
+**Cost.** A `getxattr` in each task for each such file, three once several processes have it, and a `setxattr` when its place changes. A host searches its heap when new code opens a file with `"w"`, and once for a file in scratch after a seek past the end.
+
+**Tried, and undone.** All openings without a name shared one offset. A single file in scratch then came out right, but two that are held under strings, each with its own part, and that are right today, were merged.
+A host sees the same calls from `files["a"]` in both processes as from `files["a"]` in one and `files["b"]` in the other. A search for string keys was not tried, since any alias is one too.
+
+**What remains.** Openings without an exact name do not share a `seek`. Those that no number tells apart still follow each other to the end. A partition that changes processes calls its cached function again, and so repeats a seek or an emptying that this makes.
+
+**Test.** `test_processes_keep_to_their_own_parts_of_a_file` and the three after it, in `python/tests/test_open_files.py`. `testing/known_issues/engine/seek_in_a_file_that_scratch_holds.py` shows what remains.
