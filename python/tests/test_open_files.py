@@ -539,6 +539,94 @@ def test_processes_share_the_offset_of_one_opening(tmp_path, monkeypatch):
         assert (tmp_path / name).read_bytes() == (tmp_path / "plain").read_bytes(), name
 
 
+def test_a_file_that_can_be_read_too_outlasts_a_worker(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+
+    @functools.cache
+    def opened(name):
+        file = open(name, "w+")  # noqa: SIM115
+        file.write("header ")
+        return file
+
+    def report(task):
+        opened("series.txt").write(f"{task.iteration} ")
+        opened("series.txt").seek(0, os.SEEK_END)
+        return os.path.getsize("series.txt")
+
+    with (
+        Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster,
+        stencil.Job(cluster=cluster.folder) as job,
+    ):
+        job.graph(1)
+        for step in job.steps(4):
+            if step == 3:
+                job.wait()
+                # A task that is killed may leave something behind.
+                with open("series.txt", "a") as series:
+                    series.write("unfinished")
+                kill_the_worker(cluster, job)
+            assert int(job.launch(report, stencil.TASK, reduce="sum")) == 9 + 2 * step
+    assert (tmp_path / "series.txt").read_text() == "header 0 1 2 3 "
+
+
+def test_but_is_emptied_for_other_captured_values(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+    @functools.cache
+    def table():
+        file = open("table.txt", "w+")  # noqa: SIM115
+        file.write("x" * sizes[0])
+        return file
+
+    def report():
+        table().flush()
+        return os.path.getsize("table.txt")
+
+    with (
+        Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster,
+        stencil.Job(cluster=cluster.folder) as job,
+    ):
+        job.graph(1)
+        for sizes in ([5], [3]):
+            table.cache_clear()
+            if sizes == [3]:
+                job.wait()
+                kill_the_worker(cluster, job)
+            assert [int(job.launch(report, reduce="sum"))] == sizes
+
+
+@pytest.mark.parametrize("way", ["read", "size", "descriptor"])
+def test_a_work_file_holds_nothing_of_undone_tasks(tmp_path, monkeypatch, way):
+    monkeypatch.chdir(tmp_path)
+    work = functools.cache(lambda: open("work", "w+b"))  # noqa: SIM115
+
+    def measure(u, count):
+        if way == "descriptor":
+            os.pwrite(work().fileno(), b"x" * count, 0)
+        else:
+            work().seek(0)
+            work().write(b"x" * count)
+            work().flush()
+        if way == "read":
+            work().seek(0)
+        u += len(work().read()) if way == "read" else os.path.getsize("work")
+
+    with (
+        Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster,
+        stencil.Job(cluster=cluster.folder) as job,
+    ):
+        u = job.grid((1,), (1,)).field("u")
+        for step in job.steps(5):
+            job.launch(measure, stencil.write(u), step + 1)
+            if step == 0:
+                job.wait()
+            if step == 3:
+                u.fetch()
+                kill_the_worker(cluster, job)
+        assert u.fetch()[0] == 15
+
+
 def test_a_file_stays_open_when_the_driver_changes_an_input(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     series = functools.cache(lambda: open("series.txt", "w"))  # noqa: SIM115

@@ -9,6 +9,9 @@ and is kept open bears its job's mark, and the job's next process goes on at its
 repeats the very task that emptied the file, and no other task has opened that since.
 The file also bears the place at which a task last left it, for the processes whose openings would
 be the same one in plain Python.
+
+Kernels may read a file with mode `w+`, so it is kept only while tasks just add to it, and what is
+written on opening may not come twice. A new process writes that again from the start.
 """
 
 import atexit
@@ -50,15 +53,18 @@ _JOINED = "user.stencil.joined-by"
 """The job, once a process has gone on at the end of a file in place of emptying it."""
 _PLACE = "user.stencil.left-at"
 """The job, the name of the opening that was last moved, and where that was left."""
+_LENGTH = "user.stencil.length"
+"""For mode `w+`: the job, the name of the opening, and the file's length after the last task."""
 _END = -1
 _job = b""
+_snapshot = b""
 _Task = tuple[int, ...]
 """A launch's serial, in two numbers, and a partition. It is empty if the task is not known."""
 
 
 @dataclass
 class _Kept:
-    """A file with mode `w` that was open after the last task, or was opened since."""
+    """A file with mode `w` or `w+` that was open after the last task, or was opened since."""
 
     file: weakref.ref[Any]
     is_marked: bool
@@ -66,6 +72,7 @@ class _Kept:
     """The task that opened it. The mark names that only if it emptied the file."""
     name: bytes
     """That of the cached call that opened it, or of its holder, or else empty."""
+    is_readable: bool
     end: int = 0
     """Its offset after the last task."""
     was_at_end: bool = True
@@ -129,12 +136,18 @@ def serve_job(number: int) -> None:
     _job = b"%d" % number if number else b""
 
 
-def _emptied_path(file: Any = None, mode: str = "r", *more: Any, **options: Any) -> str | None:
-    """The file that `open` empties if given these, unless that is for reading too."""
+def serve_snapshot(digest: bytes) -> None:
+    """Says which snapshot the next tasks have."""
+    global _snapshot
+    _snapshot = digest
+
+
+def _emptied(file: Any = None, mode: str = "r", *more: Any, **options: Any) -> tuple[str, bool]:
+    """The file that `open` empties if given these, or nothing, and whether it can be read too."""
     is_plain = isinstance(file, str | bytes | os.PathLike) and len(more) < 6
-    if _job and is_plain and mode in ("w", "wt", "wb") and "opener" not in options:
-        return os.path.abspath(os.fsdecode(file))
-    return None
+    if _job and is_plain and isinstance(mode, str) and "w" in mode and "opener" not in options:
+        return os.path.abspath(os.fsdecode(file)), "+" in mode
+    return "", False
 
 
 def _emptier(path: str | int) -> _Task | None:
@@ -145,26 +158,62 @@ def _emptier(path: str | int) -> _Task | None:
     return None
 
 
-def _open_at_end(path: str, flags: int) -> int:
+def _join(length: int | None, path: str, flags: int) -> int:
+    """Opens a file at its end, or else at its start, without what lies beyond `length`."""
     file = os.open(path, flags & ~os.O_TRUNC, 0o666)
-    os.lseek(file, 0, os.SEEK_END)
+    if length is None:
+        os.lseek(file, 0, os.SEEK_END)
+    elif length < os.fstat(file).st_size:
+        os.ftruncate(file, length)
     with suppress(OSError):
         os.setxattr(file, _JOINED, _job)
     return file
 
 
-def _place(file: str | int) -> tuple[bytes, int] | None:
+def _noted(file: str | int, attribute: str) -> tuple[bytes, int] | None:
     with suppress(OSError, ValueError):
-        job, name, place = os.getxattr(file, _PLACE).split(b" ")
-        return (name, int(place)) if job == _job else None
+        job, name, number = os.getxattr(file, attribute).split(b" ")
+        return (name, int(number)) if job == _job else None
     return None
 
 
-def _keep(path: str, file: Any, is_marked: bool, task: _Task, is_emptied: bool) -> None:
-    """Begins to follow a file that has just been opened."""
+def _open(plain: Callable[..., Any], path: str, is_readable: bool, task: _Task) -> Any:
+    """Opens a file that the kernel means to empty, and begins to follow it."""
     call = openings.cached_call()
-    kept = _Kept(weakref.ref(file), is_marked, task, openings.name(call) if call else b"")
-    _marks[path] = kept
+    name = openings.name(call) if call else b""
+    if is_readable and not (call and openings.is_exact(name) and openings.is_direct(call)):
+        _disown((file := plain()).fileno())
+        return file
+    emptier, length = _emptier(path), None
+    joins = emptier is not None and not (emptier and emptier == task)
+    if is_readable:
+        # With other captured values, the function may write something else.
+        name += _snapshot[:8].hex().encode()
+        owner, length = _noted(path, _LENGTH) or (b"", 0)
+        joins &= owner == name
+    file = plain(opener=functools.partial(_join, length)) if joins else plain()
+    if not joins:
+        _disown(file.fileno())
+    _marks[path] = kept = _Kept(weakref.ref(file), emptier is not None, task, name, is_readable)
+    _hear_seeks(kept, file)
+    with suppress(OSError):
+        kept.end = os.lseek(file.fileno(), 0, os.SEEK_CUR)
+        if is_readable and not joins:
+            os.setxattr(file.fileno(), _LENGTH, b"%s %s 0" % (_job, name))
+        if not joins:
+            os.removexattr(file.fileno(), _PLACE)
+    if joins and call and openings.is_exact(name):
+        openings.on_return(call, functools.partial(_go_on, kept))
+    return file
+
+
+def _disown(file: int) -> None:
+    """Has the next process that opens a file with mode `w+` empty it."""
+    with suppress(OSError):
+        os.removexattr(file, _LENGTH)
+
+
+def _hear_seeks(kept: _Kept, file: Any) -> None:
     buffer = getattr(file, "buffer", file)
     raw, number = weakref.ref(getattr(buffer, "raw", buffer)), file.fileno()
 
@@ -172,29 +221,39 @@ def _keep(path: str, file: Any, is_marked: bool, task: _Task, is_emptied: bool) 
         kept.has_sought |= (offset, whence) != (0, os.SEEK_CUR)
         if not kept.name and whence == os.SEEK_SET and offset > os.fstat(number).st_size:
             kept.has_skipped = True
+        if kept.is_readable and (offset, whence) not in ((0, os.SEEK_CUR), (0, os.SEEK_END)):
+            _disown(number)
         # The collector clears weak references before it closes a file.
-        return (
-            io.FileIO.seek(it, offset, whence)
-            if (it := raw())
-            else os.lseek(number, offset, whence)
-        )
-
-    def go_on() -> None:
-        with suppress(OSError, ValueError):
-            kept.seen = _place(number)
-            if (file := kept.file()) is not None and kept.seen and kept.seen[0] == kept.name:
-                file.flush()
-                # A seek on opening holds for this process, but must not send the others back.
-                stays = kept.has_sought and file.tell() != os.fstat(number).st_size
-                kept.go_to(file, file.tell() if stays else kept.seen[1])
+        if (it := raw()) is None:
+            return os.lseek(number, offset, whence)
+        return io.FileIO.seek(it, offset, whence)
 
     vars(raw())["seek"] = seek
-    with suppress(OSError):
-        kept.end = os.lseek(number, 0, os.SEEK_CUR)
-        if is_emptied:
-            os.removexattr(number, _PLACE)
-    if call and openings.is_exact(kept.name) and not is_emptied:
-        openings.on_return(call, go_on)
+
+
+def _go_on(kept: _Kept) -> None:
+    """Takes up the place of an earlier process, as the cached function returns in this one."""
+    with suppress(OSError, ValueError):
+        if (file := kept.file()) is None:
+            return
+        kept.seen = _noted(file.fileno(), _PLACE)
+        if kept.seen and kept.seen[0] == kept.name:
+            file.flush()
+            # A seek on opening holds for this process, but must not send the others back.
+            stays = kept.has_sought and not kept.is_readable
+            stays = stays and file.tell() != os.fstat(file.fileno()).st_size
+            kept.go_to(file, file.tell() if stays else kept.seen[1])
+
+
+def _note_length(kept: _Kept, file: int) -> None:
+    owner, length = _noted(file, _LENGTH) or (b"", 0)
+    if owner != kept.name or length == (size := os.fstat(file).st_size):
+        return
+    if kept.end == size:
+        os.setxattr(file, _LENGTH, b"%s %s %d" % (_job, owner, size))
+    elif not _is_joined(file):
+        # It was written through its descriptor, and may be a work file.
+        _disown(file)
 
 
 def _note_place(kept: _Kept, file: int) -> None:
@@ -212,8 +271,8 @@ def _update_marks(task: _Task) -> None:
         with suppress(OSError, ValueError):
             if (file := kept.file()) is None or file not in _written:
                 del _marks[path]
-                if kept.is_marked:
-                    for name in (_MARK, _PLACE, _JOINED):
+                if kept.is_marked or kept.is_readable:
+                    for name in (_MARK, _PLACE, _JOINED, _LENGTH):
                         with suppress(OSError):
                             os.removexattr(path, name)
                 continue
@@ -228,6 +287,8 @@ def _update_marks(task: _Task) -> None:
             if not kept.is_marked:
                 kept.is_marked = True
                 os.setxattr(path, _MARK, b" ".join([_job, *(b"%d" % it for it in kept.emptier)]))
+            if kept.is_readable:
+                _note_length(kept, file.fileno())
 
 
 def catch_up() -> None:
@@ -237,7 +298,7 @@ def catch_up() -> None:
             # Any other opener would have an offset of its own in plain Python too.
             if (file := kept.file()) is None or not _is_joined(number := file.fileno()):
                 continue
-            before, kept.seen = kept.seen, _place(number)
+            before, kept.seen = kept.seen, _noted(number, _PLACE)
             name, place = kept.seen or (b"", _END)
             if name == kept.name and openings.is_exact(name) and kept.seen != before:
                 kept.go_to(file, place)
@@ -248,8 +309,14 @@ def catch_up() -> None:
                     kept.go_to(file, _END)
 
 
+def _bears(file: int, attribute: str) -> bool:
+    with suppress(OSError):
+        return os.getxattr(file, attribute) == _job
+    return False
+
+
 def _is_joined(file: int) -> bool:
-    return os.getxattr(file, _JOINED) == _job and _emptier(file) == ()
+    return _bears(file, _JOINED) and _emptier(file) == ()
 
 
 def _is_blank(file: int, offset: int) -> bool:
@@ -273,13 +340,14 @@ def watch(task: Callable[[], _Task]) -> None:
     plain = io.open
 
     def noting(*arguments: Any, **options: Any) -> Any:
-        path = _emptied_path(*arguments, **options)
-        emptier = _emptier(path) if path and path not in _marks else None
-        if emptier is not None and not (emptier and emptier == task()):
-            options["opener"] = _open_at_end
-        file = plain(*arguments, **options)
+        path, is_readable = _emptied(*arguments, **options)
+        opening = functools.partial(plain, *arguments, **options)
         if path and path not in _marks:
-            _keep(path, file, emptier is not None, task(), "opener" not in options)
+            file = _open(opening, path, is_readable, task())
+        else:
+            file = opening()
+            if path:
+                _disown(file.fileno())
         if file.writable():
             _written.add(file)
             # After a rollback, this task could run again before the emptier does.

@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 
 from stencil._capture.introspect import CACHED_FUNCTION
-from stencil._capture.origin import PACKAGE_FOLDER
+from stencil._capture.origin import PACKAGE_FOLDER, is_users_file
 
 _VALUES = (type(None), int, float, str, bytes, PurePath, np.number)
 _is_cached: weakref.WeakKeyDictionary[CodeType, bool] = weakref.WeakKeyDictionary()
@@ -36,6 +36,17 @@ def cached_call() -> FrameType | None:
         codes = {getattr(vars(it).get("__wrapped__"), "__code__", None) for it in caches}
         _is_cached.update({it.f_code: it.f_code in codes for it in frames})
     return next((it for it in frames if _is_cached[it.f_code]), None)
+
+
+def is_direct(call: FrameType) -> bool:
+    """Whether no library opens the file for `call`, since one would track offsets of its own."""
+    frame: FrameType | None = sys._getframe()
+    while frame:
+        path = frame.f_code.co_filename
+        if not (is_users_file(path) or path.startswith(PACKAGE_FOLDER) or "/pathlib" in path):
+            return False
+        frame = None if frame is call else frame.f_back
+    return True
 
 
 def name(call: FrameType) -> bytes:
