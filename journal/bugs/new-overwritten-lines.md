@@ -12,7 +12,7 @@ A process does the same before it ends. Closing a compressed file writes an empt
 
 **Cost.** Up to two `fstat` calls in each task for each such file, and two `getxattr` calls if it has grown.
 
-**What remains.** Tasks that open or write to the file at the same time have [a file of their own](new-lines-at-once.md).
+**What remains.** Tasks that open or write to the file at the same time [can still overwrite each other](new-lines-at-once.md).
 
 The fix also sent processes to the end that were meant to stay, which [has been mended](new-misplaced-records.md).
 

@@ -627,64 +627,6 @@ def test_a_work_file_holds_nothing_of_undone_tasks(tmp_path, monkeypatch, way):
         assert u.fetch()[0] == 15
 
 
-def test_tasks_that_open_and_write_at_once_lose_no_line(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    skip_without_attributes()
-    host = """
-import functools, sys
-from stencil._hosting import open_files
-open_files.serve_job(1)
-open_files.watch(lambda: task)
-
-@functools.cache
-def series():
-    file = open("series", "w")
-    print("header", file=file)
-    return file
-
-for step in range(300):
-    task = step, 0, int(sys.argv[1])
-    open_files.catch_up()
-    print(f"{sys.argv[1]}:{step}", file=series(), flush=step % 2 == 0)
-    if step == 0:
-        print(flush=True)
-        input()
-    open_files.flush(task)
-open_files.close()
-"""
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    hosts = [subprocess.Popen([sys.executable, "-c", host, it], **pipes) for it in "012"]
-    for each in hosts:
-        each.stdout.readline()
-    for each in hosts:
-        os.write(each.stdin.fileno(), b"\n")
-    for each in hosts:
-        each.communicate()
-    first, *lines = (tmp_path / "series").read_text().split()
-    assert first == "header"
-    assert sorted(lines) == sorted(f"{it}:{step}" for it in "012" for step in range(300))
-
-
-def test_tasks_that_seek_at_once_write_in_their_places(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    skip_without_attributes()
-    records = functools.cache(lambda: open("records", "wb"))  # noqa: SIM115
-
-    def report(task):
-        time.sleep(0.01)
-        records().seek(at := 4 * task.iteration + 3 - task.partition)
-        records().write(bytes([at]))
-
-    with (
-        Cluster(tmp_path / "cluster", machines=1, cores=2) as cluster,
-        stencil.Job(cluster=cluster.folder) as job,
-    ):
-        job.graph(4)
-        for _ in job.steps(20):
-            job.launch(report, stencil.TASK)
-    assert (tmp_path / "records").read_bytes() == bytes(range(80))
-
-
 def test_a_file_stays_open_when_the_driver_changes_an_input(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     series = functools.cache(lambda: open("series.txt", "w"))  # noqa: SIM115

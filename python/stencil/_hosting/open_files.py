@@ -12,8 +12,6 @@ be the same one in plain Python.
 
 Kernels may read a file with mode `w+`, so it is kept only while tasks just add to it, and what is
 written on opening may not come twice. A new process writes that again from the start.
-So does one that opens a file with `w` while the first task that has it still runs.
-Until some process seeks, each write to an opening that has an exact name is an atomic append.
 """
 
 import atexit
@@ -30,11 +28,10 @@ import re
 import stat
 import struct
 import sys
-import time
 import weakref
 import zlib
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -58,10 +55,6 @@ _PLACE = "user.stencil.left-at"
 """The job, the name of the opening that was last moved, and where that was left."""
 _LENGTH = "user.stencil.length"
 """For mode `w+`: the job, the name of the opening, and the file's length after the last task."""
-_CLAIM = "user.stencil.claimed-by"
-"""The job, the name of an opening that a cached function has returned, and a hash of its task."""
-_SOUGHT = "user.stencil.sought-by"
-"""The job, once a task has chosen where in the file to write."""
 _END = -1
 _job = b""
 _snapshot = b""
@@ -88,10 +81,6 @@ class _Kept:
     """Whether this task has, even if that has brought it back to the same offset."""
     has_skipped: bool = False
     """Whether it has been moved past the end. Only then is its holder worth a search."""
-    appends: bool = False
-    """Whether what it writes at the end goes there atomically."""
-    tail: int | None = None
-    """Its offset, if it was last sent to the end, or has appended. Others may have added more."""
     seen: tuple[bytes, int] | None = None
     """The name and the place that the file bore when this process last looked."""
 
@@ -197,132 +186,49 @@ def _open(plain: Callable[..., Any], path: str, is_readable: bool, task: _Task) 
         return file
     emptier, length = _emptier(path), None
     joins = emptier is not None and not (emptier and emptier == task)
-    claim = name + _snapshot[:8].hex().encode()
     if is_readable:
         # With other captured values, the function may write something else.
+        name += _snapshot[:8].hex().encode()
         owner, length = _noted(path, _LENGTH) or (b"", 0)
-        name, joins = claim, joins and owner == claim
-    appends = (
-        not is_readable and openings.is_exact(name) and bool(call and openings.is_direct(call))
-    )
-    with _locked(path) if appends and not joins else nullcontext():
-        owner, first = _noted(path, _CLAIM) or (b"", 0)
-        is_rival = appends and not joins and owner == claim and first != hash(task)
-        if joins or is_rival:
-            file = plain(opener=functools.partial(_join, sys.maxsize if is_rival else length))
-        else:
-            file = plain()
-            _disown(file.fileno(), _PLACE, *([_JOINED, _SOUGHT] if appends else []))
+        joins &= owner == name
+    file = plain(opener=functools.partial(_join, length)) if joins else plain()
+    if not joins:
+        _disown(file.fileno())
     _marks[path] = kept = _Kept(weakref.ref(file), emptier is not None, task, name, is_readable)
-    _hear_moves(kept, file)
+    _hear_seeks(kept, file)
     with suppress(OSError):
         kept.end = os.lseek(file.fileno(), 0, os.SEEK_CUR)
         if is_readable and not joins:
             os.setxattr(file.fileno(), _LENGTH, b"%s %s 0" % (_job, name))
-
-    def go_on() -> None:
-        if appends:
-            _begin_appending(kept, path, None if joins else claim)
-        if joins or appends:
-            _go_on(kept)
-
-    if call and openings.is_exact(name):
-        openings.on_return(call, go_on)
+        if not joins:
+            os.removexattr(file.fileno(), _PLACE)
+    if joins and call and openings.is_exact(name):
+        openings.on_return(call, functools.partial(_go_on, kept))
     return file
 
 
-@contextmanager
-def _locked(path: str) -> Iterator[None]:
-    """Locks a file's folder, if that takes no more than a second. Kernels may lock the file."""
-    with ExitStack() as stack:
-        with suppress(OSError):
-            folder = os.open(os.path.dirname(path), os.O_RDONLY | os.O_DIRECTORY)
-            stack.callback(os.close, folder)
-            for _ in range(1000):
-                with suppress(BlockingIOError):
-                    fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    break
-                time.sleep(0.001)
-        yield
+def _disown(file: int) -> None:
+    """Has the next process that opens a file with mode `w+` empty it."""
+    with suppress(OSError):
+        os.removexattr(file, _LENGTH)
 
 
-def _begin_appending(kept: _Kept, path: str, claim: bytes | None) -> None:
-    """Writes out a header in its place, as the cached function returns with the file still open."""
-    with suppress(OSError, ValueError):
-        if (file := kept.file()) is None or file.closed:
-            return
-        file.flush()
-        kept.appends = True
-        offset = os.lseek(number := file.fileno(), 0, os.SEEK_CUR)
-        kept.tail = None if kept.has_sought else offset
-        if claim is None:
-            return
-        with _locked(path):
-            owner, first = _noted(number, _CLAIM) or (b"", 0)
-            if owner == claim and first != hash(kept.emptier):
-                os.setxattr(number, _JOINED, _job)
-            else:
-                place = offset if kept.has_sought and offset != os.fstat(number).st_size else _END
-                os.setxattr(number, _PLACE, b"%s %s %d" % (_job, kept.name, place))
-                os.setxattr(number, _CLAIM, b"%s %s %d" % (_job, claim, hash(kept.emptier)))
-
-
-def _is_at_tail(kept: _Kept, file: int) -> bool:
-    """Whether nothing lies beyond its offset but what processes that share it have appended."""
-    if not kept.appends or kept.tail != os.lseek(file, 0, os.SEEK_CUR) or _bears(file, _SOUGHT):
-        return False
-    size = os.fstat(file).st_size
-    return size == kept.tail or (size > kept.tail and _bears(file, _JOINED))
-
-
-def _disown(file: int, *more: str) -> None:
-    """Keeps later processes from taking a file's contents for those of an earlier opening."""
-    for attribute in (_LENGTH, _CLAIM, *more):
-        with suppress(OSError):
-            os.removexattr(file, attribute)
-
-
-def _hear_moves(kept: _Kept, file: Any) -> None:
+def _hear_seeks(kept: _Kept, file: Any) -> None:
     buffer = getattr(file, "buffer", file)
     raw, number = weakref.ref(getattr(buffer, "raw", buffer)), file.fileno()
-    has_told = False
 
     def seek(offset: int, whence: int = os.SEEK_SET, /) -> int:
-        nonlocal has_told
         kept.has_sought |= (offset, whence) != (0, os.SEEK_CUR)
+        if not kept.name and whence == os.SEEK_SET and offset > os.fstat(number).st_size:
+            kept.has_skipped = True
+        if kept.is_readable and (offset, whence) not in ((0, os.SEEK_CUR), (0, os.SEEK_END)):
+            _disown(number)
         # The collector clears weak references before it closes a file.
         if (it := raw()) is None:
             return os.lseek(number, offset, whence)
-        reached = io.FileIO.seek(it, offset, whence)
-        if not kept.name and whence == os.SEEK_SET and offset > os.fstat(number).st_size:
-            kept.has_skipped = True
-        if (offset, whence) == (0, os.SEEK_END):
-            kept.tail = reached
-        elif (offset, whence) != (0, os.SEEK_CUR) and kept.is_readable:
-            _disown(number)
-        elif (offset, whence) != (0, os.SEEK_CUR) and not has_told:
-            has_told = True
-            with suppress(OSError):
-                os.setxattr(number, _SOUGHT, _job)
-        return reached
-
-    def write(data: Any, /) -> int | None:
-        if (it := raw()) is None:
-            return os.write(number, data)
-        if it.closed or not _is_at_tail(kept, number):
-            return io.FileIO.write(it, data)
-        # Left on, the flag would also misplace what is written through the descriptor.
-        flags = fcntl.fcntl(number, fcntl.F_GETFL)
-        fcntl.fcntl(number, fcntl.F_SETFL, flags | os.O_APPEND)
-        try:
-            return io.FileIO.write(it, data)
-        finally:
-            fcntl.fcntl(number, fcntl.F_SETFL, flags)
-            kept.tail = os.lseek(number, 0, os.SEEK_CUR)
+        return io.FileIO.seek(it, offset, whence)
 
     vars(raw())["seek"] = seek
-    if openings.is_exact(kept.name) and not kept.is_readable:
-        vars(raw())["write"] = write
 
 
 def _go_on(kept: _Kept) -> None:
@@ -352,7 +258,7 @@ def _note_length(kept: _Kept, file: int) -> None:
 
 def _note_place(kept: _Kept, file: int) -> None:
     size = os.fstat(file).st_size
-    kept.was_at_end, kept.has_sought = kept.end == size or _is_at_tail(kept, file), False
+    kept.was_at_end, kept.has_sought = kept.end == size, False
     if (place := (kept.name, _END if kept.was_at_end else kept.end)) != kept.seen:
         with suppress(OSError):
             os.setxattr(file, _PLACE, b"%s %s %d" % (_job, *place))
@@ -365,8 +271,8 @@ def _update_marks(task: _Task) -> None:
         with suppress(OSError, ValueError):
             if (file := kept.file()) is None or file not in _written:
                 del _marks[path]
-                if kept.is_marked or kept.is_readable or kept.appends:
-                    for name in (_MARK, _PLACE, _JOINED, _LENGTH, _CLAIM, _SOUGHT):
+                if kept.is_marked or kept.is_readable:
+                    for name in (_MARK, _PLACE, _JOINED, _LENGTH):
                         with suppress(OSError):
                             os.removexattr(path, name)
                 continue
@@ -380,8 +286,6 @@ def _update_marks(task: _Task) -> None:
                 kept.is_marked, kept.emptier = False, ()
             if not kept.is_marked:
                 kept.is_marked = True
-                if kept.appends and _bears(file.fileno(), _JOINED):
-                    kept.emptier = ()
                 os.setxattr(path, _MARK, b" ".join([_job, *(b"%d" % it for it in kept.emptier)]))
             if kept.is_readable:
                 _note_length(kept, file.fileno())

@@ -1,28 +1,21 @@
-"""Two partitions write at once to a file that is kept open with "w" in scratch, and one's lines replace the other's.
+"""Two partitions write at once to a file that is kept open with "w", and one's lines replace the other's.
 
-With the option `gzip`, a cached function opens a compressed file. With `control`, it opens a plain one.
-With `readable`, that has mode "w+". With `sought`, each process seeks once, to where it is.
+With the option `control`, the file is opened with "a".
 """
 
-import functools, gzip, os, sys, time, zlib
+import functools, os, sys, time
+from pathlib import Path
 
 import _kit
 import stencil
 
-opener = gzip.open if "gzip" in sys.argv else open
-opening = lambda: opener("series.txt", "w+" if "readable" in sys.argv else "wt")
-if sys.argv[1:]:
-    opening = functools.cache(opening)
-files = stencil.scratch([])
+MODE = "a" if "control" in sys.argv else "w"
+series = functools.cache(lambda: open("series.txt", MODE))
 
 
 def report(task):
-    if not files:
-        files.append(opening())
-        if "sought" in sys.argv:
-            files[0].seek(files[0].tell())
     time.sleep(0.2)
-    print(task.partition, file=files[0])
+    print(task.partition, file=series())
 
 
 def case():
@@ -32,10 +25,7 @@ def case():
             job.graph(2)
             for _ in job.steps(10):
                 job.launch(report, stencil.TASK)
-        try:
-            found = len(opener("series.txt", "rt").read().split())
-        except (OSError, EOFError, zlib.error):
-            found = 0
+        found = len(Path("series.txt").read_text().split())
     return found != 20, f"the job succeeded, and its file has {found} of 20 lines"
 
 
