@@ -448,7 +448,7 @@ def take_turns(tmp_path, report, steps):
 
     with (
         Cluster(tmp_path / "cluster", machines=2, cores=1) as cluster,
-        stencil.Job(cluster=cluster.folder, workers=2, balance=False) as job,
+        stencil.Job(cluster=cluster.folder) as job,
     ):
         job.graph(2)
         for _ in job.steps(steps):
@@ -491,6 +491,58 @@ def test_so_do_those_that_hold_it_in_scratch(tmp_path, monkeypatch, files, wante
 
     take_turns(tmp_path, report, 4)
     assert (tmp_path / "stripes.bin").read_bytes() == wanted
+
+
+def test_and_one_that_looks_while_another_task_has_written_but_not_ended(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    host = """
+import functools, sys
+from stencil._hosting import open_files
+turn = int(sys.argv[1])
+open_files.serve_job(1)
+open_files.watch(lambda: (0, 0, turn))
+
+@functools.cache
+def stripe(turn):
+    file = open("stripes.bin", "wb", buffering=0)
+    file.seek(3 * turn)
+    return file
+
+for order in sys.stdin:
+    if order == "end\\n":
+        open_files.flush((0, 0, turn))
+    else:
+        open_files.catch_up()
+        stripe(turn).write(order.strip().encode())
+    print(flush=True)
+"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with (
+        subprocess.Popen([sys.executable, "-c", host, "0"], **pipes) as first,
+        subprocess.Popen([sys.executable, "-c", host, "1"], **pipes) as second,
+    ):
+        for turn, *order in ("0a", "0end", "1b", "0", "0end", "1end", "0aa", "0end", "1bb", "1end"):
+            each = second if int(turn) else first
+            print("".join(order), file=each.stdin, flush=True)
+            assert each.stdout.readline()
+    assert (tmp_path / "stripes.bin").read_bytes() == b"aaabbb"
+
+
+def test_a_file_that_is_lengthened_on_opening_is_filled_from_its_start(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+    @functools.cache
+    def series():
+        file = open("series", "wb")  # noqa: SIM115
+        file.truncate(4)
+        return file
+
+    def report(turn, step):
+        series().write(b"%d" % step if step and not turn else b"")
+
+    take_turns(tmp_path, report, 4)
+    assert (tmp_path / "series").read_bytes() == b"123\0"
 
 
 def test_a_seek_on_opening_does_not_send_other_processes_back(tmp_path, monkeypatch):

@@ -75,8 +75,10 @@ class _Kept:
     is_readable: bool
     end: int = 0
     """Its offset after the last task."""
-    was_at_end: bool = True
+    was_at_end: bool | None = None
     """Whether that was the file's end, when a task last moved it."""
+    own_end: int = 0
+    """Its offset before it followed the file's growth."""
     has_sought: bool = False
     """Whether this task has, even if that has brought it back to the same offset."""
     has_skipped: bool = False
@@ -87,7 +89,7 @@ class _Kept:
     def go_to(self, file: Any, place: int) -> None:
         self.was_at_end = place == _END
         self.end = file.seek(0, os.SEEK_END) if self.was_at_end else file.seek(place)
-        self.has_sought = False
+        self.own_end, self.has_sought = self.end, False
 
 
 _marks: dict[str, _Kept] = {}
@@ -258,7 +260,7 @@ def _note_length(kept: _Kept, file: int) -> None:
 
 def _note_place(kept: _Kept, file: int) -> None:
     size = os.fstat(file).st_size
-    kept.was_at_end, kept.has_sought = kept.end == size, False
+    kept.was_at_end, kept.own_end, kept.has_sought = kept.end == size, kept.end, False
     if (place := (kept.name, _END if kept.was_at_end else kept.end)) != kept.seen:
         with suppress(OSError):
             os.setxattr(file, _PLACE, b"%s %s %d" % (_job, *place))
@@ -281,6 +283,9 @@ def _update_marks(task: _Task) -> None:
                 kept.name = openings.name_by_holder(file)
             if kept.end != before or kept.has_sought:
                 _note_place(kept, file.fileno())
+            elif kept.was_at_end is None:
+                kept.was_at_end = kept.end == os.fstat(file.fileno()).st_size
+                kept.own_end = kept.end
             # A partition may lag, and a checkpoint could then hold its task but not the emptier.
             if kept.end != before and task[:2] < kept.emptier[:2]:
                 kept.is_marked, kept.emptier = False, ()
@@ -302,11 +307,15 @@ def catch_up() -> None:
             name, place = kept.seen or (b"", _END)
             if name == kept.name and openings.is_exact(name) and kept.seen != before:
                 kept.go_to(file, place)
-            elif kept.was_at_end and place == _END and os.fstat(number).st_size > kept.end:
+            elif kept.was_at_end and os.fstat(number).st_size > kept.own_end:
                 if name and not kept.name:
                     kept.name = openings.name_by_holder(file)
-                if not (openings.are_unlike(name, kept.name) and _is_blank(number, kept.end)):
-                    kept.go_to(file, _END)
+                # A task notes its name only after it has written, so this may undo an earlier move.
+                if openings.are_unlike(name, kept.name) and _is_blank(number, kept.own_end):
+                    kept.end = file.seek(kept.own_end)
+                elif place == _END:
+                    kept.end = file.seek(0, os.SEEK_END)
+                kept.has_sought = False
 
 
 def _bears(file: int, attribute: str) -> bool:
