@@ -83,6 +83,8 @@ class _Kept:
     """Whether this task has, even if that has brought it back to the same offset."""
     has_skipped: bool = False
     """Whether it has been moved past the end. Only then is its holder worth a search."""
+    written_to: int = 0
+    """For mode `w+`: its offset when its buffer was last written out."""
     seen: tuple[bytes, int] | None = None
     """The name and the place that the file bore when this process last looked."""
 
@@ -197,7 +199,7 @@ def _open(plain: Callable[..., Any], path: str, is_readable: bool, task: _Task) 
     if not joins:
         _disown(file.fileno())
     _marks[path] = kept = _Kept(weakref.ref(file), emptier is not None, task, name, is_readable)
-    _hear_seeks(kept, file)
+    _hear_moves(kept, file)
     with suppress(OSError):
         kept.end = os.lseek(file.fileno(), 0, os.SEEK_CUR)
         if is_readable and not joins:
@@ -215,7 +217,7 @@ def _disown(file: int) -> None:
         os.removexattr(file, _LENGTH)
 
 
-def _hear_seeks(kept: _Kept, file: Any) -> None:
+def _hear_moves(kept: _Kept, file: Any) -> None:
     buffer = getattr(file, "buffer", file)
     raw, number = weakref.ref(getattr(buffer, "raw", buffer)), file.fileno()
 
@@ -230,7 +232,16 @@ def _hear_seeks(kept: _Kept, file: Any) -> None:
             return os.lseek(number, offset, whence)
         return io.FileIO.seek(it, offset, whence)
 
+    def write(data: Any, /) -> int | None:
+        count = os.write(number, data) if (it := raw()) is None else io.FileIO.write(it, data)
+        with suppress(OSError):
+            kept.written_to = os.lseek(number, 0, os.SEEK_CUR)
+        return count
+
     vars(raw())["seek"] = seek
+    # A kernel may hold nothing but the `write` of an unbuffered file, which must keep that open.
+    if kept.is_readable and buffer is not raw():
+        vars(raw())["write"] = write
 
 
 def _go_on(kept: _Kept) -> None:
@@ -251,7 +262,7 @@ def _note_length(kept: _Kept, file: int) -> None:
     owner, length = _noted(file, _LENGTH) or (b"", 0)
     if owner != kept.name or length == (size := os.fstat(file).st_size):
         return
-    if kept.end == size:
+    if kept.end == kept.written_to == size:
         os.setxattr(file, _LENGTH, b"%s %s %d" % (_job, owner, size))
     elif not _is_joined(file):
         # It was written through its descriptor, and may be a work file.

@@ -1,6 +1,7 @@
 """A kernel keeps a file open with "w+" in scratch. Its worker is killed, and the next empties the file.
 
 With the option `control`, a cached function opens it. With `seeks`, one does, and each task seeks to its record.
+With `unbuffered`, one does, and each task writes to its descriptor.
 """
 
 import functools, os, signal, sys, time
@@ -12,7 +13,8 @@ import stencil
 files = stencil.scratch([])
 opening = lambda: open("series.txt", "w+")
 SEEKS = "seeks" in sys.argv
-if SEEKS or "control" in sys.argv:
+IS_UNBUFFERED = "unbuffered" in sys.argv
+if sys.argv[1:]:
     opening = functools.cache(opening)
 
 
@@ -21,7 +23,10 @@ def report(task):
         files.append(opening())
     if SEEKS:
         files[0].seek(2 * task.iteration)
-    print(task.iteration, file=files[0])
+    if IS_UNBUFFERED:
+        os.write(files[0].fileno(), b"%d\n" % task.iteration)
+    else:
+        print(task.iteration, file=files[0])
 
 
 def case():
