@@ -15,13 +15,13 @@ At first that missed a machine that stutters so badly that it should be left, wh
 **Cost.** A replay runs to its end without a machine whose link has been mended, however long that is, and other running jobs do without it too.
 A test required such a machine to return within two minutes, in the middle of the replay, which is this very bug. It now requires it to return within 10 s of the replay's end. Its half for a machine that is needed is as it was.
 
-**What remains.** Three kinds of job are still given the machine, since to keep it out could harm them for ever. The link can then cost one rollback, [and no more under that leader](new-replay-cut-again-and-again.md).
+**What remains.** Three kinds of job are still given the machine, since to keep it out could harm them for ever. The link can then cost a replay one rollback, [and no more](new-replay-cut-again-and-again.md). [No rule avoids that](leader-18-what-cannot-be-known.md).
 
 - One that has lacked memory, or has rolled back three times in a row. Workers that a watchdog kills for memory look just like those that are killed for no reason. The first job gets no further without the machine, and the second is safer without it.
-- One that cannot otherwise leave a machine that stutters.
-- One that has caught up, and has not ended an iteration when the link has worked for two minutes. That may be one long iteration, or the rest of a script that counts none.
+- One that cannot otherwise leave a machine that stutters. [An attempt to narrow this](leader-18-stutter-brings-a-machine-back.md) failed.
+- One that has caught up, and has not ended an iteration when the link has worked for two minutes. That may be one long iteration, or the rest of a script that counts none. This was [narrowed later](leader-18-long-iteration.md).
 
-Before this change as after it, a machine stays out if the other end of its link runs for only a tenth of the time (*untested link*). The link's tests then fail, as if it were still broken. No fix was tried: to return without a test risks rollback after rollback.
+The review also found that a machine [stayed out while the other end of its link hardly ran](untested-link.md).
 
 **Test.** `a_link_that_seldom_fails_cuts_no_replay_short` and `a_machine_is_kept_out_of_a_replay_only_until_that_ends_or_needs_it`, in `sim/tests/sim/stragglers.rs`. `a_machine_waits_for_two_minutes_*` holds the last exception.
 The review's are `*_of_a_job_that_has_declared_too_much_without_it`, in `controller/src/tests/memory.rs`, `*_whose_only_other_machine_stutters` and `*_gives_up_its_place_to_one_that_stutters`.

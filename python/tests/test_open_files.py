@@ -438,6 +438,250 @@ def test_two_openings_in_a_script_keep_their_own_places(tmp_path, monkeypatch, m
     assert (tmp_path / "stripes.bin").read_bytes() == b"aaabbb"
 
 
+def take_turns(tmp_path, report, steps):
+    """Has two processes run `report(turn, step)`, one after the other."""
+
+    def kernel(task, turn):
+        if task.partition == turn:
+            report(turn, task.iteration)
+        return 0
+
+    with (
+        Cluster(tmp_path / "cluster", machines=2, cores=1) as cluster,
+        stencil.Job(cluster=cluster.folder) as job,
+    ):
+        job.graph(2)
+        for _ in job.steps(steps):
+            for turn in range(2):
+                float(job.launch(kernel, stencil.TASK, turn, reduce="sum"))
+
+
+@pytest.mark.parametrize("other", [None, len])
+def test_processes_keep_to_their_own_parts_of_a_file(tmp_path, monkeypatch, other):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+
+    @functools.cache
+    def stripe(turn, other):
+        file = open("stripes.bin", "wb")  # noqa: SIM115
+        file.seek(3 * turn)
+        return file
+
+    def report(turn, step):
+        stripe(turn, other).write(b"ab"[turn : turn + min(step, 1)])
+
+    take_turns(tmp_path, report, 4)
+    assert (tmp_path / "stripes.bin").read_bytes() == b"aaabbb"
+
+
+@pytest.mark.parametrize(("files", "wanted"), [(2, b"aaa-bbb"), (1, b"\0\0\0-ababab")])
+def test_so_do_those_that_hold_it_in_scratch(tmp_path, monkeypatch, files, wanted):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    opened = stencil.scratch({})
+
+    def report(turn, step):
+        if turn % files not in opened:
+            opened[turn % files] = open("stripes.bin", "wb")  # noqa: SIM115
+        if step:
+            opened[turn % files].write(b"ab"[turn : turn + 1])
+        elif turn:
+            opened[turn % files].seek(3)
+            opened[turn % files].write(b"-")
+
+    take_turns(tmp_path, report, 4)
+    assert (tmp_path / "stripes.bin").read_bytes() == wanted
+
+
+def test_and_one_that_looks_while_another_task_has_written_but_not_ended(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    host = """
+import functools, sys
+from stencil._hosting import open_files
+turn = int(sys.argv[1])
+open_files.serve_job(1)
+open_files.watch(lambda: (0, 0, turn))
+
+@functools.cache
+def stripe(turn):
+    file = open("stripes.bin", "wb", buffering=0)
+    file.seek(3 * turn)
+    return file
+
+for order in sys.stdin:
+    if order == "end\\n":
+        open_files.flush((0, 0, turn))
+    else:
+        open_files.catch_up()
+        stripe(turn).write(order.strip().encode())
+    print(flush=True)
+"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with (
+        subprocess.Popen([sys.executable, "-c", host, "0"], **pipes) as first,
+        subprocess.Popen([sys.executable, "-c", host, "1"], **pipes) as second,
+    ):
+        for turn, *order in ("0a", "0end", "1b", "0", "0end", "1end", "0aa", "0end", "1bb", "1end"):
+            each = second if int(turn) else first
+            print("".join(order), file=each.stdin, flush=True)
+            assert each.stdout.readline()
+    assert (tmp_path / "stripes.bin").read_bytes() == b"aaabbb"
+
+
+def test_a_file_that_is_lengthened_on_opening_is_filled_from_its_start(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+    @functools.cache
+    def series():
+        file = open("series", "wb")  # noqa: SIM115
+        file.truncate(4)
+        return file
+
+    def report(turn, step):
+        series().write(b"%d" % step if step and not turn else b"")
+
+    take_turns(tmp_path, report, 4)
+    assert (tmp_path / "series").read_bytes() == b"123\0"
+
+
+def test_a_seek_on_opening_does_not_send_other_processes_back(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+
+    @functools.cache
+    def series():
+        file = open("series", "wb")  # noqa: SIM115
+        file.seek(2)
+        return file
+
+    take_turns(tmp_path, lambda turn, step: series().write(b"" if turn else b"%d" % step), 4)
+    assert (tmp_path / "series").read_bytes() == b"\x00\x000123"
+
+
+USES = {
+    "rewinds": lambda file, at: (file.write(b"%d" % at), file.seek(0)),
+    "rewinds later": lambda file, at: at > 2 and (file.write(b"%d" % at), file.seek(0)),
+    "steps back": lambda file, at: (file.write(b"%d.." % at), file.seek(-2, 1)),
+    "skips": lambda file, at: file.seek(2, 1) if at % 3 == 1 else file.write(b"%d" % at),
+    "pads": lambda file, at: (file.seek(2, 1), file.write(b"%d" % at)),
+    "appends zeros": lambda file, at: np.float64(at).tofile(file),
+    "counts": lambda file, at: (
+        (file.seek(0), file.write(b"%d" % at), file.seek(0, 2))
+        if at % 3 == 0
+        else file.write(b"row")
+    ),
+}
+
+
+def test_processes_share_the_offset_of_one_opening(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    opened = functools.cache(lambda name: open(name, "wb"))  # noqa: SIM115
+
+    def report(turn, step):
+        for name, use in USES.items():
+            use(opened(name), 2 * step + turn)
+
+    take_turns(tmp_path, report, 4)
+    for name, use in USES.items():
+        with open("plain", "wb") as plain:
+            for at in range(8):
+                use(plain, at)
+        assert (tmp_path / name).read_bytes() == (tmp_path / "plain").read_bytes(), name
+
+
+def test_a_file_that_can_be_read_too_outlasts_a_worker(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+
+    @functools.cache
+    def opened(name):
+        file = open(name, "w+")  # noqa: SIM115
+        file.write("header ")
+        return file
+
+    def report(task):
+        opened("series.txt").write(f"{task.iteration} ")
+        opened("series.txt").seek(0, os.SEEK_END)
+        return os.path.getsize("series.txt")
+
+    with (
+        Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster,
+        stencil.Job(cluster=cluster.folder) as job,
+    ):
+        job.graph(1)
+        for step in job.steps(4):
+            if step == 3:
+                job.wait()
+                # A task that is killed may leave something behind.
+                with open("series.txt", "a") as series:
+                    series.write("unfinished")
+                kill_the_worker(cluster, job)
+            assert int(job.launch(report, stencil.TASK, reduce="sum")) == 9 + 2 * step
+    assert (tmp_path / "series.txt").read_text() == "header 0 1 2 3 "
+
+
+def test_but_is_emptied_for_other_captured_values(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+    @functools.cache
+    def table():
+        file = open("table.txt", "w+")  # noqa: SIM115
+        file.write("x" * sizes[0])
+        return file
+
+    def report():
+        table().flush()
+        return os.path.getsize("table.txt")
+
+    with (
+        Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster,
+        stencil.Job(cluster=cluster.folder) as job,
+    ):
+        job.graph(1)
+        for sizes in ([5], [3]):
+            table.cache_clear()
+            if sizes == [3]:
+                job.wait()
+                kill_the_worker(cluster, job)
+            assert [int(job.launch(report, reduce="sum"))] == sizes
+
+
+@pytest.mark.parametrize("way", ["read", "size", "descriptor", "offset"])
+def test_a_work_file_holds_nothing_of_undone_tasks(tmp_path, monkeypatch, way):
+    monkeypatch.chdir(tmp_path)
+    work = functools.cache(lambda: open("work", "w+b"))  # noqa: SIM115
+
+    def measure(u, count):
+        if way == "descriptor":
+            os.pwrite(work().fileno(), b"x" * count, 0)
+        elif way == "offset":
+            os.lseek(work().fileno(), 0, os.SEEK_SET)
+            os.write(work().fileno(), b"x" * count)
+        else:
+            work().seek(0)
+            work().write(b"x" * count)
+            work().flush()
+        if way == "read":
+            work().seek(0)
+        u += len(work().read()) if way == "read" else os.path.getsize("work")
+
+    with (
+        Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster,
+        stencil.Job(cluster=cluster.folder) as job,
+    ):
+        u = job.grid((1,), (1,)).field("u")
+        for step in job.steps(5):
+            job.launch(measure, stencil.write(u), step + 1)
+            if step == 0:
+                job.wait()
+            if step == 3:
+                u.fetch()
+                kill_the_worker(cluster, job)
+        assert u.fetch()[0] == 15
+
+
 def test_a_file_stays_open_when_the_driver_changes_an_input(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     series = functools.cache(lambda: open("series.txt", "w"))  # noqa: SIM115

@@ -3,6 +3,7 @@
 use stencil_protocol::MachineName;
 use stencil_protocol::worker::{ToWorker, WorkerInfo};
 
+use super::incidents::was_replay_cut;
 use super::machine::STUTTER_WINDOWS;
 use super::{Health, Review};
 use crate::leader::Output;
@@ -53,7 +54,7 @@ impl Health {
     /// Quarantines the worst stuttering machine whose jobs would be faster without it. Its
     /// partitions then move off it with no rollback.
     fn eviction(&mut self, review: Review) -> Option<Op> {
-        let Review { state, registry, now, .. } = review;
+        let Review { state, now, .. } = review;
         let is_worth_evicting = |&(machine, lost): &(&MachineName, f64)| {
             let hosted = state.live.values().filter(|job| job.allocation.has_ranks_on(machine));
             let costs = hosted.map(|job| cost_of_losing(machine, job, review));
@@ -64,7 +65,7 @@ impl Health {
         };
         let losses = self.excess_losses(STUTTER_WINDOWS, review);
         let worst = losses.into_iter().rfind(is_worth_evicting);
-        let (machine, lost) = worst.filter(|_| registry.quarantine_room(state) > 0)?;
+        let (machine, lost) = worst.filter(|_| has_room_for_a_stutter(review))?;
         let reason = match self.machines[machine].distant_ms {
             Some(ms) => format!("it keeps stalling its jobs, with round trips of {ms} ms or more"),
             None => format!("it keeps stalling, for {:.0}% of the time", lost * 100.0),
@@ -100,6 +101,7 @@ impl Health {
         // A replay on a machine that stutters, and that it cannot leave, needs another at once.
         let mut stuttering = self.excess_losses(STUTTER_WINDOWS, review);
         stuttering.retain(|(_, lost)| *lost >= STUTTER_SHARE_MIN);
+        // So it does if leaving would put over a third of the machines out, and leave it too few.
         let is_full = registry.quarantine_room(state) == 0;
         let is_trapped = |job: &Job| {
             let mut own = stuttering.iter().filter(|it| job.allocation.has_ranks_on(it.0));
@@ -112,10 +114,12 @@ impl Health {
         let is_too_soon = at_risk().any(&is_making_up);
         // No time of health shows that it would not. So time ends the wait only for a job that has
         // caught up, whose next iteration may never end, and only if no link has cut a replay short.
-        let is_behind = |job: &Job| job.run.committed_mark.statement < job.committed.statement;
+        let has_goal = |job: &Job| {
+            job.run.committed_mark.statement < job.committed.statement
+                || job.committed.iteration < job.history.head.iteration
+        };
         let is_endless = at_risk().any(|job| {
-            (is_making_up(job) && is_behind(job))
-                || (needs(job.id).was_replay_cut && job.is_replaying())
+            (is_making_up(job) && has_goal(job)) || (job.is_replaying() && was_replay_cut(job))
         });
         // An end that is too far off was set by a clock that was ahead of this one.
         let to_come = now.wall_ms + 1..now.wall_ms + 2 * self.tolerances.quarantine_ms;
@@ -206,6 +210,18 @@ impl Health {
         shares.iter_mut().for_each(|(_, share)| *share -= median);
         shares
     }
+}
+
+/// Whether one more machine may be quarantined for a stutter. Those that are out for their links take
+/// no place from it, since they may never be able to return.
+fn has_room_for_a_stutter(Review { state, registry, .. }: Review) -> bool {
+    let is_out_for_links = |name: &MachineName| match state.excluded.get(name) {
+        Some(Exclusion::Quarantined(it)) => {
+            matches!(&it.until, QuarantineEnd::Probation { peers, .. } if !peers.is_empty())
+        }
+        _ => false,
+    };
+    registry.room_beside(|name| state.is_quarantined(name) && !is_out_for_links(name)) > 0
 }
 
 /// The share of its speed that a job would lose with a machine's cores, after replacements. It is
