@@ -126,6 +126,10 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | leader 18 | [A machine whose link was mostly down returned during the replay](leader-18-machine-returns-during-the-replay.md) |
 | new | [A link cut a long replay short again and again](new-replay-cut-again-and-again.md) |
 | leader 18 | [A link that worked for two minutes cut a longer replay short](leader-18-long-replay.md) |
+| leader 18 | [A link that worked for two minutes cut a longer iteration short](leader-18-long-iteration.md) |
+| leader 18 | [A stutter brings back a machine whose link keeps failing](leader-18-stutter-brings-a-machine-back.md) |
+| leader 18 | [A job that may need a machine cannot be kept from its link](leader-18-what-cannot-be-known.md) |
+| untested link | [A machine stayed out while the other end of its link hardly ran](untested-link.md) |
 | leader 15 | [A capped job that slowed down stalled, and lost far more than its cap](leader-15-capped-job-slows-down.md) |
 | leader 19 | [A link that kept failing briefly slowed a job for good](leader-19-link-keeps-stalling.md) |
 | leader 20 | [A capped job goes past its cap while no checkpoint can be saved (open)](leader-20-cap-while-nothing-is-saved.md) |
@@ -228,6 +232,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A file that stayed open was emptied by a changed input, or doubled by a rollback](new-kept-open-file-emptied-or-doubled.md) |
 | repeated lines | [A rollback to before a file was opened left its lines there twice](new-repeated-lines.md) |
 | overwritten lines | [Two cores overwrote each other's lines in a file that stayed open](new-overwritten-lines.md) |
+| overwritten lines | [Records went to the end of a file that several processes kept open](new-misplaced-records.md) |
+| rest of engine 3 | [Each new process emptied a file that was kept open with `"w+"`](new-readable-file-emptied.md) |
+| overwritten lines | [Tasks that write at once overwrite each other's lines](new-lines-at-once.md) |
 | repeated header | [A new process writes a file's header again](new-repeated-header.md) |
 | new | [A package that only a kernel imported was not compared](new-package-of-a-kernel.md) |
 | new | [A preloaded maths library was not compared](new-preloaded-maths.md) |
@@ -332,6 +339,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | lost prints | [What kernels print during a failover never reaches the driver (open)](new-lost-prints.md) |
 | harmful patch | [A patch that makes the moved tasks slower is never undone (open)](new-harmful-patch.md) |
 | slow leader | [No controller led while the leader's network was slow](new-slow-leader.md) |
+| rest of slow leader | [No controller led while every quorum was slow (narrowed)](new-slow-quorums.md) |
 | package's dependency | [A package that a kernel's package imports was not compared](new-packages-dependency.md) |
 | hidden complex | [Complex arithmetic could count as exact](new-hidden-complex.md) |
 | maths through ctypes | [A library that a kernel loads with `ctypes` counted as exact](new-maths-through-ctypes.md) |

@@ -233,6 +233,20 @@ impl PeerReports {
         self.own.listed.iter().map(|address| (id_at(address), Seat::new(address))).collect()
     }
 
+    /// Whether other identities answer for so many of the newest log's voters that no quorum can ever form.
+    pub fn has_lost_voters(&self) -> bool {
+        let Report { membership, group_id, .. } = self.newest();
+        let is_displaced = |id: &&MemberId| {
+            let address = membership.get_node(*id).map(|seat| &seat.addr);
+            let mut all = self.others.iter().chain([(&self.address, &self.own)]);
+            all.find(|(at, _)| Some(*at) == address).is_some_and(|(_, holder)| {
+                holder.id != **id && (holder.group_id.is_none() || holder.group_id == *group_id)
+            })
+        };
+        (membership.get_joint_config().iter())
+            .any(|voters| 2 * voters.iter().filter(is_displaced).count() > voters.len())
+    }
+
     /// Whether so many controllers have lost their logs that no quorum can ever form.
     pub fn has_lost_quorum(&self) -> bool {
         let reports = || self.others.values().chain([&self.own]);

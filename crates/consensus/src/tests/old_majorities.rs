@@ -432,3 +432,43 @@ fn a_history_tells_leaders_of_one_term_apart_and_trusts_what_it_has_forgotten() 
         assert!(!ours.lacks(own));
     }
 }
+
+/// Only they and two witnesses had the last commit, and all of those are restored. The former leader
+/// then renews those witnesses' marks, so nothing shows that they are old.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_from_before_most_voters_were_replaced_wait_and_name_the_remedy() {
+    let mut cluster = witnessed(3, 3).await;
+    let files: Vec<_> = cluster.witnesses.iter().map(|it| it.back_up()).collect();
+    let copies = back_up_all(&mut cluster).await;
+    let intact = cluster.leader().await;
+    let old = cluster.others(intact);
+    for &i in &old {
+        cluster.wipe(i).await;
+        cluster.start(i).await;
+        cluster.converge().await;
+        cluster.until("it to vote", || (0..3).all(|i| cluster.log(i).member.is_settled())).await;
+    }
+    cluster.converge().await;
+    cluster.witnesses[2].stop();
+    cluster.isolate(intact);
+    cluster.until("it to give up", || cluster.term_led_by(intact).is_none()).await;
+    let x = cluster.commit(1, 0).await;
+    let newest = [cluster.back_up(old[0]).await, cluster.back_up(old[1]).await];
+    for (w, &i) in old.iter().enumerate() {
+        cluster.restore(i, &copies[i]).await;
+        cluster.witnesses[w].restore(Some(&files[w]));
+    }
+    cluster.witnesses[2].start();
+    cluster.heal();
+    cluster.start_all().await;
+    wait_until_waiting(&cluster, old[0], Waiting::ForLostVoters).await;
+    cluster.assert_no_leader_among(&[0, 1, 2]).await;
+
+    cluster.stop_all().await;
+    for (&i, folder) in old.iter().zip(&newest) {
+        cluster.restore(i, folder).await;
+    }
+    cluster.start_all().await;
+    cluster.converge().await;
+    assert!((0..3).all(|i| cluster.has(i, x)));
+}
