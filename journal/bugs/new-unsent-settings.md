@@ -14,9 +14,10 @@ A formatter is unpickled when it is first called. A machine that lacks the local
 
 **Review.** The first version broke four kinds of script that had been right, and these are mended. A connection or a library that `job.setup` put in `builtins` was replaced by the driver's.
 A host read pandas' options while another thread was still importing it. The user's own `calendar.py` was taken for Python's. A notebook that first imported pandas in its loop lost its restart points.
+The wrapper in `importlib` also hid a compiled importer from the comparison of packages, which now looks past it.
 
 **Cost.** About 3 microseconds for each Python task, and 0.4 for each launch, on a busy host. A loop that changes one of these settings now counts as carrying state.
-A script that has changed one may be told, on resuming an earlier export, that a kernel captures other data. Fingerprints are as they were, unless a kernel names a changed builtin.
+A script that has changed one may be told, on resuming an earlier export or in another terminal, that a kernel captures other data. Fingerprints are as they were, unless a kernel names a changed builtin.
 Data that `job.setup` or a package puts in `builtins` now counts as captured, so a kernel that changes it must declare it as scratch. A kernel fails if it uses a formatter that cannot be pickled, even only to print.
 
 **What remains.**

@@ -4,6 +4,8 @@ import builtins
 import calendar
 import csv
 import ctypes
+import functools
+import importlib
 import locale
 import os
 import shutil
@@ -13,7 +15,9 @@ import sys
 import threading
 import time
 import zlib
+from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pandas as pd
@@ -252,3 +256,20 @@ def test_an_import_is_not_taken_for_settings(tmp_path, case):
     (tmp_path / "model.py").write_text(MODEL.format(*IMPORTS[case]))
     environment = os.environ | {"PYTHONPATH": str(tmp_path / "site-packages")}
     subprocess.run([sys.executable, "model.py"], cwd=tmp_path, env=environment, check=True)
+
+
+def test_a_host_still_sees_what_a_compiled_module_imports(job):
+    def kernel():
+        log = importlib.import_module("stencil._capture.imports")._log()
+        # Like a compiled module, it has no frame of its own.
+        run = functools.partial(importlib.import_module, "absent_inner")
+        loader = SimpleNamespace(create_module=lambda _: None, exec_module=run)
+        specs = {"outer": importlib.machinery.ModuleSpec("outer", loader)}
+        sys.meta_path.append(SimpleNamespace(find_spec=lambda name, *_: specs.get(name)))
+        with suppress(ImportError):
+            importlib.import_module("outer")
+        sys.meta_path.pop()
+        return float(("outer", "absent_inner", False) in log.imports)
+
+    job.graph(1)
+    assert float(job.launch(kernel, reduce="max")) == 1

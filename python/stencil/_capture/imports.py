@@ -58,7 +58,8 @@ def _asking_for(package: str, frame: FrameType | None) -> _Import:
     while frame:
         scope, code = frame.f_globals, frame.f_code
         owner = _KERNEL if SHIPPED in scope else str(scope.get("__name__")).partition(".")[0]
-        if owner not in sys.stdlib_module_names and scope is not globals():
+        is_hook = scope is globals() or scope.get("__name__") == "stencil._hosting.preferences"
+        if owner not in sys.stdlib_module_names and not is_hook:
             is_statement = opcode.opname[code.co_code[frame.f_lasti]] == "IMPORT_NAME"
             return _Import(owner, package, is_statement)
         # A compiled module has no frame, but its own import has.
