@@ -7,6 +7,7 @@ Reports: *late write*, from [the eighteenth audit](../audits.md#the-eighteenth-a
 **Cause.** A worker hashed a native task's inputs before and after it only for that kernel's first 16 tasks. Python kernels get theirs in read-only memory.
 
 **Fix.** Every task is checked (`kernels/src/native/mod.rs`). A task that runs on a band of a tile hashes only the rows that it is given, with their margins.
+Review found that the halos of an array or a list were never checked, so a later launch read 2 for 0. They are now hashed too. Messages are not, since the task that receives them uses them up.
 
 **Cost.** Each input is read twice more, so memory-bound kernels take about twice as long. These are milliseconds a step for the C kernels of `bench/mpi/compare.py`, on one worker of two cores.
 They are medians of three runs in turn, with equal digests, on a host whose load was three times its cores.
@@ -21,4 +22,4 @@ They are medians of three runs in turn, with equal digests, on a host whose load
 Neither of the others is cheaper. Read-only pages were not tried. They would crash a kernel that stores the same values again, as Fortran's copy-out does, and that is right today.
 Keeping an input's hash for the next task would save at most half, and nothing for a field that each step rewrites. Every write to a buffer would have to forget it, or a sound kernel would be refused, so that was not tried either.
 
-**Test.** `test_a_late_write_to_an_input` in `python/tests/test_bad_input.py`.
+**Test.** `test_a_late_write_to_an_input` and `test_a_write_to_a_halo` in `python/tests/test_bad_input.py`.

@@ -53,6 +53,12 @@ int scribbles_late(stencil_task *task) {
   return task->iteration == 37 ? scribbles(task) : STENCIL_OK;
 }
 
+int scribbles_on_a_halo(stencil_task *task) {
+  stencil_array got = stencil_halo(task, 0, 0, STENCIL_F64, 1);
+  STENCIL_AT1(double, got, 0) += 1;
+  return STENCIL_OK;
+}
+
 int crashes(stencil_task *task) {
   if (task->partition == 1) *(volatile int *)0 = 1;
   return STENCIL_OK;

@@ -156,6 +156,13 @@ def test_a_late_write_to_an_input(venue, library):
             job.launch(library.scribbles_late, u)
 
 
+def test_a_write_to_a_halo(venue, library):
+    refusal = pytest.raises(stencil.JobFailed, match="wrote to a halo of `u`")
+    with refusal, stencil.Job(**venue) as job:
+        ring = job.graph(2, [(0, 1), (1, 0)])
+        job.launch(library.scribbles_on_a_halo, halo(job.array("u", (1,)), ring))
+
+
 @pytest.mark.parametrize("name", ["c_shift", "f_shift"])
 @pytest.mark.parametrize(
     ("options", "phrase"),

@@ -28,7 +28,9 @@ use std::sync::{Arc, Once};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stencil_model::{CodeHash, Kernel, KernelError, KernelSpec, Schema, Task, run_and_flood};
+use stencil_model::{
+    CodeHash, FieldId, Kernel, KernelError, KernelSpec, Schema, Task, run_and_flood,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::bundle::Bundle;
@@ -136,21 +138,39 @@ pub(crate) struct NativeKernel {
 impl NativeKernel {
     /// Nothing stops C from writing to an input, so each is hashed before and after the task.
     fn run_checked(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        let before: Vec<u64> = input_hashes(task).collect();
+        let before: Vec<u64> = input_hashes(task).map(|(_, hash)| hash).collect();
         let outcome =
             kept::within(task.schema, self.hash, || self.library.run(&self.callable, task));
-        let changed = input_hashes(task).zip(before).position(|(new, old)| new != old);
-        let Some(index) = changed else { return outcome };
-        let name = &task.schema.field(task.launch.reads[index]).name;
+        let changed = input_hashes(task).zip(before).find(|((_, new), old)| new != old);
+        let Some(((input, _), _)) = changed else { return outcome };
+        let (Input::Field(field) | Input::Halo(field)) = input;
+        let name = &task.schema.field(field).name;
+        if let Input::Halo(_) = input {
+            return Err(format!("it wrote to a halo of `{name}`, which is read-only").into());
+        }
         Err(format!("it wrote to `{name}`, which is read-only; launch it with write({name})")
             .into())
     }
 }
 
+#[derive(Clone, Copy)]
+enum Input {
+    Field(FieldId),
+    Halo(FieldId),
+}
+
 /// A hash of each field that the task reads. Of a tile that runs in bands, it is given only its own.
-fn input_hashes<'a>(task: &'a Task<'_>) -> impl Iterator<Item = u64> + 'a {
-    let inputs = task.reads.iter().zip(&task.launch.reads);
-    inputs.map(|(input, &field)| xxh3_64(&input[task.window(field, input.len())]))
+/// Halos count too, but for a tile's, which it sees as margins, and messages, which it uses up.
+fn input_hashes<'a>(task: &'a Task<'_>) -> impl Iterator<Item = (Input, u64)> + 'a {
+    let fields = task.reads.iter().zip(&task.launch.reads).map(|(input, &field)| {
+        (Input::Field(field), xxh3_64(&input[task.window(field, input.len())]))
+    });
+    let channels = task.halos.iter().zip(&task.launch.halos).filter(|(_, channel)| {
+        task.schema.tiled(channel.field).is_none() && !task.launch.receives.contains(&channel.field)
+    });
+    fields.chain(channels.flat_map(|(halos, channel)| {
+        halos.iter().map(|halo| (Input::Halo(channel.field), xxh3_64(&halo.data)))
+    }))
 }
 
 impl Kernel for NativeKernel {
