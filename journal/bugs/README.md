@@ -335,6 +335,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
 | late write | [A native kernel's later write to its input went unnoticed](new-late-write.md) |
+| edited setting | [A rerun with an edited formatter or weekday mixed two runs (narrowed)](new-edited-setting.md) |
 | unsent settings, lasting settings, setting made once | [Some settings neither reached a kernel nor ended with a task (narrowed)](new-unsent-settings.md) |
 | lost prints | [What kernels print during a failover never reaches the driver (open)](new-lost-prints.md) |
 | harmful patch | [A patch that makes the moved tasks slower is never undone (open)](new-harmful-patch.md) |

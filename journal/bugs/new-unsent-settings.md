@@ -22,11 +22,10 @@ Data that `job.setup` or a package puts in `builtins` now counts as captured, so
 
 **What remains.**
 
-- *Edited setting.* An earlier export's record has no trace of these settings. So an unchanged script that sets the first weekday, which must be accepted, looks like one that was edited to set it, which must be refused.
-  Likewise an unchanged script can take a width from its terminal, or a locale from its login. Comparing the other settings in new records alone would need a version in the record, and was not tried.
+- *Edited setting* has [its own entry](new-edited-setting.md).
 - *Rest of unsent settings.* Of two kernels that call a function by a computed name, on a machine that lacks the locale, one reads the locale and must be refused, and the other must run. Their code is the same, and the C library does not say when its locale is read.
 - *Setting made once.* This held already for NumPy's precision and the rest of `LIBRARIES`, and the fix extends it to these settings. A kernel calls a package, which sets the first weekday and a private variable of its own.
   If the variable only notes the call, promise 64 needs the setting to end with the task. If it stops later calls from making the setting, their answers need it to stay. After the task a host sees the same two changes.
   A new process after each such task would serve both, but would take a kernel that sets something in every task from microseconds to most of a second. That was not tried.
 
-**Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `edit`, `locale` and `once`.
+**Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `locale` and `once`.

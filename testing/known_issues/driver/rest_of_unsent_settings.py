@@ -1,5 +1,6 @@
-"""With `edit`, a rerun is accepted although the script now gives a kernel another setting.
+"""With `edit`, a rerun is accepted although the script no longer changes a setting in mid-run.
 
+With `outside`, it is accepted although the script reads another value of the setting from a file.
 With `locale`, a kernel that reaches the locale by a computed name runs on a machine that lacks it.
 With `once`, a setting that a cached function or a package makes on its first call serves only that task.
 """
@@ -45,12 +46,23 @@ def first_day():
 BODY = "job.launch(force, write(u))"
 
 
-def edit(case):
+def rerun(case, change):
     case.up("--controllers", "1")
-    case.killed_at(10, case.write("model.py", loop(WEEK.format(1), None, BODY)), "sea")
-    wanted = case.plain(case.write("model.py", loop(WEEK.format(2), None, BODY)))
-    result = case.run("model.py", "--name", "sea")
+    case.killed_at(10, "model.py", "sea")
+    change()
+    wanted, result = case.plain("model.py"), case.run("model.py", "--name", "sea")
     return is_wrong(result, wanted) * [f"the rerun gave {result.answer}, not {wanted}"]
+
+
+def edit(case):
+    case.write("model.py", loop(WEEK.format(1), None, f"{BODY}\ncalendar.setfirstweekday(2)"))
+    return rerun(case, lambda: case.write("model.py", loop(WEEK.format(1), None, BODY)))
+
+
+def outside(case):
+    case.write("day", "1")
+    case.write("model.py", loop(WEEK.format('int(open("day").read())'), None, BODY))
+    return rerun(case, lambda: case.write("day", "2"))
 
 
 def locale(case):
@@ -73,4 +85,4 @@ def once(case):
     return against_plain(case, {name: loop(it, None, BODY, steps=3) for name, it in scripts.items()})
 
 
-main({"edit": edit, "locale": locale, "once": once}[sys.argv[1]])
+main({"edit": edit, "outside": outside, "locale": locale, "once": once}[sys.argv[1]])
