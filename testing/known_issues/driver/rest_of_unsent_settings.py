@@ -1,7 +1,7 @@
 """With `edit`, a rerun is accepted although the script no longer changes a setting in mid-run.
 
 With `outside`, it is accepted although the script reads another value of the setting from a file.
-With `locale`, a kernel that reaches the locale by a computed name runs on a machine that lacks it.
+With `locale`, a kernel that reaches the locale through a package or a computed format runs on a machine that lacks it.
 With `once`, a setting that a cached function or a package makes on its first call serves only that task.
 """
 
@@ -17,12 +17,12 @@ def force(u):
     u += calendar.firstweekday()
 """
 LOCALE = """
-import locale
+import locale, prices
 os.environ["LOCPATH"] = os.getcwd()
 locale.setlocale(locale.LC_NUMERIC, "xx_XX.utf8")
 del os.environ["LOCPATH"]
 def force(u):
-    u += len(getattr(locale, {})(locale.LC_NUMERIC))
+    u += ord({}[1])
 """
 ONCE = """
 import calendar, functools
@@ -66,11 +66,17 @@ def outside(case):
 
 
 def locale(case):
-    shutil.copytree("/usr/lib/locale/C.utf8", case.folder / "xx_XX.utf8")
-    named = case.run(case.write("named.py", loop(LOCALE.format('"setlocale"'), None, BODY, steps=1)))
+    shutil.copytree("/usr/lib/locale/C.utf8", folder := case.folder / "xx_XX.utf8")
+    # In this file the decimal point is a string, and then a wide character.
+    numbers = (folder / "LC_NUMERIC").read_bytes()
+    (folder / "LC_NUMERIC").write_bytes(numbers[:32] + numbers[32:].replace(b".", b","))
+    case.write("../site-packages/prices.py", "import locale\ndef show(x):\n    return locale.str(x)")
+    case.env["PYTHONPATH"] = str(case.root / "site-packages")
+    named = case.run(case.write("named.py", loop(LOCALE.format("locale.str(0.5)"), None, BODY, steps=1)))
     if "the script's locale" not in named.err:
         raise NoCase(f"the control is not refused: {named}")
-    return against_plain(case, {"computed": loop(LOCALE.format('"set-locale".replace("-", "")'), None, BODY, steps=1)})
+    text = {"package": "prices.show(0.5)", "format": "format(0.5, chr(110))"}[sys.argv[2]]
+    return against_plain(case, {sys.argv[2]: loop(LOCALE.format(text), None, BODY, steps=1)})
 
 
 def once(case):
