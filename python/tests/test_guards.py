@@ -114,6 +114,23 @@ def test_nor_if_that_drops_its_frame_and_removes_itself():
         guards.hold()
 
 
+def test_nor_if_that_was_set_within_the_job():
+    def vanish_later(number, frame):
+        frame = None  # noqa: F841
+        set_handler(number, before)
+        raise TimeoutError
+
+    class Signalled(Subject):
+        error = property(lambda _: signal.raise_signal(signal.SIGUSR1))
+
+    guards, subject, set_handler = Guards(), Subject(), signal.signal
+    guards.attributes(subject, "size")
+    with stencil.Job(reference=True), pytest.raises(TimeoutError):
+        subject.__class__, before = Signalled, set_handler(signal.SIGUSR1, vanish_later)
+        guards.hold()
+    assert signal.getsignal(signal.SIGUSR1) is before
+
+
 def test_a_failed_lookup_in_an_enum_is_not_taken_for_a_handler():
     class Failing(Subject):
         error = property(lambda _: signal.Signals(-1))

@@ -7,11 +7,12 @@ callbacks that are written in Python. Those of the dictionaries here are not, so
 import dis
 import inspect
 import signal
+import sys
 import traceback
 import weakref
 from collections.abc import Iterator, MutableMapping
 from contextlib import AbstractContextManager
-from functools import lru_cache, partial
+from functools import cache, lru_cache, partial, wraps
 from types import CodeType, FrameType, FunctionType, MethodType, TracebackType
 from typing import Any, Generic, TypeVar
 
@@ -22,10 +23,25 @@ _REBINDS = ("STORE_FAST", "STORE_DEREF", "DELETE_FAST", "DELETE_DEREF")
 _handlers: set[CodeType] = set()
 
 
-def note_handlers() -> None:
-    """Remembers the code of the present handlers, since one may remove itself before it raises."""
+@cache
+def watch_handlers() -> None:
+    """From now on, remembers each handler that is replaced, as one may be before it raises."""
+    # Python has no audit event for that. `signal.signal` looks this up in each call, whatever name
+    # it has been imported under.
+    inner: Any = sys.modules["_signal"]
+    plain = inner.signal
+
+    @wraps(plain)
+    def replace(number: int, handler: Any, /) -> Any:
+        _note(replaced := plain(number, handler))
+        return replaced
+
+    inner.signal = replace
+
+
+def _note(handler: Any) -> None:
     # `SIG_DFL` is no handler, though its class can be called, as that of every enum can.
-    for handler in filter(callable, map(signal.getsignal, signal.valid_signals())):
+    if callable(handler):
         function = handler.func if isinstance(handler, partial) else handler
         if not isinstance(function, FunctionType | MethodType):
             function = type(function).__call__
@@ -47,7 +63,8 @@ def _is_handling(frame: FrameType) -> bool:
         return True
     if not _rebinds_a_parameter(frame.f_code):
         return False
-    note_handlers()
+    for number in signal.valid_signals():
+        _note(signal.getsignal(number))
     return frame.f_code in _handlers
 
 
