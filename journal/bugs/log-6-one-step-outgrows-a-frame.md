@@ -14,7 +14,7 @@ If an export lies after such a cut with no restart point between, an edited scri
 If it lies inside that very iteration, the launches before the cut must have the same fingerprint, or the resume is refused; that is the known issue *large step*.
 At first their count was enough there too. An edit that added a launch then moved the cut, so another launch was applied twice, and the answer was wrong.
 [So did an edit that added a wait as well](new-wait-taken-for-a-cut.md).
-In a whole iteration a cut that is placed by counting may come before a launch that writes nothing, which gives a false notice that launches differ.
-Putting that cut off until the next launch that writes was not tried: if the recorded cut did lie before such a launch, and a wait follows, a resume with another parameter would be refused, which is worse than the notice.
+In a whole iteration a cut that was placed by counting could come before a launch that writes nothing, which gave a false notice that launches differ.
+It is now put off while the block may yet get the recorded fingerprint. If it does not, the open block is split where the count had placed the cut, so an edited script is judged as before.
 
-**Tests.** `test_a_step_may_capture_more_than_a_message_holds` in `python/tests/test_reruns.py`, `only_a_controller_may_send_a_frame_*` in `net/src/tests/connection.rs`, and `code_that_no_message_could_bring_*` in `client/tests/meaning.rs`.
+**Tests.** `test_a_step_may_capture_more_than_a_message_holds` and the one that follows it in `python/tests/test_reruns.py`, `only_a_controller_may_send_a_frame_*` in `net/src/tests/connection.rs`, and `code_that_no_message_could_bring_*` in `client/tests/meaning.rs`.

@@ -242,6 +242,39 @@ def test_a_step_may_capture_more_than_a_message_holds(tmp_path):
     shutil.rmtree(cluster.folder)
 
 
+def test_a_resume_finds_the_cut_of_such_a_step_after_launches_that_write_nothing(tmp_path, capfd):
+    def drive(job, amount=0.0, looks=True):
+        u, tops = job.grid((4,), (2,)).field("u"), []
+        for _ in job.steps(1, stencil.State()):
+            for hour in range(7):
+                table = np.arange(40 << 17) + hour / 8
+                job.launch(functools.partial(add_first, table), write(u))
+                job.launch(lambda u, amount: add_first([amount], u), write(u), amount)
+                tops.append(u.max() + 1)
+                if looks:
+                    job.launch(lambda u, top: None, u, tops[-1])
+                    with job.repeat(2) as loop:
+                        job.launch(lambda u: None, u)
+                        loop.until(tops[-1])
+        job.wait()
+        return [*map(float, tops)]
+
+    stencil.scratch(capfd)
+    cluster = Cluster(tmp_path / "cluster", machines=3, cores=1)
+    cluster.size += ["--controllers", 1]
+    with cluster:
+        wanted = drive(job := stencil.Job("looks", cluster=cluster.folder))
+        abandon(job)
+        cluster.run("export", "looks", export := tmp_path / "export")
+        cluster.run("cancel", "looks")
+        for edit in ({}, {"amount": 1.0}, {"looks": False}):
+            cluster.run("resume", export)
+            with stencil.Job("looks", cluster=cluster.folder) as job:
+                assert drive(job, **edit) == wanted
+            assert ("arguments differ" in capfd.readouterr().err) == bool(edit)
+    shutil.rmtree(cluster.folder)
+
+
 def in_a_copied_distribution():
     @dataclasses.dataclass
     class Settings:

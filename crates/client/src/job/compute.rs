@@ -74,6 +74,9 @@ impl Job {
     /// so read a value some iterations after it was made, or pass it on unread.
     pub fn read(&mut self, value: Value) -> Result<Scalar> {
         let value = self.value_id(value)?;
+        if self.block.makes(value) && !self.block.is_in_loop() {
+            self.settle_cuts()?;
+        }
         if self.block.makes(value) {
             if let Some(scalar) = self.exported_value(value)? {
                 return Ok(scalar);
@@ -151,6 +154,9 @@ impl Job {
 
     pub(super) fn before_op(&mut self) -> Result<()> {
         self.backend()?;
+        if self.block.is_full() {
+            self.settle_cuts()?;
+        }
         if self.block.is_full() {
             return self.issue_block(false);
         }

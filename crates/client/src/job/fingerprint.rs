@@ -38,6 +38,16 @@ impl Fingerprinter {
         self.launches.push(captured.unwrap_or_else(|| self.kernels[&kernel]));
     }
 
+    /// Takes off the launches that `body` no longer has.
+    pub fn split_off(&mut self, body: &Body) -> Vec<Captured> {
+        self.launches.split_off(body.launches().count())
+    }
+
+    /// Puts those back.
+    pub fn append(&mut self, launches: Vec<Captured>) {
+        self.launches.extend(launches);
+    }
+
     /// The fingerprint of the block that has just been closed.
     pub fn finish(&mut self, block: &Block) -> Fingerprint {
         let fingerprint = self.so_far(&block.body, &block.args);

@@ -28,7 +28,7 @@ use stencil_protocol::record::CUT_TO_DISCARD;
 use stencil_protocol::status::Traffic;
 use stencil_protocol::{Incarnation, JobId};
 
-use self::block::OpenBlock;
+use self::block::{OpenBlock, Place};
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
 pub use self::scopes::History;
@@ -82,6 +82,9 @@ pub struct Job {
     is_block_recut: bool,
     /// The cuts in an export's present iteration that have taken an entry unasked.
     unasked_cuts: u32,
+    /// Where an export's record would have had the open block cut, if that has been put off, and
+    /// each later place between its ops.
+    put_off: Vec<Place>,
     /// The names of the kernels that earlier drivers declared, until this driver declares them.
     inherited_kernels: BTreeSet<String>,
     /// If the job was resumed from an export.
@@ -118,6 +121,7 @@ impl Job {
             has_optional_cuts: false,
             is_block_recut: false,
             unasked_cuts: 0,
+            put_off: Vec::new(),
             inherited_kernels: kernels.map(|kernel| kernel.name.clone()).collect(),
             import: past.origin.clone().map(Import::new),
             backend: Some(backend),
@@ -314,6 +318,7 @@ impl Job {
     /// Issues the open block, if it holds anything, so that the driver can do `action`.
     fn cut(&mut self, action: &'static str) -> Result<()> {
         self.outside_loops(action)?;
+        self.settle_cuts()?;
         if self.block.is_empty() { Ok(()) } else { self.issue_block(false) }
     }
 

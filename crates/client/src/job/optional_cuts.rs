@@ -8,6 +8,9 @@
 //!
 //! A script that repeats an export's record may also read values, or discard data, at other places
 //! than the exported one. In the iterations that the export holds whole, it follows that record too.
+//!
+//! Where only a count of launches places a cut, it is put off while the block may yet become the
+//! recorded one. If it does not, the block is split where the cut would have been.
 
 use stencil_model::{Scalar, ValueId};
 use stencil_protocol::client::Refusal;
@@ -24,6 +27,7 @@ impl Job {
     /// Like [`Job::end_block`], unless the record says otherwise. Says whether the block is now empty.
     pub fn end_block_if_free(&mut self) -> Result<bool> {
         self.outside_loops("end a block")?;
+        self.settle_cuts()?;
         if !self.block.is_empty() {
             self.make_room()?;
             if !self.is_catching_up() || self.is_cut_recorded(self.is_import_pending())? {
@@ -51,10 +55,23 @@ impl Job {
         if self.block.is_empty() || self.block.is_in_loop() {
             return Ok(());
         }
+        if !self.put_off.is_empty() {
+            let entry = self.next_recorded_block()?;
+            if !ends_iteration && entry.is_some_and(|it| self.may_grow_into(&it)) {
+                self.put_off.push(self.block.place());
+                return Ok(());
+            }
+            self.settle_cut()?;
+            return self.follow_recorded_cut(ends_iteration);
+        }
         if self.has_resumable_loop && self.is_catching_up() {
             self.backend()?.make_room()?;
             if self.is_discard_recorded()? {
                 let is_due = self.is_cut_recorded(self.is_import_pending())?;
+                if is_due && !ends_iteration && !self.is_cut_recorded(false)? {
+                    self.put_off.push(self.block.place());
+                    return Ok(());
+                }
                 return if is_due { self.issue_block(false) } else { Ok(()) };
             }
         }
@@ -71,6 +88,49 @@ impl Job {
             self.unasked_cuts += u32::from(self.is_iteration_exported());
         }
         Ok(())
+    }
+
+    /// Call it outside loops, before the open block is ended or one of its values is read.
+    pub(super) fn settle_cuts(&mut self) -> Result<()> {
+        while !self.put_off.is_empty() {
+            self.settle_cut()?;
+        }
+        Ok(())
+    }
+
+    /// Makes the cut that was put off, unless the open block has become the recorded one. What came
+    /// after that cut then follows the record as it would have, so another may be put off.
+    fn settle_cut(&mut self) -> Result<()> {
+        let is_recorded = self.next_recorded_block()?.is_some_and(|it| self.is_same(&it));
+        let places = std::mem::take(&mut self.put_off);
+        if is_recorded {
+            return Ok(());
+        }
+        let mut tails = Vec::new();
+        for place in places.into_iter().rev() {
+            let tail = self.block.split_off(place);
+            tails.push((tail, self.fingerprinter.split_off(self.block.contents().0)));
+        }
+        // Those launches may read what waits to be discarded.
+        let (discarding, mut result) = (std::mem::take(&mut self.discarding), Ok(()));
+        for (index, (tail, launches)) in tails.into_iter().rev().enumerate() {
+            result = result.and_then(|()| match index {
+                0 => self.issue_block(false),
+                _ => self.follow_recorded_cut(false),
+            });
+            self.block.append(tail);
+            self.fingerprinter.append(launches);
+        }
+        self.discarding = discarding;
+        result
+    }
+
+    /// Whether the open block is not `entry`, but could be with further ops.
+    fn may_grow_into(&self, entry: &Entry) -> bool {
+        let body = self.block.contents().0;
+        body.registers as usize <= entry.scalars().len()
+            && entry.writers().is_none_or(|writers| body.writers() <= writers)
+            && !self.is_same(entry)
     }
 
     /// An export's block that the open one stands for, if that would be refused were it cut here.
