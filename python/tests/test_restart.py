@@ -6,6 +6,7 @@ import hashlib
 import io
 import itertools
 import json
+import linecache
 import lzma
 import os
 import shutil
@@ -30,6 +31,7 @@ from support import start as start_command
 import stencil
 from stencil import write
 from stencil._driver import saved_code
+from stencil._lints.carried import Surroundings
 from stencil.state import _Pacer
 
 SCRIPT, STEPS, HOLD = HERE / "restartable_job.py", 1000, 120
@@ -1192,6 +1194,42 @@ def test_or_the_cache_of_an_installed_package(cluster, tmp_path, every_step_is_s
         del sys.modules["cached_winds"]
     assert u.fetch()[0] == 24
     job.finish()
+
+
+@pytest.mark.parametrize("form", ["rerun", "whole", "partial", "last"])
+def test_or_a_cache_of_the_standard_library(cluster, tmp_path, monkeypatch, form):
+    def drive(steps, amount=1.0, dies=False):
+        linecache.clearcache()
+        job = stencil.Job(name, cluster=folder)
+        u = job.grid((4,), (2,)).field("u")
+        for step in job.steps(steps, stencil.State()):
+            job.launch(lambda u: add(u, np.loadtxt(path)), write(u))
+            job.launch(add, write(u), 2.0 if form == "last" else float(linecache.getline(path, 1)))
+            job.launch(add, write(u), amount)
+            linecache.getline(path, 1)
+            if form in ("rerun", "partial"):
+                job.wait()
+            if dies and step == 2:
+                break
+        return job, u
+
+    name, folder, path = f"unseen cache {form}", cluster.folder, str(tmp_path / "wind.txt")
+    np.savetxt(path, [2.0])
+    monkeypatch.setattr(_Pacer, "is_due", lambda _, step: step == 2)
+    monkeypatch.setattr(Surroundings, "has_caches", lambda _: False)
+    job, _ = drive(4, dies=form == "partial")
+    job.wait()
+    abandon(job)
+    job._launcher.close()
+    if form != "rerun":
+        cluster.run("export", name, tmp_path / "export")
+        cluster.run("cancel", name)
+        cluster.run("resume", tmp_path / "export")
+    with pytest.raises(stencil.Error, match="diverged"):
+        drive(4, 3.0)[0].wait()
+    job, u = drive(4)
+    with job:
+        assert u.fetch()[0] == 20
 
 
 BLOW = """#include <stdio.h>

@@ -564,6 +564,10 @@ impl Job {
         self.call(client::Job::end_block_if_free)
     }
 
+    fn end_block_to_read(&self) -> PyResult<()> {
+        self.call(client::Job::end_block_to_read)
+    }
+
     fn wait_for_issued(&self) -> PyResult<()> {
         self.call(client::Job::wait_for_issued)
     }

@@ -224,6 +224,17 @@ def note_reader(
 def wait(job: _native.Job) -> None:
     """Waits until the workers have done everything so far."""
     job.wait()
+    _after_waiting(job)
+
+
+def _wait_to_read(job: _native.Job) -> None:
+    """Like `wait`, but an earlier driver may have had the file in a cache that cannot be seen."""
+    job.end_block_to_read()
+    job.wait_for_issued()
+    _after_waiting(job)
+
+
+def _after_waiting(job: _native.Job) -> None:
     if uses := _jobs.get(job):
         uses.writers.clear()
         with uses.unheard():
@@ -399,7 +410,14 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
             continue
         if _names(opened) & uses.running and not job.is_in_loop():
             forget(job)
-            _wait_without_cut(job, uses) if uses.cuts_early else wait(job)
+            # What a cache holds of a file that changes is state that no restart point has saved.
+            writers = *uses.all_writers, *uses.writers
+            if uses.cuts_early:
+                _wait_without_cut(job, uses)
+            elif changed or any(_may_name(it, path) for it in writers for path in opened):
+                wait(job)
+            else:
+                _wait_to_read(job)
         if uses.writers:
             _wait_for_writers(job, uses, event, [*opened, *changed, *looked_at])
         if uses.cuts_early == {"python"} and not changed and len(uses.read_in_loop) < _READ_MAX:

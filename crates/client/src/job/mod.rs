@@ -82,9 +82,11 @@ pub struct Job {
     is_block_recut: bool,
     /// The cuts in an export's present iteration that have taken an entry unasked.
     unasked_cuts: u32,
-    /// Where an export's record would have had the open block cut, if that has been put off, and
-    /// each later place between its ops.
-    put_off: Vec<Place>,
+    /// Whether a block of this iteration has had another number of writers than the recorded one.
+    is_miscounted: bool,
+    /// Where the open block would have been cut, if that has been put off, and each later place
+    /// between its ops, with whether the driver has read a file there.
+    put_off: Vec<(Place, bool)>,
     /// The names of the kernels that earlier drivers declared, until this driver declares them.
     inherited_kernels: BTreeSet<String>,
     /// If the job was resumed from an export.
@@ -121,6 +123,7 @@ impl Job {
             has_optional_cuts: false,
             is_block_recut: false,
             unasked_cuts: 0,
+            is_miscounted: false,
             put_off: Vec::new(),
             inherited_kernels: kernels.map(|kernel| kernel.name.clone()).collect(),
             import: past.origin.clone().map(Import::new),
@@ -190,6 +193,10 @@ impl Job {
     /// Whether the driver's next statement only repeats one of an earlier driver, or of an export.
     /// Unlike [`Self::is_catching_up`], it first loads the export if that is due.
     pub fn is_next_recorded(&mut self) -> Result<bool> {
+        if self.has_resumable_loop && !self.is_import_pending() {
+            // The record may end at a cut that this driver would make only in its next launch.
+            self.follow_recorded_cut(false)?;
+        }
         self.make_room()?;
         let will_skip = !self.has_resumable_loop && self.backend()?.past().newest_point.is_some();
         Ok(will_skip || self.is_catching_up())
@@ -335,6 +342,9 @@ impl Job {
         if is_to_discard || self.is_discard_recorded()? {
             block.fingerprint.code = CUT_TO_DISCARD;
         }
+        let recorded = self.backend()?.next_recorded_block().and_then(|it| it.writers());
+        self.is_miscounted |= recorded != Some(block.body.writers());
+        self.is_miscounted &= !ends_iteration;
         self.is_between_iterations = ends_iteration;
         if self.may_read_files {
             self.backend()?.announce_reader();

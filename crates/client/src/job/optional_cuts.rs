@@ -9,7 +9,7 @@
 //! A script that repeats an export's record may also read values, or discard data, at other places
 //! than the exported one. In the iterations that the export holds whole, it follows that record too.
 //!
-//! Where only a count of launches places a cut, it is put off while the block may yet become the
+//! Where only a count of launches or the reading of a file places a cut, it is put off while the block may yet become the
 //! recorded one. If it does not, the block is split where the cut would have been.
 
 use stencil_model::{Scalar, ValueId};
@@ -37,6 +37,29 @@ impl Job {
         Ok(self.block.is_empty())
     }
 
+    /// Like [`Job::end_block`], before the driver reads a file. One that has skipped steps lacks
+    /// what the caches of its predecessor held, so it may read files at other places.
+    pub fn end_block_to_read(&mut self) -> Result<()> {
+        self.outside_loops("end a block")?;
+        if self.block.is_empty() || !self.has_resumable_loop {
+            return self.end_block();
+        }
+        self.make_room()?;
+        if !self.is_import_pending() {
+            return self.end_block_if_free().map(drop);
+        }
+        let (entry, writers) = (self.next_recorded_block()?, self.block.contents().0.writers());
+        // In an export's last, partial iteration, further launches may lie beyond the export.
+        let is_short = |it: &Entry| !self.is_miscounted && it.writers() > Some(writers);
+        let is_inside = |it: &Entry| self.is_iteration_exported() || is_short(it);
+        let is_whole = |it: &Entry| it.kind == Kind::Iteration && self.is_same(it);
+        if entry.is_some_and(|it| is_inside(&it) && self.may_grow_into(&it) || is_whole(&it)) {
+            self.put_off.push((self.block.place(), true));
+            return Ok(());
+        }
+        self.end_block()
+    }
+
     /// Ends the block so that the data which waits for that is discarded, unless the record decides.
     pub(super) fn cut_to_discard(&mut self) -> Result<()> {
         self.make_room()?;
@@ -58,7 +81,7 @@ impl Job {
         if !self.put_off.is_empty() {
             let entry = self.next_recorded_block()?;
             if !ends_iteration && entry.is_some_and(|it| self.may_grow_into(&it)) {
-                self.put_off.push(self.block.place());
+                self.put_off.push((self.block.place(), false));
                 return Ok(());
             }
             self.settle_cut()?;
@@ -69,7 +92,7 @@ impl Job {
             if self.is_discard_recorded()? {
                 let is_due = self.is_cut_recorded(self.is_import_pending())?;
                 if is_due && !ends_iteration && !self.is_cut_recorded(false)? {
-                    self.put_off.push(self.block.place());
+                    self.put_off.push((self.block.place(), false));
                     return Ok(());
                 }
                 return if is_due { self.issue_block(false) } else { Ok(()) };
@@ -80,7 +103,10 @@ impl Job {
         let is_due = if is_exported {
             self.next_recorded_block()?.is_some_and(|it| self.fits(&it) && self.is_alike(&it))
         } else {
-            self.has_optional_cuts && self.is_catching_up() && self.is_cut_recorded(false)?
+            let may_have_read = self.has_resumable_loop && !self.is_import_pending();
+            (self.has_optional_cuts || may_have_read)
+                && self.is_catching_up()
+                && self.is_cut_recorded(false)?
         };
         if is_due {
             self.issue_block(false)?;
@@ -107,15 +133,16 @@ impl Job {
             return Ok(());
         }
         let mut tails = Vec::new();
-        for place in places.into_iter().rev() {
+        for (place, is_asked) in places.into_iter().rev() {
             let tail = self.block.split_off(place);
-            tails.push((tail, self.fingerprinter.split_off(self.block.contents().0)));
+            tails.push((is_asked, tail, self.fingerprinter.split_off(self.block.contents().0)));
         }
         // Those launches may read what waits to be discarded.
         let (discarding, mut result) = (std::mem::take(&mut self.discarding), Ok(()));
-        for (index, (tail, launches)) in tails.into_iter().rev().enumerate() {
+        for (index, (is_asked, tail, launches)) in tails.into_iter().rev().enumerate() {
             result = result.and_then(|()| match index {
                 0 => self.issue_block(false),
+                _ if is_asked => self.end_block(),
                 _ => self.follow_recorded_cut(false),
             });
             self.block.append(tail);
@@ -125,12 +152,13 @@ impl Job {
         result
     }
 
-    /// Whether the open block is not `entry`, but could be with further ops.
+    /// Whether the open block is not `entry`, but could be with further ops. In an export's last,
+    /// partial iteration, it is not that until the script has ended it.
     fn may_grow_into(&self, entry: &Entry) -> bool {
         let body = self.block.contents().0;
         body.registers as usize <= entry.scalars().len()
             && entry.writers().is_none_or(|writers| body.writers() <= writers)
-            && !self.is_same(entry)
+            && !(self.is_iteration_exported() && self.is_same(entry))
     }
 
     /// An export's block that the open one stands for, if that would be refused were it cut here.
