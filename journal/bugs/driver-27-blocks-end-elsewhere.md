@@ -21,6 +21,15 @@ Doing so for blocks with no values too accepted a script that had dropped or swa
 Two launches that reduce with the parameters 1 and 2 may have been swapped, so that their values must be, or given each other's parameter, so that their values must stay. The script is the same in both cases. In an export's last, partial iteration, a cut is followed only where the script ends that iteration,
 since further launches might belong before the export or after it. A discard that moves before a wait can give a false notice that launches differ.
 
+**Tried and failed.** A value was placed with no digest if it was the only one of its iteration, since none could be swapped with it. That accepted `1` for `1.0` in a launch that reduces, with fewer prints.
+But a script that took a maximum in one step and a minimum in the next was then resumed with the two swapped, and got 3 for its minimum and 0 for its maximum. The record shows only that a digest differs, so it cannot tell those edits apart. The same holds for other code, and for an earlier commit's export.
+
+In the last, partial iteration, every cut with the exact fingerprint was followed. A script that had dropped its print then resumed rightly.
+But two that are right today were refused: one that adds a launch which writes nothing before the first of two waits, and one that moves a launch across that wait. At the cut they have made the same calls as the first script.
+Following only the record's last cut was not tried. It would be made inside the next launch, which really runs, after an output had taken that launch for a repeated one.
+
+A dropped wait with other parameters cannot be accepted: `add(1); wait; add(2)` becomes `add(2); add(1)` both by that edit and by a swap, which must be refused.
+
 **Cost.** While it repeats an export's record, the driver looks at that before each launch. It hashes each op twice. No format has changed, but the digest of code has, so a job that an earlier commit began must be exported.
 
 **Test.** `test_a_resume_may_read_values_at_other_steps` and the six that follow it in `python/tests/test_restart.py`.
