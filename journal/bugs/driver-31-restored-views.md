@@ -9,10 +9,10 @@ Reports: driver 31.
 **Fix.** A restart point restores a view as the same view of a copy of its base, and leaves an unset fill value unset. Fingerprints are as they were, so no further change is accepted.
 Taking only an array's items for its fingerprint was not tried: a kernel can reach the base, and strides can change the order of a sum.
 
-**The second fix.** A read-only base that only closures name is found through their cells, and the view is [tied to it](new-unseen-sharing.md) if that path is sure.
-
-**What remains.** If no sure path leads to a read-only base, as in a list, a cache, or under several names beside a look-alike, it comes back as a copy, so a kernel that also captures the original is refused. A writable one is found, or [no restart point is made](restored-view.md). Making none for a read-only or unnamed base was not tried: that would take them from every loop that keeps a row of a mapped file or of a fetched field, to avoid a refusal that harms no job.
-Nor can it be tied by its position. Two equal tables in a list may be in the same order in the next driver, which needs the tie, or in the other, when [a tie gives a wrong answer](new-exchanged-arrays.md). The driver sees the same in both cases.
+**What remains.** If the base is read-only, it comes back as a copy, so a kernel that also captures the original is refused. A writable one is found, or [no restart point is made](restored-view.md). Making none for a read-only or unnamed base was not tried: that would take them from every loop that keeps a row of a mapped file or of a fetched field, to avoid a refusal that harms no job.
+A base that only closures name was found through their cells, and the view was [tied to it](new-unseen-sharing.md) if that path seemed sure. That was undone, since it gave a wrong answer where a copy is right.
+A class, a default argument or a cache can hold that base and an equal one unseen. A closure over the first of them in a set's order then led the next driver to the other, and a later write to that one changed the state.
+Nor can a base be tied by its position. Two equal tables in a list may be in the same order in the next driver, which needs the tie, or in the other, when [a tie gives a wrong answer](new-exchanged-arrays.md). The driver sees the same in both cases.
 A kernel is also refused if its view of such a base is beyond the state's first 1,000 objects, or beyond the allowance below. A writable view of a read-only base comes back as a copy, so that it stays writable. Earlier exports hold copies, as before.
 
 Saving every base that a kernel would be sent, beyond that allowance, was tried. It let a kernel capture 1.2 MB of a temporary of 3.2 MB.
@@ -23,6 +23,6 @@ A view of an undeclared array was not tied to that array, as was so with plain c
 A resume can say that an unchanged kernel differs, if it captures a part of the state that changes; that is a known issue, *state notice*. The export knows a kernel by hashes of its code and of the data that it was first sent with.
 [A fix was tried, and undone](state-notice.md).
 
-**Cost.** A restart point can be 1 MiB larger, and the driver walks through the state once more to make it, and through the script's closures if the state holds an array. Earlier versions cannot load one with such a masked array.
+**Cost.** A restart point can be 1 MiB larger, and the driver walks through the state once more to make it. Earlier versions cannot load one with such a masked array.
 
-**Test.** `test_a_kernel_may_capture_any_form_of_array_in_the_state` in `python/tests/test_restart.py`, which also sees that other items are refused, and the four that follow it.
+**Test.** `test_a_kernel_may_capture_any_form_of_array_in_the_state` in `python/tests/test_restart.py`, which also sees that other items are refused, and the three that follow it.

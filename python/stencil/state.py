@@ -16,14 +16,14 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cache, partial
-from types import FrameType, FunctionType, SimpleNamespace
+from types import FrameType, SimpleNamespace
 from typing import Any, NoReturn, cast
 
 import numpy as np
 
 from stencil._capture import interrupts, introspect, scratch
 from stencil._capture.introspect import CODE, IMMUTABLE, attributes, is_flat, is_plain, root, slots
-from stencil._capture.origin import is_users_class, is_users_file
+from stencil._capture.origin import is_users_class
 from stencil._driver import saved_code
 from stencil._driver.core import JobCore
 from stencil._lints import edits
@@ -42,7 +42,6 @@ _PICKLE_PROTOCOL = 5
 _BASES_BYTES_MAX, _PARTS_MAX = 1 << 20, 1000
 """How much a restart point may grow by the bases of views, among how many of the state's parts."""
 _KEYS = (int, str, tuple)
-_CELL = ".<"
 _GENERATORS = (random.Random, np.random.Generator, np.random.RandomState)
 _SIMPLE = (type(None), int, float, complex, str, np.number, np.bool_)
 _UNTIED = (
@@ -186,14 +185,6 @@ def _all_parts(path: str, item: Any) -> Iterator[tuple[str, Any]]:
         yield from ((f"{path}[...]", it) for it in inner)
 
 
-def _parts_and_cells(path: str, item: Any) -> Iterator[tuple[str, Any]]:
-    """Like `_parts`, with what a function of the script's has from those around it."""
-    yield from _parts(path, item)
-    if type(item) is FunctionType and is_users_file(item.__code__.co_filename):
-        cells = introspect.cells(item).items()
-        yield from ((f"{path}{_CELL}{name}>", introspect.read(it)) for name, it in cells)
-
-
 def _trimmings(path: str, item: Any) -> Iterator[tuple[str, Any]]:
     """What the results of arithmetic may share with a masked array or with xarray's data.
 
@@ -278,12 +269,7 @@ class _Places:
     A view holds its base.
     """
 
-    def __init__(
-        self,
-        variables: list[tuple[str, Any]],
-        declared: Iterable[Any],
-        parts: Callable[[str, Any], Iterator[tuple[str, Any]]] = _parts,
-    ) -> None:
+    def __init__(self, variables: list[tuple[str, Any]], declared: Iterable[Any]) -> None:
         self._places: dict[int, set[tuple[int, str]]] = defaultdict(set)
         """By the object's id, that of its holder or else 0, and the last part of its path."""
         self._objects: dict[int, Any] = {}
@@ -301,7 +287,7 @@ class _Places:
             if key in paths:
                 continue
             paths[key], self._objects[key] = paths[holder] + part, item
-            waiting.extend((key, *it) for it in parts("", item))
+            waiting.extend((key, *it) for it in _parts("", item))
             if isinstance(item, np.ndarray) and root(item) is not item:
                 waiting.append((key, ".base", root(item)))
         self._kinds = {key: self._kind(it) for key, it in self._objects.items()}
@@ -515,11 +501,6 @@ class _Codec:
                 self._bases.setdefault(id(base), []).append(path)
         self._other_names = self._find_other_names()
         self._trimmings = self._find_trimmings()
-        if enclosed := self._find_enclosed():
-            places = self._find_places(_parts_and_cells)
-            self._trimmings |= {
-                path: it for path, it in enclosed.items() if places.has_sure_path(it, places)
-            }
         self._trimmed: dict[int, list[str]] = {}
         """Like `_bases`, for those."""
         for path, item in self._trimmings.items():
@@ -593,17 +574,6 @@ class _Codec:
             if self._first_places.has_sure_path(holder[1], self._first_places)
         }
 
-    def _find_enclosed(self) -> dict[str, Any]:
-        """The read-only arrays that count as trimmings, and are reached through a closure."""
-        declared = self._state, *self._restorable.values()
-        memory = {id(root(it)) for it in declared if isinstance(it, np.ndarray)}
-        return {
-            path: it
-            for path, it in _objects(self._around.all_named(), declared, _parts_and_cells)
-            if _CELL in path and type(it) is np.ndarray and id(root(it)) not in memory
-            if any(_trimmings(path, it))
-        }
-
     def _tie_to_trimming(
         self, item: Any, now: Callable[[], dict[str, Any]], views: dict[int, Any]
     ) -> Any:
@@ -655,8 +625,8 @@ class _Codec:
             print(f"the state held `{path}`, or a view of it, {doubt}", file=sys.stderr)
         return self._arrays.get(paths[0] if len(paths) == 1 else path)
 
-    def _find_places(self, parts: Any = _parts) -> _Places:
-        return _Places(self._around.all_named(), [self._state, *self._restorable.values()], parts)
+    def _find_places(self) -> _Places:
+        return _Places(self._around.all_named(), [self._state, *self._restorable.values()])
 
     def _objects_outside(self, around: Surroundings) -> dict[str, Any]:
         near = _restorable(around.inputs(), avoided=self._restorable.values())
@@ -778,8 +748,7 @@ class _Codec:
         scalars: list[Any] = []
         arrays: dict[int, Any] = {}
         twins: dict[str, Any] = {}
-        outside_now = cache(self._find_outside)
-        trimmings_now = cache(lambda: self._find_trimmings() | self._find_enclosed())
+        outside_now, trimmings_now = cache(self._find_outside), cache(self._find_trimmings)
         places = cache(self._find_places)
         mark = cache(lambda path: self._mark(path, places()))
         views = _views(self._named(), self._names.keys() | self._outside_paths.keys())

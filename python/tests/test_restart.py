@@ -717,56 +717,29 @@ def test_a_kernel_may_capture_any_form_of_array_in_the_state(cluster, monkeypatc
         assert drive(job) == expected
 
 
-def closed_over(table):
-    table.setflags(write=False)
-    return (lambda: table), lambda u, row: add(u, row.sum() + table[0, 1])
+def test_a_view_is_not_tied_to_an_equal_array_through_a_closure(cluster, every_step_is_saved):
+    def closed_over(table):
+        return lambda: table
 
-
-def test_or_a_view_and_its_locked_base_that_only_closures_name(cluster, monkeypatch):
-    def drive(job, shift=0):
-        u, state = job.grid((4,), (2,)).field("u"), stencil.State(row=None, first=shift)
-        get, force = closed_over(np.array([[0.0, 1 + shift], [10, 12]]))
-        for step in job.steps(6, state):
-            if not step:
-                state.row = get()[1]
-            job.launch(functools.partial(force, row=state.row), write(u))
-        return u.fetch()[0], state.row.base is get()
-
-    monkeypatch.setattr(_Pacer, "is_due", lambda _, step: step == 3)
-    drive(job := stencil.Job("closed over", cluster=cluster.folder))
-    abandon(job)
-    refusal = pytest.raises(stencil.Error, match="in iteration 3")
-    with refusal, stencil.Job("closed over", cluster=cluster.folder) as job:
-        drive(job, shift=1)
-    with stencil.Job("closed over", cluster=cluster.folder) as job:
-        assert drive(job) == (6 * 23, True)
-
-
-@pytest.mark.parametrize("form", ["list", "alias"])
-def test_which_is_not_mistaken_for_an_equal_one(cluster, every_step_is_saved, form):
     def loop(job, steps):
-        # A set may give them in either order.
-        names = ["heat", "salt"][:: -1 if steps == 40 else 1]
-        tables = {it: np.ones((2, 2)) for it in names}
-        gets = [closed_over(it)[0] for it in tables.values()]
-        heat, salt = map(names.index, ("heat", "salt"))
-        if form == "alias":
-            first, gets = closed_over(tables[names[0]])[0], dict(zip(names, gets, strict=True))
-            heat, salt = "heat", "salt"
-        else:
-            first = None
-        del tables
+        class Tables:
+            heat, salt = np.ones((2, 2)), np.ones((2, 2))
+            heat.flags.writeable = salt.flags.writeable = False
+
+        # A set may give either first.
+        first = closed_over(Tables.salt if steps == 40 else Tables.heat)
         state = stencil.State(row=None)
         for step in job.steps(steps, state):
+            assert first().size
             if not step:
-                state.row = gets[heat]()[0]
+                state.row = Tables.heat[0]
             if step == 35:
-                gets[salt]().setflags(write=True)
-                gets[salt]()[0] = 7
-        return state.row[0], first
+                Tables.salt.setflags(write=True)
+                Tables.salt[0] = 7
+        return state.row[0]
 
     with warnings.catch_warnings(action="ignore"):
-        assert run_twice(cluster, f"equal closure {form}", loop)[0] == 1
+        assert run_twice(cluster, "equal closure", loop) == 1
 
 
 def test_a_view_of_a_locked_array_stays_writable(cluster, every_step_is_saved):
