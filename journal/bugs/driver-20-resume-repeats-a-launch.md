@@ -21,4 +21,4 @@ For that, a driver that is catching up was made to wait for a file without endin
 
 **Cost.** Such a loop has one more block for each such launch, across which nothing is fused, even if the cache that it can reach reads no file. Those entries have four more bytes, so the log and the messages have new formats. Earlier exports load as before, with neither protection. An export from inside an iteration needs a script that writes fields as often in that part.
 
-**Test.** `test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches`, `test_or_the_dictionary_of_an_installed_package`, `test_or_the_cache_of_an_installed_package`, `test_or_a_cache_of_the_standard_library`, `test_or_after_the_launch_of_a_library_that_names_the_file` and `test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait` in `python/tests/test_restart.py`.
+**Test.** `test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches`, `test_or_the_dictionary_of_an_installed_package`, `test_or_the_cache_of_an_installed_package`, `test_or_a_cache_of_the_standard_library`, `test_or_after_the_launch_of_a_library_that_names_the_file`, the two before that, and `test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait` in `python/tests/test_restart.py`.

@@ -1257,6 +1257,52 @@ def test_or_a_cache_of_the_standard_library(cluster, tmp_path, monkeypatch, form
         assert u.fetch()[0] == 20
 
 
+def test_a_rerun_that_does_not_wait_where_its_record_ends_knows_that_it_has_caught_up(cluster):
+    def begin(waits):
+        job = stencil.Job("no last wait", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(1, stencil.State()):
+            job.launch(add, write(u), 1.0)
+            if waits:
+                job.wait()
+            # Outputs ask this before their launches, which would really run.
+            return job, u, job._native.is_next_recorded()
+
+    abandon(begin(waits=True)[0])
+    job, u, is_next_recorded = begin(waits=False)
+    with job:
+        assert (is_next_recorded, u.fetch()[0]) == (False, 1)
+
+
+def test_a_read_may_lie_at_an_export_before_which_a_launch_has_moved(
+    cluster, tmp_path, monkeypatch
+):
+    def begin(is_moved):
+        job = stencil.Job("moved launch", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(1, stencil.State()):
+            for _ in range(1 + is_moved):
+                job.launch(add, write(u), 1.0)
+            job.wait()
+            job.launch(lambda u: add(u, np.loadtxt(path)), write(u))
+            if is_moved:
+                np.loadtxt(path)
+            job.launch(add, write(u), 1.0)
+            job.wait()
+            return job, u
+
+    np.savetxt(path := str(tmp_path / "wind.txt"), [2.0])
+    monkeypatch.setattr(Surroundings, "has_caches", lambda _: False)
+    abandon(job := begin(is_moved=False)[0])
+    job._launcher.close()
+    cluster.run("export", "moved launch", tmp_path / "export")
+    cluster.run("cancel", "moved launch")
+    cluster.run("resume", tmp_path / "export")
+    job, u = begin(is_moved=True)
+    with job:
+        assert u.fetch()[0] == 5
+
+
 BLOW = """#include <stdio.h>
 #include "stencil.h"
 int blow(stencil_task *task) {

@@ -9,8 +9,8 @@
 //! A script that repeats an export's record may also read values, or discard data, at other places
 //! than the exported one. In the iterations that the export holds whole, it follows that record too.
 //!
-//! Where only a count of launches or the reading of a file places a cut, it is put off while the block may yet become the
-//! recorded one. If it does not, the block is split where the cut would have been.
+//! Where only a count of launches or the reading of a file places a cut, it is put off while the
+//! block may yet become the recorded one. Otherwise the block is split where the cut would have been.
 
 use stencil_model::{Scalar, ValueId};
 use stencil_protocol::client::Refusal;
