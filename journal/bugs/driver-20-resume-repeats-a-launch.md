@@ -12,6 +12,7 @@ Reports: driver 20.
 
 **The third fix.** In such a loop, a rerun that reads a file ends its block only where the record has a block with that very fingerprint, and makes those cuts whether or not it reads there. So it may also wait less often than its predecessor, with the same launches.
 In an export's record that cut is put off. Unless the block then gets the recorded fingerprint, it is split at the place of the wait, so an edited script is judged as before.
+That is not done for an earlier export. It let a script with a new read pass the whole iterations, in which it used to be refused, and then apply a launch twice in the last, for which such an export has no count.
 
 **What remains.** The wait still ends the block if the driver writes the file, or if a kernel that writes files may name it (*rest of driver 20*). A kernel that rewrites that file and one that only reads it and writes a log have the same words. With the first, the cache held contents that are gone, and the rerun must not go on; with the second it should.
 If an export lies at a later wait for a file in that step, the resumed driver does not wait there, since it has waited already, and is refused. Following the record there is [the cut that may not be followed](driver-27-blocks-end-elsewhere.md).
@@ -21,4 +22,4 @@ For that, a driver that is catching up was made to wait for a file without endin
 
 **Cost.** Such a loop has one more block for each such launch, across which nothing is fused, even if the cache that it can reach reads no file. Those entries have four more bytes, so the log and the messages have new formats. Earlier exports load as before, with neither protection. An export from inside an iteration needs a script that writes fields as often in that part.
 
-**Test.** `test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches`, `test_or_the_dictionary_of_an_installed_package`, `test_or_the_cache_of_an_installed_package`, `test_or_a_cache_of_the_standard_library`, `test_or_after_the_launch_of_a_library_that_names_the_file`, the two before that, and `test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait` in `python/tests/test_restart.py`.
+**Test.** `test_a_rerun_may_fill_a_cache_from_a_file_between_two_launches`, `test_or_the_dictionary_of_an_installed_package`, `test_or_the_cache_of_an_installed_package`, `test_or_a_cache_of_the_standard_library`, `test_or_after_the_launch_of_a_library_that_names_the_file`, the three before that, and `test_an_export_inside_an_iteration_needs_the_same_launches_before_its_wait` in `python/tests/test_restart.py`.

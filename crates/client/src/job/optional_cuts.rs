@@ -48,6 +48,11 @@ impl Job {
         if !self.is_import_pending() {
             return self.end_block_if_free().map(drop);
         }
+        // Versions that named no author counted no writers either. Only a refusal in an earlier
+        // iteration can then keep a new wait from being taken for the one at which the export lies.
+        if self.origin().is_some_and(|it| it.contents.description.author.is_none()) {
+            return self.end_block();
+        }
         let (entry, writers) = (self.next_recorded_block()?, self.block.contents().0.writers());
         // In an export's last, partial iteration, further launches may lie beyond the export.
         let is_short = |it: &Entry| !self.is_miscounted && it.writers() > Some(writers);
