@@ -11,14 +11,15 @@ A process with the same name goes to that place before each task. So does a new 
 Any other follows only to the end, only if the last one was left there, and not if that has another name and has left a zero byte where this one stands.
 A file in scratch is named by the number under which a dict or list holds it. Such a name, like that of a call with other objects among its arguments, only tells openings apart.
 
-**Two faults of the first version.** A task notes its name only after it has written. A process that looked in between followed the growth, and stayed there. Its test failed so once in 91 runs under load, with no partition moved. A process now remembers where its own tasks left the file, and goes back if the name turns out to be another.
+**Faults of the first version.** A task notes its name only after it has written. A process that looked in between followed the growth, and stayed there. Its test failed so once in 91 runs under load, with no partition moved. A process now remembers where its own tasks left the file, and goes back if the name turns out to be another.
 And a file that was lengthened on opening counted as left at its end, so its records went there. That is measured again after the first task.
+A new process also went to the end that its function had just made, if the noted place was the end. After a rollback to the start, a work file so had a wrong size. Such a process now stays where it is.
 
 **Cost.** A `getxattr` in each task for each such file, three once several processes have it, and a `setxattr` when its place changes. A host searches its heap when new code opens a file with `"w"`, and once for a file in scratch after a seek past the end.
 
 **Tried, and undone.** All openings without a name shared one offset. A single file in scratch then came out right, but two that are held under strings, each with its own part, and that are right today, were merged.
 A host sees the same calls from `files["a"]` in both processes as from `files["a"]` in one and `files["b"]` in the other. A search for string keys was not tried, since any alias is one too.
 
-**What remains.** Openings without an exact name do not share a `seek`. Those that no number tells apart still follow each other to the end. A new process, or one that a partition moves to, calls the cached function again, and so repeats a seek or a second emptying that this makes. Going to the noted place after such a seek would need a place for each name, and was not tried.
+**What remains.** Openings without an exact name do not share a `seek`. Those that no number tells apart still follow each other to the end. A new process, or one that a partition moves to, calls the cached function again, and so repeats a seek, a `truncate` or a second emptying that this makes. Going to the noted place after such a seek would need a place for each name, and was not tried.
 
-**Test.** `test_processes_keep_to_their_own_parts_of_a_file` and the five after it, in `python/tests/test_open_files.py`. `seek_in_a_file_that_scratch_holds.py` and `new_process_repeats_a_seek.py` in `testing/known_issues/engine` show what remains.
+**Test.** `test_processes_keep_to_their_own_parts_of_a_file` and the six after it, in `python/tests/test_open_files.py`. `seek_in_a_file_that_scratch_holds.py` and `new_process_repeats_a_seek.py` in `testing/known_issues/engine` show what remains.

@@ -545,6 +545,32 @@ def test_a_file_that_is_lengthened_on_opening_is_filled_from_its_start(tmp_path,
     assert (tmp_path / "series").read_bytes() == b"123\0"
 
 
+def test_so_is_one_that_was_left_empty_by_undone_tasks(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    host = """
+import functools, os, sys
+from stencil._hosting import open_files
+task = (0, int(sys.argv[1]), 0)
+open_files.serve_job(1)
+open_files.watch(lambda: task)
+
+@functools.cache
+def work():
+    file = open("work", "wb", buffering=0)
+    file.truncate(12)
+    return file
+
+work().write(b"x")
+print(os.path.getsize("work"))
+work().seek(0)
+work().truncate()
+open_files.flush(task)
+"""
+    sizes = [subprocess.check_output([sys.executable, "-c", host, launch]) for launch in "010"]
+    assert int(sizes[0]) == int(sizes[2]) == 12
+
+
 def test_a_seek_on_opening_does_not_send_other_processes_back(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     skip_without_attributes()

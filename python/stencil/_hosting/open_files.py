@@ -253,7 +253,8 @@ def _go_on(kept: _Kept) -> None:
         if kept.seen and kept.seen[0] == kept.name:
             file.flush()
             # A seek on opening holds for this process, but must not send the others back.
-            stays = kept.has_sought and not kept.is_readable
+            # And if the function has lengthened the file, its end is not the one that was noted.
+            stays = (kept.has_sought or kept.seen[1] == _END) and not kept.is_readable
             stays = stays and file.tell() != os.fstat(file.fileno()).st_size
             kept.go_to(file, file.tell() if stays else kept.seen[1])
 

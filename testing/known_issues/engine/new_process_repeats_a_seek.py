@@ -1,7 +1,7 @@
 """A cached function opens a file with "wb" and seeks. Its worker is killed, and the next overwrites earlier records.
 
 With the option `parts`, it is called for two parts of the file, and the second call empties that again.
-With `control`, it does not seek.
+With `truncates`, it sets the file's length, and does not seek. With `control`, it does neither.
 """
 
 import functools, os, signal, sys, time
@@ -10,8 +10,8 @@ from pathlib import Path
 import _kit
 import stencil
 
-STARTS = (0, 4) if "parts" in sys.argv else (0,) if "control" in sys.argv else (2,)
-SEEKS = "control" not in sys.argv
+SEEKS = not {"control", "truncates"} & {*sys.argv}
+STARTS = (0, 4) if "parts" in sys.argv else (2,) if SEEKS else (0,)
 
 
 @functools.cache
@@ -19,6 +19,8 @@ def part(start):
     file = open("records.bin", "wb")
     if SEEKS:
         file.seek(start)
+    if "truncates" in sys.argv:
+        file.truncate(2)
     return file
 
 
