@@ -674,7 +674,7 @@ def test_but_is_emptied_for_other_captured_values(tmp_path, monkeypatch):
             assert [int(job.launch(report, reduce="sum"))] == sizes
 
 
-@pytest.mark.parametrize("way", ["read", "size", "descriptor", "offset"])
+@pytest.mark.parametrize("way", ["read", "size", "descriptor", "offset", "both"])
 def test_a_work_file_holds_nothing_of_undone_tasks(tmp_path, monkeypatch, way):
     monkeypatch.chdir(tmp_path)
     work = functools.cache(lambda: open("work", "w+b"))  # noqa: SIM115
@@ -685,6 +685,10 @@ def test_a_work_file_holds_nothing_of_undone_tasks(tmp_path, monkeypatch, way):
         elif way == "offset":
             os.lseek(work().fileno(), 0, os.SEEK_SET)
             os.write(work().fileno(), b"x" * count)
+        elif way == "both":
+            os.lseek(work().fileno(), 0, os.SEEK_SET)
+            work().write(b"x" * count)
+            work().flush()
         else:
             work().seek(0)
             work().write(b"x" * count)

@@ -238,10 +238,16 @@ def _hear_moves(kept: _Kept, file: Any) -> None:
             kept.written_to = os.lseek(number, 0, os.SEEK_CUR)
         return count
 
+    def fileno() -> int:
+        # What others do with it is not heard, so it may be a work file.
+        if sys._getframe(1).f_globals is not globals():
+            _disown(number)
+        return number if (it := raw()) is None else io.FileIO.fileno(it)
+
     vars(raw())["seek"] = seek
     # A kernel may hold nothing but the `write` of an unbuffered file, which must keep that open.
     if kept.is_readable and buffer is not raw():
-        vars(raw())["write"] = write
+        vars(raw()).update(write=write, fileno=fileno)
 
 
 def _go_on(kept: _Kept) -> None:
