@@ -20,6 +20,13 @@ A new process also went to the end that its function had just made, if the noted
 **Tried, and undone.** All openings without a name shared one offset. A single file in scratch then came out right, but two that are held under strings, each with its own part, and that are right today, were merged.
 A host sees the same calls from `files["a"]` in both processes as from `files["a"]` in one and `files["b"]` in the other. A search for string keys was not tried, since any alias is one too.
 
-**What remains.** Openings without an exact name do not share a `seek`. Those that no number tells apart still follow each other to the end. A new process, or one that a partition moves to, calls the cached function again, and so repeats a seek, a `truncate` or a second emptying that this makes. Going to the noted place after such a seek would need a place for each name, and was not tried.
+**What remains.** Openings without an exact name do not share a `seek`. Those that no number tells apart still follow each other to the end. A new process, or one that a partition moves to, calls the cached function again, and so repeats a seek, a `truncate` or a second emptying that this makes.
+
+**Tried for those, and undone.** The file bore a place for each name, and the launch that first moved it. A new process that came after that launch did not empty the file, even at a second opening, ignored a `truncate`, and went to its name's place as the function returned. All three cases held. But that place is the one before the failure, not the one at the checkpoint, so files that are right today went wrong:
+
+- A kernel wrote two records after a seek to 2, and then went back there. After a rollback to the first of a pair, the file held `453` in place of `45`.
+- A work file that is opened twice kept the bytes of undone tasks, and its size was 4 in place of 3. So did one that `lru_cache` opens again after it has dropped it.
+
+A fix would need each file's place and length in every checkpoint. A host is not told of checkpoints, and that was not tried.
 
 **Test.** `test_processes_keep_to_their_own_parts_of_a_file` and the six after it, in `python/tests/test_open_files.py`. `seek_in_a_file_that_scratch_holds.py` and `new_process_repeats_a_seek.py` in `testing/known_issues/engine` show what remains.
