@@ -238,10 +238,16 @@ def _hear_moves(kept: _Kept, file: Any) -> None:
             kept.written_to = os.lseek(number, 0, os.SEEK_CUR)
         return count
 
+    def fileno() -> int:
+        # What others do with it is not heard, so it may be a work file.
+        if sys._getframe(1).f_globals is not globals():
+            _disown(number)
+        return number if (it := raw()) is None else io.FileIO.fileno(it)
+
     vars(raw())["seek"] = seek
     # A kernel may hold nothing but the `write` of an unbuffered file, which must keep that open.
     if kept.is_readable and buffer is not raw():
-        vars(raw())["write"] = write
+        vars(raw()).update(write=write, fileno=fileno)
 
 
 def _go_on(kept: _Kept) -> None:
@@ -253,7 +259,8 @@ def _go_on(kept: _Kept) -> None:
         if kept.seen and kept.seen[0] == kept.name:
             file.flush()
             # A seek on opening holds for this process, but must not send the others back.
-            stays = kept.has_sought and not kept.is_readable
+            # And if the function has lengthened the file, its end is not the one that was noted.
+            stays = (kept.has_sought or kept.seen[1] == _END) and not kept.is_readable
             stays = stays and file.tell() != os.fstat(file.fileno()).st_size
             kept.go_to(file, file.tell() if stays else kept.seen[1])
 
