@@ -256,13 +256,20 @@ def releases(tmp_path_factory):
         )
         (own / "same.c").write_text("double gravity(void) { return 9.81; }")
         moved = f"same.c -g -o libmoved.so -Wl,-rpath,{own}/{'far' * int(gravity)}"
-        for command in "own.c -o libown.so", "../far.c -o libfar.so -L. -lown", moved:
+        first, second = ("gravity", "rough") if name == "new" else ("rough", "gravity")
+        (own / "swapped.c").write_text(f"double {first} = 9.81, {second} = 10;")
+        swapped = "swapped.c -o libswapped.so"
+        for command in "own.c -o libown.so", "../far.c -o libfar.so -L. -lown", moved, swapped:
             subprocess.run(["cc", "-shared", "-fPIC", *command.split()], cwd=own, check=True)
         (own / "solver").write_text(f"#!/bin/sh\necho {gravity}")
         (own / "solver").chmod(0o755)
         (own / "shell").symlink_to("/bin/sh")
         (own / "moved").write_text(f"#!{own}/shell\necho 9.81")
         (own / "moved").chmod(0o755)
+        (own / "main.c").write_text(f'#include <stdio.h>\nint main(void) {{ puts("{gravity}"); }}')
+        subprocess.run(["cc", "main.c", "-o", "calculator"], cwd=own, check=True)
+        (own / "formula").write_text(f"#!{own}/calculator\ngravity")
+        (own / "formula").chmod(0o755)
 
     def variables(name):
         return {
@@ -302,6 +309,8 @@ RELEASES = {
     "program": 'subprocess.check_output(["solver"])',
     "command": 'os.popen("cd . && solver --fast").read()',
     "system": 'open(f"{os.getpid()}").read() if not os.system(f"solver > {os.getpid()}") else 0',
+    "swapped": 'ctypes.c_double.in_dll(ctypes.CDLL("libswapped.so"), "gravity").value',
+    "interpreted": 'subprocess.check_output(["formula"])',
     "same_library": 'call(ctypes.CDLL("libmoved.so").gravity)',
     "same_script": 'subprocess.check_output(["moved"])',
     "unused": 'ctypes.CDLL("libown.so") if is_used else subprocess.check_output(["echo", "9.81"])',

@@ -27,10 +27,12 @@ _LIBRARY = re.compile(r"((?:lib)?(.+?))\.so[.\d]*")
 _WORD = re.compile(r"""[^\s;|&()<>'"`]+""")
 _FOLDERS_MAX = 20
 _PIECE_BYTES = 16 << 20
-_FOLDER = re.compile(rb"\S*/")
-_SECTION = struct.Struct("<4xIQ8xQQ24x")
-"""The type, flags, place and size in the header of a section of an ELF file."""
-_CODE_OR_DATA, _NAMES, _RELOCATIONS, _IS_LOADED = 1, 3, 4, 2
+_INTERPRETER = re.compile(rb"#![ \t]*(\S*/)?(\S*)")
+_SECTION = struct.Struct("<4xIQ8xQQI20x")
+"""The type, flags, place, size and link in the header of a section of an ELF file."""
+_SYMBOL = struct.Struct("<I4x16s")
+"""Where a symbol's name is, and its address and size."""
+_CODE_OR_DATA, _NAMES, _RELOCATIONS, _SYMBOLS, _IS_LOADED = 1, 3, 4, 11, 2
 
 _wanted: set[str] = set()
 _used: set[str] = set()
@@ -125,10 +127,15 @@ def copy(path: str) -> Copy | None:
 def _copy(path: str, _version: object) -> Copy | None:
     with suppress(OSError, BadInput, struct.error):
         with open(path, "rb") as file:
-            start = file.read(4)
-        if start != b"\x7fELF" and not start.startswith(b"#!"):
+            start = file.read(256)
+        if line := _INTERPRETER.match(start):
+            interpreter = _find(os.fsdecode(line[1] + line[2])) if line[1] else None
+            needed = [Path(interpreter), *linking.linked(Path(interpreter))] if interpreter else []
+        elif start.startswith(b"\x7fELF"):
+            needed = linking.linked(Path(path))
+        else:
             return None
-        files = [Path(path), *(linking.linked(Path(path)) if start == b"\x7fELF" else ())]
+        files = [Path(path), *needed]
         digest, maths = 0, set[str]()
         for each in files:
             with open(each, "rb") as file:
@@ -145,20 +152,25 @@ def _copy(path: str, _version: object) -> Copy | None:
 def _contents(file: BinaryIO) -> Iterator[bytes]:
     """Leaves out where it was built and installed, as its first line or its linker tells that."""
     file.seek(0)
-    start, sections = file.read(64), [(_CODE_OR_DATA, _IS_LOADED, 0, sys.maxsize)]
+    start, sections = file.read(64), [(_CODE_OR_DATA, _IS_LOADED, 0, sys.maxsize, 0)]
     if start.startswith(b"#!"):
         file.seek(0)
-        yield _FOLDER.sub(b"", file.readline())
-        sections = [(_CODE_OR_DATA, _IS_LOADED, file.tell(), sys.maxsize)]
+        yield _INTERPRETER.sub(rb"\2", file.readline(), 1)
+        sections = [(_CODE_OR_DATA, _IS_LOADED, file.tell(), sys.maxsize, 0)]
     elif start.startswith(b"\x7fELF\2\1"):
         place, count = struct.unpack("<40xQ12xH2x", start)
         file.seek(place)
         sections = [*_SECTION.iter_unpack(file.read(count * _SECTION.size))] or sections
-    for kind, flags, place, size in sections:
+    for kind, flags, place, size, link in sections:
         file.seek(place)
         if flags & _IS_LOADED and kind == _NAMES:
             names = file.read(size).split(b"\0")
             yield b" ".join(sorted({it for it in names if it and b"/" not in it}))
+        elif kind == _SYMBOLS and link < len(sections):
+            symbols = _SYMBOL.iter_unpack(file.read(size))
+            file.seek(sections[link][2])
+            text = file.read(sections[link][3])
+            yield from (text[at : text.find(0, at)] + where for at, where in symbols if at)
         elif flags & _IS_LOADED and kind in (_CODE_OR_DATA, _RELOCATIONS):
             while piece := file.read(min(size, _PIECE_BYTES)):
                 size -= len(piece)
