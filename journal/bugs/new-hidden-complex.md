@@ -18,7 +18,7 @@ That left a type that comes from a file or from a computed string, and `"F"` as 
 **Fix.** A kernel that counts as exact carries [a probe](new-packages-dependency.md#what-no-source-shows) with a sample of 14 of NumPy's loops for complex numbers (`_capture/complex_loops.py`).
 A host whose sample differs wraps just those loops, through NumPy's `PyUFunc_ReplaceLoopBySignature`. If a task runs one, its result is not used, and the machine is left out. Real numbers, and complex sums, keep every machine.
 
-**Cost.** The driver and each host sample once, in under 1 ms. Fingerprints are unchanged, but a rerun with a `State`, on a processor with another sample, says that its kernels have other code. So does the resume of an earlier export. Both go on.
+**Cost.** The driver and each host sample once, in under 1 ms. Fingerprints are unchanged, but a rerun with a `State`, on a processor with another sample, says that its kernels have other code. It goes on.
 A loop counts whatever it is given, so a complex number times a real one leaves a machine out although no bit differs. If every node differs, such a job now fails, unless its kernel names `complex`, `real` or `imag`.
 The task has already written its fields, so a newer machine cannot be held to the driver's instructions, as it is for a kernel that names `complex`. If no machine is left, the error says so.
 

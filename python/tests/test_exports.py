@@ -193,6 +193,21 @@ def test_nor_does_one_whose_kernel_captures_a_dataset_and_a_view_of_scratch(clus
     assert "differs" not in errors and "That, or an edit" in errors
 
 
+@pytest.mark.parametrize("is_earlier", [False, True])
+def test_a_kernel_is_said_to_differ_only_if_it_was_pickled_in_the_same_way(
+    cluster, name, is_earlier
+):
+    file = fail_at(cluster, name, 3, 1) / "stencil.json"
+    whole = json.loads(file.read_text())
+    (own,) = whole["description"]["kernels"]["add"]
+    whole["description"]["kernels"]["add"] = [("" if is_earlier else own[:-16]) + "0" * 16]
+    whole["crc32c"] = crc32c(json.dumps(whole["description"]).encode())
+    file.write_text(json.dumps(whole))
+    out, errors = cluster.run("run", "model.py", *RESUME, "--", 5, -1, 1)
+    assert out == "5\n" and ("has other code" in errors) != is_earlier
+    assert ("it is not known whether" in errors) == is_earlier
+
+
 def test_a_job_is_opened_from_the_export_that_was_just_written(cluster, name):
     fail_at(cluster, name, 3, 1)
     shutil.copytree(HERE / "exports/format-1-declared", f"{name}.restart/export-{10**15}-0-0")

@@ -10,8 +10,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Axis, CodeHash, Dtype, Edge, Edit, Field, Grid, KernelSpec, Layout, PartitionId, Schema,
-    Structure, Tile, Tiled, Topology, TopologyId,
+    Axis, CodeHash, Dtype, Edge, Edit, Field, Grid, KernelSource, KernelSpec, Layout, PartitionId,
+    Schema, Structure, Tile, Tiled, Topology, TopologyId,
 };
 
 /// The built-in kernel that fills the fields that it writes from the export whose folder is its
@@ -392,8 +392,16 @@ impl FieldDescription {
     }
 }
 
+/// Begins the [`code_hash`] of a Python kernel. Change it when the same kernel is pickled otherwise.
+pub const PICKLING: &str = "2:";
+
 /// What tells this kernel's code from other code, as [`Description::kernels`] lists it.
 pub fn code_hash(kernel: &KernelSpec) -> String {
     let hex = |hash: &CodeHash| hash.0[..8].iter().map(|byte| format!("{byte:02x}")).collect();
-    kernel.code().map_or_else(|| "builtin".into(), hex)
+    let hash = kernel.code().map_or_else(|| "builtin".into(), hex);
+    if matches!(kernel.source, KernelSource::Python(_)) {
+        format!("{PICKLING}{hash}")
+    } else {
+        hash
+    }
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use stencil_model::*;
 use stencil_protocol::client::Origin;
 use stencil_protocol::export::{
-    AxisDescription, FieldDescription, GraphDescription, LOAD_KERNEL, code_hash,
+    AxisDescription, FieldDescription, GraphDescription, LOAD_KERNEL, PICKLING, code_hash,
 };
 use stencil_protocol::record::decode_scalars;
 
@@ -56,9 +56,8 @@ impl Import {
     /// The notice of how this kernel differs from the exported job's, unless that has been given.
     pub fn change_in(&mut self, kernel: &KernelSpec) -> Option<String> {
         let description = &self.origin.contents.description;
-        // Versions that named no author also pickled the same kernel in another way.
-        let is_unknown =
-            description.author.is_none() && matches!(kernel.source, KernelSource::Python(_));
+        let is_unknown = matches!(kernel.source, KernelSource::Python(_))
+            && !description.kernels.values().flatten().any(|hash| hash.starts_with(PICKLING));
         let change = match description.kernels.get(&kernel.name) {
             _ if kernel.source == KernelSource::Builtin => return None,
             Some(hashes) if hashes.contains(&code_hash(kernel)) => return None,
