@@ -1,6 +1,7 @@
 """What the driver empties or replaces, the workers do not go on using."""
 
 import collections
+import ctypes
 import functools
 
 import numpy as np
@@ -10,6 +11,7 @@ from support import Cluster
 from test_restart import abandon
 
 import stencil
+from stencil._shipping import surroundings
 from stencil.state import _Pacer
 
 
@@ -100,6 +102,21 @@ def test_nor_is_one_that_reads_a_mapped_file(cluster, capfd, tmp_path):
         job._launcher.close()
         abandon(job)
     cluster.run("cancel", "mapped")
+    assert "other code" not in capfd.readouterr().err
+
+
+@pytest.mark.filterwarnings("ignore:the loop changes")
+def test_nor_is_one_that_loads_a_library(cluster, capfd, monkeypatch):
+    for steps in 2, 4:
+        monkeypatch.setattr(surroundings, "THIS_DRIVER", b"driver %d" % steps)
+        job = stencil.Job("loading", cluster=cluster.folder)
+        job.graph(1)
+        for _ in job.steps(steps, stencil.State()):
+            assert job.launch(lambda: ctypes.CDLL(None).abs(-3), reduce="max") == 3
+        job.wait()
+        job._launcher.close()
+        abandon(job)
+    cluster.run("cancel", "loading")
     assert "other code" not in capfd.readouterr().err
 
 
