@@ -26,6 +26,10 @@ If an edit exchanges the contents of two read-only arrays or callable objects in
 That is new, and is wrong if the script later writes to the other object. But `[a, b]` becoming `[b, a]` looks the same to a new driver whether the skipped steps took the first item or took `a`, and those need opposite ties.
 The fix is kept because a copy was worse: it missed every later write to the shared object, with no edit at all.
 
+**Tried and failed, for those ties.** To withhold the point unless the object is the only one of its kind mended the forms `locked`, `callable`, `attribute`, `numbered` and `another_changed`, and left the other three.
+But it took every point from six sound loops of the tests, such as one that picks one of two `partial` objects or read-only arrays and never writes. Up to the point, such a loop is the same as one that goes wrong.
+To refuse a driver that has the same contents in another order caught an exchange, but also three unchanged scripts whose lists follow the order of a set, and which are right today.
+
 **Cost.** If a kernel captures a view of a small read-only array whose other items differ in the new driver, the rerun is refused, as with a writable one. A driver says so if such an array no longer has the saved items.
 A loop whose state holds one of several equal read-only arrays, or of several unnamed objects of a library's class, or a list in the attributes of xarray's data that has an equal or lies in a closure or under a key such as a date, loses its points, even if nothing changes them ([*rest of withheld points*](new-withheld-points.md)). The script's objects are walked once more as the loop begins, and the state once more for each point. A point took twice as long in a script with 20,000 callable objects. Read-only arrays and data that are found by their contents are hashed once in each driver, which took 0.2 s for 190 MB. Earlier versions cannot load a point with such a tie.
 
