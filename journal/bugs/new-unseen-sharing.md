@@ -20,6 +20,7 @@ Two ways to restore the tie were not tried, since each spoils a script that is r
 At first contents served for every library's object. After an edit that shifted a list of them, the state was tied to the neighbour, where a copy had been right (`test_nor_is_one_that_has_anothers_old_contents`).
 The same happened to read-only arrays, callable objects and attributes of data. Contents now serve only if all objects of that class and size hold what they did; otherwise the state gets the saved copy, as it always had, with a notice.
 Equal members of a set in the first state were numbered in the set's order. That order follows their addresses, so a new driver gave the state the wrong one where it also held one of them by name. `test_nor_are_equal_members_of_its_set_exchanged` keeps that out.
+A read-only array or a library's object that a cached function also holds was tied to an equal one, if the script's own name for it was another entry's in the new driver. A copy had been right. Such a point is now withheld, even if that name never differs (`test_nor_is_an_object_taken_for_its_twin_in_a_cache`).
 
 **What remains.** Caches, and such equal members or keys, which are copied as before.
 If an edit exchanges the contents of two read-only arrays or callable objects in a list, or of the data whose attribute is shared, the state follows the contents, as it does for writable arrays (*ties after an edit*). So it does if a set's order gives them to each other.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import gc
 import hashlib
 import io
 import itertools
@@ -251,6 +252,17 @@ def _objects(
             seen.add(id(item))
             yield path, item
             queue.extend(parts(path, item))
+
+
+def _in_caches(objects: Iterable[Any]) -> set[int]:
+    """The ids of what the cached functions among `objects` hold, and of the owners of its memory.
+
+    Such an object may have a twin there that neither its other names nor its contents rule out.
+    """
+    functions = [it for it in objects if type(it) is introspect.CACHED_FUNCTION]
+    held = [("", it) for it in gc.get_referents(*functions)]
+    found = (it for _, it in _objects(held, (), _all_parts))
+    return {id(root(it) if isinstance(it, np.ndarray) else it) for it in found}
 
 
 def _is_replaced(item: Any) -> bool:
@@ -719,6 +731,7 @@ class _Codec:
         item: Any,
         now: Callable[[], dict[str, Any]],
         reached: Callable[[], Any],
+        cached: Callable[[], set[int]],
         views: dict[int, Any],
     ) -> Any:
         """How to restore `item` in the memory of one of the script's `_trimmings`, or None."""
@@ -733,6 +746,8 @@ class _Codec:
         if is_unnamed and type(base) is np.ndarray and (mark := self._finder.mark(base)):
             owners.append((_Marked(mark), base))
         if not owners or (item.flags.writeable and not base.flags.writeable):
+            return None
+        if _is_locked(base) and id(base) in cached():
             return None
         saved = _Reduced(views.get(id(item)) or item.__reduce_ex__(_PICKLE_PROTOCOL))
         if own := next((own for own, it in owners if it is item), None):
@@ -898,7 +913,14 @@ class _Codec:
         mark = cache(lambda path: self._mark(path, places()))
         views = _views(self._named(), self._names.keys() | self._outside_paths.keys())
         reached = cache(self._explore)
-        tie = partial(self._tie_to_trimming, now=trimmings_now, reached=reached, views=dict(views))
+        cached = cache(lambda: _in_caches(reached().objects.values()))
+        tie = partial(
+            self._tie_to_trimming,
+            now=trimmings_now,
+            reached=reached,
+            cached=cached,
+            views={**views},
+        )
         borrowed = self._find_borrowed(reached)
         stand_ins: dict[int, tuple[Any, ...] | None] = {}
         apart: list[str] = []
@@ -907,7 +929,8 @@ class _Codec:
         def stand_in(item: Any) -> tuple[Any, ...] | None:
             if (twin := copy.copy(item)) is item:
                 return None
-            if (place := self._place_of(item, places())) and (digest := _digest(item, self._names)):
+            place = id(item) not in cached() and self._place_of(item, places())
+            if place and (digest := _digest(item, self._names)):
                 return "other", place, digest, twin
             apart.append(f"`{borrowed[id(item)]}`")
             return None

@@ -1150,6 +1150,26 @@ got.append(state.{answer})"""
         assert run_text(cluster, f"first {form}", script) == 7
 
 
+@pytest.mark.parametrize("form", ["closure", "name", "library"])
+def test_nor_is_an_object_taken_for_its_twin_in_a_cache(cluster, every_step_is_saved, form):
+    make, _, part = SHIFTED[form if form in SHIFTED else "locked"]
+    script = f"""import array, functools
+def lock(it): return it.setflags(write=False) or it
+table = functools.lru_cache({8 if form == "name" else None})(lambda name, it=1: [{make}])
+first = table("heat" if steps == 30 else "salt")[0]
+first = {"first" if form == "name" else CLOSED % "first"}
+state = stencil.State(held=None)
+for step in job.steps(steps, state):
+    state.held = state.held if step else table("heat")[0]{"[:1]" * (form == "closure")}
+    assert first is not None
+    if step == 39:
+        {"table('salt')[0].setflags(write=True)" * (form not in SHIFTED)}
+        table("salt")[0]{part} = 7
+got.append(state.held{part})"""
+    with warnings.catch_warnings(action="ignore"):
+        assert run_text(cluster, f"cached twin {form}", script) == 1
+
+
 def test_nor_are_equal_members_of_its_set_exchanged(cluster):
     script = """pair = [*{Slotted(), Slotted()}]
 data = (lambda it: lambda: it)(pair)

@@ -3,13 +3,15 @@
 from _kit import NoCase, loop, main
 
 BEFORE = """
-import array, copy, datetime, xarray
+import array, copy, datetime, functools, xarray
 monthly, phases = [np.zeros(3) for month in range(12)], [{"dt": 1}, {"dt": 2}]
 winds = xarray.DataArray(np.ones(2), dims="x", coords={"depth": 5.0})
 alike = [xarray.DataArray([1.0], attrs={"levels": [1, 2]}) for month in range(12)]
 days = {datetime.date(2000, 1, it): (alike[0] * it).assign_attrs(levels=[1, 2]) for it in (1, 2)}
 masked = [np.ma.array([1.0, month], mask=[0, 1], fill_value=1e20) for month in range(12)]
 columns = [array.array("d", [month]) for month in range(12)]
+load = functools.cache(lambda month: array.array("d", [month, 0]))
+first = load(0)
 tables = {"heat": (heat := np.zeros(5)), "salt": np.zeros(5)}
 """
 FORMS = {
@@ -21,6 +23,7 @@ FORMS = {
     "attribute": "alike[step].copy(False, [2.0])",
     "attribute_by_date": "days[min(days)].copy(False, [2.0])",
     "fill_value_in_a_list": "state.held + masked[step]",
+    "cached": "[load(0), len(first)]",
     "several_names": "[heat, len(tables)]",
 }
 
