@@ -194,3 +194,22 @@ def test_a_program_that_a_kernel_waits_for_ends_with_its_task(script, own_cluste
         with suppress(ProcessLookupError):
             signal.pidfd_send_signal(program, signal.SIGKILL)
         os.close(program)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
+def test_what_kernels_print_during_a_failover_reaches_the_user(script, own_cluster, fault):
+    talk = "lambda u, task: time.sleep(0.05) or print(f'step {task.iteration}.')"
+    model = script(
+        "for step in job.steps(150):", f"    job.launch({talk}, stencil.write(u), stencil.TASK)"
+    )
+    where = ["--cluster", own_cluster.folder]
+    driver = start("run", model, "--name", "sea", *where)
+    wait_for(lambda: own_cluster.job("sea") and "step 20." in own_cluster.run("logs", "sea")[0])
+    (leader,) = wait_for(lambda: own_cluster.pids("controller", leader=True))
+    os.kill(leader, fault)
+    try:
+        printed = "".join(finish(driver))
+    finally:
+        with suppress(ProcessLookupError):
+            os.kill(leader, signal.SIGKILL)
+    assert [step for step in range(150) if printed.count(f"step {step}.") < 2] == []

@@ -31,8 +31,9 @@ pub enum FromNode {
     NotStored(PackId, String),
     /// The driver that it ran for this job ended.
     DriverEnded(JobId, DriverEnd),
-    /// Lines that a process printed. A flood is cut short, and only the node's files have it all.
-    Printed(Printer, String),
+    /// Lines that a process printed, numbered for [`ToNode::PrintsTaken`]. A flood is cut short, and
+    /// only the node's files have it all.
+    Printed(u64, Printer, String),
     /// A store request succeeded, or why it failed.
     StoreRequestDone(StoreRequestId, Result<(), String>),
     /// It was still there when this replica confirmation came, and has reported any file that was gone.
@@ -165,6 +166,8 @@ pub enum ToNode {
     KillWorker { incarnation: Incarnation, reason: String },
     /// The addresses of the log's members, after `Welcome` and whenever they change.
     Controllers(Vec<String>),
+    /// It has what was printed up to this number, so the next session need not.
+    PrintsTaken(u64),
 }
 
 /// What the leader has a node's store do.

@@ -1,6 +1,7 @@
 //! What a node decides, with no I/O and no clock.
 
 mod drivers;
+mod prints;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use stencil_protocol::node::{
 use stencil_protocol::{ConfirmationId, Incarnation, JobId, PackId, Timeouts};
 
 use drivers::Drivers;
+use prints::Prints;
 use search::Search;
 use workers::Workers;
 
@@ -93,6 +95,7 @@ pub struct Node {
     workers: Workers,
     drivers: Drivers,
     unsent: VecDeque<FromNode>,
+    prints: Prints,
     /// The confirmations for which the store is looking for its files. The store knows them by this
     /// node's own numbers, since two leaders may use the same id.
     confirmations: BTreeMap<ConfirmationId, (CallId, ConfirmationId)>,
@@ -113,6 +116,7 @@ impl Node {
             workers: Workers::new(workers, hello.incarnation),
             drivers: Drivers::default(),
             unsent: VecDeque::new(),
+            prints: Prints::default(),
             confirmations: BTreeMap::new(),
             last_check: ConfirmationId(0),
             actions: Actions::new(),
@@ -181,7 +185,9 @@ impl Node {
                         // Workers remember the terms and the jobs of the log before.
                         while self.workers.kill(|_| true, actions).is_some() {}
                         self.unsent = [FromNode::Workers(self.workers.list())].into();
+                        self.prints.forget();
                     }
+                    actions.extend(self.prints.untaken().map(|lines| Action::Send(call, lines)));
                     actions.extend(self.unsent.drain(..).map(|report| Action::Send(call, report)));
                     self.workers.follow(address, actions);
                 }
@@ -189,6 +195,7 @@ impl Node {
             // Only the leader of the highest term seen gives orders.
             _ if !from_leader => {}
             ToNode::Heartbeat => {}
+            ToNode::PrintsTaken(number) => self.prints.on_taken(number),
             ToNode::Controllers(addresses) => self.search.learn(&addresses, actions),
             ToNode::KillWorker { incarnation, reason } => {
                 self.kill_worker(|worker| worker.incarnation == incarnation, reason);
@@ -283,10 +290,11 @@ impl Node {
         }
     }
 
-    /// A child printed these lines. With no leader they stay only in its file.
+    /// A child printed these lines. Each new session is sent them until a leader has taken them.
     pub fn on_printed(&mut self, printer: Printer, text: String) {
+        let lines = self.prints.add(printer, text);
         if let Some(call) = self.search.leader() {
-            self.actions.push_back(Action::Send(call, FromNode::Printed(printer, text)));
+            self.actions.push_back(Action::Send(call, lines));
         }
     }
 

@@ -342,3 +342,21 @@ fn a_node_looks_for_every_controller_that_a_leader_has_listed() {
         assert_eq!(count(&actions, |it| matches!(it, Action::Dial(_, to) if to == new)), 1);
     }
 }
+
+#[test]
+fn the_next_leader_is_sent_the_prints_that_none_has_taken() {
+    let mut rig = Rig::led();
+    let print = |rig: &mut Rig, text: &str| rig.node.on_printed(Printer::Worker(0), text.into());
+    print(&mut rig, "taken");
+    print(&mut rig, "sent in vain");
+    rig.hear(0, ToNode::PrintsTaken(1));
+    rig.node.on_closed(CallId(0));
+    print(&mut rig, "with no leader");
+    rig.hear(1, ToNode::Elected("b:1".into()));
+    let actions = rig.hear(1, ToNode::Welcome(Term(6), Timeouts::default()));
+    let sent = actions.iter().filter_map(|action| match action {
+        Action::Send(CallId(1), FromNode::Printed(_, _, text)) => Some(text.as_str()),
+        _ => None,
+    });
+    assert_eq!(sent.collect::<Vec<_>>(), ["sent in vain", "with no leader"]);
+}

@@ -31,6 +31,7 @@ impl Leader {
         if !led.driver.hear(job, conn, self.now.ms, out) {
             return self.hang_up(state, conn);
         }
+        led.transcript.on_driver_heard(self.now);
         match message {
             FromDriver::Page { number, bytes } => led.record.on_copy(job, number, &bytes),
             FromDriver::AskTraffic => {
@@ -128,7 +129,13 @@ impl Leader {
                 self.jobs.touch(job.id);
                 None
             }
-            Request::Reconnect(claim) => return self.attach_driver(state, conn, &claim),
+            Request::Reconnect(claim) => {
+                let job = state.claimed(&claim)?;
+                let missed = self.jobs.touch(job.id).transcript.missed(job);
+                self.attach_driver(state, conn, &claim)?;
+                missed.into_iter().for_each(|lines| self.out.tell_driver(conn, lines));
+                None
+            }
             Request::ReplaceController(..) => {
                 let why = "replacing a controller takes the file cluster.access".into();
                 return Err(Refusal::Invalid(why));
@@ -166,6 +173,7 @@ impl Leader {
         self.jobs.add_driver(conn, job.id);
         let led = self.jobs.touch(job.id);
         led.notices.repeat_all();
+        led.transcript.on_driver_heard(self.now);
         led.driver.attach(job, conn, claim.driver, &self.registry, self.now, &mut self.out);
         if !self.members.is_empty() {
             self.out.tell_driver(conn, ToDriver::Controllers(self.members.clone()));

@@ -59,7 +59,7 @@ impl Leader {
                     led.hosting.on_ended(job, end, &led.driver, registry, now, &mut self.out);
                 }
             }
-            FromNode::Printed(by, text) => {
+            FromNode::Printed(number, by, text) => {
                 let (job, source) = match by {
                     Printer::Driver(id) => (state.job(id), None),
                     Printer::Worker(index) => (state.holder(&worker(index)), Some(worker(index))),
@@ -75,6 +75,7 @@ impl Leader {
                         &mut self.out,
                     );
                 }
+                self.out.tell_node(conn, ToNode::PrintsTaken(number));
             }
             // A job may be held back for its checkpoint, so the last answer does not wait for a tick.
             FromNode::Present(call) => {

@@ -15,6 +15,10 @@ use crate::state::Job;
 const KEPT_BYTES_MAX: usize = 1 << 20;
 /// A thousand workers can print more than a driver could show.
 const FORWARDED_BYTES_PER_SECOND: usize = 256 << 10;
+/// Lines that were sent this long before a driver last spoke are taken to have reached it.
+const IN_FLIGHT_MS: u64 = 1000;
+/// The source of what a submitted driver prints.
+const DRIVER: &str = "driver";
 
 #[derive(Default)]
 pub struct Transcript {
@@ -23,11 +27,26 @@ pub struct Transcript {
     count: u64,
     second: u64,
     forwarded_bytes: usize,
+    /// By the entries' clock.
+    driver_heard_ms: u64,
 }
 
 impl Transcript {
     pub fn since(&self, index: u64) -> Vec<Printed> {
         self.entries.iter().filter(|entry| entry.index >= index).cloned().collect()
+    }
+
+    pub fn on_driver_heard(&mut self, now: Clock) {
+        self.driver_heard_ms = now.wall_ms;
+    }
+
+    /// What a driver that reconnects may not have seen. A new leader has shown it nothing.
+    pub fn missed(&self, job: &Job) -> Vec<ToDriver> {
+        let is_missed = |entry: &&Printed| {
+            entry.source != DRIVER && entry.time_ms + IN_FLIGHT_MS >= self.driver_heard_ms
+        };
+        let missed = self.entries.iter().filter(is_missed);
+        missed.filter_map(|entry| for_driver(job, &entry.source, &entry.text)).collect()
     }
 
     fn push(&mut self, entry: Printed) {
@@ -57,23 +76,28 @@ impl Transcript {
         now: Clock,
         out: &mut Output,
     ) {
-        // A submitted driver would only print the text back, but it has loggers for the records.
-        let is_wanted =
-            |line: &&str| job.drivers.submitted.is_none() || line.starts_with(LOG_RECORD_MARK);
         if let (Some(worker), Some(driver)) = (&worker, driver)
-            && text.lines().any(|line| is_wanted(&line))
+            && let Some(lines) = for_driver(job, &worker.to_string(), &text)
             && self.may_forward(text.len(), now.ms)
         {
-            let lines: Vec<_> =
-                text.lines().filter(is_wanted).map(|line| format!("[{worker}] {line}")).collect();
-            out.tell_driver(driver, ToDriver::Notice(lines.join("\n")));
+            out.tell_driver(driver, lines);
         }
         self.count += 1;
         self.push(Printed {
             index: (out.term().0 << 40) + self.count,
             time_ms: now.wall_ms,
-            source: worker.map_or("driver".into(), |worker| worker.to_string()),
+            source: worker.map_or(DRIVER.into(), |worker| worker.to_string()),
             text,
         });
     }
+}
+
+/// Those of a worker's lines that the job's driver should be sent.
+fn for_driver(job: &Job, worker: &str, text: &str) -> Option<ToDriver> {
+    // A submitted driver would only print the text back, but it has loggers for the records.
+    let is_wanted =
+        |line: &&str| job.drivers.submitted.is_none() || line.starts_with(LOG_RECORD_MARK);
+    let lines: Vec<_> =
+        text.lines().filter(is_wanted).map(|line| format!("[{worker}] {line}")).collect();
+    (!lines.is_empty()).then(|| ToDriver::Notice(lines.join("\n")))
 }
