@@ -330,7 +330,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | late write | [A native kernel's later write to its input goes unnoticed (open)](new-late-write.md) |
 | unsent settings, lasting settings | [Some settings neither reach a kernel nor end with a task (open)](new-unsent-settings.md) |
 | lost prints | [What kernels printed during a failover never reached the driver](new-lost-prints.md) |
-| harmful patch | [A patch that makes the moved tasks slower was never undone](new-harmful-patch.md) |
+| harmful patch | [A patch that makes the moved tasks slower is never undone (open)](new-harmful-patch.md) |
 | slow leader | [No controller led while the leader's network was slow](new-slow-leader.md) |
 | package's dependency | [A package that a kernel's package imports was not compared](new-packages-dependency.md) |
 | hidden complex | [Complex arithmetic could count as exact](new-hidden-complex.md) |

@@ -11,7 +11,7 @@ use stencil_protocol::{ASSUMED_BYTES_PER_MS, Position, RankId};
 use crate::Situation;
 use crate::model::Sample;
 use crate::plan::{Plan, Planner};
-use crate::trial::{Retreat, Trial};
+use crate::trial::Trial;
 use crate::window::{History, Span, Watch, Window};
 
 /// A patch must promise to save this share of each iteration, beyond the wander of the job's pace,
@@ -76,10 +76,6 @@ pub struct Balancer {
     placed: Placed,
     /// The last patch, until it has been judged.
     trial: Option<Trial>,
-    /// The undoing of a patch on suspicion, until that has been judged.
-    retreat: Option<Retreat>,
-    /// Once such a suspicion has proved wrong, the job's load changes too often to act on another.
-    has_retreated_in_vain: bool,
     /// How many plans it has advised.
     patches: usize,
     /// The fewest iterations for which an imbalance must have lasted. It doubles with each patch and
@@ -136,7 +132,6 @@ impl Balancer {
     pub fn on_rollback(&mut self, is_for_patch: bool) {
         (self.watch, self.placed) = Default::default();
         self.trial.take_if(|_| !is_for_patch);
-        self.retreat.take_if(|_| !is_for_patch);
     }
 
     /// Whether a patch may follow soon. It would wait behind all that has been granted, so the
@@ -169,11 +164,6 @@ impl Balancer {
             if everything.whole.iterations > QUIET_PROOFS * self.proof_iterations {
                 self.proof_iterations /= 2.0;
             }
-            if let Some(retreat) = self.retreat.take_if(|retreat| retreat.is_due(everything)) {
-                let harm = retreat.harm(everything);
-                self.has_retreated_in_vain |= harm.is_none();
-                self.harm = harm.unwrap_or(self.harm);
-            }
             if let Some(undoing) = self.judge(everything, now) {
                 return Some(undoing);
             }
@@ -192,25 +182,6 @@ impl Balancer {
     /// Ends the last patch's trial if `span` is long enough, and undoes the patch if that pays.
     fn judge(&mut self, span: &Span, now: &Situation) -> Option<Advice> {
         let trial = self.trial.take_if(|trial| trial.is_due(span))?;
-        if self.suspects(&trial, span) {
-            let Trial { plan, before, .. } = trial;
-            let patched_ms = span.recent.iteration_ms();
-            if !self.pays(
-                1.0 - before.whole.iteration_ms() / patched_ms,
-                plan.transfer_bytes,
-                span,
-                now,
-            ) {
-                return None;
-            }
-            let promised = before.gain(plan.before_ms, plan.after_ms);
-            self.retreat = Some(Retreat { patched_ms, promised });
-            let moves = plan.reversal.moves.len();
-            let reason =
-                format!("balancing: undoing the last {moves} moves, after which tasks took longer");
-            let (_, restarts) = stall(plan.transfer_bytes, span, now);
-            return Some(Advice::Rearrange { plan: plan.reversal, restarts, reason });
-        }
         if trial.gain(span) < GAIN_MIN {
             // The prediction was wrong, so the next one needs more evidence than this verdict had.
             self.proof_iterations = 2.0 * self.proof_iterations.max(span.whole.iterations);
@@ -224,18 +195,13 @@ impl Balancer {
         Some(Advice::Rearrange { plan: reversal, restarts, reason })
     }
 
-    fn suspects(&self, trial: &Trial, span: &Span) -> bool {
-        !self.has_retreated_in_vain && trial.may_have_backfired(span)
-    }
-
     /// Whether `span` shows a lasting imbalance, about which there is something new to learn.
     fn is_worth_a_sample(&self, span: &Span, now: &Situation) -> bool {
         let (window, load_ms) = (&span.recent, span.peak_ms());
         let scattered = if now.placement.is_scattered() { PROOF_ITERATIONS_SCATTERED } else { 0.0 };
         let margin = GAIN_MIN + span.noise + SAVING_MARGIN * window.saving_ms / window.wall_ms;
         let is_proven = span.whole.iterations >= self.proof_iterations.max(scattered);
-        let is_over = |trial: &Trial| trial.is_outdated(load_ms) && !self.suspects(trial, span);
-        let is_free = self.trial.as_ref().is_none_or(is_over) && self.retreat.is_none();
+        let is_free = self.trial.as_ref().is_none_or(|trial| trial.is_outdated(load_ms));
         let is_new = self.placed.sampled.is_none_or(|(level, highest_ms)| {
             span.whole.level > level || load_ms > NEW_LOAD * highest_ms
         });
@@ -293,8 +259,7 @@ impl Balancer {
         self.has_scattered |= plan.patch.scatters == Some(true);
         self.proof_iterations = (2.0 * self.proof_iterations).max(PROOF_ITERATIONS);
         let patch = std::mem::take(&mut plan.patch);
-        let receivers = patch.moves.iter().map(|it| it.to).collect();
-        self.trial = Some(Trial { plan, before: span, stall_ms, receivers });
+        self.trial = Some(Trial { plan, before: span, stall_ms });
         Some(Advice::Rearrange { plan: patch, restarts, reason })
     }
 

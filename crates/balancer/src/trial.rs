@@ -4,10 +4,6 @@
 //! undoing a good patch costs far more than keeping a poor one. So a patch is judged once, after
 //! seconds, and has the benefit of every doubt.
 
-use std::collections::BTreeSet;
-
-use stencil_protocol::RankId;
-
 use crate::plan::Plan;
 use crate::window::Span;
 
@@ -16,8 +12,6 @@ const WATCHED_MIN_MS: f64 = 2000.0;
 const WATCHED_STALLS: f64 = 4.0;
 /// If the busiest rank's load is this many times what was expected, that is a new problem.
 const NEW_PROBLEM: f64 = 1.25;
-/// If iterations take this many times as long as before, longer tasks do not excuse a patch.
-const BACKFIRE: f64 = 1.5;
 
 /// A patch that has not been judged yet.
 pub(crate) struct Trial {
@@ -25,28 +19,6 @@ pub(crate) struct Trial {
     /// The imbalance that it was made for.
     pub before: Span,
     pub stall_ms: f64,
-    /// The ranks to which it moved partitions.
-    pub receivers: BTreeSet<RankId>,
-}
-
-/// A patch that was undone on suspicion. The job's pace then shows whether it was to blame.
-pub(crate) struct Retreat {
-    /// The time of an iteration under the patch.
-    pub patched_ms: f64,
-    /// The share of an iteration that it promised to save.
-    pub promised: f64,
-}
-
-impl Retreat {
-    pub fn is_due(&self, after: &Span) -> bool {
-        after.is_everything && after.whole.wall_ms > WATCHED_MIN_MS
-    }
-
-    /// What to count the patch as having lost, so that only one that promises clearly more is made.
-    pub fn harm(&self, after: &Span) -> Option<f64> {
-        let has_helped = NEW_PROBLEM * after.recent.iteration_ms() < self.patched_ms;
-        has_helped.then_some(2.0 * NEW_PROBLEM * self.promised)
-    }
 }
 
 impl Trial {
@@ -75,16 +47,6 @@ impl Trial {
         let is_excused = self.is_outdated(now.peak_ms()) && relief < 0.0
             || now.saving_ms > 0.0 && before.saving_ms == 0.0;
         if is_excused { -1.0 } else { -self.gain(after) - relief.max(0.0) }
-    }
-
-    /// Whether the job is far slower, and only ranks that were given partitions have longer tasks.
-    pub fn may_have_backfired(&self, after: &Span) -> bool {
-        let (before, now) = (&self.before.whole, &after.whole);
-        let mut others = now.ranks().filter(|rank| !self.receivers.contains(rank)).peekable();
-        after.halves_ms[0].min(after.halves_ms[1]) > BACKFIRE * before.iteration_ms()
-            && now.saving_ms == 0.0
-            && others.peek().is_some()
-            && others.all(|rank| now.load_ms(rank) <= NEW_PROBLEM * before.load_ms(rank))
     }
 
     /// Whether the busiest rank has so much more load than expected that a new plan need not wait.

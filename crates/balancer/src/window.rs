@@ -53,10 +53,6 @@ impl Window {
         self.busy_ms.get(&rank).unwrap_or(&self.mean_ms) / self.iterations
     }
 
-    pub fn ranks(&self) -> impl Iterator<Item = RankId> {
-        self.busy_ms.keys().copied()
-    }
-
     /// The highest load of any rank.
     pub fn peak_ms(&self) -> f64 {
         self.busy_ms.values().copied().fold(0.0, f64::max) / self.iterations

@@ -180,31 +180,6 @@ fn r3_a_patch_that_does_harm_is_undone() {
 }
 
 #[test]
-fn r3_a_patch_that_makes_the_moved_tasks_longer_is_undone_and_not_repeated() {
-    let [mut on, mut off] = [start("ring+slow", 8), unbalanced("ring+slow", 8)];
-    (on.world.away_ms, on.world.iterations, off.world.iterations) = (30.0, 4000, 4000);
-    let ratio = on.finish().now_ms / off.finish().now_ms;
-    assert!(ratio < 1.02, "{ratio} {:?}", on.patches);
-}
-
-#[test]
-fn r3_a_receiver_that_turns_slow_just_after_a_patch_is_still_relieved() {
-    let held = |run: &Run, rank: u32| run.placement.partitions(RankId(rank)).len();
-    let mut run = start("ring+slow", 8);
-    let before = Vec::from_iter((0..8).map(|rank| held(&run, rank)));
-    while run.patches.is_empty() {
-        run.until(run.committed + 1);
-    }
-    let grew = |&rank: &u32| held(&run, rank) > before[rank as usize];
-    let receiver = (0..8).find(grew).unwrap() as usize;
-    let earlier = std::mem::replace(&mut run.world.slowness, Box::new(|_, _| 1.0));
-    let factor = move |worker| if worker == receiver { 5.0 } else { 1.0 };
-    run.world.slowness = Box::new(move |worker, s| earlier(worker, s) * factor(worker));
-    run.finish();
-    assert!(held(&run, receiver as u32) <= before[receiver] / 2, "{:?}", run.patches);
-}
-
-#[test]
 fn r6_one_patch_gives_machines_that_differ_from_the_start_shares_by_their_speed() {
     let mut run = start("ring+unlike+large", 16);
     run.world.iterations = 40_000;

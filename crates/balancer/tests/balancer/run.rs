@@ -27,7 +27,6 @@ const TRANSFER_BYTES_PER_MS: f64 = 150e3;
 struct Partition {
     neighbours: Vec<usize>,
     worker: usize,
-    first_worker: usize,
     /// Its next task: the iteration times the number of stages, plus the stage.
     step: u64,
     /// The halos that have come for an even step, and for an odd one.
@@ -110,7 +109,7 @@ impl Run {
         let partition = |&id: &PartitionId| {
             let neighbours: Vec<_> = neighbours(&world.structure, id).map(|p| p.index()).collect();
             let (worker, halos) = (placement.owner(id).unwrap().index(), [neighbours.len(), 0]);
-            Partition { neighbours, worker, first_worker: worker, halos, ..Partition::default() }
+            Partition { neighbours, worker, halos, ..Partition::default() }
         };
         let mut run = Self {
             partitions: world.structure.partitions().iter().map(partition).collect(),
@@ -236,9 +235,7 @@ impl Run {
             self.workers[worker].running += 1;
             let (iteration, stage, seconds) =
                 (step / STAGES as u64, step as usize % STAGES, self.now_ms / 1e3);
-            let is_away = worker != self.partitions[p].first_worker;
-            let declared_ms =
-                (self.world.work)(p, iteration, stage) + self.world.away_ms * f64::from(is_away);
+            let declared_ms = (self.world.work)(p, iteration, stage);
             let draw = |what| chance(&[self.world.seed, what, p as u64, step]);
             let own_ms =
                 declared_ms * (self.world.slowness)(worker, seconds) * (1.0 + 0.03 * draw(20));

@@ -29,8 +29,6 @@ pub struct World {
     pub iterations: u64,
     /// How many times longer tasks take, given the worker and the time in seconds.
     pub slowness: Box<dyn Fn(usize, f64) -> f64>,
-    /// How much longer a task takes away from its partition's first worker.
-    pub away_ms: f64,
     /// Whether these are shared virtual machines with a slow network, or one quiet host.
     pub is_shared: bool,
     /// For how many seconds in each minute a checkpoint is being written.
@@ -92,7 +90,6 @@ impl World {
             memory_bytes: 32 << 30,
             iterations: 2000,
             slowness: Box::new(|_, _| 1.0),
-            away_ms: 0.0,
             is_shared: false,
             saving_s: 0.0,
             hidden_link_ms: 0.0,
