@@ -329,7 +329,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
 | late write | [A native kernel's later write to its input goes unnoticed (open)](new-late-write.md) |
 | unsent settings, lasting settings | [Some settings neither reach a kernel nor end with a task (open)](new-unsent-settings.md) |
-| lost prints | [What kernels printed during a failover never reached the driver](new-lost-prints.md) |
+| lost prints | [What kernels printed during a failover never reached the driver (partly open)](new-lost-prints.md) |
 | harmful patch | [A patch that makes the moved tasks slower is never undone (open)](new-harmful-patch.md) |
 | slow leader | [No controller led while the leader's network was slow](new-slow-leader.md) |
 | package's dependency | [A package that a kernel's package imports was not compared](new-packages-dependency.md) |

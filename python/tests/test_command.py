@@ -5,6 +5,7 @@ import select
 import signal
 import subprocess
 import sys
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -213,3 +214,19 @@ def test_what_kernels_print_during_a_failover_reaches_the_user(script, own_clust
         with suppress(ProcessLookupError):
             os.kill(leader, signal.SIGKILL)
     assert [step for step in range(150) if printed.count(f"step {step}.") < 2] == []
+
+
+def test_a_driver_that_was_away_is_shown_a_long_backlog_of_prints(script, own_cluster):
+    talk = "lambda u, task: time.sleep(0.02) or print(f'step {task.iteration}.')"
+    model = script(
+        "for step in job.steps(350):", f"    job.launch({talk}, stencil.write(u), stencil.TASK)"
+    )
+    driver = start("run", model, "--name", "sea", "--cluster", own_cluster.folder)
+    wait_for(lambda: own_cluster.job("sea") and "step 20." in own_cluster.run("logs", "sea")[0])
+    driver.send_signal(signal.SIGSTOP)
+    try:
+        time.sleep(5)
+    finally:
+        driver.send_signal(signal.SIGCONT)
+    printed = "".join(finish(driver))
+    assert [step for step in range(350) if printed.count(f"step {step}.") < 2] == []

@@ -7,8 +7,9 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use stencil_model::Iteration;
 
-/// Notices that nobody takes are dropped beyond this many, oldest first.
-const NOTICES_MAX: usize = 256;
+/// Notices that nobody takes are dropped beyond this, oldest first. After a reconnection, all the
+/// lines that the leader has kept come at once.
+const NOTICE_BYTES_MAX: usize = 16 << 20;
 
 /// How far a job has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,7 +32,13 @@ pub struct Monitor(Arc<Shared>);
 struct Shared {
     progress: Mutex<Progress>,
     changed: Condvar,
-    notices: Mutex<VecDeque<String>>,
+    notices: Mutex<Notices>,
+}
+
+#[derive(Debug, Default)]
+struct Notices {
+    texts: VecDeque<String>,
+    bytes: usize,
 }
 
 impl Monitor {
@@ -49,7 +56,7 @@ impl Monitor {
 
     /// What the user should hear and has not yet, such as that no checkpoint can be saved.
     pub fn take_notices(&self) -> Vec<String> {
-        self.0.notices.lock().drain(..).collect()
+        std::mem::take(&mut *self.0.notices.lock()).texts.into()
     }
 
     /// Says how many iterations to expect, for progress bars and the job's status.
@@ -63,10 +70,14 @@ impl Monitor {
     }
 
     pub(crate) fn notify(&self, notice: String) {
+        let size = |text: &String| size_of::<String>() + text.len();
         let mut notices = self.0.notices.lock();
-        if notices.len() == NOTICES_MAX {
-            notices.pop_front();
+        notices.bytes += size(&notice);
+        while notices.bytes > NOTICE_BYTES_MAX
+            && let Some(oldest) = notices.texts.pop_front()
+        {
+            notices.bytes -= size(&oldest);
         }
-        notices.push_back(notice);
+        notices.texts.push_back(notice);
     }
 }

@@ -15,7 +15,7 @@ use crate::state::Job;
 const KEPT_BYTES_MAX: usize = 1 << 20;
 /// A thousand workers can print more than a driver could show.
 const FORWARDED_BYTES_PER_SECOND: usize = 256 << 10;
-/// Lines that were sent this long before a driver last spoke are taken to have reached it.
+/// Lines that were sent this long before a driver spoke are taken to have reached it, if it stayed.
 const IN_FLIGHT_MS: u64 = 1000;
 /// The source of what a submitted driver prints.
 const DRIVER: &str = "driver";
@@ -27,8 +27,9 @@ pub struct Transcript {
     count: u64,
     second: u64,
     forwarded_bytes: usize,
-    /// By the entries' clock.
-    driver_heard_ms: u64,
+    /// Two times at which the driver spoke, by the entries' clock. Only the earlier one counts, since
+    /// a driver that has been deaf or paused still speaks just before it drops its connection unread.
+    driver_heard_ms: [u64; 2],
 }
 
 impl Transcript {
@@ -37,13 +38,16 @@ impl Transcript {
     }
 
     pub fn on_driver_heard(&mut self, now: Clock) {
-        self.driver_heard_ms = now.wall_ms;
+        let [_, later] = self.driver_heard_ms;
+        if now.wall_ms >= later + now.timeouts.failure_ms() {
+            self.driver_heard_ms = [later, now.wall_ms];
+        }
     }
 
     /// What a driver that reconnects may not have seen. A new leader has shown it nothing.
     pub fn missed(&self, job: &Job) -> Vec<ToDriver> {
         let is_missed = |entry: &&Printed| {
-            entry.source != DRIVER && entry.time_ms + IN_FLIGHT_MS >= self.driver_heard_ms
+            entry.source != DRIVER && entry.time_ms + IN_FLIGHT_MS >= self.driver_heard_ms[0]
         };
         let missed = self.entries.iter().filter(is_missed);
         missed.filter_map(|entry| for_driver(job, &entry.source, &entry.text)).collect()
