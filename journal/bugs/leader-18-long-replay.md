@@ -15,7 +15,7 @@ At first that missed a machine that stutters so badly that it should be left, wh
 **Cost.** A replay runs to its end without a machine whose link has been mended, however long that is, and other running jobs do without it too.
 A test required such a machine to return within two minutes, in the middle of the replay, which is this very bug. It now requires it to return within 10 s of the replay's end. Its half for a machine that is needed is as it was.
 
-**What remains.** Three kinds of job are still given the machine, since to keep it out could harm them for ever. The link can then cost a replay one rollback, [and no more](new-replay-cut-again-and-again.md). [No rule avoids that](leader-18-what-cannot-be-known.md).
+**What remains.** Three kinds of job are still given the machine, since to keep it out could harm them for ever. The link can then cost a replay one rollback, [and no more](new-replay-cut-again-and-again.md) unless the job rolls back for another cause. [No rule avoids that](leader-18-what-cannot-be-known.md).
 
 - One that has lacked memory, or has rolled back three times in a row. Workers that a watchdog kills for memory look just like those that are killed for no reason. The first job gets no further without the machine, and the second is safer without it.
 - One that cannot otherwise leave a machine that stutters. [An attempt to narrow this](leader-18-stutter-brings-a-machine-back.md) failed.

@@ -15,5 +15,7 @@ Judging stutters against the steadiest machine mended five of them, and made two
 
 **Cost.** A third of the machines can be out for stuttering, beside those that are out for their links. Each is still evicted only if its jobs are faster without it.
 The job then has fewer machines if another stutters too. Of 88 scenarios with links that stay broken, 35 now keep the bound, and two with a second stutter no longer do.
+In one of that kind, a machine that runs for a quarter of the time is evicted, and the last then runs for two fifths. The job stalls for 151 s, where it had kept the bound on both (*rest of simulator seeds*).
+Until the second stutter begins, that looks like the case that is mended, so the eviction cannot be withheld for it. The fix stays, since the old bug needed only one stutter, and stalled a job for over 300 s.
 
-**Test.** `a_machine_that_stutters_is_evicted_beside_*` and `*_whose_two_other_machines_stutter`, in `sim/tests/sim/stragglers.rs`. `leader/link_cuts_a_replay_beside_a_bad_stutter` is among the known issues.
+**Test.** `a_machine_that_stutters_is_evicted_beside_*` and `*_whose_two_other_machines_stutter`, in `sim/tests/sim/stragglers.rs`. `leader/link_cuts_a_replay_beside_a_bad_stutter` and `leader/last_machine_stutters_after_an_eviction` are among the known issues.

@@ -19,7 +19,8 @@ and a script that counted no more iterations did not get the machine back. So it
 The second pair does not cover a job that would be faster without the machine that stutters. [Two attempts at that](leader-18-stutter-brings-a-machine-back.md) failed.
 In the third, keeping the machine out would stall no job, but it could then stay out until the job ends.
 To wait for one more kill, or for longer, only moves that moment. To evict the machine that stutters anyway would break the promise that it stays if the job is faster with it, and the job may not fit without it.
+In the first case each further kill poses the same question, so the link can cut the replay once more after it.
 In the third case the machine also returns whenever the job is idle, so the link can break more than once in one iteration.
 
-**Test.** `leader/link_cuts_a_replay_short`, `leader/link_cuts_a_replay_beside_a_stutter` and `leader/link_cuts_an_iteration_short`, among the known issues.
+**Test.** `leader/link_cuts_a_replay_short`, `leader/link_cuts_a_replay_again_after_a_kill`, `leader/link_cuts_a_replay_beside_a_stutter` and `leader/link_cuts_an_iteration_short`, among the known issues.
 Their opposites are `*_whose_workers_are_killed_without_it` and `*_whose_only_other_machine_stutters`, in `sim/tests/sim/stragglers.rs`, and `a_machine_waits_for_two_minutes_*`.

@@ -578,6 +578,25 @@ fn a_link_that_has_cut_a_replay_short_does_not_do_so_again_under_a_new_leader() 
     conclude(world);
 }
 
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_link_that_has_cut_a_replay_short_cuts_no_other_after_one_more_kill() {
+    let run = |world: &mut World, time: Micros| {
+        let before = rollbacks(world);
+        world.run_for(time);
+        if before == 3 && rollbacks(world) == 4 {
+            world.run_for(5 * SECOND);
+            let busy = world.machine_hosts().into_iter().find(|&host| has_work(world, host));
+            let workers = world.pids(Role::Worker);
+            world.kill(workers.into_iter().find(|&pid| Some(world.host_of(pid)) == busy).unwrap());
+            world.run_for(10 * SECOND);
+        }
+    };
+    let world = replay_beside_a_link_that_seldom_fails(run, 2);
+    assert_eq!(rollbacks(&world), 5, "the replay began again");
+    conclude(world);
+}
+
 /// Both jobs span the link. The young one commits between outages, and the old one has much to repeat.
 #[test]
 fn a_link_that_has_cut_a_replay_short_does_not_do_so_again_beside_another_job() {
@@ -740,6 +759,27 @@ fn a_machine_is_not_kept_out_of_a_replay_whose_two_other_machines_stutter() {
 #[ignore = "a known issue, which testing/known_issues runs"]
 fn a_replay_commits_within_the_bound_though_most_machines_stutter() {
     replay_beside_stutters(30 * SECOND, &[[2150, 200], [400, 100]], 0);
+}
+
+/// One of three machines is out for its links, and one is evicted. The last then begins to stutter.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_replay_commits_within_the_bound_though_the_machine_that_an_eviction_left_stutters() {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 3) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(FOR_EVER / MS), ..spec(NAME) };
+    world.add_job(spec, ring(12, 420), false);
+    world.run_for(80 * SECOND);
+    let mut hosts = world.machine_hosts();
+    world.cut(&hosts[..1], &hosts[1..], true, FOR_EVER);
+    world.run_for(40 * SECOND);
+    hosts.retain(|&host| has_work(&mut world, host));
+    world.stutter(hosts[0], [300 * MS, 100 * MS], FOR_EVER);
+    world.run_for(60 * SECOND);
+    world.stutter(hosts[1], [1000 * MS, 700 * MS], FOR_EVER);
+    world.run_calmly(600 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{problems:?}");
 }
 
 /// The job would be slower without the machine that stutters, unless it gets the other back.
