@@ -306,6 +306,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |
 | new | [Choosing one of a package's presets, or adding a hook, gave a wrong answer](new-presets-and-hooks-of-a-package.md) |
 | new | [A kernel with an open NetCDF dataset was said to have changed in every run](new-dataset-notice.md) |
+| new | [A kernel that uses `ctypes` was said to have changed in every run](new-ctypes-notice.md) |
 | new | [Disks that paused together multiplied the copies of pages and constant fields](new-paused-disks-multiplied-copies.md) |
 | new | [Faces that were numbered like their cells were refused](new-numbered-faces-refused.md) |
 | new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |
@@ -334,6 +335,9 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | settings by a helper | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
+| late write | [A native kernel's later write to its input goes unnoticed (open)](new-late-write.md) |
+| unsent settings, lasting settings | [Some settings neither reach a kernel nor end with a task (open)](new-unsent-settings.md) |
+| lost prints | [What kernels printed during a failover never reached the driver (partly open)](new-lost-prints.md) |
 | late write | [A native kernel's later write to its input went unnoticed](new-late-write.md) |
 | edited setting | [A rerun with an edited formatter or weekday mixed two runs (narrowed)](new-edited-setting.md) |
 | unsent settings, lasting settings, setting made once | [Some settings neither reached a kernel nor ended with a task (narrowed)](new-unsent-settings.md) |

@@ -6,6 +6,7 @@ import hashlib
 import io
 import itertools
 import json
+import linecache
 import lzma
 import os
 import shutil
@@ -30,6 +31,7 @@ from support import start as start_command
 import stencil
 from stencil import write
 from stencil._driver import saved_code
+from stencil._lints.carried import Surroundings
 from stencil.state import _Pacer
 
 SCRIPT, STEPS, HOLD = HERE / "restartable_job.py", 1000, 120
@@ -715,6 +717,31 @@ def test_a_kernel_may_capture_any_form_of_array_in_the_state(cluster, monkeypatc
         assert drive(job) == expected
 
 
+def test_a_view_is_not_tied_to_an_equal_array_through_a_closure(cluster, every_step_is_saved):
+    def closed_over(table):
+        return lambda: table
+
+    def loop(job, steps):
+        class Tables:
+            heat, salt = np.ones((2, 2)), np.ones((2, 2))
+            heat.flags.writeable = salt.flags.writeable = False
+
+        # A set may give either first.
+        first = closed_over(Tables.salt if steps == 40 else Tables.heat)
+        state = stencil.State(row=None)
+        for step in job.steps(steps, state):
+            assert first().size
+            if not step:
+                state.row = Tables.heat[0]
+            if step == 35:
+                Tables.salt.setflags(write=True)
+                Tables.salt[0] = 7
+        return state.row[0]
+
+    with warnings.catch_warnings(action="ignore"):
+        assert run_twice(cluster, "equal closure", loop) == 1
+
+
 def test_a_view_of_a_locked_array_stays_writable(cluster, every_step_is_saved):
     def loop(job, steps):
         state = stencil.State(row=None)
@@ -1150,6 +1177,26 @@ got.append(state.{answer})"""
         assert run_text(cluster, f"first {form}", script) == 7
 
 
+@pytest.mark.parametrize("form", ["closure", "name", "library"])
+def test_nor_is_an_object_taken_for_its_twin_in_a_cache(cluster, every_step_is_saved, form):
+    make, _, part = SHIFTED[form if form in SHIFTED else "locked"]
+    script = f"""import array, functools
+def lock(it): return it.setflags(write=False) or it
+table = functools.lru_cache({8 if form == "name" else None})(lambda name, it=1: [{make}])
+first = table("heat" if steps == 30 else "salt")[0]
+first = {"first" if form == "name" else CLOSED % "first"}
+state = stencil.State(held=None)
+for step in job.steps(steps, state):
+    state.held = state.held if step else table("heat")[0]{"[:1]" * (form == "closure")}
+    assert first is not None
+    if step == 39:
+        {"table('salt')[0].setflags(write=True)" * (form not in SHIFTED)}
+        table("salt")[0]{part} = 7
+got.append(state.held{part})"""
+    with warnings.catch_warnings(action="ignore"):
+        assert run_text(cluster, f"cached twin {form}", script) == 1
+
+
 def test_nor_are_equal_members_of_its_set_exchanged(cluster):
     script = """pair = [*{Slotted(), Slotted()}]
 data = (lambda it: lambda: it)(pair)
@@ -1368,6 +1415,123 @@ def test_or_the_cache_of_an_installed_package(cluster, tmp_path, every_step_is_s
         del sys.modules["cached_winds"]
     assert u.fetch()[0] == 24
     job.finish()
+
+
+@pytest.mark.parametrize("form", ["rerun", "whole", "partial", "last"])
+def test_or_a_cache_of_the_standard_library(cluster, tmp_path, monkeypatch, form):
+    def drive(steps, amount=1.0, dies=False):
+        linecache.clearcache()
+        job = stencil.Job(name, cluster=folder)
+        u = job.grid((4,), (2,)).field("u")
+        for step in job.steps(steps, stencil.State()):
+            job.launch(lambda u: add(u, np.loadtxt(path)), write(u))
+            job.launch(add, write(u), 2.0 if form == "last" else float(linecache.getline(path, 1)))
+            job.launch(add, write(u), amount)
+            linecache.getline(path, 1)
+            if form in ("rerun", "partial"):
+                job.wait()
+            if dies and step == 2:
+                break
+        return job, u
+
+    name, folder, path = f"unseen cache {form}", cluster.folder, str(tmp_path / "wind.txt")
+    np.savetxt(path, [2.0])
+    monkeypatch.setattr(_Pacer, "is_due", lambda _, step: step == 2)
+    monkeypatch.setattr(Surroundings, "has_caches", lambda _: False)
+    job, _ = drive(4, dies=form == "partial")
+    job.wait()
+    abandon(job)
+    job._launcher.close()
+    if form != "rerun":
+        cluster.run("export", name, tmp_path / "export")
+        cluster.run("cancel", name)
+        cluster.run("resume", tmp_path / "export")
+    with pytest.raises(stencil.Error, match="diverged"):
+        drive(4, 3.0)[0].wait()
+    job, u = drive(4)
+    with job:
+        assert u.fetch()[0] == 20
+
+
+def test_a_rerun_that_does_not_wait_where_its_record_ends_knows_that_it_has_caught_up(cluster):
+    def begin(waits):
+        job = stencil.Job("no last wait", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(1, stencil.State()):
+            job.launch(add, write(u), 1.0)
+            if waits:
+                job.wait()
+            # Outputs ask this before their launches, which would really run.
+            return job, u, job._native.is_next_recorded()
+
+    abandon(begin(waits=True)[0])
+    job, u, is_next_recorded = begin(waits=False)
+    with job:
+        assert (is_next_recorded, u.fetch()[0]) == (False, 1)
+
+
+def test_a_read_may_lie_at_an_export_before_which_a_launch_has_moved(
+    cluster, tmp_path, monkeypatch
+):
+    def begin(is_moved):
+        job = stencil.Job("moved launch", cluster=cluster.folder)
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(1, stencil.State()):
+            for _ in range(1 + is_moved):
+                job.launch(add, write(u), 1.0)
+            job.wait()
+            job.launch(lambda u: add(u, np.loadtxt(path)), write(u))
+            if is_moved:
+                np.loadtxt(path)
+            job.launch(add, write(u), 1.0)
+            job.wait()
+            return job, u
+
+    np.savetxt(path := str(tmp_path / "wind.txt"), [2.0])
+    monkeypatch.setattr(Surroundings, "has_caches", lambda _: False)
+    abandon(job := begin(is_moved=False)[0])
+    job._launcher.close()
+    cluster.run("export", "moved launch", tmp_path / "export")
+    cluster.run("cancel", "moved launch")
+    cluster.run("resume", tmp_path / "export")
+    job, u = begin(is_moved=True)
+    with job:
+        assert u.fetch()[0] == 5
+
+
+def forget_author(path):
+    whole, crc = json.loads(path.read_text()), 0xFFFFFFFF
+    del whole["description"]["author"]
+    for byte in json.dumps(whole["description"]).encode():
+        crc ^= byte
+        for _ in range(8):
+            crc = (crc >> 1) ^ (0x82F63B78 * (crc & 1))
+    path.write_text(json.dumps(whole | {"crc32c": crc ^ 0xFFFFFFFF}))
+
+
+def test_an_earlier_export_refuses_a_new_wait_for_a_file(cluster, tmp_path, monkeypatch):
+    def drive(job, reads):
+        u = job.grid((4,), (2,)).field("u")
+        for _ in job.steps(1, stencil.State()):
+            job.launch(lambda u: add(u, np.loadtxt(path)), write(u))
+            if reads:
+                np.loadtxt(path)
+            job.launch(add, write(u), 1.0)
+        job.wait()
+
+    np.savetxt(path := str(tmp_path / "wind.txt"), [2.0])
+    monkeypatch.setattr(Surroundings, "has_caches", lambda _: False)
+    drive(job := stencil.Job("earlier wait", cluster=cluster.folder), reads=False)
+    abandon(job)
+    job._launcher.close()
+    cluster.run("export", "earlier wait", export := tmp_path / "export")
+    cluster.run("cancel", "earlier wait")
+    forget_author(*export.glob("*/stencil.json"))
+    cluster.run("resume", export)
+    # Had that export lain at a later wait in the next step, a launch would be applied twice.
+    with pytest.raises(stencil.Error, match="diverged"):
+        drive(stencil.Job("earlier wait", cluster=cluster.folder), reads=True)
+    cluster.run("cancel", "earlier wait")
 
 
 BLOW = """#include <stdio.h>

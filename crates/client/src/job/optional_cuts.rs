@@ -8,6 +8,9 @@
 //!
 //! A script that repeats an export's record may also read values, or discard data, at other places
 //! than the exported one. In the iterations that the export holds whole, it follows that record too.
+//!
+//! Where only a count of launches or the reading of a file places a cut, it is put off while the
+//! block may yet become the recorded one. Otherwise the block is split where the cut would have been.
 
 use stencil_model::{Scalar, ValueId};
 use stencil_protocol::client::Refusal;
@@ -24,6 +27,7 @@ impl Job {
     /// Like [`Job::end_block`], unless the record says otherwise. Says whether the block is now empty.
     pub fn end_block_if_free(&mut self) -> Result<bool> {
         self.outside_loops("end a block")?;
+        self.settle_cuts()?;
         if !self.block.is_empty() {
             self.make_room()?;
             if !self.is_catching_up() || self.is_cut_recorded(self.is_import_pending())? {
@@ -31,6 +35,34 @@ impl Job {
             }
         }
         Ok(self.block.is_empty())
+    }
+
+    /// Like [`Job::end_block`], before the driver reads a file. One that has skipped steps lacks
+    /// what the caches of its predecessor held, so it may read files at other places.
+    pub fn end_block_to_read(&mut self) -> Result<()> {
+        self.outside_loops("end a block")?;
+        if self.block.is_empty() || !self.has_resumable_loop {
+            return self.end_block();
+        }
+        self.make_room()?;
+        if !self.is_import_pending() {
+            return self.end_block_if_free().map(drop);
+        }
+        // Versions that named no author counted no writers either. Only a refusal in an earlier
+        // iteration can then keep a new wait from being taken for the one at which the export lies.
+        if self.origin().is_some_and(|it| it.contents.description.author.is_none()) {
+            return self.end_block();
+        }
+        let (entry, writers) = (self.next_recorded_block()?, self.block.contents().0.writers());
+        // In an export's last, partial iteration, further launches may lie beyond the export.
+        let is_short = |it: &Entry| !self.is_miscounted && it.writers() > Some(writers);
+        let is_inside = |it: &Entry| self.is_iteration_exported() || is_short(it);
+        let is_whole = |it: &Entry| it.kind == Kind::Iteration && self.is_same(it);
+        if entry.is_some_and(|it| is_inside(&it) && self.may_grow_into(&it) || is_whole(&it)) {
+            self.put_off.push((self.block.place(), true));
+            return Ok(());
+        }
+        self.end_block()
     }
 
     /// Ends the block so that the data which waits for that is discarded, unless the record decides.
@@ -51,10 +83,23 @@ impl Job {
         if self.block.is_empty() || self.block.is_in_loop() {
             return Ok(());
         }
+        if !self.put_off.is_empty() {
+            let entry = self.next_recorded_block()?;
+            if !ends_iteration && entry.is_some_and(|it| self.may_grow_into(&it)) {
+                self.put_off.push((self.block.place(), false));
+                return Ok(());
+            }
+            self.settle_cut()?;
+            return self.follow_recorded_cut(ends_iteration);
+        }
         if self.has_resumable_loop && self.is_catching_up() {
             self.backend()?.make_room()?;
             if self.is_discard_recorded()? {
                 let is_due = self.is_cut_recorded(self.is_import_pending())?;
+                if is_due && !ends_iteration && !self.is_cut_recorded(false)? {
+                    self.put_off.push((self.block.place(), false));
+                    return Ok(());
+                }
                 return if is_due { self.issue_block(false) } else { Ok(()) };
             }
         }
@@ -63,7 +108,10 @@ impl Job {
         let is_due = if is_exported {
             self.next_recorded_block()?.is_some_and(|it| self.fits(&it) && self.is_alike(&it))
         } else {
-            self.has_optional_cuts && self.is_catching_up() && self.is_cut_recorded(false)?
+            let may_have_read = self.has_resumable_loop && !self.is_import_pending();
+            (self.has_optional_cuts || may_have_read)
+                && self.is_catching_up()
+                && self.is_cut_recorded(false)?
         };
         if is_due {
             self.issue_block(false)?;
@@ -71,6 +119,51 @@ impl Job {
             self.unasked_cuts += u32::from(self.is_iteration_exported());
         }
         Ok(())
+    }
+
+    /// Call it outside loops, before the open block is ended or one of its values is read.
+    pub(super) fn settle_cuts(&mut self) -> Result<()> {
+        while !self.put_off.is_empty() {
+            self.settle_cut()?;
+        }
+        Ok(())
+    }
+
+    /// Makes the cut that was put off, unless the open block has become the recorded one. What came
+    /// after that cut then follows the record as it would have, so another may be put off.
+    fn settle_cut(&mut self) -> Result<()> {
+        let is_recorded = self.next_recorded_block()?.is_some_and(|it| self.is_same(&it));
+        let places = std::mem::take(&mut self.put_off);
+        if is_recorded {
+            return Ok(());
+        }
+        let mut tails = Vec::new();
+        for (place, is_asked) in places.into_iter().rev() {
+            let tail = self.block.split_off(place);
+            tails.push((is_asked, tail, self.fingerprinter.split_off(self.block.contents().0)));
+        }
+        // Those launches may read what waits to be discarded.
+        let (discarding, mut result) = (std::mem::take(&mut self.discarding), Ok(()));
+        for (index, (is_asked, tail, launches)) in tails.into_iter().rev().enumerate() {
+            result = result.and_then(|()| match index {
+                0 => self.issue_block(false),
+                _ if is_asked => self.end_block(),
+                _ => self.follow_recorded_cut(false),
+            });
+            self.block.append(tail);
+            self.fingerprinter.append(launches);
+        }
+        self.discarding = discarding;
+        result
+    }
+
+    /// Whether the open block is not `entry`, but could be with further ops. In an export's last,
+    /// partial iteration, it is not that until the script has ended it.
+    fn may_grow_into(&self, entry: &Entry) -> bool {
+        let body = self.block.contents().0;
+        body.registers as usize <= entry.scalars().len()
+            && entry.writers().is_none_or(|writers| body.writers() <= writers)
+            && !(self.is_iteration_exported() && self.is_same(entry))
     }
 
     /// An export's block that the open one stands for, if that would be refused were it cut here.
