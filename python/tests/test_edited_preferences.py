@@ -1,10 +1,13 @@
 """A rerun is refused for an edit to a setting that is in no fingerprint, and for nothing else."""
 
+import importlib.util
 import os
 import subprocess
 import sys
 
 import pytest
+
+import stencil
 
 MODEL = """
 import calendar, locale, os, shutil, sys
@@ -22,8 +25,8 @@ with stencil.Job("{name}", cluster=sys.argv[1]) as job:
         calendar.setfirstweekday(choices.DAY if step >= {start} else 0)
         job.launch(force, stencil.write(u))
         pd.set_option("display.width", shutil.get_terminal_size().columns)
+        job.wait()
         if step == int(sys.stdin.readline()):
-            job.wait()
             os._exit(9)
     print(u.fetch()[0])
 """
@@ -57,8 +60,9 @@ def test_another_terminal_or_another_edit_is_not(drive):
     same = {"formatter": 'lambda x: f"{x:.1f}"'}
     assert drive(1, **same) == "died"
     assert drive(2, COLUMNS="132", LC_ALL="C.UTF-8", **same) == "died"
-    assert drive(3, prefix="# A comment\n", **same) == "died"
-    assert drive(prefix="# A comment\n", COLUMNS="100", **same) == "35.0"
+    assert drive(3, prefix="# It's a comment\n\n", COLUMNS="90", **same) == "died"
+    assert drive(4, prefix="unused = '#'\n", **same) == "died"
+    assert drive(prefix="unused = '#'  # A comment\n", COLUMNS="100", **same) == "35.0"
 
 
 def test_nor_is_one_that_is_edited_on_resuming(drive, cluster, tmp_path):
@@ -69,3 +73,14 @@ def test_nor_is_one_that_is_edited_on_resuming(drive, cluster, tmp_path):
     assert drive(4, day=2) == "died"
     assert drive(day=3) == "refused"
     assert drive(day=2) == "38.0"
+
+
+def test_a_lazy_module_is_not_loaded(tmp_path, monkeypatch):
+    (tmp_path / "window.py").write_text("raise RuntimeError('there is no display')")
+    spec = importlib.util.spec_from_file_location("window", tmp_path / "window.py")
+    module = importlib.util.module_from_spec(spec)
+    monkeypatch.setitem(sys.modules, "window", module)
+    importlib.util.LazyLoader(spec.loader).exec_module(module)
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        assert float(job.launch(lambda: 1, reduce="max")) == 1

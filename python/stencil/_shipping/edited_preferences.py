@@ -7,9 +7,11 @@ preferences with which each kernel is launched. A driver is refused only if both
 
 import functools
 import hashlib
+import re
 import sys
 from contextlib import suppress
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
 from stencil import _native
@@ -22,6 +24,7 @@ from stencil._shipping.pickler import Pickler, Reach
 
 _VALUES_MAX = 256
 """So many sets of preferences are compared for each kernel. A formatter may change at each step."""
+_STRING_OR_GAP = re.compile(rb"""("{3}|'{3}|"|')(\\.|[^\\])*?\1|([ \t]*(#[^\n]*)?\r?\n)+""", re.S)
 
 
 class EditedPreferences:
@@ -60,7 +63,9 @@ class EditedPreferences:
         for name in sorted(sys.modules.keys() - self._modules):
             self._modules.add(name)
             module = sys.modules.get(name)
-            if not (is_users(module) and (source := _source(vars(module).get("__file__")))):
+            # Any look at a module of another class may load it, as under a `LazyLoader`.
+            is_own = type(module) is ModuleType and is_users(module)
+            if not (is_own and (source := _source(vars(module).get("__file__")))):
                 continue
             count = 0
             while self._job.has_piece(_hash("version of", name, count)):
@@ -77,8 +82,12 @@ def _hash(*things: Any) -> bytes:
 
 @functools.cache
 def _source(path: str | None) -> bytes:
+    """A digest of a file without its comments and blank lines, or nothing."""
     with suppress(OSError):
-        return hashlib.sha256(Path(path).read_bytes()).digest() if path else b""
+        if path and Path(path).is_file():
+            text = b"\n" + Path(path).read_bytes() + b"\n"
+            bare = _STRING_OR_GAP.sub(lambda it: it[0] if it[1] else b"\n", text)
+            return hashlib.sha256(bare).digest()
     return b""
 
 

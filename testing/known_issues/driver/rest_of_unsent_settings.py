@@ -1,5 +1,6 @@
 """With `edit`, a rerun is accepted although the script no longer changes a setting in mid-run.
 
+With `many`, it is accepted although the script edits a setting, since the kernel has had 256 others.
 With `outside`, it is accepted although the script reads another value of the setting from a file.
 With `locale`, a kernel that reaches the locale through a package or a computed format runs on a machine that lacks it.
 With `once`, a setting that a cached function or a package makes on its first call serves only that task.
@@ -59,6 +60,13 @@ def edit(case):
     return rerun(case, lambda: case.write("model.py", loop(WEEK.format(1), None, BODY)))
 
 
+def many(case):
+    top = "import csv\ndef force(u):\n    u += csv.field_size_limit()\n"
+    body = f"for limit in [*range(1, 257), {{}}] if step == 0 else [csv.field_size_limit()]:\n    csv.field_size_limit(limit)\n    {BODY}"
+    case.write("model.py", loop(top, None, body.format(300)))
+    return rerun(case, lambda: case.write("model.py", loop(top, None, body.format(400))))
+
+
 def outside(case):
     case.write("day", "1")
     case.write("model.py", loop(WEEK.format('int(open("day").read())'), None, BODY))
@@ -91,4 +99,4 @@ def once(case):
     return against_plain(case, {name: loop(it, None, BODY, steps=3) for name, it in scripts.items()})
 
 
-main({"edit": edit, "outside": outside, "locale": locale, "once": once}[sys.argv[1]])
+main({"edit": edit, "many": many, "outside": outside, "locale": locale, "once": once}[sys.argv[1]])
