@@ -179,46 +179,6 @@ def test_a_missing_locale_fails_only_its_users(tmp_path, monkeypatch):
             job.launch(kernel, reduce="max")
 
 
-def by_name(module, name):
-    return getattr(module, name.replace("-", ""))
-
-
-def test_a_missing_locale_fails_a_task_that_reads_it_by_a_computed_name(
-    tmp_path, monkeypatch, request
-):
-    if not (installed := Path("/usr/lib/locale/C.utf8")).is_dir():
-        pytest.skip("there is no locale to copy")
-    shutil.copytree(installed, tmp_path / "xx_XX.utf8")
-    before = locale.setlocale(locale.LC_ALL)
-    request.addfinalizer(lambda: locale.setlocale(locale.LC_ALL, before))
-    with monkeypatch.context() as patch:
-        patch.setenv("LOCPATH", str(tmp_path))
-        locale.setlocale(locale.LC_ALL, "xx_XX.utf8")
-
-    def sound():
-        days = pd.to_datetime(["2020-01-01", pd.Timestamp("2020-01-02").isoformat()[:10]])
-        year = time.strftime("%Y", time.strptime("2020", "%Y"))
-        return len(f"{days}{year}")
-
-    with stencil.Job(reference=True) as job:
-        job.graph(4)
-        assert float(job.launch(sound, reduce="max")) == sound()
-        assert float(job.launch(lambda: len(locale.getpreferredencoding()), reduce="max"))
-    for kernel in (
-        lambda: len(by_name(locale, "set-locale")(locale.LC_NUMERIC)),
-        lambda: len(by_name(locale, "format-_string")("%.1f", 1.5)),
-        lambda: len(by_name(locale, "str-xfrm")("a")),
-        lambda: len(by_name(locale, "nl-_langinfo")(locale.MON_1)),
-        lambda: len(time.strftime("%" + chr(66))),
-        lambda: len(time.strptime("janvier", "%" + chr(66))),
-        lambda: len(calendar.month(2020, 1)),
-    ):
-        refusal = pytest.raises(stencil.JobFailed, match=r"the script's locale, `xx_XX\.utf8`")
-        with refusal, stencil.Job(reference=True) as job:
-            job.graph(1)
-            job.launch(kernel, reduce="max")
-
-
 def test_what_a_package_sets_as_a_task_imports_it_stays_and_no_more(tmp_path, monkeypatch):
     (tmp_path / "site-packages").mkdir()
     source = "import builtins, csv\ncsv.field_size_limit(70)\nbuiltins.ROWS = 7"

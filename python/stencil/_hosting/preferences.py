@@ -13,7 +13,6 @@ from stencil._capture import preferences
 from stencil._capture.guards import Guards
 from stencil._capture.introspect import ABSENT
 from stencil._capture.preferences import GROUPS, Values
-from stencil._hosting import missing_locale
 from stencil.errors import BadInput
 
 
@@ -59,8 +58,6 @@ class Preferences:
         self._own: dict[str, Values] = {name: {} for name in GROUPS}
         """What packages have set as tasks imported them."""
         self._held = dict(self._own)
-        self._lacking: dict[str, str] = {}
-        """The driver's locales that this machine lacks, by their categories."""
         self._is_in_task = self._is_importing = False
         self._builtins: dict[str, Any] = {}
         self._guards = Guards()
@@ -76,22 +73,14 @@ class Preferences:
 
     def begin_task(self) -> None:
         """Refuses a kernel that needs a locale which this machine lacks."""
-        if self._lacking:
-            missing_locale.read.clear()
-            if self._sent.needs_locale:
-                self._refuse(next(iter(self._lacking)))
+        if self._sent.needs_locale:
+            for category, name in self._sent.groups["locale"].items():
+                if self._held["locale"].get(category, preferences.FIRST_LOCALES[category]) != name:
+                    raise BadInput(
+                        f"it uses the script's locale, `{name}`, which {os.uname().nodename} "
+                        "lacks; install it there, or set one that every machine has"
+                    )
         self._is_in_task = True
-
-    def check(self) -> None:
-        """Fails a task that has read such a locale."""
-        if self._lacking and (used := self._lacking.keys() & missing_locale.read):
-            self._refuse(min(used))
-
-    def _refuse(self, category: str) -> None:
-        raise BadInput(
-            f"it uses the script's locale, `{self._lacking[category]}`, which "
-            f"{os.uname().nodename} lacks; install it there, or set one that every machine has"
-        )
 
     def restore(self) -> list[str]:
         """Undoes what a task has changed, and describes the settings concerned."""
@@ -130,10 +119,6 @@ class Preferences:
                 if name == "numpy":
                     self._on_formatters()
         self._held = {name: preferences.read(name) for name in GROUPS}
-        held, wanted = preferences.FIRST_LOCALES | self._held["locale"], self._sent.groups
-        self._lacking = {key: it for key, it in wanted.get("locale", {}).items() if held[key] != it}
-        if self._lacking:
-            missing_locale.listen()
         self._builtins, self._guards = dict(vars(builtins)), Guards()
         self._guards.items(vars(builtins))
         self._guards.returns(None, contextvars.copy_context, contextvars.copy_context())

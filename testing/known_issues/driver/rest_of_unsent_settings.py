@@ -2,7 +2,7 @@
 
 With `many`, it is accepted although the script edits a setting, since the kernel has had 256 others.
 With `outside`, it is accepted although the script reads another value of the setting from a file.
-With `locale`, a kernel that reaches the locale through a package or a computed format runs on a machine that lacks it.
+With `locale`, a kernel that reaches the locale through a package or a computed name or format runs on a machine that lacks it.
 With `once`, a setting that a cached function or a package makes on its first call serves only that task.
 """
 
@@ -83,7 +83,8 @@ def locale(case):
     named = case.run(case.write("named.py", loop(LOCALE.format("locale.str(0.5)"), None, BODY, steps=1)))
     if "the script's locale" not in named.err:
         raise NoCase(f"the control is not refused: {named}")
-    text = {"package": "prices.show(0.5)", "format": "format(0.5, chr(110))"}[sys.argv[2]]
+    name = 'getattr(locale, "s-tr".replace("-", ""))(0.5)'
+    text = {"package": "prices.show(0.5)", "name": name, "format": "format(0.5, chr(110))"}[sys.argv[2]]
     return against_plain(case, {sys.argv[2]: loop(LOCALE.format(text), None, BODY, steps=1)})
 
 
