@@ -13,7 +13,7 @@ A file in scratch is named by the number under which a dict or list holds it. Su
 
 **Faults of the first version.** A task notes its name only after it has written. A process that looked in between followed the growth, and stayed there. Its test failed so once in 91 runs under load, with no partition moved. A process now remembers where its own tasks left the file, and goes back if the name turns out to be another.
 And a file that was lengthened on opening counted as left at its end, so its records went there. That is measured again after the first task.
-A new process also went to the end that its function had just made, if the noted place was the end. After a rollback to the start, a work file so had a wrong size. Such a process now stays where it is.
+A new process also went to the end that its function had just made, if the noted place was the end. After a rollback to the start, a work file so had a wrong size. Such a process now stays where it is, unless the function has cut the file short of that place, which would leave a hole.
 
 **Cost.** A `getxattr` in each task for each such file, three once several processes have it, and a `setxattr` when its place changes. A host searches its heap when new code opens a file with `"w"`, and once for a file in scratch after a seek past the end.
 
@@ -29,4 +29,4 @@ A host sees the same calls from `files["a"]` in both processes as from `files["a
 
 A fix would need each file's place and length in every checkpoint. A host is not told of checkpoints, and that was not tried.
 
-**Test.** `test_processes_keep_to_their_own_parts_of_a_file` and the six after it, in `python/tests/test_open_files.py`. `seek_in_a_file_that_scratch_holds.py` and `new_process_repeats_a_seek.py` in `testing/known_issues/engine` show what remains.
+**Test.** `test_processes_keep_to_their_own_parts_of_a_file` and the seven after it, in `python/tests/test_open_files.py`. `seek_in_a_file_that_scratch_holds.py` and `new_process_repeats_a_seek.py` in `testing/known_issues/engine` show what remains.

@@ -571,6 +571,31 @@ open_files.flush(task)
     assert int(sizes[0]) == int(sizes[2]) == 12
 
 
+def test_a_file_that_is_cut_on_opening_gets_no_hole(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    skip_without_attributes()
+    host = """
+import functools, sys
+from stencil._hosting import open_files
+open_files.serve_job(1)
+open_files.watch(lambda: task)
+
+@functools.cache
+def series():
+    file = open("series", "w")
+    file.truncate(0)
+    return file
+
+for launch in map(int, sys.argv[1]):
+    task = (0, launch, 0)
+    series().write(str(launch or ""))
+    open_files.flush(task)
+"""
+    for launches in ("01", "12"):
+        subprocess.run([sys.executable, "-c", host, launches], check=True)
+    assert (tmp_path / "series").read_text() == "12"
+
+
 def test_a_seek_on_opening_does_not_send_other_processes_back(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     skip_without_attributes()

@@ -260,9 +260,9 @@ def _go_on(kept: _Kept) -> None:
             file.flush()
             # A seek on opening holds for this process, but must not send the others back.
             # And if the function has lengthened the file, its end is not the one that was noted.
-            stays = (kept.has_sought or kept.seen[1] == _END) and not kept.is_readable
-            stays = stays and file.tell() != os.fstat(file.fileno()).st_size
-            kept.go_to(file, file.tell() if stays else kept.seen[1])
+            ahead = os.fstat(file.fileno()).st_size - file.tell()
+            stays = ahead != 0 if kept.has_sought else ahead > 0 and kept.seen[1] == _END
+            kept.go_to(file, file.tell() if stays and not kept.is_readable else kept.seen[1])
 
 
 def _note_length(kept: _Kept, file: int) -> None:
