@@ -27,6 +27,12 @@ A host sees the same calls from `files["a"]` in both processes as from `files["a
 - A kernel wrote two records after a seek to 2, and then went back there. After a rollback to the first of a pair, the file held `453` in place of `45`.
 - A work file that is opened twice kept the bytes of undone tasks, and its size was 4 in place of 3. So did one that `lru_cache` opens again after it has dropped it.
 
-A fix would need each file's place and length in every checkpoint. A host is not told of checkpoints, and that was not tried.
+**Places and lengths in checkpoints were tried too,** in a prototype. It drove the hosts' code directly, saved a file's length and places at a chosen task, and put them back after a kill. It was not built into real checkpoints.
+With one partition, that mended repeated seeks and doubled lines, and the first two files above stayed right. The one of `lru_cache` still went wrong. And two faults lie in the idea itself:
+
+- A checkpoint is no single moment, since each partition reaches it and walks on. Two partitions wrote records 0 to 5. With the length as the first one reached it, the rollback cut off record 1, which the checkpoint holds and which is right today. With the length as the last one did, a file of lines held `021`, and no length drops the undone 2 but keeps the saved 1.
+- A length does not bring back what an undone task has overwritten or cut off. A kernel added to a sum in a `"w+b"` work file, and cleared it after each pair of steps. With the file kept, the sums were 4 and 7 in place of 2 and 5, which the emptying gives today. A file of `01` that an undone task had begun anew came back as `3` and a zero byte.
+
+A file of records and that work file can have the same length and place at the checkpoint and at the failure, and one must be kept while the other must be put back. Only the bytes themselves, and which task wrote them, would serve both.
 
 **Test.** `test_processes_keep_to_their_own_parts_of_a_file` and the seven after it, in `python/tests/test_open_files.py`. `seek_in_a_file_that_scratch_holds.py` and `new_process_repeats_a_seek.py` in `testing/known_issues/engine` show what remains.

@@ -1,7 +1,7 @@
 """A kernel keeps a file open with "w+" in scratch. Its worker is killed, and the next empties the file.
 
 With the option `control`, a cached function opens it. With `seeks`, one does, and each task seeks to its record.
-With `unbuffered`, one does, and each task writes to its descriptor.
+With `unbuffered`, one does, and each task writes to its descriptor. With `syncs`, each calls `os.fsync`.
 """
 
 import functools, os, signal, sys, time
@@ -27,6 +27,8 @@ def report(task):
         os.write(files[0].fileno(), b"%d\n" % task.iteration)
     else:
         print(task.iteration, file=files[0])
+    if "syncs" in sys.argv:
+        os.fsync(files[0].fileno())
 
 
 def case():
