@@ -15,6 +15,8 @@ A file that Python opened with `"w"` and kept open was emptied by each new proce
 **What remains.** The mark needs extended attributes, and [does not outlast a resume](engine-3-resume-empties-a-file.md), which makes a new job. C and Fortran are not told their job, and neither they nor NetCDF can go on at the end of a file that they believe to be new and seek in.
 Nothing lists the buffers of compiled libraries, or C++ streams on the heap or in a stripped library. A reader that stops after one compressed stream, as `zlib.decompress` does, sees only the first task.
 
+Each copy of NetCDF that keeps a file open has its own count of records and its own buffer, and so writes over the others' records, with no failure (`copies_of_netcdf_overwrite_records.py`). On two cores, a partition's own file was wrong in five runs of six, and as often with a sync after each task. Closing and opening it again behind the kernel was not tried, since the kernel holds its number.
+
 **Tried, and undone.** Each of these but the one for Fortran made its case in `killed_worker_loses_buffered_output.py` hold. Each broke a script that is right today. So did [places and lengths in checkpoints](new-misplaced-records.md).
 
 - *No extended attributes.* The marks were hidden links beside the file. A kernel that counted the folder's entries gave 2 in place of 1, and the links outlasted the job. After a worker was killed, a table that is written on opening [came twice](new-repeated-header.md), and its size was 10 in place of 5. Keeping the marks elsewhere would mend only the first two.
