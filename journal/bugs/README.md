@@ -306,7 +306,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |
 | new | [Choosing one of a package's presets, or adding a hook, gave a wrong answer](new-presets-and-hooks-of-a-package.md) |
 | new | [A kernel with an open NetCDF dataset was said to have changed in every run](new-dataset-notice.md) |
-| new | [A kernel that uses `ctypes` was said to have changed in every run](new-ctypes-notice.md) |
+| ctypes notice | [A kernel that uses `ctypes` is said to have changed in every run (fix undone)](new-ctypes-notice.md) |
 | new | [Disks that paused together multiplied the copies of pages and constant fields](new-paused-disks-multiplied-copies.md) |
 | new | [Faces that were numbered like their cells were refused](new-numbered-faces-refused.md) |
 | new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |

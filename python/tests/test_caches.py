@@ -3,6 +3,7 @@
 import collections
 import ctypes
 import functools
+import subprocess
 
 import numpy as np
 import pytest
@@ -106,21 +107,6 @@ def test_nor_is_one_that_reads_a_mapped_file(cluster, capfd, tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore:the loop changes")
-def test_nor_is_one_that_loads_a_library(cluster, capfd, monkeypatch):
-    for steps in 2, 4:
-        monkeypatch.setattr(surroundings, "THIS_DRIVER", b"driver %d" % steps)
-        job = stencil.Job("loading", cluster=cluster.folder)
-        job.graph(1)
-        for _ in job.steps(steps, stencil.State()):
-            assert job.launch(lambda: ctypes.CDLL(None).abs(-3), reduce="max") == 3
-        job.wait()
-        job._launcher.close()
-        abandon(job)
-    cluster.run("cancel", "loading")
-    assert "other code" not in capfd.readouterr().err
-
-
-@pytest.mark.filterwarnings("ignore:the loop changes")
 def test_nor_is_one_that_captures_an_open_dataset(cluster, capfd, tmp_path):
     xr.Dataset({"tau": ("x", [3.0, 4.0])}).to_netcdf(tmp_path / "tau.nc")
     for steps in 2, 4:
@@ -185,3 +171,21 @@ def test_an_object_keeps_its_cached_property_through_a_rerun(tmp_path, monkeypat
             job._launcher.close()
             abandon(job)
     assert (tmp_path / "series").read_text() == "step 012345"
+
+
+@pytest.mark.filterwarnings("ignore:the loop changes")
+def test_one_whose_library_was_rebuilt_is_said_to_differ(cluster, capfd, monkeypatch, tmp_path):
+    library = str(tmp_path / "libgain.so")
+    for gain in 1, 2:
+        (tmp_path / "gain.c").write_text(f"int gain(void) {{ return {gain}; }}")
+        subprocess.run(["cc", "-shared", "-fPIC", tmp_path / "gain.c", "-o", library], check=True)
+        monkeypatch.setattr(surroundings, "_THIS_DRIVER", b"driver %d" % gain)
+        job = stencil.Job("rebuilt", cluster=cluster.folder)
+        job.graph(1)
+        for _ in job.steps(2 * gain, stencil.State()):
+            job.launch(lambda: ctypes.CDLL(library).gain(), reduce="max")
+        job.wait()
+        job._launcher.close()
+        abandon(job)
+    cluster.run("cancel", "rebuilt")
+    assert "other code" in capfd.readouterr().err

@@ -23,7 +23,7 @@ from stencil._libraries import linking
 from stencil._shipping.assignments import LOADS_LIBRARIES
 from stencil.errors import BadInput
 
-THIS_DRIVER = os.urandom(8)
+_THIS_DRIVER = os.urandom(8)
 
 
 def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
@@ -94,7 +94,7 @@ def stamps(words: set[str], packages: set[str]) -> dict[str, int | bytes]:
         elif name in packages and not is_users_file(path):
             found[name] = _time_of(path)
     # Which library such a kernel loads is not known.
-    return found | ({"ctypes": THIS_DRIVER} if words & LOADS_LIBRARIES else {})
+    return found | ({"ctypes": _THIS_DRIVER} if words & LOADS_LIBRARIES else {})
 
 
 @functools.cache
