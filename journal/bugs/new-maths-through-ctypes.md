@@ -21,7 +21,7 @@ A file that a task may have compiled is not compared, nor is the driver's own co
 **Cost.** As for a native kernel's libraries, other code counts even if it gives the same bits, or only copies or logs. If every node differs from the driver, such a job now fails and names the file.
 The driver runs `ldconfig` once, and `ldd` for each such file, and looks at its time at each launch. Each new snapshot of such a kernel takes some 6 ms more, or 20 ms if it names a folder of 20,000 files.
 
-**What it made worse.** At first every byte counted, so one installation under two paths failed a sound job. Now the folder in a script's first line does not, nor do a binary's search paths, notes and debugging data. A path among its own strings still does, and so does the length of a search path if the linker moves the code for it, as gold does.
+**What it made worse.** At first every byte counted, so one installation under two paths failed a sound job. Now the folder in a script's first line does not, nor do a binary's search paths, notes and debugging data. A path among its own strings, or among the arguments in that line, as after `env`, still does, and so does the length of a search path if the linker moves the code for it, as gold does.
 That change kept a machine whose script named another release of its interpreter, or whose library had two names exchanged, and the answer was wrong. So a checksum also covers the address of each name, and the interpreter, unless that is Python or in `/usr/bin`.
 
 **What remains** (*rest of maths through ctypes*).
