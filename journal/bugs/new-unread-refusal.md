@@ -1,12 +1,15 @@
-# A submitted job fails if its driver's refusal is not read in time (open)
+# A submitted job failed if its driver's refusal was not read in time
 
 Reports: *unread refusal*, from [the seventeenth audit](../audits.md#the-seventeenth-audit). Commit c052d20 has the same wait.
 
 **How it showed.** A driver moved to a node with another environment, and was refused while that node's disk hung. Its job failed, where it should have [moved on](new-driver-on-an-unlike-node.md). That breaks promises 40 and 47.
 
-**Cause.** The leader knows a refusal only by the driver's last output. The node waits 2 s for that to end and to be written to its disk, and then reports the exit code with no output at all.
-A program that the script has started in a session of its own, and that holds the output open, has the same effect.
+**Cause.** The leader knows a refusal only by the driver's last output. The node waited 2 s for that to end and to be written to its disk, and then reported the exit code with no output at all.
+A program that the script had started in a session of its own, and that held the output open, had the same effect. So had 4 KiB of output after the refusal.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** The last lines are kept where the pipe is read, so they do not wait for the disk. All that a driver printed is in the pipe once it has ended, so after the same wait the node takes what is left there, without blocking.
+It also remembers the words of a refusal that later output has pushed out. Any other failure of a driver now has its last lines in these cases too.
 
-**Test.** `testing/known_issues/log/refusal_of_a_driver_is_not_read.py`, which uses such a program. It failed the job in three runs of three, and its control held in two of two.
+**Cost.** Each piece of a child's output is searched for two phrases. A script that prints a refusal, goes on, and fails for another reason is run again as if it had been refused.
+
+**Test.** `test_a_submitted_drivers_refusal_is_known_whatever_becomes_of_its_output` in `python/tests/test_faults.py`.

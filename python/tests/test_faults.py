@@ -267,6 +267,53 @@ def test_a_submitted_driver_that_moves_gets_the_variables_that_its_record_needs(
     assert (tmp_path / "answer").read_text() == "6.0 own\n"
 
 
+LEAVES_OUTPUT_UNREAD = """
+import atexit, os, subprocess, sys
+if os.environ["RATE"] == "2" and not os.path.exists("ran"):
+    open("ran", "w").close()
+    if sys.argv[4] == "held":
+        wait = f"while [ -e {sys.argv[1]}/hold ]; do sleep 0.1; done"
+        subprocess.Popen(wait, shell=True, start_new_session=True)
+    elif sys.argv[4] == "hung":
+        # To open a pipe that nobody reads hangs, as a disk can.
+        os.mkfifo("../output.log")
+        print("begun")
+    else:
+        atexit.register(print, "more\\n" * 5000)
+elif sys.argv[4] == "hung" and os.path.exists("ran"):
+    os.open("../output.log", os.O_RDWR)
+"""
+
+
+@pytest.mark.parametrize("output", ["held", "hung", "buried"])
+def test_a_submitted_drivers_refusal_is_known_whatever_becomes_of_its_output(
+    tmp_path, monkeypatch, output
+):
+    (tmp_path / "model.py").write_text(LEAVES_OUTPUT_UNREAD + READS_ANY_VARIABLE)
+    (tmp_path / "hold").touch()
+    monkeypatch.setenv("RATE", "1")
+    monkeypatch.setenv("A_TOKEN", "own")
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        try:
+            submit_and_move(cluster, tmp_path, monkeypatch, {"RATE": "2"}, "step 3", "py", output)
+        finally:
+            (tmp_path / "hold").unlink()
+    assert (tmp_path / "answer").read_text() == "6.0 own\n"
+
+
+def submit_and_move(cluster, folder, monkeypatch, variables, *args):
+    """Submits `model.py`, kills its machine, and waits for it on another with these variables."""
+    cluster.run("submit", folder / "model.py", "--name", "job", "--", folder, *args)
+    wait_for(lambda: (folder / "m0").exists() and (folder / "m0").read_text())
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value)
+    cluster.run("up", "--machines", 2, "--cores", 1)
+    kill(*cluster.pids("node", machine="m0"))
+    wait_for(lambda: not is_running(int((folder / "m0").read_text())))
+    (folder / "go").touch()
+    cluster.run("wait", "job")
+
+
 def test_an_export_carries_the_job_and_its_output_to_another_cluster(victim):
     victim.drive()
     victim.let_it_progress()

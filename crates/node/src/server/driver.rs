@@ -22,8 +22,6 @@ use crate::crash::DeathWatch;
 /// What a shell exits with when its command was killed by SIGKILL or SIGTERM.
 const SHELL_KILLED: [i32; 2] = [137, 143];
 const BAD_INPUT: i32 = 2;
-/// The wait for the last output, which a process that left the driver's group could hold open.
-const OUTPUT_WAIT: Duration = Duration::from_secs(2);
 /// Keeps a driver that is killed at once, or cannot be started here, from spinning.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -108,7 +106,7 @@ async fn live(
     command.env("STENCIL_FINISHED", if has_finished { "1" } else { "" });
     command.env("STENCIL_CONFIG", "");
     let log = home.join("output.log");
-    let tail = output::capture(shared, &mut command, Printer::Driver(job), log)?;
+    let output = output::capture(shared, &mut command, Printer::Driver(job), log)?;
     let death_watch = DeathWatch::new();
     let mut child = shared.launcher.spawn(command).await?;
     tracing::info!(job = name, pid = child.id(), folder = %home.display(), "started a driver");
@@ -117,9 +115,9 @@ async fn live(
 
     let death = death_watch.examine(status, false, None);
     tracing::info!(job = name, how = death.how, "a driver ended");
-    let tail = tokio::time::timeout(OUTPUT_WAIT, tail).await.ok().and_then(Result::ok);
+    let tail = output.tail().await;
     Ok(match status.code().filter(|code| !SHELL_KILLED.contains(code)) {
-        Some(code) => DriverEnd::Exited(code, tail.unwrap_or_default()),
+        Some(code) => DriverEnd::Exited(code, tail),
         None if status.code().is_none() && death.self_inflicted => DriverEnd::Crashed(death.how),
         None => DriverEnd::Killed,
     })

@@ -2,12 +2,14 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use stencil_protocol::client::UNDONE;
 use stencil_protocol::node::Printer;
+use stencil_protocol::record::DIVERGED;
 use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 use tokio::process::Command;
 use tokio::task::JoinHandle;
@@ -19,18 +21,24 @@ const CHUNK_BYTES: usize = 4096;
 const WINDOW_BYTES_MAX: usize = 32 << 10;
 const WINDOW: Duration = Duration::from_secs(2);
 const TAIL_BYTES: usize = 4096;
+/// The wait for the last output, which a disk could hold up, or a process that left the child's
+/// group could hold open.
+const END_WAIT: Duration = Duration::from_secs(2);
+/// By these words the leader knows that a driver's exit is no verdict on its job.
+const REFUSALS: [&str; 2] = [DIVERGED, UNDONE];
 
-/// Points the command's output at a task that ends with it, and then yields the last lines.
+/// Points the command's output at a task that ends with it.
 pub(super) fn capture(
     shared: &Arc<Shared>,
     command: &mut Command,
     printer: Printer,
     path: PathBuf,
-) -> io::Result<JoinHandle<String>> {
+) -> io::Result<Output> {
     let (reader, writer) = io::pipe()?;
     command.stdout(writer.try_clone()?).stderr(writer);
     command.env("PYTHONUNBUFFERED", "1").env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");
-    let reader = pipe::Receiver::from_owned_fd(reader.into())?;
+    let pipe = pipe::Receiver::from_owned_fd(reader.into())?;
+    let source = Arc::new(Source { pipe, taken: Mutex::default() });
     let relay = Relay {
         shared: shared.clone(),
         printer,
@@ -38,9 +46,81 @@ pub(super) fn capture(
         file: None,
         window_start: Instant::now(),
         window_bytes: 0,
-        tail: Vec::new(),
     };
-    Ok(tokio::spawn(relay.run(reader)))
+    Ok(Output { relay: tokio::spawn(relay.run(source.clone())), source })
+}
+
+/// A child's output. It is still passed on when this is dropped.
+pub(super) struct Output {
+    source: Arc<Source>,
+    relay: JoinHandle<()>,
+}
+
+impl Output {
+    /// The last lines of a child that has ended, even if they could not be passed on yet.
+    pub async fn tail(self) -> String {
+        _ = tokio::time::timeout(END_WAIT, self.relay).await;
+        let left = rustix::io::ioctl_fionread(&self.source.pipe).unwrap_or_default();
+        _ = self.source.read(left as usize);
+        let taken = self.source.taken();
+        let tail = String::from_utf8_lossy(&taken.tail);
+        match taken.refusal.filter(|it| !tail.contains(it)) {
+            Some(refusal) => format!("{refusal} [...]\n{}", tail.trim_end()),
+            None => tail.trim_end().to_owned(),
+        }
+    }
+}
+
+/// The pipe, which never blocks, and what has been taken from it.
+struct Source {
+    pipe: pipe::Receiver,
+    taken: Mutex<Taken>,
+}
+
+#[derive(Default)]
+struct Taken {
+    /// What has not been passed on.
+    pending: Vec<u8>,
+    tail: Vec<u8>,
+    /// The last of [`REFUSALS`], which later output may have pushed out of the tail.
+    refusal: Option<&'static str>,
+}
+
+impl Source {
+    fn taken(&self) -> MutexGuard<'_, Taken> {
+        self.taken.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn read(&self, bytes_max: usize) -> io::Result<usize> {
+        let (mut taken, mut bytes) = (self.taken(), vec![0; bytes_max]);
+        let count = rustix::io::read(&self.pipe, &mut bytes)?;
+        taken.pending.extend(&bytes[..count]);
+        taken.tail.extend(&bytes[..count]);
+        let text = String::from_utf8_lossy(&taken.tail);
+        taken.refusal = REFUSALS.into_iter().find(|it| text.contains(it)).or(taken.refusal);
+        let excess = taken.tail.len().saturating_sub(TAIL_BYTES);
+        taken.tail.drain(..excess);
+        Ok(count)
+    }
+
+    /// The next whole lines, or a part of a long one. `None` at the end.
+    async fn next(&self) -> Option<Vec<u8>> {
+        loop {
+            let mut is_over = self.pipe.readable().await.is_err();
+            match self.pipe.try_io(|| self.read(CHUNK_BYTES)) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                count => is_over |= !matches!(count, Ok(1..)),
+            }
+            let pending = &mut self.taken().pending;
+            if is_over {
+                return Some(std::mem::take(pending)).filter(|it| !it.is_empty());
+            }
+            let lines = pending.iter().rposition(|&byte| byte == b'\n').map(|last| last + 1);
+            if let Some(end) = lines.or((pending.len() >= CHUNK_BYTES).then_some(pending.len())) {
+                return Some(pending.drain(..end).collect());
+            }
+        }
+    }
 }
 
 struct Relay {
@@ -51,28 +131,18 @@ struct Relay {
     file: Option<File>,
     window_start: Instant,
     window_bytes: usize,
-    tail: Vec<u8>,
 }
 
 impl Relay {
-    async fn run(mut self, mut reader: pipe::Receiver) -> String {
-        let mut pending = Vec::with_capacity(CHUNK_BYTES);
-        while let Ok(1..) = reader.read_buf(&mut pending).await {
-            let lines = pending.iter().rposition(|&byte| byte == b'\n').map(|last| last + 1);
-            if let Some(end) = lines.or((pending.len() >= CHUNK_BYTES).then_some(pending.len())) {
-                self.pass_on(&pending[..end]).await;
-                pending.drain(..end);
+    async fn run(mut self, source: Arc<Source>) {
+        while let Some(bytes) = source.next().await {
+            for part in bytes.chunks(2 * CHUNK_BYTES) {
+                self.pass_on(part).await;
             }
         }
-        if !pending.is_empty() {
-            self.pass_on(&pending).await;
-        }
-        String::from_utf8_lossy(&self.tail).trim_end().to_owned()
     }
 
     async fn pass_on(&mut self, bytes: &[u8]) {
-        self.tail.extend(bytes);
-        self.tail.drain(..self.tail.len().saturating_sub(TAIL_BYTES));
         if let Some(text) = self.ration(bytes) {
             let printer = self.printer;
             self.shared.tell(move |server| server.node.on_printed(printer, text)).await;
