@@ -57,9 +57,10 @@ pub fn is_sent_unasked(name: OsString) -> bool {
 #[pyfunction]
 pub fn list_variables(
     inherited: Vec<(OsString, OsString)>,
-    sent: Vec<(OsString, OsString)>,
+    sent: Vec<(OsString, Option<OsString>)>,
+    key: &[u8],
 ) -> Option<Vec<u8>> {
-    Variables::piece(inherited, &sent)
+    Variables::piece(&inherited.into_iter().collect(), sent, key)
 }
 
 #[pyfunction]

@@ -59,10 +59,14 @@ fn script_end(end: DriverEnd) -> Option<ScriptState> {
     Some(ScriptState::Failed { reason })
 }
 
-/// Those of the last driver that caught up with the record. A retry may be meant to have others.
-fn earlier_variables(job: &Job) -> Option<Variables> {
-    let code = job.history.head_structure.schema().code.values();
-    Variables::kept_in(code).filter(|_| !job.drivers.is_retried)
+/// Those of the last driver that caught up with the record, which may be that of a later job of the
+/// script. A retry may be meant to have others.
+fn earlier_variables(state: &State, job: &Job) -> Option<Variables> {
+    let kept = state.jobs().filter_map(|it| {
+        let code = it.history.head_structure.schema().code.values();
+        Some((it.id, Variables::kept_in(code, job.id)?))
+    });
+    kept.max_by_key(|it| it.0).map(|it| it.1).filter(|_| !job.drivers.is_retried)
 }
 
 impl Hosting {
@@ -113,7 +117,7 @@ impl Hosting {
                 name: job.spec.name.clone(),
                 driver: submitted.clone(),
                 has_finished: job.history.finished,
-                variables: self.lends_variables.then(|| earlier_variables(job)).flatten(),
+                variables: self.lends_variables.then(|| earlier_variables(state, job)).flatten(),
             };
             out.tell_node(conn, start);
         }
@@ -135,7 +139,7 @@ impl Hosting {
     /// The driver has ended on the job's host.
     pub fn on_ended(
         &mut self,
-        job: &Job,
+        (state, job): (&State, &Job),
         end: DriverEnd,
         driver: &Driver,
         registry: &Registry,
@@ -145,7 +149,7 @@ impl Hosting {
         let Some(machine) = job.drivers.host.as_ref() else { return };
         let has_diverged = matches!(&end, DriverEnd::Exited(_, text) if text.contains(DIVERGED));
         if job.history.finished || job.outcome().is_some() {
-            if has_diverged && job.can_repeat_script() && self.begin_lending(job) {
+            if has_diverged && job.can_repeat_script() && self.begin_lending(state, job) {
                 return;
             }
             self.epilogue_kills += u32::from(job.can_repeat_script());
@@ -174,7 +178,7 @@ impl Hosting {
             {
                 self.must_move = true;
                 return;
-            } else if self.begin_lending(job) {
+            } else if self.begin_lending(state, job) {
                 return;
             }
         }
@@ -203,8 +207,8 @@ impl Hosting {
     }
 
     /// Has every machine tried again with an earlier run's variables, if that is new and possible.
-    fn begin_lending(&mut self, job: &Job) -> bool {
-        let begins = !self.lends_variables && earlier_variables(job).is_some();
+    fn begin_lending(&mut self, state: &State, job: &Job) -> bool {
+        let begins = !self.lends_variables && earlier_variables(state, job).is_some();
         if begins {
             self.divergent.clear();
             self.lends_variables = true;
