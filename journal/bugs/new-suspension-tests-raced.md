@@ -1,4 +1,4 @@
-# The tests of suspension have races
+# The tests of suspension had races
 
 **How it showed.** One test in `cli/tests/jobs/suspension.rs` failed once, before c052d20. Its name and message are lost, so the causes below only fit: none is shown to be the one.
 268 runs on a busy host did not fail. We then stopped the test, a driver, a machine, controllers or everything for 1 to 6 s at random moments. Five of 74 runs failed, and the system was right in each.
@@ -12,12 +12,20 @@
 **Tried and undone.** We replaced the two tests that harm a driver. The driver had no end in reach, the next job started only after the suspension,
 and a test on the controller's simulated clock showed that a waiting job does not cost the checkpoint. They passed 27 runs with such pauses, and the pause of 20 s.
 But they were less strict. A review planted this bug: a job that already has a checkpoint gives way to a waiting job without saving its newer work.
-The old test failed at its second suspension, while the replacements and all the controller's tests passed. So the old tests are back, unchanged.
+The old test failed at its second suspension, while the replacements and all the controller's tests passed.
 
-**What remains.** All three causes. They are races of the tests, not faults of the system, and only injected pauses have shown them.
-By reading, `why` may also speak of the controllers during an election or a stalled log, and the second test counts one worker if a machine is lost just then. No run showed either.
+**Fix.** The driver has no end in reach, which removes the first cause. The next job still waits from the moment of the harm, as in the old test.
+No test can keep a host from stopping a process, so a thread calls each node ten times a second and times the gaps. A trial in which a node or the test stood still for 2.5 s is void, whatever its outcome.
+The first other trial decides, and three void ones fail the test. A first draft took the job's events as evidence, but those do not tell of a silence of all machines.
+`why` is asked until it speaks of the job. The second test looks at the workers a second later, since the draft once passed a planted bug by looking before the suspension was applied.
 
-**Cost.** None.
+**Evidence.** Seven planted bugs fail the new tests, as they do the old. A job gives way unsaved if it has a checkpoint, or always; it gives way with nobody waiting, or never; heartbeats are ignored; a frozen driver is never missed; too few machines are reported falsely.
+Pauses for the three causes failed the old tests six times of six, and the new ones never.
 
-**Test.** `a_job_without_a_driver_saves_although_another_waits_unless_a_machine_is_lost`, in `controller/src/tests/lifecycle.rs`, stays as an addition.
-It shows the second cause, and fails if a job that can save its first checkpoint gives way without it.
+**What remains.** In 2 of 70 runs with pauses, begun within seconds of each other, the first test gave up waiting until its job went on. One of those trials had no pause. The old test did so once too.
+The cause is unknown, and may be in the system. 145 more runs of that part, 58 of them on two cores, and 88 freezes of a driver did not show it again. A disk that stalls for many seconds is not watched.
+
+**Cost.** The second test takes a second longer.
+
+**Test.** `cli/tests/jobs/suspension.rs`. In `controller/src/tests/lifecycle.rs`, `a_job_without_a_driver_saves_although_another_waits_unless_a_machine_is_lost` shows the second cause,
+and `a_job_without_a_driver_saves_its_newer_work_each_time_that_another_waits` finds the review's planted bug on the simulated clock.

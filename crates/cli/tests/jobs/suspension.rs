@@ -1,54 +1,147 @@
 //! Jobs whose driver is gone.
+//!
+//! A host can stop any process for seconds. The cluster rightly takes that for the loss of a machine
+//! or of a driver, and then promises less. So the tests time such stops for themselves, and a trial
+//! that has had one is void, whatever its outcome.
+
+use std::io::Read;
+use std::net::{Shutdown, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use stencil_client::protocol::status::JobState;
 
 use crate::Bed;
-use crate::support::{eventually, reference, signal};
+use crate::support::{Background, eventually, reference, signal};
 
-/// It reads as it goes, so it cannot finish without its driver.
-const OCEAN: &str = "bench ocean --grid 3x2 --steps 600 --task-us 1000 --kernel wait --read";
+/// It reads as it goes, so it cannot get far without its driver.
+const OCEAN: &str = "bench ocean --grid 3x2 --warmup 60 --task-us 1000 --kernel wait --read";
 const OPTIONS: &str = "--name sea --driver-grace 1 --checkpoint-every 50";
 const RING: &str = "bench ring --grid 2x2 --steps 5 --task-us 1";
+/// The failure timeout, less a heartbeat and a round of the watch.
+const STOP_MAX: Duration = Duration::from_millis(2500);
+const TRIALS_MAX: usize = 3;
+
+/// When the test last ran and had an answer from every node, and the longest gap before that.
+struct Watch(Arc<Mutex<(Instant, Duration)>>);
+
+impl Watch {
+    fn start(bed: &Bed) -> Self {
+        let nodes = bed.lab().settled().into_iter().filter(|it| it["role"] == "node");
+        let addresses = Vec::from_iter(nodes.map(|it| it["address"].as_str().unwrap().to_owned()));
+        // A node that runs hangs up on a caller who has nothing to say.
+        let call = |address: &String| {
+            let mut stream = TcpStream::connect(address)?;
+            stream.shutdown(Shutdown::Write)?;
+            stream.read_to_end(&mut Vec::new())
+        };
+        let watch = Self(Arc::new(Mutex::new((Instant::now(), Duration::ZERO))));
+        let times = Arc::downgrade(&watch.0);
+        std::thread::spawn(move || {
+            while let Some(times) = times.upgrade() {
+                std::thread::sleep(Duration::from_millis(100));
+                addresses.iter().for_each(|it| _ = call(it));
+                let mut times = times.lock().unwrap();
+                *times = (Instant::now(), times.1.max(times.0.elapsed()));
+            }
+        });
+        watch
+    }
+
+    /// Fails with the length of a stop that makes the trial void.
+    fn check(&self) -> Result<(), Duration> {
+        let (last, longest) = *self.0.lock().unwrap();
+        let stop = longest.max(last.elapsed());
+        if stop > STOP_MAX { Err(stop) } else { Ok(()) }
+    }
+}
+
+/// The first trial that is not void decides. Each has a new cluster.
+fn try_on(machines: u32, trial: impl Fn(&Bed, &Watch) -> Result<(), Duration>) {
+    for _ in 0..TRIALS_MAX {
+        let bed = Bed::new(machines, 1);
+        let Err(stop) = trial(&bed, &Watch::start(&bed)) else { return };
+        eprintln!("a trial was void, since a node or the test stood still for {stop:?}");
+    }
+    panic!("all {TRIALS_MAX} trials were void");
+}
+
+/// A driver that cannot finish before the test harms it, however late that is.
+fn start_endless(bed: &Bed) -> Background {
+    bed.lab().start(&format!("{OCEAN} --steps 1000000000 {OPTIONS}"))
+}
+
+/// Runs the same program again, with an end that lies ahead.
+fn carry_on_to_the_right_answer(bed: &Bed, reached: u64) {
+    let (id, ocean) = (bed.status("sea").id, format!("{OCEAN} --steps {}", reached + 600));
+    assert_eq!(bed.lab().start(&format!("{ocean} {OPTIONS}")).digest(), reference(&ocean));
+    assert_eq!(bed.status("sea").id, id);
+}
+
+/// What `why` says of the job, and not of an election or a stalled log.
+fn why(bed: &Bed) -> String {
+    let mut why = String::new();
+    eventually("the controllers answer for the job", || {
+        why = bed.cluster.why("sea").unwrap();
+        why.starts_with("The job") && !why.contains("the controllers' log")
+    });
+    why
+}
 
 #[test]
 fn a_job_saves_and_releases_its_workers_when_its_driver_freezes_or_dies() {
-    let bed = Bed::new(3, 1);
-    let driver = bed.lab().start(&format!("{OCEAN} {OPTIONS}"));
-    let mut reached = 0;
-    for harm in [Signal::STOP, Signal::KILL] {
-        eventually("the job goes on", || bed.status("sea").iteration.0 > reached + 20);
-        signal(driver.pid(), harm);
-        // The next job needs every worker.
-        assert_eq!(bed.lab().start(&format!("{RING} --use-workers 3")).digest(), reference(RING));
-        let job = bed.status("sea");
-        assert_eq!((job.state, job.checkpoint), (JobState::Suspended, Some(job.iteration)));
-        assert!(bed.cluster.why("sea").unwrap().contains("run that again"));
-        reached = job.iteration.0;
-        signal(driver.pid(), Signal::CONT);
-    }
-    assert_eq!(bed.lab().start(&format!("{OCEAN} {OPTIONS}")).digest(), reference(OCEAN));
+    try_on(3, |bed, watch| {
+        let driver = start_endless(bed);
+        let mut reached = 0;
+        for harm in [Signal::STOP, Signal::KILL] {
+            eventually("the job goes on", || bed.status("sea").iteration.0 > reached + 20);
+            signal(driver.pid(), harm);
+            // The next job needs every worker.
+            let ring = bed.lab().start(&format!("{RING} --use-workers 3"));
+            assert_eq!(ring.digest(), reference(RING));
+            let job = bed.status("sea");
+            watch.check()?;
+            assert_eq!((job.state, job.checkpoint), (JobState::Suspended, Some(job.iteration)));
+            assert!(why(bed).contains("run that again"));
+            reached = job.iteration.0;
+            signal(driver.pid(), Signal::CONT);
+        }
+        carry_on_to_the_right_answer(bed, reached);
+        Ok(())
+    });
 }
 
 #[test]
 fn a_job_that_cannot_save_keeps_its_workers_until_another_needs_them() {
-    let bed = Bed::new(2, 1);
-    let driver = bed.lab().start(&format!("{OCEAN} {OPTIONS}"));
-    bed.lab().await_event("sea", "committed");
-    drop(driver);
-    eventually("the grace period ends", || bed.cluster.why("sea").unwrap().contains("keeps its"));
-    assert_eq!(bed.status("sea").workers.len(), 2);
-    assert_eq!(bed.lab().start(RING).digest(), reference(RING));
-    assert_eq!(bed.status("sea").state, JobState::Suspended);
-    assert_eq!(bed.lab().start(&format!("{OCEAN} {OPTIONS}")).digest(), reference(OCEAN));
+    try_on(2, |bed, watch| {
+        let driver = start_endless(bed);
+        bed.lab().await_event("sea", "committed");
+        drop(driver);
+        let has_ended = || why(bed).contains("keeps its") || watch.check().is_err();
+        eventually("the grace period ends", has_ended);
+        // A suspension that has only been proposed would not show yet.
+        std::thread::sleep(Duration::from_secs(1));
+        let before = bed.status("sea");
+        assert_eq!(bed.lab().start(RING).digest(), reference(RING));
+        let after = bed.status("sea");
+        watch.check()?;
+        assert_eq!((before.workers.len(), after.state), (2, JobState::Suspended));
+        carry_on_to_the_right_answer(bed, before.iteration.0);
+        Ok(())
+    });
 }
 
 #[test]
 fn a_driver_that_only_thinks_for_long_keeps_its_workers() {
-    let bed = Bed::new(1, 1);
-    let spec = stencil_client::job_spec("slow");
-    let mut job = bed.cluster.open(crate::JobSpec { driver_grace_ms: Some(4000), ..spec }).unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(6));
-    job.finish().unwrap();
-    assert_eq!(bed.lab().count_events("slow", "suspended"), 0);
+    try_on(1, |bed, watch| {
+        let spec = stencil_client::job_spec("slow");
+        let spec = crate::JobSpec { driver_grace_ms: Some(4000), ..spec };
+        let mut job = bed.cluster.open(spec).unwrap();
+        std::thread::sleep(Duration::from_secs(6));
+        job.finish().unwrap();
+        watch.check()?;
+        assert_eq!(bed.lab().count_events("slow", "suspended"), 0);
+        Ok(())
+    });
 }

@@ -151,6 +151,24 @@ fn a_job_without_a_driver_saves_although_another_waits_unless_a_machine_is_lost(
 }
 
 #[test]
+fn a_job_without_a_driver_saves_its_newer_work_each_time_that_another_waits() {
+    let (mut world, mut driver) = running(3, |spec| {
+        (spec.checkpoint_every_ms, spec.driver_grace_ms) = (Some(50_000), Some(1000));
+    });
+    for name in ["second", "third"] {
+        let before = world.job("job");
+        assert!(before.state == JobState::Running && before.checkpoint < Some(before.iteration));
+        let mut next = Driver::open(&mut world, JobSpec { workers: Some(3), ..spec(name) }, 6);
+        next.run(&mut world, 10_000);
+        next.finish(&mut world);
+        let job = world.job("job");
+        assert_eq!((job.state, job.checkpoint), (JobState::Suspended, Some(job.iteration)));
+        assert!(job.iteration >= before.iteration);
+        driver.run(&mut world, 1500);
+    }
+}
+
+#[test]
 fn only_the_last_two_failed_jobs_keep_their_checkpoints() {
     let mut world = World::new(3);
     for name in ["a", "b", "c"] {
