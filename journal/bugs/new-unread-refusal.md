@@ -10,6 +10,10 @@ A program that the script had started in a session of its own, and that held the
 **Fix.** The last lines are kept where the pipe is read, so they do not wait for the disk. All that a driver printed is in the pipe once it has ended, so after the same wait the node takes what is left there, without blocking.
 It also remembers the words of a refusal that later output has pushed out. Any other failure of a driver now has its last lines in these cases too.
 
-**Cost.** Each piece of a child's output is searched for two phrases. A script that prints a refusal, goes on, and fails for another reason is run again as if it had been refused.
+A review then made scripts that only print those words. One was run again after it had succeeded, and appended its results twice. One that failed was restarted for ever.
+So words that were pushed out count only after a failure, a job's first run is never repeated for them once the job has finished, and ten restarts for an older log without progress fail the job.
 
-**Test.** `test_a_submitted_drivers_refusal_is_known_whatever_becomes_of_its_output` in `python/tests/test_faults.py`.
+**Cost.** Each piece of a child's output is searched for two phrases. A script that prints a refusal and fails for another reason is still run a few times more, as if it had been refused.
+If it has been restarted before, that can be once after its job has finished, also if it succeeds with those words in its last lines.
+
+**Test.** `test_a_submitted_drivers_refusal_is_known_whatever_becomes_of_its_output` and `test_a_submitted_script_that_only_prints_a_refusal_ends_as_it_would` in `python/tests/test_faults.py`.

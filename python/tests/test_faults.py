@@ -330,6 +330,49 @@ def test_a_submitted_driver_gets_the_variables_that_its_kernels_have_carried(
     assert (tmp_path / "answer").read_text() == "6.0 own\n"
 
 
+QUOTES_A_REFUSAL = """
+import os, sys
+import stencil
+
+def force(u):
+    u += float(os.environ["RATE"])
+
+folder, words, lines, fault = sys.argv[1:]
+print(words, "\\nmore" * int(lines))
+assert fault != "fails early"
+with stencil.Job(workers=1) as job:
+    job.launch(force, stencil.write(job.grid((8,), (1,)).field("u")))
+    job.wait()
+    if fault == "killed" and not os.path.exists(f"{folder}/killed"):
+        open(f"{folder}/killed", "w").close()
+        os.kill(os.getpid(), 9)
+print("result", file=open(f"{folder}/results", "a"), flush=True)
+assert fault != "fails late"
+"""
+DIVERGED = "this driver diverged from its job's record"
+
+
+@pytest.mark.parametrize(
+    ("words", "lines", "fault", "code", "results"),
+    [
+        (DIVERGED, 0, "none", 0, "result\n"),
+        (DIVERGED, 2000, "killed", 0, "result\n"),
+        (DIVERGED, 2000, "fails late", 1, "result\n"),
+        ("the cluster has gone back to an older log", 2000, "fails early", 1, ""),
+    ],
+)
+def test_a_submitted_script_that_only_prints_a_refusal_ends_as_it_would(
+    tmp_path, monkeypatch, words, lines, fault, code, results
+):
+    (script := tmp_path / "model.py").write_text(QUOTES_A_REFUSAL)
+    (tmp_path / "results").touch()
+    monkeypatch.setenv("RATE", "1")
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        cluster.run("submit", script, "--name", "job", "--", tmp_path, words, lines, fault)
+        cluster.run("wait", "job", code=code)
+    assert (tmp_path / "results").read_text() == results
+
+
 def submit_and_move(cluster, folder, monkeypatch, variables, *args):
     """Submits `model.py`, kills its machine, and waits for it on another with these variables."""
     cluster.run("submit", folder / "model.py", "--name", "job", "--", folder, *args)

@@ -118,7 +118,7 @@ async fn live(
 
     let death = death_watch.examine(status, false, None);
     tracing::info!(job = name, how = death.how, "a driver ended");
-    let tail = output.tail().await;
+    let tail = output.tail(!status.success()).await;
     Ok(match status.code().filter(|code| !SHELL_KILLED.contains(code)) {
         Some(code) => DriverEnd::Exited(code, tail),
         None if status.code().is_none() && death.self_inflicted => DriverEnd::Crashed(death.how),

@@ -57,14 +57,15 @@ pub(super) struct Output {
 }
 
 impl Output {
-    /// The last lines of a child that has ended, even if they could not be passed on yet.
-    pub async fn tail(self) -> String {
+    /// The last lines of a child that has ended, even if they could not be passed on yet. One that has
+    /// succeeded may have printed anything before those.
+    pub async fn tail(self, has_failed: bool) -> String {
         _ = tokio::time::timeout(END_WAIT, self.relay).await;
         let left = rustix::io::ioctl_fionread(&self.source.pipe).unwrap_or_default();
         _ = self.source.read(left as usize);
         let taken = self.source.taken();
         let tail = String::from_utf8_lossy(&taken.tail);
-        match taken.refusal.filter(|it| !tail.contains(it)) {
+        match taken.refusal.filter(|it| has_failed && !tail.contains(it)) {
             Some(refusal) => format!("{refusal} [...]\n{}", tail.trim_end()),
             None => tail.trim_end().to_owned(),
         }

@@ -28,6 +28,8 @@ const RESTART_MS: u64 = 100;
 pub struct Hosting {
     /// The key of the job's driver when this leader last started the submitted one.
     started_after: Option<RetryKey>,
+    /// Whether that run had no earlier one to diverge from, whatever it prints.
+    is_first_run: bool,
     proposal: Proposal,
     not_before_ms: u64,
     futile_runs: u32,
@@ -110,7 +112,7 @@ impl Hosting {
         if let Some((conn, drivers)) = registry.drivers_on(host)
             && drivers.insert(job.id)
         {
-            self.started_after = job.drivers.key;
+            (self.started_after, self.is_first_run) = (job.drivers.key, job.drivers.key.is_none());
             let start = ToNode::StartDriver {
                 job: job.id,
                 incarnation: job.incarnation,
@@ -149,7 +151,8 @@ impl Hosting {
         let Some(machine) = job.drivers.host.as_ref() else { return };
         let has_diverged = matches!(&end, DriverEnd::Exited(_, text) if text.contains(DIVERGED));
         if job.history.finished || job.outcome().is_some() {
-            if has_diverged && job.can_repeat_script() && self.begin_lending(state, job) {
+            let may_lend = has_diverged && !self.is_first_run && job.can_repeat_script();
+            if may_lend && self.begin_lending(state, job) {
                 return;
             }
             self.epilogue_kills += u32::from(job.can_repeat_script());
@@ -165,7 +168,9 @@ impl Hosting {
         let logged = job.history.head.statement.0;
         let futile = std::mem::replace(&mut self.logged, logged) == logged;
         let has_crashed = matches!(end, DriverEnd::Crashed(_));
-        self.futile_runs = u32::from(has_crashed) + if futile { self.futile_runs } else { 0 };
+        let is_undone = matches!(&end, DriverEnd::Exited(_, text) if text.contains(UNDONE));
+        self.futile_runs =
+            u32::from(has_crashed || is_undone) + if futile { self.futile_runs } else { 0 };
         self.not_before_ms = now_ms + (RESTART_MS << self.futile_runs.min(4));
         if !futile {
             self.divergent.clear();
@@ -187,8 +192,8 @@ impl Hosting {
         let is_replaced =
             job.drivers.is_by_hand() && (key != self.started_after || driver.conn().is_some());
         let why = match end {
-            // It was ahead of the log, which its next run will not be.
-            DriverEnd::Exited(_, output) if output.contains(UNDONE) => return,
+            // It was ahead of the log, which its next run will not be, unless it only prints so.
+            DriverEnd::Exited(..) if is_undone && self.futile_runs < FUTILE_RUNS_MAX => return,
             DriverEnd::Exited(code, output) if !is_replaced => {
                 format!("it exited with code {code} before finishing the job\n{output}")
             }
