@@ -335,6 +335,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | rest of constant field | [An array for a field that could not fit filled the driver](new-array-fills-the-driver.md) |
 | driver on an unlike node | [A submitted job failed if its driver moved to a node with another environment](new-driver-on-an-unlike-node.md) |
 | state on an unlike node | [A submitted job with declared state mixes the variables of two nodes (open)](new-state-on-an-unlike-node.md) |
+| lent beside a secret | [A driver that is lent variables keeps some of its new node's (open)](new-driver-on-an-unlike-node.md) |
 | unread refusal | [A submitted job failed if its driver's refusal was not read in time](new-unread-refusal.md) |
 | backups of replaced voters | [No controller leads after most are restored from before they were replaced (open)](new-backups-of-replaced-voters.md) |
 | new | [The tests' Slurm could not start, since its port was taken](new-slurm-port-was-taken.md) |

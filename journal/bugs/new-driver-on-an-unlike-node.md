@@ -11,7 +11,8 @@ If a driver has diverged on every machine, they are all tried once more with tho
 That is the last resort because a node's own variables may say where its files are: a job that went on with those still does.
 
 At first the piece was shipped only if one kernel carried all the variables that are sent unasked. So a job still failed if its kernels only named some, if one named a secret or a login's variable, if the script had changed one, or if the kernel was in a later job.
-Now the piece also has the names of those that no kernel has carried, and one digest of their values. A node lends the rest only if its own give that digest, so the driver has exactly its earlier run's. Secrets and a login's variables that no kernel has named stay the node's.
+Now the piece also has the names of those that no kernel has carried, and one digest of their values. A node lends the rest only if its own give that digest, so the driver has exactly its earlier run's. A login's variables that no kernel has named stay the node's.
+So did secrets, until a review showed that a job which used to fail then gave neither node's answer, since a later kernel read `SHIFT_KEY`. They are now in the digest too, unless a kernel has carried all that is sent unasked.
 The digest is keyed with `client.access`, so the log confirms no guess at a value, and a holder of that file can run code on the nodes anyway. The piece names its submission, by which the leader finds it in a later job.
 
 **Cost.** The formats of the log and of messages change. A submitted job whose kernels are sent any variable, as every native one is, keeps a few kilobytes more, and again for each kernel that names a new one.
@@ -23,6 +24,9 @@ If its driver strays for another reason, it is run twice as often before the job
   To log all of a node's variables was coded, and passed the test, but it would put secrets with plain names in the log of every submitted job.
 - The job has just been retried. One operator has changed a variable on the nodes so that the retry has the new value, and must not silently get the old. Another has only lost a machine. The log and the nodes are the same in both.
 - A library is sent each variable whose name occurs anywhere in its bytes, but only whole words are noted as missing. To take away all that the earlier node lacked was not tried: it would also take `LD_LIBRARY_PATH` or a secret from jobs that go on today.
+
+A driver that is lent variables can still mix them with a login's variable of its new node, or with a secret if a kernel may read any (*lent beside a secret*). With such a kernel that was so before. With a login's variable and kernels that only name theirs, the job used to fail.
+To hold those to the digest too was not tried: `HOSTNAME` and `SLURM_NODEID` differ on any two real nodes, so nothing would be lent. A script that only logs one should go on, one that computes with it later should not, and up to the move they send the same.
 
 A driver that skips to a restart point is not refused for other variables, so it keeps its node's, and [can give a wrong answer](new-state-on-an-unlike-node.md).
 

@@ -34,8 +34,11 @@ pub fn is_sent_unasked(name: &OsStr) -> bool {
         Some((start, end)) => name.strip_prefix(start).is_some_and(|rest| rest.ends_with(end)),
         None => name == pattern,
     };
-    !(OF_THE_HOST.split(' ').chain(OF_THE_SESSION.split(' ')).any(matches)
-        || OF_A_SECRET.iter().any(|word| name.contains(word)))
+    !(OF_THE_HOST.split(' ').chain(OF_THE_SESSION.split(' ')).any(matches) || is_secret(&*name))
+}
+
+fn is_secret(name: impl AsRef<OsStr>) -> bool {
+    OF_A_SECRET.iter().any(|word| name.as_ref().to_string_lossy().contains(word))
 }
 
 /// What a submitted driver inherited, as far as the log may hold it.
@@ -48,7 +51,7 @@ pub struct Variables {
     submission: JobId,
     /// Those that kernels have carried, or have found missing.
     carried: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
-    /// The others, of those that are sent unasked.
+    /// The others, of those that are sent unasked. If there are any, also the other secrets.
     withheld: Vec<Vec<u8>>,
     /// One digest of a key and all their values. The log lacks the key, so it confirms no guess.
     digest: CodeHash,
@@ -72,9 +75,10 @@ impl Variables {
             .map(|(name, value)| (name.into_vec(), value.map(OsString::into_vec)))
             .filter(|(name, _)| !name.starts_with(b"STENCIL_"))
             .collect();
-        let unasked = inherited.keys().filter(|it| is_sent_unasked(it));
-        let mut withheld = Vec::from_iter(unasked.map(|it| it.as_bytes().to_vec()));
-        withheld.retain(|it| !carried.contains_key(it));
+        let others = inherited.keys().filter(|it| !carried.contains_key(it.as_bytes()));
+        let withholds = others.clone().any(|it| is_sent_unasked(it));
+        let withheld = others.filter(|it| is_settled(it, withholds));
+        let withheld = Vec::from_iter(withheld.map(|it| it.as_bytes().to_vec()));
         let digest = digest(key, &withheld, inherited)?;
         postcard::to_extend(&Self { submission, carried, withheld, digest }, HEADING.to_vec()).ok()
     }
@@ -94,7 +98,7 @@ impl Variables {
         if digest(key, &self.withheld, &own) != Some(self.digest) {
             return false;
         }
-        for name in own.keys().filter(|it| is_sent_unasked(it)) {
+        for name in own.keys().filter(|it| is_settled(it, !self.withheld.is_empty())) {
             if !self.withheld.iter().any(|it| it == name.as_bytes()) {
                 command.env_remove(name);
             }
@@ -107,6 +111,11 @@ impl Variables {
         }
         true
     }
+}
+
+/// Whether a driver that is lent variables must have this one just as the earlier driver did.
+fn is_settled(name: &OsStr, withholds: bool) -> bool {
+    is_sent_unasked(name) || (withholds && is_secret(name))
 }
 
 /// `None` if one of them is missing.
@@ -145,18 +154,21 @@ mod tests {
         assert_eq!(Variables::kept_in(code.iter(), JobId(8)), None);
 
         let kept = Variables::kept_in(code.iter(), JobId(7)).unwrap();
-        let given = |mode, key| {
+        let given = |mode, token, key| {
             let mut command = Command::new("driver");
             command.envs(inherited.keys().map(|it| (it, "own"))).env("MODE", mode);
-            command.envs([("NO_TOKEN", "own"), ("EXTRA", "own")]);
+            command.envs([("NO_TOKEN", "own"), ("EXTRA", "own"), ("EXTRA_KEY", "own")]);
+            command.env("OUR_TOKEN", token);
             let is_given = kept.give_to(&mut command, key);
             let pairs = command.get_envs().filter_map(|it| Some((it.0.display(), it.1?.display())));
             is_given.then(|| Vec::from_iter(pairs.map(|it| format!("{}={}", it.0, it.1))).join(" "))
         };
-        assert_eq!((given("other", b"key"), given("hidden", b"yek")), (None, None));
+        assert_eq!(given("other", "hidden", b"key"), None);
+        assert_eq!(given("hidden", "other", b"key"), None);
+        assert_eq!(given("hidden", "hidden", b"yek"), None);
         assert_eq!(
-            given("hidden", b"key").unwrap(),
-            "MODE=hidden MY_TOKEN=named OUR_TOKEN=own RATE=1 STENCIL_SUBMISSION=own"
+            given("hidden", "hidden", b"key").unwrap(),
+            "MODE=hidden MY_TOKEN=named OUR_TOKEN=hidden RATE=1 STENCIL_SUBMISSION=own"
         );
     }
 }
