@@ -339,7 +339,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | unread refusal | [A submitted job failed if its driver's refusal was not read in time](new-unread-refusal.md) |
 | backups of replaced voters | [No controller leads after most are restored from before they were replaced (open)](new-backups-of-replaced-voters.md) |
 | new | [The tests' Slurm could not start, since its port was taken](new-slurm-port-was-taken.md) |
-| new | [The tests of suspension had races](new-suspension-tests-raced.md) |
+| job that did not go on | [The tests of suspension had races, and one wait is unexplained (open)](new-suspension-tests-raced.md) |
 | new | [A test of a lost record raced with the repair of its pages](new-lost-record-test-raced.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
 | new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |

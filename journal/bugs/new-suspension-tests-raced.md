@@ -15,15 +15,21 @@ But they were less strict. A review planted this bug: a job that already has a c
 The old test failed at its second suspension, while the replacements and all the controller's tests passed.
 
 **Fix.** The driver has no end in reach, which removes the first cause. The next job still waits from the moment of the harm, as in the old test.
-No test can keep a host from stopping a process, so a thread calls each node ten times a second and times the gaps. A trial in which a node or the test stood still for 2.5 s is void, whatever its outcome.
+No test can keep a host from standing still, so a thread times its own gaps. A trial in which the test stood still for 2.5 s is void, whatever its outcome. That removes the third cause.
 The first other trial decides, and three void ones fail the test. A first draft took the job's events as evidence, but those do not tell of a silence of all machines.
+A second draft also timed the nodes' answers. A review planted a stall in a node's store, and the trial was done again. No fault of the system may earn it a second try, so that is gone.
 `why` is asked until it speaks of the job. The second test looks at the workers a second later, since the draft once passed a planted bug by looking before the suspension was applied.
 
 **Evidence.** Seven planted bugs fail the new tests, as they do the old. A job gives way unsaved if it has a checkpoint, or always; it gives way with nobody waiting, or never; heartbeats are ignored; a frozen driver is never missed; too few machines are reported falsely.
-Pauses for the three causes failed the old tests six times of six, and the new ones never.
+So does an eighth, a node whose event loop stalls once.
 
-**What remains.** In 2 of 70 runs with pauses, begun within seconds of each other, the first test gave up waiting until its job went on. One of those trials had no pause. The old test did so once too.
-The cause is unknown, and may be in the system. 145 more runs of that part, 58 of them on two cores, and 88 freezes of a driver did not show it again. A disk that stalls for many seconds is not watched.
+**What remains.** The second cause, if the host stops one machine's processes and not the test. Only injected pauses have shown that.
+
+Also *job that did not go on*. In 2 of 70 runs with pauses, begun within seconds of each other, the first test gave up waiting until its job went on. One of those trials had no pause. The old test did so once too.
+The cause is unknown, and may be in the system. 145 more runs of that part, 58 of them on two cores, and 88 freezes of a driver did not show it again.
+Nor did some 300 runs of a review: plain, with a short failure timeout, with pauses of each kind of process, on one core, and with the cluster's file system frozen for 1 to 14 s.
+Two of 32 runs at the lowest priority gave up waiting for a command to end, one after the other, while the load rose above 300 on 32 cores. They may only have been starved, since runs at the usual priority did not wait then; no state was kept.
+Nobody knows whether the driver was still alive in the first three. The test now says that, with the job's status, `why` and events, and so does `testing/known_issues/log/job_stands_around_a_frozen_driver.py`.
 
 **Cost.** The second test takes a second longer.
 

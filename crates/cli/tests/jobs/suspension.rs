@@ -1,11 +1,9 @@
 //! Jobs whose driver is gone.
 //!
-//! A host can stop any process for seconds. The cluster rightly takes that for the loss of a machine
-//! or of a driver, and then promises less. So the tests time such stops for themselves, and a trial
-//! that has had one is void, whatever its outcome.
+//! A host can stand still for seconds. The cluster rightly takes that for the loss of a machine or of
+//! a driver, and then promises less. So a trial in which the test itself stood still is void, whatever
+//! its outcome. Nothing that the cluster does can make one void.
 
-use std::io::Read;
-use std::net::{Shutdown, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -13,7 +11,7 @@ use rustix::process::Signal;
 use stencil_client::protocol::status::JobState;
 
 use crate::Bed;
-use crate::support::{Background, eventually, reference, signal};
+use crate::support::{Background, eventually, is_alive, reference, signal};
 
 /// It reads as it goes, so it cannot get far without its driver.
 const OCEAN: &str = "bench ocean --grid 3x2 --warmup 60 --task-us 1000 --kernel wait --read";
@@ -23,25 +21,16 @@ const RING: &str = "bench ring --grid 2x2 --steps 5 --task-us 1";
 const STOP_MAX: Duration = Duration::from_millis(2500);
 const TRIALS_MAX: usize = 3;
 
-/// When the test last ran and had an answer from every node, and the longest gap before that.
+/// When the test last ran, and the longest gap before that.
 struct Watch(Arc<Mutex<(Instant, Duration)>>);
 
 impl Watch {
-    fn start(bed: &Bed) -> Self {
-        let nodes = bed.lab().settled().into_iter().filter(|it| it["role"] == "node");
-        let addresses = Vec::from_iter(nodes.map(|it| it["address"].as_str().unwrap().to_owned()));
-        // A node that runs hangs up on a caller who has nothing to say.
-        let call = |address: &String| {
-            let mut stream = TcpStream::connect(address)?;
-            stream.shutdown(Shutdown::Write)?;
-            stream.read_to_end(&mut Vec::new())
-        };
+    fn start() -> Self {
         let watch = Self(Arc::new(Mutex::new((Instant::now(), Duration::ZERO))));
         let times = Arc::downgrade(&watch.0);
         std::thread::spawn(move || {
             while let Some(times) = times.upgrade() {
                 std::thread::sleep(Duration::from_millis(100));
-                addresses.iter().for_each(|it| _ = call(it));
                 let mut times = times.lock().unwrap();
                 *times = (Instant::now(), times.1.max(times.0.elapsed()));
             }
@@ -61,8 +50,8 @@ impl Watch {
 fn try_on(machines: u32, trial: impl Fn(&Bed, &Watch) -> Result<(), Duration>) {
     for _ in 0..TRIALS_MAX {
         let bed = Bed::new(machines, 1);
-        let Err(stop) = trial(&bed, &Watch::start(&bed)) else { return };
-        eprintln!("a trial was void, since a node or the test stood still for {stop:?}");
+        let Err(stop) = trial(&bed, &Watch::start()) else { return };
+        eprintln!("a trial was void, since the test stood still for {stop:?}");
     }
     panic!("all {TRIALS_MAX} trials were void");
 }
@@ -70,6 +59,20 @@ fn try_on(machines: u32, trial: impl Fn(&Bed, &Watch) -> Result<(), Duration>) {
 /// A driver that cannot finish before the test harms it, however late that is.
 fn start_endless(bed: &Bed) -> Background {
     bed.lab().start(&format!("{OCEAN} --steps 1000000000 {OPTIONS}"))
+}
+
+/// Waits for the job to pass an iteration, and says what holds it up if that takes long.
+fn await_iteration(bed: &Bed, driver: &Background, iteration: u64) {
+    let mut told = Instant::now();
+    eventually("the job goes on", || {
+        let job = bed.status("sea");
+        if told.elapsed() > Duration::from_secs(50) {
+            let (why, events) = (bed.cluster.why("sea"), bed.lab().ask("events sea"));
+            eprintln!("driver alive: {}\n{job:?}\n{why:?}\n{events:?}", is_alive(driver.pid()));
+            told = Instant::now();
+        }
+        job.iteration.0 > iteration
+    });
 }
 
 /// Runs the same program again, with an end that lies ahead.
@@ -95,7 +98,7 @@ fn a_job_saves_and_releases_its_workers_when_its_driver_freezes_or_dies() {
         let driver = start_endless(bed);
         let mut reached = 0;
         for harm in [Signal::STOP, Signal::KILL] {
-            eventually("the job goes on", || bed.status("sea").iteration.0 > reached + 20);
+            await_iteration(bed, &driver, reached + 20);
             signal(driver.pid(), harm);
             // The next job needs every worker.
             let ring = bed.lab().start(&format!("{RING} --use-workers 3"));
