@@ -62,6 +62,8 @@ pub enum Waiting {
     },
     /// Most controllers have lost their logs, and only an operator can say to go on without them.
     ForRecovery,
+    /// The same, but some are on copies from before they last joined, and so are no longer voters.
+    ForLostVoters,
     /// It is to found the cluster anew, once these are running on empty folders.
     ToRecover(Vec<Address>),
     /// It lacks entries that another member has, or is not yet a voter.
@@ -74,6 +76,10 @@ pub enum Waiting {
 
 const PUT_BACK_OR_RECOVER: &str = "put the newest folders back, or if those commits are gone for \
     good, stop this controller and run `stencil recover` on its folder";
+
+const LOST_VOTERS: &str = "most controllers have lost their logs, or are on copies from before they \
+    last joined; put the newest folders back, or stop the controller with the newest log and run \
+    `stencil recover` on its folder";
 
 fn or_nodes(controllers: &[Address], machines: &[String]) -> String {
     match (controllers, machines) {
@@ -145,6 +151,7 @@ impl fmt::Display for Waiting {
                 "most controllers have lost their logs; stop one that has not, and run `stencil \
                  recover` on its folder; if none is left, empty every folder to start afresh"
             ),
+            Self::ForLostVoters => f.write_str(LOST_VOTERS),
             Self::ToRecover(missing) => write!(
                 f,
                 "waiting for {} to start on an empty folder, with the same list of controllers, to \

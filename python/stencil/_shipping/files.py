@@ -14,7 +14,7 @@ import re
 import sys
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from functools import cache, lru_cache, partial
 from typing import Any
@@ -224,6 +224,17 @@ def note_reader(
 def wait(job: _native.Job) -> None:
     """Waits until the workers have done everything so far."""
     job.wait()
+    _after_waiting(job)
+
+
+def _wait_to_read(job: _native.Job) -> None:
+    """Like `wait`, but an earlier driver may have had the file in a cache that cannot be seen."""
+    job.end_block_to_read()
+    job.wait_for_issued()
+    _after_waiting(job)
+
+
+def _after_waiting(job: _native.Job) -> None:
     if uses := _jobs.get(job):
         uses.writers.clear()
         with uses.unheard():
@@ -369,6 +380,15 @@ def _names(paths: Iterable[str]) -> set[str]:
     return names | {os.path.splitext(name)[1] for name in names}
 
 
+@contextmanager
+def unheard() -> Iterator[None]:
+    """For Stencil's own looks at files that kernels name."""
+    with ExitStack() as stack:
+        for uses in [it for it in _jobs.values() if it.driver == _here()]:
+            stack.enter_context(uses.unheard())
+        yield
+
+
 def _paths(details: Iterable[Any]) -> list[str]:
     return [os.fsdecode(each) for each in details if not isinstance(each, int)]
 
@@ -399,7 +419,14 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
             continue
         if _names(opened) & uses.running and not job.is_in_loop():
             forget(job)
-            _wait_without_cut(job, uses) if uses.cuts_early else wait(job)
+            # What a cache holds of a file that changes is state that no restart point has saved.
+            writers = *uses.all_writers, *uses.writers
+            if uses.cuts_early:
+                _wait_without_cut(job, uses)
+            elif changed or any(_may_name(it, path) for it in writers for path in opened):
+                wait(job)
+            else:
+                _wait_to_read(job)
         if uses.writers:
             _wait_for_writers(job, uses, event, [*opened, *changed, *looked_at])
         if uses.cuts_early == {"python"} and not changed and len(uses.read_in_loop) < _READ_MAX:

@@ -147,8 +147,9 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
         }
         // The reports of one round are from different moments. While a cluster forms, they can show
         // both blank members and a log. Members that are still blank in the next round have lost theirs.
+        let are_blank = peer_reports.has_lost_quorum();
         let seemed_lost_before =
-            std::mem::replace(&mut seemed_lost, peer_reports.has_lost_quorum());
+            std::mem::replace(&mut seemed_lost, are_blank || peer_reports.has_lost_voters());
         let mut waiting = peer_reports.missing_to_form().map(Waiting::ToForm);
         if peer_reports.has_diverged() {
             waiting = Some(Waiting::Diverged);
@@ -166,7 +167,7 @@ pub(crate) async fn maintain(member: &Member, raft: &Raft) -> Result<(), Fault> 
                 waiting = Some(Waiting::ToBeAdded);
             }
         } else if seemed_lost_before && seemed_lost {
-            waiting = Some(Waiting::ForRecovery);
+            waiting = Some(if are_blank { Waiting::ForRecovery } else { Waiting::ForLostVoters });
         } else if !absent.is_empty()
             && peer_reports.catch_up_point().last_log_id < *member.catch_up_point.lock()
         {

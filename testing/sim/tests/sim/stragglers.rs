@@ -1,5 +1,7 @@
 //! Tasks, machines and links that hold a job up without failing, and others that only seem to.
 
+use stencil_model::Statement;
+use stencil_programs::Call;
 use stencil_protocol::client::Request;
 use stencil_sim::{Micros, Mishap, ring_of_several_kernels};
 
@@ -455,7 +457,7 @@ fn a_machine_is_not_kept_out_of_a_replay_whose_only_other_machine_stutters() {
     replay_on_a_machine_that_stutters([400 * MS, 100 * MS]);
 }
 
-/// The job would be faster without the one that stutters, but only one of three may be quarantined.
+/// The job would be faster without the one that stutters, and one of three is quarantined already.
 #[test]
 fn a_machine_that_is_kept_out_of_a_replay_gives_up_its_place_to_one_that_stutters() {
     let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 3) });
@@ -472,10 +474,58 @@ fn a_machine_that_is_kept_out_of_a_replay_gives_up_its_place_to_one_that_stutter
     assert!(problems.is_empty(), "{problems:?}");
 }
 
+/// The bound counts from the last fault, which is the stutter.
+#[test]
+fn a_machine_returns_though_the_other_end_of_its_link_hardly_runs() {
+    for rhythm in [[2150, 200], [1800, 200], [2500, 100], [2700, 300], [1000, 100]] {
+        let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
+        world.run_for(2 * SECOND);
+        world.add_job(spec(NAME), ring(4, 2000), false);
+        world.run_for(220 * SECOND);
+        let hosts = world.machine_hosts();
+        world.cut(&hosts[..1], &hosts[1..], true, 30 * SECOND);
+        world.run_for(40 * SECOND);
+        let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+        world.stutter(busy, rhythm.map(|ms| ms * MS), FOR_EVER);
+        world.run_calmly(500 * SECOND);
+        let problems = world.conclude().problems;
+        assert!(problems.is_empty(), "{rhythm:?}: {problems:?}");
+    }
+}
+
+/// The bound counts from the cut, so the stalls for the link and for the stutter add up.
 #[test]
 #[ignore = "a known issue, which testing/known_issues runs"]
-fn a_machine_returns_though_the_other_end_of_its_link_hardly_runs() {
+fn a_broken_link_and_then_an_end_that_hardly_runs_together_keep_the_bound() {
     replay_on_a_machine_that_stutters([2150 * MS, 200 * MS]);
+}
+
+#[test]
+fn pauses_of_the_other_end_do_not_excuse_a_link_that_is_still_broken() {
+    let (mut world, hosts) = unsaved(0, 2000);
+    world.cut(&hosts[..1], &hosts[1..], true, FOR_EVER);
+    world.run_for(40 * SECOND);
+    let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+    world.stutter(busy, [2150 * MS, 200 * MS], FOR_EVER);
+    world.run_for(300 * SECOND);
+    assert_eq!((rollbacks(&world), world.status().excluded.len()), (1, 1));
+}
+
+/// An iteration takes 12 s of the job's only core. The sound machine is out for its link to that one.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_job_leaves_the_end_of_a_broken_link_that_stutters_for_the_other() {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
+    world.run_for(2 * SECOND);
+    world.add_job(spec(NAME), ring(120, 20), false);
+    let hosts = world.machine_hosts();
+    world.cut(&hosts[..1], &hosts[1..], true, FOR_EVER);
+    world.run_for(60 * SECOND);
+    let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+    world.stutter(busy, [2150 * MS, 200 * MS], FOR_EVER);
+    world.run_calmly(400 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{problems:?}");
 }
 
 /// The link works for 150 s at a time, and the replay takes longer than that on both machines. `run`
@@ -513,10 +563,75 @@ fn a_link_that_has_cut_a_replay_short_does_not_do_so_again() {
 }
 
 #[test]
+fn a_link_that_has_cut_a_replay_short_does_not_do_so_again_under_a_new_leader() {
+    let run = |world: &mut World, time: Micros| {
+        let before = rollbacks(world);
+        world.run_for(time);
+        if before == 3 && rollbacks(world) == 4 {
+            world.run_for(5 * SECOND);
+            world.kill(world.leader().expect("a controller leads"));
+            world.run_for(10 * SECOND);
+        }
+    };
+    let world = replay_beside_a_link_that_seldom_fails(run, 2);
+    assert_eq!(rollbacks(&world), 4);
+    conclude(world);
+}
+
+/// Both jobs span the link. The young one commits between outages, and the old one has much to repeat.
+#[test]
+fn a_link_that_has_cut_a_replay_short_does_not_do_so_again_beside_another_job() {
+    let mut world =
+        World::new(Setup { task_time: 100 * MS, cores_max: 1, workers_max: 3, ..setup(9, 2) });
+    world.run_for(2 * SECOND);
+    assert_eq!(world.pids(Role::Worker).len(), 6);
+    for (name, workers, steps, time) in
+        [("brief", 2, 30, 1), ("old", 2, 2000, 320), ("young", 4, 2500, 2)]
+    {
+        world.add_job(JobSpec { workers: Some(workers), ..spec(name) }, ring(4, steps), false);
+        world.run_for(time * SECOND);
+    }
+    let hosts = world.machine_hosts();
+    world.flicker(hosts[0], vec![hosts[1]], [25 * SECOND, 150 * SECOND], FOR_EVER);
+    world.run_for(30 * SECOND);
+    for _ in 0..2 {
+        let busy = world.status().jobs[1].workers[0].0.machine.clone();
+        let mut workers = world.pids(Role::Worker);
+        workers.retain(|&pid| world.host_of(pid).machine_name() == busy);
+        workers.into_iter().for_each(|pid| world.kill(pid));
+        world.run_for(3 * SECOND);
+    }
+    let reached = world.status().jobs[1].iteration;
+    assert!(within(&mut world, 3000 * SECOND, |world| world.status().jobs[1].iteration > reached));
+    assert_eq!(world.events(JobId(1)).iter().filter(|it| is_resumed(&it.kind)).count(), 4);
+}
+
+#[test]
 #[ignore = "a known issue, which testing/known_issues runs"]
 fn a_link_that_seldom_fails_cuts_no_replay_short_after_kills() {
     let world = replay_beside_a_link_that_seldom_fails(World::run_for, 2);
     assert_eq!(rollbacks(&world), 3, "the replay began again");
+    conclude(world);
+}
+
+/// A watchdog kills a worker whenever the job has had only two for a minute, and leaves no sign why.
+#[test]
+fn a_machine_is_not_kept_out_of_a_replay_whose_workers_are_killed_without_it() {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 3) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(FOR_EVER / MS), ..spec(NAME) };
+    world.add_job(spec, ring(6, 2000), false);
+    world.run_for(320 * SECOND);
+    let hosts = world.machine_hosts();
+    world.cut(&hosts[..1], &hosts[1..], true, 25 * SECOND);
+    world.run_for(90 * SECOND);
+    while !world.status().excluded.is_empty() {
+        assert!(rollbacks(&world) < 3, "the job gets nowhere");
+        let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+        let workers = world.pids(Role::Worker);
+        world.kill(workers.into_iter().find(|&pid| world.host_of(pid) == busy).unwrap());
+        world.run_for(60 * SECOND);
+    }
     conclude(world);
 }
 
@@ -525,6 +640,113 @@ fn a_link_that_seldom_fails_cuts_no_replay_short() {
     let world = replay_beside_a_link_that_seldom_fails(World::run_calmly, 0);
     assert_eq!(rollbacks(&world), 1, "the replay began again");
     conclude(world);
+}
+
+/// The job has 20 s to repeat, of an iteration that takes ten minutes on one machine. The link works
+/// for 150 s at a time. The driver may wait for the job after every block.
+fn long_iteration_beside_a_link_that_seldom_fails(driver_waits: bool) {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
+    world.run_for(2 * SECOND);
+    let (mut calls, mut blocks) = (Vec::new(), 0);
+    for mut call in ring(4, 1500) {
+        if let Call::Issue(Statement::Block(block)) = &mut call {
+            blocks += 1;
+            block.ends_iteration = blocks == 1500;
+            calls.extend(driver_waits.then_some(Call::Wait));
+        }
+        calls.push(call);
+    }
+    world.add_job(spec(NAME), calls, false);
+    world.run_for(10 * SECOND);
+    let hosts = world.machine_hosts();
+    world.flicker(hosts[0], vec![hosts[1]], [25 * SECOND, 150 * SECOND], FOR_EVER);
+    world.run_calmly(700 * SECOND);
+    assert_eq!(rollbacks(&world), 1, "the iteration began again");
+    conclude(world);
+}
+
+#[test]
+fn a_link_that_seldom_fails_cuts_no_long_iteration_short() {
+    long_iteration_beside_a_link_that_seldom_fails(false);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_link_that_seldom_fails_cuts_no_iteration_short_whose_end_is_not_in_sight() {
+    long_iteration_beside_a_link_that_seldom_fails(true);
+}
+
+/// Of three machines, two have a link that works for 150 s at a time, and the third begins to stutter
+/// during the replay.
+fn replay_between_a_link_and_a_stutter(rhythm: [Micros; 2]) {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 3) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(FOR_EVER / MS), ..spec(NAME) };
+    world.add_job(spec, ring(12, 1000), false);
+    world.run_for(220 * SECOND);
+    let hosts = world.machine_hosts();
+    world.flicker(hosts[0], vec![hosts[1]], [25 * SECOND, 150 * SECOND], FOR_EVER);
+    world.run_for(40 * SECOND);
+    world.stutter(hosts[2], rhythm, FOR_EVER);
+    let reached = world.status().jobs[0].iteration;
+    assert!(within(&mut world, 3000 * SECOND, |world| world.status().jobs[0].iteration > reached));
+    let is_for_link = |event: &Event| matches!(&event.kind, EventKind::Resumed { reason, .. } if reason.contains("broke"));
+    let breaks = world.events(JOB).into_iter().filter(is_for_link).count();
+    assert_eq!(breaks, 1, "{rhythm:?}: the replay began again");
+    conclude(world);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_replay_leaves_a_machine_that_stutters_without_taking_back_one_whose_link_broke() {
+    replay_between_a_link_and_a_stutter([400 * MS, 100 * MS]);
+    replay_between_a_link_and_a_stutter([2150 * MS, 200 * MS]);
+}
+
+/// One of three machines is out for links that are down for `outage`. The others then stutter, the
+/// second after a `delay`.
+fn replay_beside_stutters(outage: Micros, rhythms: &[[Micros; 2]], delay: Micros) {
+    let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 3) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(FOR_EVER / MS), ..spec(NAME) };
+    world.add_job(spec, ring(12, 420), false);
+    world.run_for(120 * SECOND);
+    let mut hosts = world.machine_hosts();
+    world.cut(&hosts[..1], &hosts[1..], true, outage);
+    world.run_for(40 * SECOND);
+    hosts.retain(|&host| has_work(&mut world, host));
+    for (index, &rhythm) in rhythms.iter().enumerate() {
+        world.run_for(index as Micros * delay);
+        world.stutter(hosts[index], rhythm.map(|ms| ms * MS), FOR_EVER);
+    }
+    world.run_calmly(600 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{rhythms:?}: {problems:?}");
+}
+
+#[test]
+fn a_machine_that_stutters_is_evicted_beside_one_whose_links_stay_broken() {
+    replay_beside_stutters(FOR_EVER, &[[2150, 200]], 0);
+}
+
+#[test]
+fn a_machine_is_not_kept_out_of_a_replay_whose_two_other_machines_stutter() {
+    replay_beside_stutters(30 * SECOND, &[[400, 100], [300, 1200]], 0);
+    replay_beside_stutters(30 * SECOND, &[[2150, 200], [600, 1000]], 60 * SECOND);
+}
+
+/// What a typical machine loses is held against none, so neither seems to stutter much.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_replay_commits_within_the_bound_though_most_machines_stutter() {
+    replay_beside_stutters(30 * SECOND, &[[2150, 200], [400, 100]], 0);
+}
+
+/// The job would be slower without the machine that stutters, unless it gets the other back.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_link_that_seldom_fails_cuts_no_replay_short_beside_a_mild_stutter() {
+    replay_between_a_link_and_a_stutter([600 * MS, SECOND]);
 }
 
 /// Drained machines keep their work when no others can take it. A network partition among them must
@@ -672,6 +894,23 @@ fn a_replay_commits_within_the_bound_though_every_network_is_slow() {
     wait_for_event(&mut world, is_resumed);
     world.machine_hosts().into_iter().for_each(|host| world.slow_network(host, 240 * MS));
     world.run_calmly(200 * SECOND);
+    let problems = world.conclude().problems;
+    assert!(problems.is_empty(), "{problems:?}");
+}
+
+/// The leader times only its own round trips, so it sees nothing.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_replay_commits_within_the_bound_though_links_between_workers_are_slow() {
+    let mut world = World::new(Setup { task_time: 200, cores_max: 1, ..setup(0, 5) });
+    world.run_for(2 * SECOND);
+    let spec = JobSpec { checkpoint_every_ms: Some(600_000), ..spec(NAME) };
+    world.add_job(spec, ring(10, 3000), false);
+    wait_for_task(&mut world, 2000);
+    world.kill(*world.pids(Role::Worker).last().unwrap());
+    wait_for_event(&mut world, is_resumed);
+    world.slow_mesh(world.machine_hosts()[0], 240 * MS);
+    world.run_calmly(300 * SECOND);
     let problems = world.conclude().problems;
     assert!(problems.is_empty(), "{problems:?}");
 }
