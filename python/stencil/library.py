@@ -35,9 +35,7 @@ class NativeKernel:
     ) -> Callable[[], bool]:
         """Makes it the kernel of `launch`. Returns a test of whether that is still up to date."""
         launch.native(context := self._context(), setups, is_setup)
-        sent = [(os.fsdecode(name), os.fsdecode(value)) for name, value in context[0]]
-        missing = surroundings.missing_variables(self.code) if self.reads_environment else []
-        surroundings.keep_variables(job, [*sent, *missing])
+        surroundings.keep_variables(job, [(os.fsdecode(a), os.fsdecode(b)) for a, b in context[0]])
         job.declare(launch, self.name, self.code)
         seen = dict(os.environb) if self.reads_environment else None
         here = os.getcwd() if self.opens_files else None

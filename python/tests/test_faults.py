@@ -301,41 +301,15 @@ def test_a_submitted_drivers_refusal_is_known_whatever_becomes_of_its_output(
     assert (tmp_path / "answer").read_text() == "6.0 own\n"
 
 
-NAMES_VARIABLES = """
-def force(u):
-    u += float(os.environ["RATE"]) + len(os.environ["A_TOKEN"] + os.environ.get("B_TOKEN", "")) - 3
-"""
-BEFORE_THE_JOB = {
-    "named": NAMES_VARIABLES,
-    "named in C": "",
-    "changed": 'os.environ["MODE"] += " run"',
-    "later job": "with stencil.Job(workers=1) as job:\n    job.graph(1)",
-}
-
-
-@pytest.mark.parametrize("case", BEFORE_THE_JOB)
-def test_a_submitted_driver_gets_the_variables_that_its_kernels_have_carried(
-    tmp_path, monkeypatch, case
-):
-    script = READS_ANY_VARIABLE.replace("with stencil", f"{BEFORE_THE_JOB[case]}\nwith stencil")
-    (tmp_path / "model.py").write_text(script)
-    (tmp_path / "force.c").write_text(FORCE.replace("+= ", '+= !!getenv("B_TOKEN") + '))
-    for name, value in {"RATE": "1", "A_TOKEN": "own", "MODE": "fast"}.items():
-        monkeypatch.setenv(name, value)
-    others = {"RATE": "2", "EXTRA": "100", "B_TOKEN": "new"}
-    others["A_TOKEN"] = "other" if case == "named" else "own"
-    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
-        kernel = "c" if case == "named in C" else "py"
-        submit_and_move(cluster, tmp_path, monkeypatch, others, "step 3", kernel)
-    assert (tmp_path / "answer").read_text() == "6.0 own\n"
-
-
 QUOTES_A_REFUSAL = """
 import os, sys
 import stencil
 
+def option(name):
+    return float(os.environ[name])
+
 def force(u):
-    u += float(os.environ["RATE"])
+    u += option("RATE")
 
 folder, words, lines, fault = sys.argv[1:]
 print(words, "\\nmore" * int(lines))

@@ -57,10 +57,9 @@ pub fn is_sent_unasked(name: OsString) -> bool {
 #[pyfunction]
 pub fn list_variables(
     inherited: Vec<(OsString, OsString)>,
-    sent: Vec<(OsString, Option<OsString>)>,
-    key: &[u8],
+    sent: Vec<(OsString, OsString)>,
 ) -> Option<Vec<u8>> {
-    Variables::piece(&inherited.into_iter().collect(), sent, key)
+    Variables::piece(inherited, &sent)
 }
 
 #[pyfunction]

@@ -4,7 +4,6 @@ import functools
 import importlib.util
 import os
 import pathlib
-import re
 import sys
 import time
 import zlib
@@ -25,8 +24,6 @@ from stencil._shipping.assignments import LOADS_LIBRARIES
 from stencil.errors import BadInput
 
 _THIS_DRIVER = os.urandom(8)
-_carried: dict[str, str | None] = {}
-"""The variables that a submitted driver's kernels have been sent just as it inherited them."""
 
 
 def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
@@ -53,29 +50,11 @@ def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
 
 
 def keep_variables(job: _native.Job, sent: Sequence[tuple[str, str | None]]) -> None:
-    """Lets the next run of a submitted script inherit the variables that its kernels are sent."""
+    """Lets the next run of a submitted script inherit its variables, if a kernel is sent all."""
     if sent and "STENCIL_SUBMISSION" in _inherited():
-        _carried.update((name, value) for name, value in sent if _inherited().get(name) == value)
-        if piece := _native.list_variables([*_inherited().items()], [*_carried.items()], _key()):
+        values = [(name, value) for name, value in sent if value is not None]
+        if piece := _native.list_variables([*_inherited().items()], values):
             job.ship(piece)
-
-
-@functools.cache
-def missing_variables(code: bytes) -> list[tuple[str, None]]:
-    """Those that a library would be sent by name, but that a submitted driver did not inherit."""
-    if "STENCIL_SUBMISSION" not in _inherited():
-        return []
-    names = {it.decode() for it in re.findall(rb"[A-Z][A-Z0-9_]{2,}", code)} - _inherited().keys()
-    return [(name, None) for name in names if not settings.is_sent_unasked(name)]
-
-
-@functools.cache
-def _key() -> bytes:
-    """A secret that the nodes share with a submitted driver, and that is not in the log."""
-    try:
-        return pathlib.Path(_inherited()["STENCIL_CLUSTER"], "client.access").read_bytes()
-    except (KeyError, OSError):
-        return os.urandom(32)
 
 
 @functools.cache

@@ -1,6 +1,6 @@
 """A submitted driver moves, and is lent a variable. A later kernel names another, which is its new node's.
 
-That one looks like a secret, and the first kernel may read any variable. With --login it is a login's, and the first kernel names its own.
+The first kernel may read any variable. The other looks like a secret, or with --login is a login's.
 With --control the nodes agree on it.
 """
 
@@ -32,8 +32,7 @@ with stencil.Job(checkpoint_every=1) as job:
 print(total, file=open(sys.argv[1], "w"))
 """
 SHIFT = "SLURM_NODEID" if "--login" in sys.argv else "SHIFT_KEY"
-if "--login" in sys.argv:
-    SCRIPT = SCRIPT.replace("SHIFT_KEY", SHIFT).replace('option("RATE")', 'float(os.environ["RATE"])')
+SCRIPT = SCRIPT.replace("SHIFT_KEY", SHIFT)
 
 
 def case():

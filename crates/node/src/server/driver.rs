@@ -77,8 +77,12 @@ async fn live(
 ) -> io::Result<DriverEnd> {
     let home = shared.config.data_dir.join("drivers").join(job.to_string());
     let mut command = command(&shared.config, &driver.command)?;
+    if let Some(variables) = variables {
+        tracing::info!(job = name, "giving a driver the environment variables of an earlier one");
+        variables.give_to(command.as_std_mut());
+    }
     let (for_thread, folder) = (shared.clone(), home.clone());
-    let access = tokio::task::spawn_blocking(move || {
+    tokio::task::spawn_blocking(move || {
         claim(&folder, incarnation)?;
         write_files(&for_thread.config, &folder, &driver, &controllers)
     })
@@ -103,13 +107,6 @@ async fn live(
     command.env("STENCIL_CONFIG", "");
     let log = home.join("output.log");
     let output = output::capture(shared, &mut command, Printer::Driver(job), log)?;
-    if let Some(variables) = variables {
-        let text = match variables.give_to(command.as_std_mut(), &access) {
-            true => "giving a driver the environment variables of an earlier one",
-            false => "an earlier driver had other environment variables, which are not all known",
-        };
-        tracing::info!(job = name, "{text}");
-    }
     let death_watch = DeathWatch::new();
     let mut child = shared.launcher.spawn(command).await?;
     tracing::info!(job = name, pid = child.id(), folder = %home.display(), "started a driver");
@@ -159,22 +156,20 @@ fn claim(home: &Path, incarnation: Incarnation) -> io::Result<()> {
 }
 
 /// Writes the driver's files, and a cluster folder without the cluster's own credentials. What an
-/// earlier run of the same job left in its folder stays. Returns the contents of its access file.
+/// earlier run of the same job left in its folder stays.
 fn write_files(
     config: &Config,
     home: &Path,
     driver: &Driver,
     controllers: &[String],
-) -> io::Result<Vec<u8>> {
+) -> io::Result<()> {
     let client = Role::Client.file_name();
     Access::load_from(&config.cluster_dir, Role::Client).map_err(io::Error::other)?;
-    let access = std::fs::read(config.cluster_dir.join(client))?;
-    write(&home.join("cluster").join(client), &access)?;
+    write(&home.join("cluster").join(client), &std::fs::read(config.cluster_dir.join(client))?)?;
     write(&home.join("cluster/controllers"), controllers.join("\n").as_bytes())?;
     let work = home.join("work");
     std::fs::create_dir_all(&work)?;
-    driver.files.iter().try_for_each(|(name, bytes)| write(&inside(&work, name)?, bytes))?;
-    Ok(access)
+    driver.files.iter().try_for_each(|(name, bytes)| write(&inside(&work, name)?, bytes))
 }
 
 fn inside(folder: &Path, name: &str) -> io::Result<PathBuf> {

@@ -54,9 +54,9 @@ impl Leader {
                 self.jobs.touch(job.id).driver.on_page(job, pack, &page, &mut self.out);
             }
             FromNode::DriverEnded(id, end) if let Some(job) = state.job(id) => {
-                let (led, registry, out) = (self.jobs.touch(id), &self.registry, &mut self.out);
+                let (led, registry) = (self.jobs.touch(id), &self.registry);
                 if job.drivers.host.as_ref() == Some(&machine) {
-                    led.hosting.on_ended((state, job), end, &led.driver, registry, now, out);
+                    led.hosting.on_ended(job, end, &led.driver, registry, now, &mut self.out);
                 }
             }
             FromNode::Printed(by, text) => {

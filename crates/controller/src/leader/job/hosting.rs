@@ -61,14 +61,10 @@ fn script_end(end: DriverEnd) -> Option<ScriptState> {
     Some(ScriptState::Failed { reason })
 }
 
-/// Those of the last driver that caught up with the record, which may be that of a later job of the
-/// script. A retry may be meant to have others.
-fn earlier_variables(state: &State, job: &Job) -> Option<Variables> {
-    let kept = state.jobs().filter_map(|it| {
-        let code = it.history.head_structure.schema().code.values();
-        Some((it.id, Variables::kept_in(code, job.id)?))
-    });
-    kept.max_by_key(|it| it.0).map(|it| it.1).filter(|_| !job.drivers.is_retried)
+/// Those of the last driver that caught up with the record. A retry may be meant to have others.
+fn earlier_variables(job: &Job) -> Option<Variables> {
+    let code = job.history.head_structure.schema().code.values();
+    Variables::kept_in(code).filter(|_| !job.drivers.is_retried)
 }
 
 impl Hosting {
@@ -119,7 +115,7 @@ impl Hosting {
                 name: job.spec.name.clone(),
                 driver: submitted.clone(),
                 has_finished: job.history.finished,
-                variables: self.lends_variables.then(|| earlier_variables(state, job)).flatten(),
+                variables: self.lends_variables.then(|| earlier_variables(job)).flatten(),
             };
             out.tell_node(conn, start);
         }
@@ -141,7 +137,7 @@ impl Hosting {
     /// The driver has ended on the job's host.
     pub fn on_ended(
         &mut self,
-        (state, job): (&State, &Job),
+        job: &Job,
         end: DriverEnd,
         driver: &Driver,
         registry: &Registry,
@@ -152,7 +148,7 @@ impl Hosting {
         let has_diverged = matches!(&end, DriverEnd::Exited(_, text) if text.contains(DIVERGED));
         if job.history.finished || job.outcome().is_some() {
             let may_lend = has_diverged && !self.is_first_run && job.can_repeat_script();
-            if may_lend && self.begin_lending(state, job) {
+            if may_lend && self.begin_lending(job) {
                 return;
             }
             self.epilogue_kills += u32::from(job.can_repeat_script());
@@ -183,7 +179,7 @@ impl Hosting {
             {
                 self.must_move = true;
                 return;
-            } else if self.begin_lending(state, job) {
+            } else if self.begin_lending(job) {
                 return;
             }
         }
@@ -212,8 +208,8 @@ impl Hosting {
     }
 
     /// Has every machine tried again with an earlier run's variables, if that is new and possible.
-    fn begin_lending(&mut self, state: &State, job: &Job) -> bool {
-        let begins = !self.lends_variables && earlier_variables(state, job).is_some();
+    fn begin_lending(&mut self, job: &Job) -> bool {
+        let begins = !self.lends_variables && earlier_variables(job).is_some();
         if begins {
             self.divergent.clear();
             self.lends_variables = true;
