@@ -25,6 +25,9 @@ A login's variables cannot be in the digest: `HOSTNAME` differs on any two real 
 A retry has no right choice. One operator has changed a variable on the nodes so that the retry has the new value, and must not silently get the old. Another has only lost a machine. The log and the nodes are the same in both.
 
 With a kernel that may read any variable, the fix above mixes in the same way (*lent beside a secret*): secrets and a login's variables stay the new node's.
+An attempt also lent a keyed digest of each of those, and had a lent driver refuse a kernel that names one which differs. That made the wrong answer an error for `SHIFT_KEY` and for `SLURM_NODEID`.
+But it failed a job that is right today, whose later kernel only checks that the variable is set (`--sound` in the script of that issue). And the answer stayed wrong if the script itself read the variable (`--in-script`). So it was not kept.
+A job that only logs in with such a value, and one that computes with it, send the same up to the move. The first must go on with its new node's. The second must be refused, or have the old value, which the log must not hold if it is a secret.
 
 A driver that skips to a restart point is not refused for other variables, so it keeps its node's, and [can give a wrong answer](new-state-on-an-unlike-node.md).
 

@@ -1,7 +1,7 @@
 """A submitted driver moves, and is lent a variable. A later kernel names another, which is its new node's.
 
 The first kernel may read any variable. The other looks like a secret, or with --login is a login's.
-With --control the nodes agree on it.
+With --in-script the script reads it for the kernel. With --sound the kernel only checks that it is set. With --control the nodes agree on it.
 """
 
 import sys
@@ -32,6 +32,11 @@ with stencil.Job(checkpoint_every=1) as job:
 print(total, file=open(sys.argv[1], "w"))
 """
 SHIFT = "SLURM_NODEID" if "--login" in sys.argv else "SHIFT_KEY"
+SOUND = "--sound" in sys.argv
+if SOUND:
+    SCRIPT = SCRIPT.replace('float(os.environ["SHIFT_KEY"])', 'os.environ["SHIFT_KEY"] != ""')
+if "--in-script" in sys.argv:
+    SCRIPT = SCRIPT.replace('float(os.environ["SHIFT_KEY"])', "by").replace("    job.launch(shift", '    by = float(os.environ["SHIFT_KEY"])\n    job.launch(shift')
 SCRIPT = SCRIPT.replace("SHIFT_KEY", SHIFT)
 
 
@@ -43,7 +48,7 @@ def case():
             shift = 1 if CONTROL else rate
             c.env |= {"RATE": str(rate), SHIFT: str(shift)}
             c.start(name)
-            answers.append(300 * rate + shift)
+            answers.append(300 * rate + (1 if SOUND else shift))
         (c.root / "model.py").write_text(SCRIPT)
         need(lambda: sum(it["role"] == "worker" for it in c.status()["processes"]) == 4, 90, "the workers")
         c.ok("submit", "model.py", "--name", "sea", "--workers", 1, "--", c.root / "answer")
