@@ -349,6 +349,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | state on an unlike node | [A submitted job with declared state mixes the variables of two nodes (open)](new-state-on-an-unlike-node.md) |
 | lent beside a secret | [A driver that is lent variables keeps some of its new node's (open)](new-driver-on-an-unlike-node.md) |
 | unread refusal | [A submitted job failed if its driver's refusal was not read in time](new-unread-refusal.md) |
+| printed refusal | [A script that prints the words of a refusal can be run once more (open)](new-unread-refusal.md) |
 | backups of replaced voters | [No controller leads after most are restored from before they were replaced (open)](new-backups-of-replaced-voters.md) |
 | new | [The tests' Slurm could not start, since its port was taken](new-slurm-port-was-taken.md) |
 | job that did not go on | [The tests of suspension had races, and one wait is unexplained (open)](new-suspension-tests-raced.md) |

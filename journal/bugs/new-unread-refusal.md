@@ -14,6 +14,9 @@ A review then made scripts that only print those words. One was run again after 
 So words that were pushed out count only after a failure, a job's first run is never repeated for them once the job has finished, and ten restarts for an older log without progress fail the job.
 
 **Cost.** Each piece of a child's output is searched for two phrases. A script that prints a refusal and fails for another reason is still run a few times more, as if it had been refused.
-If it has been restarted before, that can be once after its job has finished, also if it succeeds with those words in its last lines.
+
+**What remains** (*printed refusal*). If the script has been restarted, or the leader has changed, it can be run once more after its job has finished, also if it succeeds with those words in its last lines. That needs variables to lend.
+Two short changes were weighed, and not tried. To ignore the words after an exit with 0 would report success, with no results, for a script that catches a true refusal.
+To ignore them in a run that began before the job finished would fail a new driver whose predecessor has just finished it. A refusal needs a channel of its own to the node, which was not tried either.
 
 **Test.** `test_a_submitted_drivers_refusal_is_known_whatever_becomes_of_its_output` and `test_a_submitted_script_that_only_prints_a_refusal_ends_as_it_would` in `python/tests/test_faults.py`.
