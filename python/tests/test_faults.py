@@ -267,6 +267,99 @@ def test_a_submitted_driver_that_moves_gets_the_variables_that_its_record_needs(
     assert (tmp_path / "answer").read_text() == "6.0 own\n"
 
 
+LEAVES_OUTPUT_UNREAD = """
+import atexit, os, subprocess, sys
+if os.environ["RATE"] == "2" and not os.path.exists("ran"):
+    open("ran", "w").close()
+    if sys.argv[4] == "held":
+        wait = f"while [ -e {sys.argv[1]}/hold ]; do sleep 0.1; done"
+        subprocess.Popen(wait, shell=True, start_new_session=True)
+    elif sys.argv[4] == "hung":
+        # To open a pipe that nobody reads hangs, as a disk can.
+        os.mkfifo("../output.log")
+        print("begun")
+    else:
+        atexit.register(print, "more\\n" * 5000)
+elif sys.argv[4] == "hung" and os.path.exists("ran"):
+    os.open("../output.log", os.O_RDWR)
+"""
+
+
+@pytest.mark.parametrize("output", ["held", "hung", "buried"])
+def test_a_submitted_drivers_refusal_is_known_whatever_becomes_of_its_output(
+    tmp_path, monkeypatch, output
+):
+    (tmp_path / "model.py").write_text(LEAVES_OUTPUT_UNREAD + READS_ANY_VARIABLE)
+    (tmp_path / "hold").touch()
+    monkeypatch.setenv("RATE", "1")
+    monkeypatch.setenv("A_TOKEN", "own")
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        try:
+            submit_and_move(cluster, tmp_path, monkeypatch, {"RATE": "2"}, "step 3", "py", output)
+        finally:
+            (tmp_path / "hold").unlink()
+    assert (tmp_path / "answer").read_text() == "6.0 own\n"
+
+
+QUOTES_A_REFUSAL = """
+import os, sys
+import stencil
+
+def option(name):
+    return float(os.environ[name])
+
+def force(u):
+    u += option("RATE")
+
+folder, words, lines, fault = sys.argv[1:]
+print(words, "\\nmore" * int(lines))
+assert fault != "fails early"
+with stencil.Job(workers=1) as job:
+    job.launch(force, stencil.write(job.grid((8,), (1,)).field("u")))
+    job.wait()
+    if fault == "killed" and not os.path.exists(f"{folder}/killed"):
+        open(f"{folder}/killed", "w").close()
+        os.kill(os.getpid(), 9)
+print("result", file=open(f"{folder}/results", "a"), flush=True)
+assert fault != "fails late"
+"""
+DIVERGED = "this driver diverged from its job's record"
+
+
+@pytest.mark.parametrize(
+    ("words", "lines", "fault", "code", "results"),
+    [
+        (DIVERGED, 0, "none", 0, "result\n"),
+        (DIVERGED, 2000, "killed", 0, "result\n"),
+        (DIVERGED, 2000, "fails late", 1, "result\n"),
+        ("the cluster has gone back to an older log", 2000, "fails early", 1, ""),
+    ],
+)
+def test_a_submitted_script_that_only_prints_a_refusal_ends_as_it_would(
+    tmp_path, monkeypatch, words, lines, fault, code, results
+):
+    (script := tmp_path / "model.py").write_text(QUOTES_A_REFUSAL)
+    (tmp_path / "results").touch()
+    monkeypatch.setenv("RATE", "1")
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        cluster.run("submit", script, "--name", "job", "--", tmp_path, words, lines, fault)
+        cluster.run("wait", "job", code=code)
+    assert (tmp_path / "results").read_text() == results
+
+
+def submit_and_move(cluster, folder, monkeypatch, variables, *args):
+    """Submits `model.py`, kills its machine, and waits for it on another with these variables."""
+    cluster.run("submit", folder / "model.py", "--name", "job", "--", folder, *args)
+    wait_for(lambda: (folder / "m0").exists() and (folder / "m0").read_text())
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value)
+    cluster.run("up", "--machines", 2, "--cores", 1)
+    kill(*cluster.pids("node", machine="m0"))
+    wait_for(lambda: not is_running(int((folder / "m0").read_text())))
+    (folder / "go").touch()
+    cluster.run("wait", "job")
+
+
 def test_an_export_carries_the_job_and_its_output_to_another_cluster(victim):
     victim.drive()
     victim.let_it_progress()
