@@ -306,7 +306,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |
 | new | [Choosing one of a package's presets, or adding a hook, gave a wrong answer](new-presets-and-hooks-of-a-package.md) |
 | new | [A kernel with an open NetCDF dataset was said to have changed in every run](new-dataset-notice.md) |
-| new | [A kernel that uses `ctypes` was said to have changed in every run](new-ctypes-notice.md) |
+| ctypes notice | [A kernel that uses `ctypes` is said to have changed in every run (fix undone)](new-ctypes-notice.md) |
 | new | [Disks that paused together multiplied the copies of pages and constant fields](new-paused-disks-multiplied-copies.md) |
 | new | [Faces that were numbered like their cells were refused](new-numbered-faces-refused.md) |
 | new | [Fewer but larger partitions passed for fitting](new-fewer-but-larger-partitions.md) |
@@ -352,10 +352,12 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | rest of constant field | [An array for a field that could not fit filled the driver](new-array-fills-the-driver.md) |
 | driver on an unlike node | [A submitted job failed if its driver moved to a node with another environment](new-driver-on-an-unlike-node.md) |
 | state on an unlike node | [A submitted job with declared state mixes the variables of two nodes (open)](new-state-on-an-unlike-node.md) |
-| unread refusal | [A submitted job fails if its driver's refusal is not read in time (open)](new-unread-refusal.md) |
+| lent beside a secret | [A driver that is lent variables keeps some of its new node's (open)](new-driver-on-an-unlike-node.md) |
+| unread refusal | [A submitted job failed if its driver's refusal was not read in time](new-unread-refusal.md) |
+| printed refusal | [A script that prints the words of a refusal can be run once more (open)](new-unread-refusal.md) |
 | backups of replaced voters | [No controller leads after most are restored from before they were replaced (open)](new-backups-of-replaced-voters.md) |
 | new | [The tests' Slurm could not start, since its port was taken](new-slurm-port-was-taken.md) |
-| new | [The tests of suspension have races](new-suspension-tests-raced.md) |
+| job that did not go on | [The tests of suspension had races, and one wait is unexplained (open)](new-suspension-tests-raced.md) |
 | new | [A test of a lost record raced with the repair of its pages](new-lost-record-test-raced.md) |
 | new | [The third hung holder of a page stopped all checkpoints](new-third-hung-holder-stops-checkpoints.md) |
 | new | [The trace of a block changed what `locals()` gave, and undid assignments](new-traced-locals.md) |
