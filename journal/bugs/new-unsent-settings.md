@@ -24,7 +24,7 @@ Data that `job.setup` or a package puts in `builtins` now counts as captured, so
 
 - *Edited setting* has [its own entry](new-edited-setting.md).
 - *Rest of unsent settings.* Of two kernels that call a function by a computed name, on a machine that lacks the locale, one reads the locale and must be refused, and the other must run. Their code is the same, and the C library does not say when its locale is read.
-  Wrapping Python's functions that read it, on a host that lacks the locale, was tried and undone. It caught computed names, but a snapshot that was loaded before the wrapping kept the bare functions, and a sound kernel then silently found `strftime is time.strftime` false.
+  Wrapping Python's functions that read it, on a host that lacks the locale, was tried and undone. It caught computed names, `locale.str` and `calendar.month`, but a snapshot that was loaded before the wrapping kept the bare functions, and a sound kernel then silently found `strftime is time.strftime` false.
   Counting the calls of packages too refused `pd.to_datetime(["2020-01-01"])`, which is right in any locale: pandas reads the months' names to guess a format, with the very calls by which another package prints them.
   A computed format `n`, and compiled code, read the locale inside the C library, where no such function is called. Sending the locale's own files was not tried, since their format belongs to one version of that library.
 - *Setting made once.* This held already for NumPy's precision and the rest of `LIBRARIES`, and the fix extends it to these settings. A kernel calls a package, which sets the first weekday and a private variable of its own.

@@ -2,7 +2,7 @@
 
 With `many`, it is accepted although the script edits a setting, since the kernel has had 256 others.
 With `outside`, it is accepted although the script reads another value of the setting from a file.
-With `locale`, a kernel that reaches the locale through a package or a computed name or format runs on a machine that lacks it.
+With `locale`, a kernel that reaches the locale through a package, `locale.str` or a computed name or format runs on a machine that lacks it.
 With `once`, a setting that a cached function or a package makes on its first call serves only that task.
 """
 
@@ -80,11 +80,11 @@ def locale(case):
     (folder / "LC_NUMERIC").write_bytes(numbers[:32] + numbers[32:].replace(b".", b","))
     case.write("../site-packages/prices.py", "import locale\ndef show(x):\n    return locale.str(x)")
     case.env["PYTHONPATH"] = str(case.root / "site-packages")
-    named = case.run(case.write("named.py", loop(LOCALE.format("locale.str(0.5)"), None, BODY, steps=1)))
+    named = case.run(case.write("named.py", loop(LOCALE.format('locale.format_string("%.1f", 0.5)'), None, BODY, steps=1)))
     if "the script's locale" not in named.err:
         raise NoCase(f"the control is not refused: {named}")
     name = 'getattr(locale, "s-tr".replace("-", ""))(0.5)'
-    text = {"package": "prices.show(0.5)", "name": name, "format": "format(0.5, chr(110))"}[sys.argv[2]]
+    text = {"package": "prices.show(0.5)", "str": "locale.str(0.5)", "name": name, "format": "format(0.5, chr(110))"}[sys.argv[2]]
     return against_plain(case, {sys.argv[2]: loop(LOCALE.format(text), None, BODY, steps=1)})
 
 
