@@ -16,6 +16,10 @@ A formatter is unpickled when it is first called. A machine that lacks the local
 A host read pandas' options while another thread was still importing it. The user's own `calendar.py` was taken for Python's. A notebook that first imported pandas in its loop lost its restart points.
 The wrapper in `importlib` also hid a compiled importer from the comparison of packages, which now looks past it.
 
+The fix also lost a setting that a cached function or a package made only on its first call (*setting made once*). Now, when a task has changed one, the host looks for its setter in the kernel's code (`_hosting/setters.py`).
+If uncached code names it, the change ends with the task. If only cached functions and their helpers do, it stays for that snapshot, which owns the cache, and other kernels do not see it.
+If none of the user's code does, the fix is undone, and the change stays in the process as it did before. That bug was the lesser: a script that it harms gets another answer than plain Python's if the change ends, too.
+
 **Cost.** About 3 microseconds for each Python task, and 0.4 for each launch, on a busy host. A loop that changes one of these settings now counts as carrying state.
 A script that has changed one may be told, on resuming an earlier export or in another terminal, that a kernel captures other data. Fingerprints are as they were, unless a kernel names a changed builtin.
 Data that `job.setup` or a package puts in `builtins` now counts as captured, so a kernel that changes it must declare it as scratch. A kernel fails if it uses a formatter that cannot be pickled, even only to print.
@@ -25,8 +29,10 @@ Data that `job.setup` or a package puts in `builtins` now counts as captured, so
 - *Edited setting.* An earlier export's record has no trace of these settings. So an unchanged script that sets the first weekday, which must be accepted, looks like one that was edited to set it, which must be refused.
   Likewise an unchanged script can take a width from its terminal, or a locale from its login. Comparing the other settings in new records alone would need a version in the record, and was not tried.
 - *Rest of unsent settings.* Of two kernels that call a function by a computed name, on a machine that lacks the locale, one reads the locale and must be refused, and the other must run. Their code is the same, and the C library does not say when its locale is read.
-- *Setting made once.* This held already for NumPy's precision and the rest of `LIBRARIES`, and the fix extends it to these settings. A kernel calls a package, which sets the first weekday and a private variable of its own.
+- *Lasting settings.* A kernel calls a package, which sets the first weekday and a private variable of its own. A kernel that reaches the setter by a computed name counts as a package.
   If the variable only notes the call, promise 64 needs the setting to end with the task. If it stops later calls from making the setting, their answers need it to stay. After the task a host sees the same two changes.
   A new process after each such task would serve both, but would take a kernel that sets something in every task from microseconds to most of a second. That was not tried.
+- *Setting made once.* The same two cases apply where uncached code names the setter too, if only to read the setting. NumPy's precision and the rest of `LIBRARIES` have always ended with the task, and names in `builtins` now do.
+  Keeping those for cached functions was not tried, since scripts that are right today may rely on their ending. Emptying the cache instead would reload its data, and reopen its files, in every task.
 
-**Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `edit`, `locale` and `once`.
+**Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `edit`, `locale`, `once` and `lasting`.

@@ -273,3 +273,79 @@ def test_a_host_still_sees_what_a_compiled_module_imports(job):
 
     job.graph(1)
     assert float(job.launch(kernel, reduce="max")) == 1
+
+
+def test_what_a_cached_function_sets_stays_for_its_kernel_alone(job):
+    def choose_week():
+        calendar.setfirstweekday(6)
+
+    @functools.cache
+    def prepare():
+        choose_week()
+        pd.set_option("display.precision", 3)
+
+    def plain():
+        return 10 * calendar.firstweekday() + pd.get_option("display.precision")
+
+    def kernel():
+        prepare()
+        return plain()
+
+    job.graph(16)
+    for day in (0, 1):
+        calendar.setfirstweekday(day)
+        got = [float(job.launch(it, reduce="sum")) for it in (kernel, plain) * 2]
+        assert got == [16 * 63, 16 * plain()] * 2
+
+
+def test_a_change_through_an_alias_or_a_shared_helper_ends_with_its_task(job):
+    alias = calendar.setfirstweekday
+
+    def choose_week():
+        calendar.setfirstweekday(6)
+
+    prepare = functools.cache(lambda: choose_week())
+    job.graph(16)
+    for kernel in (
+        lambda: (calendar.firstweekday(), alias(6))[0],
+        lambda: (calendar.firstweekday(), prepare(), choose_week())[0],
+    ):
+        assert float(job.launch(kernel, reduce="sum")) == 0
+
+
+WEEKS = """
+import calendar
+_calls = []
+def first_day():
+    if not _calls:
+        _calls.append(calendar.setfirstweekday(6))
+    return calendar.firstweekday()
+"""
+
+
+def test_what_a_package_sets_on_its_first_call_stays(tmp_path, monkeypatch):
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "site-packages/sundays.py").write_text(WEEKS)
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
+    sundays = importlib.import_module("sundays")
+    with stencil.Job(reference=True) as job:
+        job.graph(64)
+        for kernel in (lambda: sundays.first_day(), lambda: max(sundays.first_day(), 0)):
+            assert float(job.launch(kernel, reduce="sum")) == 64 * 6
+
+
+def test_the_driver_s_value_outlasts_an_import_in_a_task(tmp_path, monkeypatch):
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "site-packages/late.py").write_text("import calendar\ncalendar.setfirstweekday(6)")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
+    calendar.setfirstweekday(1)
+
+    def kernel():
+        day = calendar.firstweekday()
+        importlib.import_module("LATE".lower())
+        return day
+
+    with stencil.Job(reference=True) as job:
+        job.graph(64)
+        assert float(job.launch(kernel, reduce="sum")) == 64

@@ -13,6 +13,7 @@ from stencil._capture import preferences
 from stencil._capture.guards import Guards
 from stencil._capture.introspect import ABSENT
 from stencil._capture.preferences import GROUPS, Values
+from stencil._hosting.setters import Maker
 from stencil.errors import BadInput
 
 
@@ -56,7 +57,7 @@ class Preferences:
     def __init__(self, on_formatters: Callable[[], object]) -> None:
         self._sent, self._on_formatters = DEFAULTS, on_formatters
         self._own: dict[str, Values] = {name: {} for name in GROUPS}
-        """What packages have set as tasks imported them."""
+        """What packages have set as tasks imported or called them."""
         self._held = dict(self._own)
         self._is_in_task = self._is_importing = False
         self._builtins: dict[str, Any] = {}
@@ -94,6 +95,25 @@ class Preferences:
         self._write()
         changed = [f"`{name}` of `builtins`" for name in names]
         return changed + [f"the settings of `{name.lstrip('_')}`" for name in groups]
+
+    def keep(self, makers: Callable[[], dict[str, Maker]]) -> Sent:
+        """Spares from `restore` the changes that no later task may make again.
+
+        Gives the kernel's preferences from now on. A cache is its snapshot's alone, but a package
+        serves the whole process.
+        """
+        for name in () if self._guards.hold() else GROUPS:
+            was, now = self._held[name], preferences.read(name)
+            if now != was and (maker := makers()[name]) is not Maker.KERNEL:
+                keys = [key for key in was | now if was.get(key) != now.get(key)]
+                # The driver's value outranks one that an import has set.
+                own = self._own[name]
+                keys = [key for key in keys if key not in own or own[key] != now.get(key)]
+                _copy(keys, now, values := dict(self._sent.groups.get(name, {})))
+                self._sent = self._sent._replace(groups=self._sent.groups | {name: values})
+                if maker is Maker.PACKAGE:
+                    _copy(keys, now, own)
+        return self._sent
 
     def _import(self, load: Callable[[Any], Any], spec: Any) -> Any:
         """What a module sets as a task imports it stays, since no later task would set it."""

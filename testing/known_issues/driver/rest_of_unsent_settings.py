@@ -2,6 +2,7 @@
 
 With `locale`, a kernel that reaches the locale by a computed name runs on a machine that lacks it.
 With `once`, a setting that a cached function or a package makes on its first call serves only that task.
+With `lasting`, a setting that a package makes in a task reaches later tasks, but only in its process.
 """
 
 import shutil
@@ -42,6 +43,13 @@ def first_day():
         _is_ready = True
     return calendar.firstweekday()
 """
+LASTING = """
+import calendar, stencil, weeks
+with stencil.Job() as job:
+    job.graph(4)
+    job.launch(lambda: weeks.first_day(), reduce="max")
+    print("seen", int(job.launch(lambda: calendar.firstweekday(), reduce="max")))
+"""
 BODY = "job.launch(force, write(u))"
 
 
@@ -66,11 +74,21 @@ def once(case):
     case.env["PYTHONPATH"] = str(case.root / "site-packages")
     scripts = {
         "control": ONCE.format("pass"),
-        "weekday": ONCE.format("calendar.setfirstweekday(6)"),
         "precision": ONCE.format("np.set_printoptions(precision=2)"),
-        "package": "import weeks\ndef force(u):\n    u += weeks.first_day()",
+        "formatter": ONCE.format("np.set_printoptions(formatter={'float': '{:.1f}'.format})"),
+        "builtin": ONCE.format("__import__('builtins').GAIN = 1") + "    u += getattr(__import__('builtins'), 'GAIN', 0)",
+        "named": "import calendar, weeks\ndef force(u):\n    u += weeks.first_day() + callable(calendar.setfirstweekday)",
     }
     return against_plain(case, {name: loop(it, None, BODY, steps=3) for name, it in scripts.items()})
 
 
-main({"edit": edit, "locale": locale, "once": once}[sys.argv[1]])
+def lasting(case):
+    case.write("../site-packages/weeks.py", PACKAGE)
+    case.env["PYTHONPATH"] = str(case.root / "site-packages")
+    result = case.run(case.write("model.py", LASTING))
+    if "seen" not in result.out:
+        raise NoCase(f"the script failed: {result}")
+    return ("seen 6" in result.out) * ["the package's change outlasted its task"]
+
+
+main({"edit": edit, "locale": locale, "once": once, "lasting": lasting}[sys.argv[1]])
