@@ -349,3 +349,12 @@ def test_the_driver_s_value_outlasts_an_import_in_a_task(tmp_path, monkeypatch):
     with stencil.Job(reference=True) as job:
         job.graph(64)
         assert float(job.launch(kernel, reduce="sum")) == 64
+
+
+def test_the_script_can_go_back_to_what_an_earlier_set_up_function_set(job, monkeypatch):
+    monkeypatch.setattr(builtins, "LEVELS", None, raising=False)
+    job.graph(1)
+    job.setup(lambda: setattr(builtins, "LEVELS", 1))
+    job.setup(lambda: setattr(builtins, "LEVELS", 2))
+    for builtins.LEVELS in (2, 1, 2):
+        assert float(job.launch(lambda: LEVELS, reduce="max")) == builtins.LEVELS  # noqa: F821

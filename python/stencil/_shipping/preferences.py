@@ -96,8 +96,9 @@ def setting_up(function: Callable[[], object]) -> Iterator[None]:
 
 
 def _is_set_up(name: str, value: Any, setups: Iterable[Any]) -> bool:
-    makers = (maker for maker, key, it in _set_up if key == name and it is value)
-    return any(maker is it for maker in makers for it in setups)
+    """Whether the last of `setups` that assigned to this name gave it this value."""
+    made = [it for by, key, it in _set_up if key == name and any(by is each for each in setups)]
+    return bool(made) and made[-1] is value
 
 
 def _has_addresses(value: Any) -> bool:
