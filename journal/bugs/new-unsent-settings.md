@@ -35,5 +35,7 @@ Data that `job.setup` or a package puts in `builtins` now counts as captured, so
   A new process after each such task would serve both, but would take a kernel that sets something in every task from microseconds to most of a second. That was not tried.
 - *Setting made once.* The same two cases apply where uncached code names the setter too, if only to read the setting. NumPy's precision and the rest of `LIBRARIES` have always ended with the task, and names in `builtins` now do.
   Keeping those for cached functions was not tried, since scripts that are right today may rely on their ending. Emptying the cache instead would reload its data, and reopen its files, in every task.
+- *Mixed builtin.* Each process keeps its own of a whole object that a set-up function has put in `builtins`, if any part of it cannot be sent. So it misses the driver's later changes to the other parts, as it did before the fix.
+  Sending those alone was not tried: it was found late, and needs the object to be merged with the process's own. `builtin_that_holds_a_library.py` shows it.
 
 **Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `edit`, `locale`, `once` and `lasting`.
