@@ -16,6 +16,7 @@ A formatter is unpickled when it is first called. A machine that lacks the local
 A host read pandas' options while another thread was still importing it. The user's own `calendar.py` was taken for Python's. A notebook that first imported pandas in its loop lost its restart points.
 The wrapper in `importlib` also hid a compiled importer from the comparison of packages, which now looks past it.
 If two set-up functions put integers under one name, and the script went back to the first, kernels saw the second. Only the last now counts as each process's own.
+And a process that was set up while the script had another value there lost its own for good.
 
 The fix also lost a setting that a cached function or a package made only on its first call (*setting made once*). Now, when a task has changed one, the host looks for its setter in the kernel's code (`_hosting/setters.py`).
 If uncached code names it, the change ends with the task. If only cached functions and their helpers do, it stays for that snapshot, which owns the cache, and other kernels do not see it.

@@ -356,5 +356,5 @@ def test_the_script_can_go_back_to_what_an_earlier_set_up_function_set(job, monk
     job.graph(1)
     job.setup(lambda: setattr(builtins, "LEVELS", 1))
     job.setup(lambda: setattr(builtins, "LEVELS", 2))
-    for builtins.LEVELS in (2, 1, 2):
+    for builtins.LEVELS in (1, 2, 1):
         assert float(job.launch(lambda: LEVELS, reduce="max")) == builtins.LEVELS  # noqa: F821

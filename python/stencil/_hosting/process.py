@@ -9,8 +9,8 @@ import importlib.util
 import os
 import sys
 import time
-from collections.abc import Collection
-from contextlib import suppress
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from stencil._capture import fortran, platform, settings
@@ -157,6 +157,14 @@ class PackageVariables:
                 self._assign(owner, name, value, homes.get((module, steps)))
                 if at < len(kept) and type(value) is not Unsent:
                     self._guards.equals((module, name), owner, name)
+
+    @contextmanager
+    def setting_up(self) -> Iterator[None]:
+        """What the block puts in `builtins` is the process's own, so `assign` must not undo it."""
+        before = (scope := vars(builtins)).copy()
+        yield
+        names = [name for name, value in scope.items() if before.get(name, ABSENT) is not value]
+        self._undo = [it for it in self._undo if not (it[0] is scope and it[1] in names)]
 
     def check(self) -> None:
         """Refuses a task that has assigned to one of them."""
