@@ -23,7 +23,8 @@ Each copy of NetCDF that keeps a file open has its own count of records and its 
 - *C and Fortran.* A file that `fopen` or `open` had emptied, and that stayed open, was marked, and the next process went on at its end. The mark did not yet name the job. The table came twice here too. Fortran keeps an offset of its own, and its file of steps 0 to 5 held 0, 4 and 5.
 - *C++ streams on the heap.* Each buffer that was opened for writing was noted, and flushed after each task while its first word showed it to be alive. A stream that had been moved into a vector was still lost. One that a thread of the kernel's was writing to was damaged in three runs of three, since streams have no lock.
 - *NetCDF in C.* `nc_sync` was called for each open file after each task. That also commits a file's definitions, so a kernel that defined a variable in one task and set its compression in the next failed with `NC_ELATEDEF`.
-- *NetCDF in C, but for files that are being defined.* No public function tells that of a NetCDF-4 file, so the flag was found in the library's own record. That mended the case above, and kept all steps in each format. But a sync of NetCDF-4 takes several writes. A worker that was killed at each of the first twelve, before any checkpoint, left the file unreadable seven times, and the job failed. Today that kernel runs the risk only as it closes the file, and not in every task. With a large compressed chunk, the job also took three times as long. [The part for classic files was kept](engine-3-classic-netcdf.md).
+- *NetCDF in C, but for files that are being defined.* No public function tells that of a NetCDF-4 file, so the flag was found in the library's own record. That mended the case above, and kept all steps in each format. But a sync of NetCDF-4 takes several writes. A worker that was killed at each of the first twelve, before any checkpoint, left the file unreadable seven times, and the job failed. Today that kernel runs the risk only as it closes the file, and not in every task. With a large compressed chunk, the job also took three times as long.
+- *Only classic files, of a NetCDF that is shipped with kernels that start no threads.* A kernel that writes at the file's count of records, and whose worker was killed before any checkpoint, left 0, 1, 2, 3, 3, 4, 5 where it leaves 0 to 5 today. And NetCDF's own parts, which may start threads, were told from the user's by name. So a user's `libnetcdf_writer` with a thread got misplaced values in two runs of three, with no failure, and failed in the third.
 - *NetCDF that several cores share,* as they do the system's. It is not safe for threads. A kernel that guards it with a lock of its own, and is right today, crashed or failed in two runs of two, since the sync is outside that lock. A thread that the kernel had started, through C11 or GLib, was harmed in the same way even in a copy of its own.
 
 **Test.** `test_buffers_of_libraries_hold_no_finished_task`, `test_a_file_that_stays_open_is_emptied_once_in_each_job` and `test_an_archive_that_stays_open_has_one_stream`, in `python/tests/test_open_files.py`. `h5py` was tried by hand.

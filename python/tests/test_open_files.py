@@ -12,7 +12,6 @@ import subprocess
 import sys
 import tarfile
 import time
-from pathlib import Path
 
 import netCDF4
 import numpy as np
@@ -161,44 +160,6 @@ def test_buffers_of_libraries_hold_no_finished_task(tmp_path, monkeypatch, kind)
         for name, module in formats.items():
             left = (tmp_path / name).read_bytes() + module.compress(b"5")
             assert {*module.decompress(left).decode().split()} == {*"012345"}
-
-
-WITH_NETCDF = """
-#include <stddef.h>
-#include <stencil.h>
-int nc_open(const char *, int, int *), nc_redef(int), nc_enddef(int);
-int nc_put_var1_int(int, int, const size_t *, const int *);
-int report(stencil_task *task) {
-  static int series, is_defining;
-  size_t at = task->iteration;
-  int step = at, error = series ? 0 : nc_open("series.nc", 1, &series);
-  if (is_defining) error |= nc_enddef(series);
-  error |= nc_put_var1_int(series, 0, &at, &step);
-  if ((is_defining = step == 1)) error |= nc_redef(series);
-  return error ? 1 : STENCIL_OK;
-}
-"""
-
-
-@pytest.mark.parametrize("kind", ["NETCDF3_CLASSIC", "NETCDF3_64BIT_DATA"])
-def test_a_classic_netcdf_file_of_c_holds_each_finished_task(tmp_path, monkeypatch, kind):
-    """It also stays in define mode from one task to the next."""
-    monkeypatch.chdir(tmp_path)
-    found = next(Path(netCDF4.__file__).parents[1].glob("net*4.libs/libnetcdf*"), None)
-    if found is None:
-        pytest.skip("netCDF4 has no copy of the C library")
-    (tmp_path / "k.c").write_text(WITH_NETCDF)
-    library = stencil.build("k.c", flags=[f"-Wl,--no-as-needed,-rpath,{found.parent}", str(found)])
-    with netCDF4.Dataset("series.nc", "w", format=kind) as dataset:
-        dataset.createVariable("step", "i4", dataset.createDimension("time"))
-    cluster = Cluster(tmp_path / "cluster", machines=1, cores=1)
-    with cluster, stencil.Job(cluster=cluster.folder) as job:
-        u = job.grid((4,), (1,)).field("u")
-        for _ in job.steps(5):
-            job.launch(library.report, u)
-        job.wait()
-        with netCDF4.Dataset(shutil.copy("series.nc", "copy.nc")) as dataset:
-            assert dataset["step"][:].tolist() == [0, 1, 2, 3, 4]
 
 
 UPDATES = {

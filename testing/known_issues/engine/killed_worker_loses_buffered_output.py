@@ -1,9 +1,9 @@
 """A C kernel keeps a file open that it has emptied. Its worker is killed after a checkpoint, and the next empties it again.
 
 With the option `fortran`, a Fortran kernel does so. With `heap`, a C++ stream on the heap appends, and loses its buffer.
-With `netcdf`, a C kernel writes a file of NetCDF-4, and that library loses its own. Add `shared` for a classic file and a library that is not shipped.
+With `netcdf`, a C kernel writes through the NetCDF library, which loses its own.
 With `ramfs`, a Python kernel empties a file on a file system without extended attributes. That needs root.
-Add `control` to either of those to sync in each task, or to mount nothing. `netcdf classic` holds too.
+Add `control` to either of those to sync in each task, or to mount nothing.
 """
 
 import json, os, signal, subprocess, sys, tempfile, time
@@ -111,15 +111,13 @@ if "netcdf" in sys.argv:
 
     [library] = Path(netCDF4.__file__).parents[1].glob("net*4.libs/libnetcdf*")
     SCRIPT = SCRIPT.replace("argv[1])", f"argv[1], flags=['-Wl,--no-as-needed,-rpath,{library.parent}', '{library}'])")
-if "shared" in sys.argv:
-    SCRIPT = "from stencil._libraries import linking\nlinking._SHIPPED_BYTES_MAX = 0\n" + SCRIPT
 if "ramfs" in sys.argv:
     SCRIPT = SCRIPT.replace("report = stencil.build(sys.argv[1]).report", "from k import report")
     SCRIPT = SCRIPT.replace("(report, u)", "(report, u, stencil.TASK)")
 
 with cluster(SCRIPT), ExitStack() as cleanup:
     if "netcdf" in sys.argv:
-        with netCDF4.Dataset("series.nc", "w", format="NETCDF3_CLASSIC" if {"classic", "shared"} & {*sys.argv} else "NETCDF4") as series:
+        with netCDF4.Dataset("series.nc", "w", format="NETCDF3_CLASSIC") as series:
             series.createVariable("step", "i4", series.createDimension("time", 6))
     if "ramfs" in sys.argv:
         os.mkdir("ram")

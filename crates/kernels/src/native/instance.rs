@@ -25,7 +25,6 @@ use super::context::Environment;
 use super::elf::Elf;
 use super::files;
 use super::kept;
-use super::netcdf::NetCdf;
 use super::openmp::{self, Threads};
 use super::redirect::{self, OwnVariables};
 use super::statics::{self, Statics};
@@ -38,19 +37,6 @@ use crate::platform::Platform;
 /// Fortran's run-time library holds the open units and the random generator. Each instance gets a
 /// copy of the machine's own, so that two cores can both read a namelist from unit 10.
 const FORTRAN_RUNTIME: &str = "libgfortran";
-
-/// Parts of the names of functions that may start a thread, or load code that does.
-const THREAD_STARTERS: [&str; 9] = [
-    "pthread_create",
-    "thrd_create",
-    "_M_start_thread",
-    "timer_create",
-    "mq_notify",
-    "aio_",
-    "lio_listio",
-    "clone",
-    "dlopen",
-];
 
 /// The files from which instances are made.
 pub struct Image {
@@ -124,29 +110,6 @@ impl Image {
     fn starts_threads(&self) -> bool {
         let starts = |name: &String| name == "pthread_create" || name.contains("_M_start_thread");
         self.imports.iter().any(starts)
-    }
-
-    /// Whether each instance has NetCDF to itself, and starts no thread that could still use it.
-    fn has_idle_netcdf(&self) -> bool {
-        // NetCDF's own parts may start threads, but leave none running in it.
-        let of_netcdf = self.files.iter().filter(|(name, _)| name.starts_with("libnetcdf"));
-        let mut parts = Vec::from_iter(of_netcdf.map(|(name, _)| name));
-        let mut next = 0;
-        while let Some(&part) = parts.get(next) {
-            let needed = self.files.iter().filter(|it| it.0 == *part).flat_map(|it| &it.1.needed);
-            let new = Vec::from_iter(needed.filter(|it| !parts.contains(it)));
-            parts.extend(new);
-            next += 1;
-        }
-        let starts = |name: &String| THREAD_STARTERS.iter().any(|it| name.contains(it));
-        let mut others = self.user_files().filter(|(at, _)| !parts.contains(&&self.files[*at].0));
-        !parts.is_empty()
-            && !self.uses_loaded_files
-            && self
-                .compared
-                .iter()
-                .all(|name| parts.contains(&name) && !name.starts_with("libnetcdf"))
-            && !others.any(|(_, elf)| elf.imports.iter().any(starts))
     }
 
     /// Whether what an instance allocates can be known only to its own files, and so goes with them.
@@ -266,7 +229,6 @@ pub struct Instance {
     /// Fortran's `flush`, in its own copy of the run-time library.
     flush_units: Option<unsafe extern "C" fn(*const i32)>,
     cpp_streams: Option<Streams>,
-    netcdf: Option<NetCdf>,
     process: ProcessState,
     voice: Voice,
 }
@@ -316,9 +278,7 @@ impl Instance {
         let with_locals = image.user_files().filter(|(_, elf)| elf.thread_local_bytes > 0);
         let thread_locals = with_locals
             .filter_map(|(index, elf)| Some((module_id(&files[index])?, elf.thread_local_bytes)));
-        let syncs = matches!(voice, Voice::Heard) && image.has_idle_netcdf();
         let mut instance = Self {
-            netcdf: syncs.then(|| NetCdf::new(&library)).flatten(),
             cpp_streams: has_cpp_streams.then(|| Streams::new(&library, &variables)).flatten(),
             base: base(0).unwrap_or_default(),
             segments,
@@ -439,10 +399,6 @@ impl Instance {
     /// at any time, and a task that a checkpoint holds is never run again. Code that has failed may
     /// still hold a file's lock, so this must not follow a failure.
     fn flush(&mut self) {
-        if let Some(netcdf) = &self.netcdf {
-            // SAFETY: the instance is loaded, and runs no task.
-            unsafe { netcdf.sync() };
-        }
         // SAFETY: the instance is loaded, and runs no task.
         self.cpp_streams.as_ref().inspect(|streams| unsafe { streams.flush() });
         self.has_output |= files::has_opened_output();

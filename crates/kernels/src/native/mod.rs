@@ -15,7 +15,6 @@ mod kept;
 mod large_files;
 mod last_words;
 mod library;
-mod netcdf;
 mod openmp;
 mod redirect;
 mod setup;
