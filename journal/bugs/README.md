@@ -71,6 +71,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | engine 1 | [A fused task showed land through `halo` on a grid with one axis](engine-1-land-across-bands.md) |
 | engine 2, engine 5 | [A worker with output, or with lists that move, grew to many times its state](engine-2-memory-of-messages.md) |
 | rest of engine 3 | [A killed worker lost what libraries had buffered](engine-3-buffers-of-libraries.md) |
+| rest of engine 3 | [Copies of NetCDF overwrite each other's records (still open)](engine-3-copies-of-netcdf.md) |
 | rest of engine 3 | [A resumed job empties a file that had stayed open (still open)](engine-3-resume-empties-a-file.md) |
 | engine 3 | [What kernels wrote to files that they kept open was lost](engine-3-open-files-not-flushed.md) |
 | engine 4 | [Audits leaked a library's allocations twice for each kernel](engine-4-audits-leak-tables.md) |

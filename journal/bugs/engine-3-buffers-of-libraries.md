@@ -15,7 +15,7 @@ A file that Python opened with `"w"` and kept open was emptied by each new proce
 **What remains.** The mark needs extended attributes, and [does not outlast a resume](engine-3-resume-empties-a-file.md), which makes a new job. C and Fortran are not told their job, and neither they nor NetCDF can go on at the end of a file that they believe to be new and seek in.
 Nothing lists the buffers of compiled libraries, or C++ streams on the heap or in a stripped library. A reader that stops after one compressed stream, as `zlib.decompress` does, sees only the first task.
 
-Each copy of NetCDF that keeps a file open has its own count of records and its own buffer, and so writes over the others' records, with no failure (`copies_of_netcdf_overwrite_records.py`). On two cores, a partition's own file was wrong in five runs of six, and as often with a sync after each task. Closing and opening it again behind the kernel was not tried, since the kernel holds its number.
+Each copy of NetCDF that keeps a file open has its own count of records and its own buffer, and so writes over the others' records, with no failure (`copies_of_netcdf_overwrite_records.py`). On two cores, a partition's own file was wrong in five runs of six, and as often with a sync after each task. [Three ways to mend that were tried](engine-3-copies-of-netcdf.md).
 
 **Tried, and undone.** Each of these but the one for Fortran made its case in `killed_worker_loses_buffered_output.py` hold. Each broke a script that is right today. So did [places and lengths in checkpoints](new-misplaced-records.md).
 
