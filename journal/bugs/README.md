@@ -56,6 +56,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 31 | [A rerun was refused for a view or a masked array in its state](driver-31-restored-views.md) |
 | restored view | [A restored view was no longer tied to its array](restored-view.md) |
 | exchanged arrays | [A driver that skipped steps took one array for another](new-exchanged-arrays.md) |
+| shifting name | [A variable meant an equal array in the next driver](new-shifting-name.md) |
 | rest of exchanged arrays | [The items of a declared list got each other's contents](new-declared-order.md) |
 | withheld points | [Ordinary loops made no restart points](new-withheld-points.md) |
 | unseen sharing | [Some sharing was neither restored nor seen](new-unseen-sharing.md) |

@@ -16,8 +16,7 @@ The arrays of the report are equal. One that is unlike all others [is now found 
 Each restart point walks through the script's variables twice more. No format has changed, and points that earlier versions made are trusted as before.
 
 **Limits.** If a variable itself means something else in each run, as an index into such a list does, the script is as if edited: the saved state stands, and the driver names the values that differ.
-It names none if the variable means one of two equal arrays whose other holder is a class, a default argument, a closure or a cache. Those holders are not counted as names, so the path seems sure, and the state is tied to the wrong array (*shifting name*).
-That was found last, and no fix was tried. Distrusting every array that has a look-alike would take restart points from ordinary loops; counting those holders too might work.
+It names none if the variable means one of two equal arrays. [That has its own page](new-shifting-name.md).
 A declared list in another order [has its own page](new-declared-order.md).
 
 **Tests.** `test_arrays_that_change_places_are_not_mistaken` and the one that follows it in `python/tests/test_restart.py`.

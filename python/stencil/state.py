@@ -16,8 +16,8 @@ import warnings
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import suppress
-from functools import cache, partial
-from types import FrameType, SimpleNamespace
+from functools import cache, cached_property, partial
+from types import FrameType, ModuleType, SimpleNamespace
 from typing import Any, NoReturn, cast
 
 import numpy as np
@@ -348,12 +348,13 @@ class _Places:
     A view holds its base.
     """
 
-    def __init__(self, variables: list[tuple[str, Any]], declared: Iterable[Any]) -> None:
+    def __init__(self, around: Surroundings, declared: list[Any]) -> None:
+        self._around, self._declared = around, declared
         self._places: dict[int, set[tuple[int, str]]] = defaultdict(set)
         """By the object's id, that of its holder or else 0, and the last part of its path."""
         self._objects: dict[int, Any] = {}
         paths, avoided = {0: ""}, set(map(id, declared))
-        waiting = deque((0, name, item) for name, item in variables)
+        waiting = deque((0, name, item) for name, item in around.all_named())
         while waiting:
             holder, part, item = waiting.popleft()
             if (
@@ -371,6 +372,7 @@ class _Places:
                 waiting.append((key, ".base", root(item)))
         self._kinds = {key: self._kind(it) for key, it in self._objects.items()}
         self._counts = Counter(self._kinds.values())
+        self._named = self._objects
         self._objects = {
             key: it
             for key, it in self._objects.items()
@@ -386,6 +388,46 @@ class _Places:
     @staticmethod
     def _kind(item: Any) -> Any:
         return (item.shape, item.dtype) if isinstance(item, np.ndarray) else type(item)
+
+    @cached_property
+    def _unnamed(self) -> tuple[set[int], Finder]:
+        """The ids of what is held where no path leads, as by a class; and a finder of all."""
+        held, found = set(), dict(self._named)
+        reached = self._around.explore(self._declared).objects.values()
+        waiting = [
+            *found.values(),
+            *(it for it in reached if callable(it) or type(it) is ModuleType),
+        ]
+        avoided = set(map(id, self._declared))
+        while waiting:
+            with interrupts.IgnoringFailure():
+                for it in self._unnamed_parts(waiting.pop()):
+                    if not (
+                        id(it) in avoided or isinstance(it, _SIMPLE) or scratch.is_declared(it)
+                    ):
+                        held.add(id(it))
+                        if id(it) not in found:
+                            waiting.append(found.setdefault(id(it), it))
+        return held, Finder(found, self._declared)
+
+    def _unnamed_parts(self, item: Any) -> Iterator[Any]:
+        named = {id(it) for _, it in _parts("", item)} if id(item) in self._named else ()
+        yield from (it for _, it in _inner_parts("", item) if id(it) not in named)
+        if id(item) not in self._named and isinstance(item, np.ndarray):
+            yield root(item)
+        yield from self._around.held_by_code(item)
+
+    def may_shift(self, item: Any) -> bool:
+        """Whether its path could lead to an equal object, while something unnamed holds this."""
+        held, finder = self._unnamed
+        waiting, seen = [id(item)], {0, id(item)}
+        while waiting:
+            if (key := waiting.pop()) in held and not finder.is_alone(self._named.get(key)):
+                return finder.has_equal(item)
+            holders = {holder for holder, _ in self._places.get(key, ())} - seen
+            seen |= holders
+            waiting += holders
+        return False
 
     def has_stayed(self, item: Any, first: _Places) -> bool:
         return id(item) in self._places and self._places[id(item)] == first._places.get(id(item))
@@ -409,7 +451,7 @@ class _Places:
                 if holder not in seen:
                     seen.add(holder)
                     waiting.append(holder)
-        return True
+        return not self.may_shift(item)
 
 
 class _Base:
@@ -779,7 +821,7 @@ class _Codec:
         if places.has_sure_path(base, first) or not places.has_stayed(base, first):
             return ()
         mark = item.shape, self._fingerprint(path)
-        return mark if self._paths_of(*mark) == [path] else ()
+        return mark if self._paths_of(*mark) == [path] and not places.may_shift(base) else ()
 
     def _find_marked(self, path: str, shape: Any, fingerprint: bytes) -> Any:
         paths = self._paths_of(shape, fingerprint)
@@ -789,7 +831,7 @@ class _Codec:
         return self._arrays.get(paths[0] if len(paths) == 1 else path)
 
     def _find_places(self) -> _Places:
-        return _Places(self._around.all_named(), [self._state, *self._restorable.values()])
+        return _Places(self._around, [self._state, *self._restorable.values()])
 
     def _objects_outside(self, around: Surroundings) -> dict[str, Any]:
         near = _restorable(around.inputs(), avoided=self._restorable.values())

@@ -839,6 +839,65 @@ def test_arrays_that_change_places_are_not_mistaken(cluster, every_step_is_saved
     assert (held, has_skipped) == (form == "reversed", form in ("names", "shapes"))
 
 
+@pytest.mark.parametrize("case", ["shifts", "in_a_list", "unequal"])
+@pytest.mark.parametrize(
+    "form", ["class", "default", "closure", "cache", "partial", "module", "array"]
+)
+def test_nor_is_one_that_code_holds(cluster, every_step_is_saved, form, case):
+    def holder():
+        tables = {"heat": np.ones((2, 2)), "salt": np.ones((2, 2)) + (case == "unequal")}
+        if form == "class":
+            return functools.partial(getattr, type("Tables", (), tables))
+        if form == "module":
+            vars(module := type(sys)("tables")).update(tables, __file__=__file__)
+            return functools.partial(getattr, module)
+        if form == "cache":
+            cached = functools.cache(tables.pop)
+            cached("heat"), cached("salt")
+            return cached
+        objects = np.array(tables)
+        return {
+            "default": lambda name, held=tables: held[name],
+            "closure": lambda name: tables[name],
+            "partial": functools.partial(dict.get, tables),
+            "array": lambda name, held=objects: held.item()[name],
+        }[form]
+
+    def loop(job, steps):
+        table = holder()
+        first = table("salt" if steps == 40 and case != "unequal" else "heat")
+        first = [first] if case == "in_a_list" else first
+        state = stencil.State(row=None, driver=steps)
+        for step in job.steps(steps, state):
+            if not step:
+                state.row, state.driver = table("heat")[0], steps
+            if step == 35:
+                table("salt")[0] = 7
+        return state.row[0], state.driver == 30, len(first)
+
+    with warnings.catch_warnings(action="ignore"):
+        assert run_twice(cluster, f"shifting {form} {case}", loop)[:2] == (1, case == "unequal")
+
+
+def test_a_closure_over_the_loops_variable_is_no_second_name(cluster, every_step_is_saved):
+    def loop(job, steps):
+        heat, salt = np.ones((2, 2)), np.ones((2, 2))
+
+        def mix():
+            heat[...] += salt
+
+        state = stencil.State(row=None, driver=steps)
+        for step in job.steps(steps, state):
+            if not step:
+                state.row, state.driver = heat[0], steps
+            if step == 35:
+                mix()
+        return state.row[0], state.driver
+
+    with warnings.catch_warnings(action="ignore"):
+        assert run_twice(cluster, "own closure", loop) == (2, 30)
+
+
 def test_a_declared_list_in_another_order_is_refused(cluster, every_step_is_saved, capsys):
     def drive(steps, names, probed=0):
         with stencil.Job("another order", cluster=cluster.folder) as job:

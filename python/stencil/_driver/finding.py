@@ -56,6 +56,12 @@ class Finder:
         kind = _kind(item)
         return all(it is item or _kind(it) != kind for it in self._objects.values())
 
+    def has_equal(self, item: Any) -> bool:
+        """Whether another may hold the same."""
+        if self.is_alone(item):
+            return False
+        return not (it := self._digest(item)) or len(self._group(_kind(item))[0].get(it, ())) > 1
+
     def find(self, mark: Mark) -> Any:
         """The only object that has this mark, or else None.
 

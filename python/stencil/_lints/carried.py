@@ -376,6 +376,12 @@ def _is_users_function(item: Any) -> bool:
     return isinstance(item, types.FunctionType) and is_users_file(item.__code__.co_filename)
 
 
+def _shares(outer: CodeType, inner: CodeType, name: str) -> bool:
+    """Whether `inner` lies in `outer`, and means the same variable by this name."""
+    nested = (it for it in outer.co_consts if isinstance(it, CodeType) and name in it.co_freevars)
+    return any(it is inner or _shares(it, inner, name) for it in nested)
+
+
 def _opaque_state(item: Any) -> Any:
     """What can be seen of an object that cannot be pickled."""
     kind = type(item)
@@ -519,6 +525,32 @@ class Surroundings:
         here = self._caller.f_globals
         skipped = {n if at == here.get("__name__") else f"{at}.{n}" for at, n in scratch.variables}
         return [it for it in named if it[0] not in skipped]
+
+    def held_by_code(self, item: Any) -> list[Any]:
+        """What a class, a function or the like holds, but for the variables in `all_named`."""
+        kind = type(item)
+        if kind in (introspect.CACHED_FUNCTION, types.MethodType, types.MappingProxyType):
+            return gc.get_referents(item)
+        if kind is types.ModuleType and is_users_file(getattr(item, "__file__", None)):
+            named = {name for name, _ in self.all_named()}
+            prefix = "" if vars(item) is self._caller.f_globals else f"{item.__name__}."
+            own = (it for it in vars(item).items() if it[0][:2] != "__")
+            return [it for name, it in own if prefix + name not in named]
+        if kind is np.ndarray and item.dtype == object:
+            return [*item.flat]
+        if issubclass(kind, type) and is_users_class(item):
+            return [*vars(item).values()]
+        if kind is not types.FunctionType or not _is_users_function(item):
+            return []
+        cells = [
+            introspect.read(cell)
+            for name, cell in introspect.cells(item).items()
+            if not any(
+                name in it.f_code.co_cellvars and _shares(it.f_code, item.__code__, name)
+                for it in self._frames()
+            )
+        ]
+        return [item.__defaults__, item.__kwdefaults__, vars(item), *cells]
 
     def _globals_of(self, classes_and_functions: Iterable[Any]) -> list[tuple[str, Any]]:
         found = {}

@@ -1,24 +1,27 @@
-"""A State views an array of a class. A variable names it, and an equal one in the next driver."""
+"""A State views an array. A variable names it, and an equal one in the next driver.
+
+A cache makes that other one on demand.
+"""
 
 from _kit import loop, main, run_again
 
 BEFORE = """
-class Tables:
-    heat, salt = np.ones((2, 2)), np.ones((2, 2))
+import functools
+table = functools.cache(lambda name: np.ones((2, 2)))
 
 with open(__file__ + ".runs", "a") as runs:
     runs.write(".")
     # A set may give either first.
-    first = [Tables.heat, Tables.salt][%s]
+    first = table(["heat", "salt"][%s])
 """
 BODY = """
 if not step:
-    state.row = Tables.heat[0]
+    state.row = table("heat")[0]
 job.launch(add, write(u), float(first.size))
 if step == 69:
-    Tables.salt[0] = 7
+    table("salt")[0] = 7
 """
-FORMS = {"control": "0", "by_turns": "runs.tell() % 2"}
+FORMS = {"control": "0", "on_demand": "runs.tell() % 2"}
 SCRIPTS = {name: loop(BEFORE % it, "row=None", BODY, "state.row[0]") for name, it in FORMS.items()}
 
 
