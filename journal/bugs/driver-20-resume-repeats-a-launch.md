@@ -15,8 +15,11 @@ In an export's record that cut is put off. Unless the block then gets the record
 That is not done for an earlier export. It let a script with a new read pass the whole iterations, in which it used to be refused, and then apply a launch twice in the last, for which such an export has no count.
 
 **What remains.** The wait still ends the block if the driver writes the file, or if a kernel that writes files may name it (*rest of driver 20*). A kernel that rewrites that file and one that only reads it and writes a log have the same words. With the first, the cache held contents that are gone, and the rerun must not go on; with the second it should.
+Telling them by the file's contents was tried: a point carried a digest of what the driver had found at each wait, and a rerun that found the same followed the record. That mended the case, but the cache may have been filled at a read for which nothing waited.
+A loop that cached 5 before its first launch, and whose kernel then wrote 2, summed 18 in place of 30. It is refused today.
 If an export lies at a later wait for a file in that step, the resumed driver does not wait there, since it has waited already, and is refused. Following the record there is [the cut that may not be followed](driver-27-blocks-end-elsewhere.md).
-An earlier export does not say where its driver waited (*earlier export with a cache*).
+Letting a driver that is catching up wait again at each later read was tried, and mended that case. But it then refused an unchanged script that is right today, which reads the file twice in a step, and whose export lies at a fetch or a read of a value after that.
+An earlier export does not say where its driver waited (*earlier export with a cache*). Nor does a new export of its resumed job, for the blocks that it has taken over, until that job makes a restart point.
 
 For that, a driver that is catching up was made to wait for a file without ending its block. The report's export then gave 20, rightly, instead of 22. It was not kept: a driver that opens the file in every step did end a block there, and its export, which is right today, would then lose a launch or be refused. A cache may miss in every step too. Only the block's fingerprint tells the two apart, and an edited script matches neither. Ending the block afterwards, where the wait was, if no fingerprint matches, would serve both. The third fix does that in a resumable loop. It was not tried in other scripts, nor at an export's end, where the rest of the block would have to run.
 

@@ -13,6 +13,8 @@ Taking only an array's items for its fingerprint was not tried: a kernel can rea
 A base that only closures name was found through their cells, and the view was [tied to it](new-unseen-sharing.md) if that path seemed sure. That was undone, since it gave a wrong answer where a copy is right.
 A class, a default argument or a cache can hold that base and an equal one unseen. A closure over the first of them in a set's order then led the next driver to the other, and a later write to that one changed the state.
 Nor can a base be tied by its position. Two equal tables in a list may be in the same order in the next driver, which needs the tie, or in the other, when [a tie gives a wrong answer](new-exchanged-arrays.md). The driver sees the same in both cases.
+A locked base in a list is now found by its contents, or makes no point, so what is left there are mapped files and arrays over `bytes`. Tying those by position was tried, and four such reruns were no longer refused.
+But two equal files that were mapped in the other order, of which one was then written through another mapping, gave 7 in place of 1. No such answer was found for `bytes`. That half was not kept either, for lack of time to see whether a list in another order would be newly refused.
 A kernel is also refused if its view of such a base is beyond the state's first 1,000 objects, or beyond the allowance below. A writable view of a read-only base comes back as a copy, so that it stays writable. Earlier exports hold copies, as before.
 
 Saving every base that a kernel would be sent, beyond that allowance, was tried. It let a kernel capture 1.2 MB of a temporary of 3.2 MB.
