@@ -13,6 +13,11 @@ A closure over a variable of a running function is that same name, and does not 
 Dropping the condition that there is an equal was tried. It mended that case, but took the points from a loop with `table = load("forcing.npy")` under `functools.cache` and `state.row = table[month]`. The first driver sees the same in both.
 A new driver could compare the keys under which its cache holds the array, and refuse. That was not tried, for lack of time.
 
-**Cost.** A loop that keeps one of two equal arrays, such as a pair of zeros, loses its points if a default argument or the like holds it too. A point whose state holds one of the script's objects walks through the script's data twice more. No format has changed, and earlier points are trusted as before.
+**Cost.** A loop that keeps one of two equal arrays, such as a pair of zeros, loses its points if a default argument or the like holds it too. It warns, and a new driver repeats its steps.
+Of 35 sound loops that had points and were written to probe this, eight lost them. Besides defaults, partial functions and closures, the holder may be a bound method, as with `step = a.step` and two models that each have zeros.
+An empty dict nearly always has an equal, and an object of over 10,000 parts counts as equal to any other of its class.
+A point whose state holds one of the script's objects walks through the script's data twice more. No format has changed, and earlier points are trusted as before.
 
-**Tests.** `test_nor_is_one_that_code_holds` and the one that follows it in `python/tests/test_restart.py`.
+At first each of the script's modules caused one more walk, which made a loop with 40 of them five times as slow. The names are now listed once.
+
+**Tests.** `test_nor_is_one_that_code_holds` and the two that follow it in `python/tests/test_restart.py`.

@@ -355,6 +355,7 @@ class _Places:
         self._objects: dict[int, Any] = {}
         paths, avoided = {0: ""}, set(map(id, declared))
         waiting = deque((0, name, item) for name, item in around.all_named())
+        self._variables = {name for _, name, _ in waiting}
         while waiting:
             holder, part, item = waiting.popleft()
             if (
@@ -415,7 +416,7 @@ class _Places:
         yield from (it for _, it in _inner_parts("", item) if id(it) not in named)
         if id(item) not in self._named and isinstance(item, np.ndarray):
             yield root(item)
-        yield from self._around.held_by_code(item)
+        yield from self._around.held_by_code(item, self._variables)
 
     def may_shift(self, item: Any) -> bool:
         """Whether its path could lead to an equal object, while something unnamed holds this."""

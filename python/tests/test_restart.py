@@ -898,6 +898,29 @@ def test_a_closure_over_the_loops_variable_is_no_second_name(cluster, every_step
         assert run_twice(cluster, "own closure", loop) == (2, 30)
 
 
+def test_more_modules_make_no_more_walks(cluster, every_step_is_saved, monkeypatch):
+    walks, explore = stencil.scratch([]), Surroundings.explore
+    monkeypatch.setattr(Surroundings, "explore", lambda *args: walks.append(0) or explore(*args))
+
+    def count_walks(count):
+        modules = [type(sys)(f"part{index}") for index in range(count)]
+        for module in modules:
+            module.__file__ = __file__
+
+        def loop(job, steps):
+            table, state = np.arange(4.0), stencil.State(row=None, driver=steps)
+            for step in job.steps(steps, state):
+                if not step:
+                    state.row, state.driver = table[bool(modules) :], steps
+            return state.driver
+
+        walks.clear()
+        assert run_twice(cluster, f"{count} modules", loop) == 30
+        return len(walks)
+
+    assert count_walks(1) == count_walks(3)
+
+
 def test_a_declared_list_in_another_order_is_refused(cluster, every_step_is_saved, capsys):
     def drive(steps, names, probed=0):
         with stencil.Job("another order", cluster=cluster.folder) as job:

@@ -526,13 +526,12 @@ class Surroundings:
         skipped = {n if at == here.get("__name__") else f"{at}.{n}" for at, n in scratch.variables}
         return [it for it in named if it[0] not in skipped]
 
-    def held_by_code(self, item: Any) -> list[Any]:
-        """What a class, a function or the like holds, but for the variables in `all_named`."""
+    def held_by_code(self, item: Any, named: set[str]) -> list[Any]:
+        """What a class, a function or the like holds, but for `named`, those of `all_named`."""
         kind = type(item)
         if kind in (introspect.CACHED_FUNCTION, types.MethodType, types.MappingProxyType):
             return gc.get_referents(item)
         if kind is types.ModuleType and is_users_file(getattr(item, "__file__", None)):
-            named = {name for name, _ in self.all_named()}
             prefix = "" if vars(item) is self._caller.f_globals else f"{item.__name__}."
             own = (it for it in vars(item).items() if it[0][:2] != "__")
             return [it for name, it in own if prefix + name not in named]
