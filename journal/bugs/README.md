@@ -56,6 +56,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | driver 31 | [A rerun was refused for a view or a masked array in its state](driver-31-restored-views.md) |
 | restored view | [A restored view was no longer tied to its array](restored-view.md) |
 | exchanged arrays | [A driver that skipped steps took one array for another](new-exchanged-arrays.md) |
+| shifting name | [A variable meant an equal array in the next driver](new-shifting-name.md) |
 | rest of exchanged arrays | [The items of a declared list got each other's contents](new-declared-order.md) |
 | withheld points | [Ordinary loops made no restart points](new-withheld-points.md) |
 | unseen sharing | [Some sharing was neither restored nor seen](new-unseen-sharing.md) |
@@ -71,6 +72,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | engine 1 | [A fused task showed land through `halo` on a grid with one axis](engine-1-land-across-bands.md) |
 | engine 2, engine 5 | [A worker with output, or with lists that move, grew to many times its state](engine-2-memory-of-messages.md) |
 | rest of engine 3 | [A killed worker lost what libraries had buffered](engine-3-buffers-of-libraries.md) |
+| rest of engine 3 | [Copies of NetCDF overwrite each other's records (still open)](engine-3-copies-of-netcdf.md) |
 | rest of engine 3 | [A resumed job empties a file that had stayed open (still open)](engine-3-resume-empties-a-file.md) |
 | engine 3 | [What kernels wrote to files that they kept open was lost](engine-3-open-files-not-flushed.md) |
 | engine 4 | [Audits leaked a library's allocations twice for each kernel](engine-4-audits-leak-tables.md) |
@@ -341,6 +343,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | late write | [A native kernel's later write to its input went unnoticed](new-late-write.md) |
 | edited setting | [A rerun with an edited formatter or weekday mixed two runs (narrowed)](new-edited-setting.md) |
 | unsent settings, lasting settings, setting made once | [Some settings neither reached a kernel nor ended with a task (narrowed)](new-unsent-settings.md) |
+| unsent settings, lasting settings, setting made once, mixed builtin | [Some settings neither reached a kernel nor ended with a task (narrowed)](new-unsent-settings.md) |
 | lost prints | [What kernels print during a failover never reaches the driver (open)](new-lost-prints.md) |
 | harmful patch | [A patch that makes the moved tasks slower is never undone (open)](new-harmful-patch.md) |
 | slow leader | [No controller led while the leader's network was slow](new-slow-leader.md) |

@@ -15,6 +15,12 @@ A formatter is unpickled when it is first called. A machine that lacks the local
 **Review.** The first version broke four kinds of script that had been right, and these are mended. A connection or a library that `job.setup` put in `builtins` was replaced by the driver's.
 A host read pandas' options while another thread was still importing it. The user's own `calendar.py` was taken for Python's. A notebook that first imported pandas in its loop lost its restart points.
 The wrapper in `importlib` also hid a compiled importer from the comparison of packages, which now looks past it.
+If two set-up functions put integers under one name, and the script went back to the first, kernels saw the second. Only the last now counts as each process's own.
+And a process that was set up while the script had another value there lost its own for good.
+
+The fix also lost a setting that a cached function or a package made only on its first call (*setting made once*). Now, when a task has changed one, the host looks for its setter in the kernel's code (`_hosting/setters.py`).
+If uncached code names it, the change ends with the task. If only cached functions and their helpers do, it stays for that snapshot, which owns the cache, and other kernels do not see it.
+If none of the user's code does, the fix is undone, and the change stays in the process as it did before. That bug was the lesser: a script that it harms gets another answer than plain Python's if the change ends, too.
 
 **Cost.** About 3 microseconds for each Python task, and 0.4 for each launch, on a busy host. A loop that changes one of these settings now counts as carrying state.
 A script that has changed one may be told, on resuming an earlier export or in another terminal, that a kernel captures other data. Fingerprints are as they were, unless a kernel names a changed builtin.
@@ -27,8 +33,12 @@ Data that `job.setup` or a package puts in `builtins` now counts as captured, so
   Wrapping Python's functions that read it, on a host that lacks the locale, was tried and undone. It caught computed names, `locale.str` and `calendar.month`, but a snapshot that was loaded before the wrapping kept the bare functions, and a sound kernel then silently found `strftime is time.strftime` false.
   Counting the calls of packages too refused `pd.to_datetime(["2020-01-01"])`, which is right in any locale: pandas reads the months' names to guess a format, with the very calls by which another package prints them.
   A computed format `n`, and compiled code, read the locale inside the C library, where no such function is called. Sending the locale's own files was not tried, since their format belongs to one version of that library.
-- *Setting made once.* This held already for NumPy's precision and the rest of `LIBRARIES`, and the fix extends it to these settings. A kernel calls a package, which sets the first weekday and a private variable of its own.
+- *Lasting settings.* A kernel calls a package, which sets the first weekday and a private variable of its own. A kernel that reaches the setter by a computed name counts as a package.
   If the variable only notes the call, promise 64 needs the setting to end with the task. If it stops later calls from making the setting, their answers need it to stay. After the task a host sees the same two changes.
   A new process after each such task would serve both, but would take a kernel that sets something in every task from microseconds to most of a second. That was not tried.
+- *Setting made once.* The same two cases apply where uncached code names the setter too, if only to read the setting. NumPy's precision and the rest of `LIBRARIES` have always ended with the task, and names in `builtins` now do.
+  Keeping those for cached functions was not tried, since scripts that are right today may rely on their ending. Emptying the cache instead would reload its data, and reopen its files, in every task.
+- *Mixed builtin.* Each process keeps its own of a whole object that a set-up function has put in `builtins`, if any part of it cannot be sent. So it misses the driver's later changes to the other parts, as it did before the fix.
+  Sending those alone was not tried: it was found late, and needs the object to be merged with the process's own. `builtin_that_holds_a_library.py` shows it.
 
-**Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `locale` and `once`.
+**Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `locale`, `once` and `lasting`.
