@@ -342,7 +342,6 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | lost prints | [What kernels printed during a failover never reached the driver (partly open)](new-lost-prints.md) |
 | late write | [A native kernel's later write to its input went unnoticed](new-late-write.md) |
 | edited setting | [A rerun with an edited formatter or weekday mixed two runs (narrowed)](new-edited-setting.md) |
-| unsent settings, lasting settings, setting made once | [Some settings neither reached a kernel nor ended with a task (narrowed)](new-unsent-settings.md) |
 | unsent settings, lasting settings, setting made once, mixed builtin | [Some settings neither reached a kernel nor ended with a task (narrowed)](new-unsent-settings.md) |
 | lost prints | [What kernels print during a failover never reaches the driver (open)](new-lost-prints.md) |
 | harmful patch | [A patch that makes the moved tasks slower is never undone (open)](new-harmful-patch.md) |
