@@ -337,13 +337,10 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | settings by a helper | [The settings in a section of a package's dictionary stay behind (open)](new-settings-in-a-section.md) |
 | new | [The settings in a package's singleton stayed behind](new-singleton-stayed-behind.md) |
 | new | [A Slurm test released its job too soon after a requeue](new-slurm-requeue-raced.md) |
-| late write | [A native kernel's later write to its input goes unnoticed (open)](new-late-write.md) |
-| unsent settings, lasting settings | [Some settings neither reach a kernel nor end with a task (open)](new-unsent-settings.md) |
 | lost prints | [What kernels printed during a failover never reached the driver (partly open)](new-lost-prints.md) |
 | late write | [A native kernel's later write to its input went unnoticed](new-late-write.md) |
 | edited setting | [A rerun with an edited formatter or weekday mixed two runs (narrowed)](new-edited-setting.md) |
 | unsent settings, lasting settings, setting made once, mixed builtin | [Some settings neither reached a kernel nor ended with a task (narrowed)](new-unsent-settings.md) |
-| lost prints | [What kernels print during a failover never reaches the driver (open)](new-lost-prints.md) |
 | harmful patch | [A patch that makes the moved tasks slower is never undone (open)](new-harmful-patch.md) |
 | slow leader | [No controller led while the leader's network was slow](new-slow-leader.md) |
 | rest of slow leader | [No controller led while every quorum was slow (narrowed)](new-slow-quorums.md) |
