@@ -21,6 +21,7 @@ And a process that was set up while the script had another value there lost its 
 The fix also lost a setting that a cached function or a package made only on its first call (*setting made once*). Now, when a task has changed one, the host looks for its setter in the kernel's code (`_hosting/setters.py`).
 If uncached code names it, the change ends with the task. If only cached functions and their helpers do, it stays for that snapshot, which owns the cache, and other kernels do not see it.
 If none of the user's code does, the fix is undone, and the change stays in the process as it did before. That bug was the lesser: a script that it harms gets another answer than plain Python's if the change ends, too.
+At first a package's value was also kept with the snapshot, where it outranked what the package set later for another kernel. It now is only if it replaces the driver's.
 
 **Cost.** About 3 microseconds for each Python task, and 0.4 for each launch, on a busy host. A loop that changes one of these settings now counts as carrying state.
 A script that has changed one may be told, on resuming an earlier export or in another terminal, that a kernel captures other data. Fingerprints are as they were, unless a kernel names a changed builtin.

@@ -358,3 +358,27 @@ def test_the_script_can_go_back_to_what_an_earlier_set_up_function_set(job, monk
     job.setup(lambda: setattr(builtins, "LEVELS", 2))
     for builtins.LEVELS in (1, 2, 1):
         assert float(job.launch(lambda: LEVELS, reduce="max")) == builtins.LEVELS  # noqa: F821
+
+
+SWITCH = """
+import calendar
+_days = [None]
+def use(day):
+    if _days[-1] != day:
+        calendar.setfirstweekday(day)
+        _days.append(day)
+    return calendar.firstweekday()
+"""
+
+
+def test_what_a_package_has_set_gives_way_to_what_it_sets_for_another_kernel(tmp_path, monkeypatch):
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "site-packages/switch.py").write_text(SWITCH)
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
+    switch = importlib.import_module("switch")
+    first, second = lambda day: switch.use(day), lambda day: max(switch.use(day), 0)
+    with stencil.Job(reference=True) as job:
+        job.graph(64)
+        for kernel, day in ((first, 6), (second, 2), (first, 2)):
+            assert float(job.launch(kernel, day, reduce="sum")) == 64 * day

@@ -109,10 +109,12 @@ class Preferences:
                 # The driver's value outranks one that an import has set.
                 own = self._own[name]
                 keys = [key for key in keys if key not in own or own[key] != now.get(key)]
-                _copy(keys, now, values := dict(self._sent.groups.get(name, {})))
-                self._sent = self._sent._replace(groups=self._sent.groups | {name: values})
+                values = dict(self._sent.groups.get(name, {}))
                 if maker is Maker.PACKAGE:
                     _copy(keys, now, own)
+                    keys = [key for key in keys if key in values]
+                _copy(keys, now, values)
+                self._sent = self._sent._replace(groups=self._sent.groups | {name: values})
         return self._sent
 
     def _import(self, load: Callable[[Any], Any], spec: Any) -> Any:
