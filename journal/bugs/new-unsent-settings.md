@@ -17,6 +17,7 @@ A host read pandas' options while another thread was still importing it. The use
 The wrapper in `importlib` also hid a compiled importer from the comparison of packages, which now looks past it.
 If two set-up functions put integers under one name, and the script went back to the first, kernels saw the second. Only the last now counts as each process's own.
 And a process that was set up while the script had another value there lost its own for good.
+A set-up function that skips its work if its own builtin exists found the driver's there, and skipped it in every host. Such a builtin now arrives only after the set-up functions, so they cannot read the script's value of it, as before the fix.
 
 The fix also lost a setting that a cached function or a package made only on its first call (*setting made once*). Now, when a task has changed one, the host looks for its setter in the kernel's code (`_hosting/setters.py`).
 If uncached code names it, the change ends with the task. If only cached functions and their helpers do, it stays for that snapshot, which owns the cache, and other kernels do not see it.

@@ -382,3 +382,17 @@ def test_what_a_package_has_set_gives_way_to_what_it_sets_for_another_kernel(tmp
         job.graph(64)
         for kernel, day in ((first, 6), (second, 2), (first, 2)):
             assert float(job.launch(kernel, day, reduce="sum")) == 64 * day
+
+
+@pytest.mark.parametrize("mark", [True, [1]])
+def test_a_set_up_function_does_not_find_its_own_builtin_already_there(job, monkeypatch, mark):
+    for name in ("MARK", "LIBC"):
+        monkeypatch.setattr(builtins, name, None, raising=False)
+
+    def set_up():
+        if not getattr(builtins, "MARK", None):
+            builtins.MARK, builtins.LIBC = mark, ctypes.CDLL(None)
+
+    job.graph(4)
+    job.setup(set_up)
+    assert float(job.launch(lambda: LIBC.abs(-3), reduce="max")) == 3  # noqa: F821

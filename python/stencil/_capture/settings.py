@@ -50,6 +50,12 @@ class Chosen(NamedTuple):
     """Where else the package keeps that object."""
 
 
+class SetUp(NamedTuple):
+    """The value of a builtin that set-up functions assign, which they must not find there."""
+
+    value: Any
+
+
 class Added(NamedTuple):
     """An entry that the driver may have added. A host keeps one of its own of the same class."""
 

@@ -95,10 +95,9 @@ def setting_up(function: Callable[[], object]) -> Iterator[None]:
             _set_up.append((function, name, value))
 
 
-def _is_set_up(name: str, value: Any, setups: Iterable[Any]) -> bool:
-    """Whether the last of `setups` that assigned to this name gave it this value."""
-    made = [it for by, key, it in _set_up if key == name and any(by is each for each in setups)]
-    return bool(made) and made[-1] is value
+def _made_by(setups: Iterable[Any], name: str) -> list[Any]:
+    """The values that these functions have given to this name, in order."""
+    return [it for by, key, it in _set_up if key == name and any(by is each for each in setups)]
 
 
 def _has_addresses(value: Any) -> bool:
@@ -126,11 +125,13 @@ def builtins_for_kernel(
         is_named = name in named or (has_module and name in words)
         if is_named or has_module or (may_use_any and isinstance(value, settings.SIMPLE)):
             pickler.guards.entry(scope, name)
-            is_picklable = pickler.can_pickle(value)
+            is_picklable, made = pickler.can_pickle(value), _made_by(setups, name)
             # Each process makes its own connection, library or address.
-            if _is_set_up(name, value, setups) and (not is_picklable or _has_addresses(value)):
+            if made and made[-1] is value and (not is_picklable or _has_addresses(value)):
                 continue
             if not is_picklable:
                 value = Unsent(f"builtins.{name}", settings.kind_of(value), likeness(type(value)))
+            elif made:
+                value = settings.SetUp(value)
             (meant if is_named else spare).append(("builtins", (name,), value))
     return meant, spare
