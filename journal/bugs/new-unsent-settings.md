@@ -38,7 +38,10 @@ Data that `job.setup` or a package puts in `builtins` now counts as captured, so
   A new process after each such task would serve both, but would take a kernel that sets something in every task from microseconds to most of a second. That was not tried.
 - *Setting made once.* The same two cases apply where uncached code names the setter too, if only to read the setting. NumPy's precision and the rest of `LIBRARIES` have always ended with the task, and names in `builtins` now do.
   Keeping those for cached functions was not tried, since scripts that are right today may rely on their ending. Emptying the cache instead would reload its data, and reopen its files, in every task.
+  **Two forms are regressions of this fix.** Commit 907e83f9 gives the right answer for a name that a cached function or a package puts in `builtins`, and for a setter that uncached code names too. NumPy's precision and formatter are wrong there as well.
+  The fix stays, because without it every kernel misses these settings of the driver, and every kernel's own change reaches other tasks.
 - *Mixed builtin.* Each process keeps its own of a whole object that a set-up function has put in `builtins`, if any part of it cannot be sent. So it misses the driver's later changes to the other parts, as it did before the fix.
+  This is no regression: commit 907e83f9 gives the same wrong answer with a library or a connection in the object, and also with neither.
   Sending those alone was not tried: it was found late, and needs the object to be merged with the process's own. `builtin_that_holds_a_library.py` shows it.
 
 **Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `edit`, `locale`, `once` and `lasting`.
