@@ -43,5 +43,6 @@ Data that `job.setup` or a package puts in `builtins` now counts as captured, so
 - *Mixed builtin.* Each process keeps its own of a whole object that a set-up function has put in `builtins`, if any part of it cannot be sent. So it misses the driver's later changes to the other parts, as it did before the fix.
   This is no regression: commit 907e83f9 gives the same wrong answer with a library or a connection in the object, and also with neither.
   Sending those alone was not tried: it was found late, and needs the object to be merged with the process's own. `builtin_that_holds_a_library.py` shows it.
+  With `later`, a second set-up function misses the script's change to a builtin of the first, as at 907e83f9. Sending the value before the set-up functions was tried, and made them skip their work (see above).
 
 **Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `edit`, `locale`, `once` and `lasting`.

@@ -1,4 +1,9 @@
-"""A set-up function puts a library and a number in one builtin, and the script changes the number."""
+"""A set-up function puts a library and a number in one builtin, and the script changes the number.
+
+With `later`, the number has a name of its own, and a second set-up function reads it.
+"""
+
+import sys
 
 from _kit import NoCase, main
 
@@ -12,6 +17,17 @@ with stencil.Job() as job:
     MODEL["dt"] = 5
     print("seen", int(job.launch(lambda: MODEL["dt"], reduce="max")))
 """
+LATER = """
+import builtins, ctypes, stencil
+with stencil.Job() as job:
+    job.graph(2)
+    job.setup(lambda: setattr(builtins, "DT", [1]))
+    DT[0] = 5
+    job.setup(lambda: setattr(builtins, "MODEL", {"library": HELD, "dt": DT[0]}))
+    print("seen", int(job.launch(lambda: MODEL["dt"], reduce="max")))
+"""
+if sys.argv[1:] == ["later"]:
+    SCRIPT = LATER
 
 
 def find(case):
