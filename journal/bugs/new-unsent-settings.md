@@ -17,10 +17,12 @@ A host read pandas' options while another thread was still importing it. The use
 The wrapper in `importlib` also hid a compiled importer from the comparison of packages, which now looks past it.
 If two set-up functions put integers under one name, and the script went back to the first, kernels saw the second. Only the last now counts as each process's own.
 And a process that was set up while the script had another value there lost its own for good.
+A set-up function that skips its work if its own builtin exists found the driver's there, and skipped it in every host. Such a builtin now arrives only after the set-up functions, so they cannot read the script's value of it, as before the fix.
 
 The fix also lost a setting that a cached function or a package made only on its first call (*setting made once*). Now, when a task has changed one, the host looks for its setter in the kernel's code (`_hosting/setters.py`).
 If uncached code names it, the change ends with the task. If only cached functions and their helpers do, it stays for that snapshot, which owns the cache, and other kernels do not see it.
 If none of the user's code does, the fix is undone, and the change stays in the process as it did before. That bug was the lesser: a script that it harms gets another answer than plain Python's if the change ends, too.
+At first a package's value was also kept with the snapshot, where it outranked what the package set later for another kernel. It now is only if it replaces the driver's.
 
 **Cost.** About 3 microseconds for each Python task, and 0.4 for each launch, on a busy host. A loop that changes one of these settings now counts as carrying state.
 A script that has changed one may be told, on resuming an earlier export or in another terminal, that a kernel captures other data. Fingerprints are as they were, unless a kernel names a changed builtin.
@@ -38,7 +40,11 @@ Data that `job.setup` or a package puts in `builtins` now counts as captured, so
   A new process after each such task would serve both, but would take a kernel that sets something in every task from microseconds to most of a second. That was not tried.
 - *Setting made once.* The same two cases apply where uncached code names the setter too, if only to read the setting. NumPy's precision and the rest of `LIBRARIES` have always ended with the task, and names in `builtins` now do.
   Keeping those for cached functions was not tried, since scripts that are right today may rely on their ending. Emptying the cache instead would reload its data, and reopen its files, in every task.
+  **Two forms are regressions of this fix.** Commit 907e83f9 gives the right answer for a name that a cached function or a package puts in `builtins`, and for a setter that uncached code names too. NumPy's precision and formatter are wrong there as well.
+  The fix stays, because without it every kernel misses these settings of the driver, and every kernel's own change reaches other tasks.
 - *Mixed builtin.* Each process keeps its own of a whole object that a set-up function has put in `builtins`, if any part of it cannot be sent. So it misses the driver's later changes to the other parts, as it did before the fix.
+  This is no regression: commit 907e83f9 gives the same wrong answer with a library or a connection in the object, and also with neither.
   Sending those alone was not tried: it was found late, and needs the object to be merged with the process's own. `builtin_that_holds_a_library.py` shows it.
+  With `later`, a second set-up function misses the script's change to a builtin of the first, as at 907e83f9. Sending the value before the set-up functions was tried, and made them skip their work (see above).
 
 **Test.** `python/tests/test_preferences.py`. `testing/known_issues/driver/rest_of_unsent_settings.py` shows what remains, with `locale`, `once` and `lasting`.
