@@ -22,7 +22,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | compiled 15 | [`--debug` was ignored on a running job](compiled-15-debug-ignored.md) |
 | compiled 16 | [The documents made false or stale statements](compiled-16-false-statements.md) |
 | driver 1 | [Forked drivers shared one job, and their answers mixed](driver-1-forked-drivers.md) |
-| rest of driver 2 | [A repeated set-up call read a file that had changed](driver-2-set-up-reads-a-changed-file.md) |
+| rest of driver 2, rewritten set-up file | [A repeated set-up call read a file that had changed](driver-2-set-up-reads-a-changed-file.md) |
 | rest of driver 2 | [A rerun reset an input before it opened its job](driver-2-rerun-resets-an-input.md) |
 | rest of driver 2 | [A rerun reset an input, and skipped the step that had changed it](driver-2-skipped-step-changed-a-file.md) |
 | driver 2, leader 1 | [Input files were read again after they had changed](driver-2-input-files-read-again.md) |
@@ -59,7 +59,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | shifting name | [A variable meant an equal array in the next driver](new-shifting-name.md) |
 | rest of exchanged arrays | [The items of a declared list got each other's contents](new-declared-order.md) |
 | withheld points | [Ordinary loops made no restart points](new-withheld-points.md) |
-| unseen sharing | [Some sharing was neither restored nor seen](new-unseen-sharing.md) |
+| unseen sharing, ties after an edit | [Some sharing was neither restored nor seen](new-unseen-sharing.md) |
 | wait in a large step | [A resume took an added wait for a cut, and applied a launch twice](new-wait-taken-for-a-cut.md) |
 | state notice | [A resume says that an unchanged kernel differs (fix undone)](state-notice.md) |
 | driver 32 | [A rerun with a wrong argument failed the job](driver-32-wrong-argument-fails-the-job.md) |
@@ -236,20 +236,20 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | overwritten lines | [Two cores overwrote each other's lines in a file that stayed open](new-overwritten-lines.md) |
 | overwritten lines | [Records went to the end of a file that several processes kept open](new-misplaced-records.md) |
 | rest of engine 3 | [Each new process emptied a file that was kept open with `"w+"`](new-readable-file-emptied.md) |
-| overwritten lines | [Tasks that write at once overwrite each other's lines](new-lines-at-once.md) |
-| repeated header | [A new process writes a file's header again](new-repeated-header.md) |
+| overwritten lines | [Tasks that write at once overwrite each other's lines](new-lines-at-once.md) (open) |
+| repeated header | [A new process writes a file's header again](new-repeated-header.md) (open) |
 | new | [A package that only a kernel imported was not compared](new-package-of-a-kernel.md) |
 | new | [A preloaded maths library was not compared](new-preloaded-maths.md) |
-| new | [A program that a kernel waited for outlived its job](new-program-of-a-kernel.md) |
+| program of a kernel | [A program that a kernel waited for outlived its job](new-program-of-a-kernel.md) |
 | new | [Maths that a kernel did not plainly name was not compared](new-hidden-maths.md) |
-| new | [The sign of a maximum of zeros depended on the machine](new-sign-of-a-maximum.md) |
+| rerun of a maximum | [The sign of a maximum of zeros depended on the machine](new-sign-of-a-maximum.md) |
 | rerun on an unlike processor | [A rerun with declared state mixes the bits of two processors (open)](new-rerun-on-an-unlike-processor.md) |
 | new | [No job made way for a queued one that had an unlike machine](new-no-way-made-beside-an-unlike-machine.md) |
 | new | [A job that had made way started again on too few workers for its lists](new-made-way-with-grown-lists.md) |
 | new | [A job on unlike machines was suspended and started again and again](new-job-made-way-again-and-again.md) |
 | new | [A job with a provisional checkpoint and no driver kept its workers for ever](new-provisional-checkpoint-never-saved.md) |
 | new | [A job with no `workers=` started again on too few, or not at all](new-restart-without-a-number-of-workers.md) |
-| new | [A joining controller's log could keep the others from ever leading](new-learner-ahead.md) |
+| learner ahead | [A joining controller's log could keep the others from ever leading](new-learner-ahead.md) |
 | new | [A kernel with a progress bar leaked threads, or was refused](new-thread-of-a-progress-bar.md) |
 | new | [A late witness was never asked in a large cluster, and spoiled the remedy in a small one](new-late-witness-unheard.md) |
 | new | [A long history could leave a saved job to depend on one machine](new-long-history-rested-on-one-machine.md) |
@@ -259,7 +259,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [A replaced driver could fail its successor's job](new-replaced-driver-fails-the-job.md) |
 | new | [A rerun did not notice another `bytearray`](new-bytearray-not-compared.md) |
 | new | [A rerun was refused for a handle or a work array beside cached input](new-rerun-refused-for-a-cached-handle.md) |
-| new | [A rerun with another seed was accepted if the driver had cached the draws](new-seed-of-a-cached-draw.md) |
+| rest of cached draw, beside a cached draw | [A rerun with another seed was accepted if the driver had cached the draws](new-seed-of-a-cached-draw.md) |
 | new | [A resume refused longitudes that were only mended](new-mended-longitudes-are-refused.md) |
 | new | [A resumed job that ended before its script opened it was begun anew](new-resumed-job-begun-anew.md) |
 | new | [A kernel was refused for a package's constant that cannot be pickled](new-unpicklable-constant-of-a-package.md) |
@@ -271,11 +271,11 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | first import of JAX | [A kernel that imported JAX was refused for a draw](new-first-import-of-jax.md) |
 | new | [A JAX function was refused after a change had been taken back](new-change-taken-back-is-refused.md) |
 | new | [A host's singleton outlived what was made with it](new-singleton-outlived-its-table.md) |
-| new | [A block that kept a row of results beside a setting was refused](new-row-beside-a-setting.md) |
+| row beside a setting | [A block that kept a row of results beside a setting was refused](new-row-beside-a-setting.md) |
 | new | [A resumed script that failed by `raise SystemExit(1)` dropped the earlier run's later records](new-failing-exit-drops-records.md) |
 | new | [A right resume was refused if a later job asked for the given name](new-right-resume-refused-for-a-name.md) |
 | new | [A row of results in the place of `None` crashed a block, or was not carried](new-row-of-results-in-a-block.md) |
-| new | [A block looked for its last round's result in an empty entry (fix undone)](new-empty-entries-in-a-block.md) |
+| result found with in, row read indirectly | [A block looked for its last round's result in an empty entry (fix undone)](new-empty-entries-in-a-block.md) |
 | new | [A script that started a manager first ignored `--resume-from`](new-resume-ignored-after-a-manager.md) |
 | new | [A script that was run again after its job deleted that job's output](new-rerun-clears-a-finished-output.md) |
 | new | [A script that was run again deleted its output through `os.popen`](new-rerun-clears-through-popen.md) |
@@ -293,16 +293,16 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [An earlier release's export lent one output's record or sums to another](new-old-outputs-swapped.md) |
 | new | [An export that had lost its description was passed over](new-lost-description-passed-over.md) |
 | new | [An export with no declared state could not be resumed once its output was lost](new-export-needs-its-output.md) |
-| new | [An item that was added to a package's list under another name stayed behind](new-list-by-another-name.md) |
-| new | [An object is rebuilt before its package has the script's settings (open)](new-rebuilt-before-settings.md) |
+| list by another name, list of log files | [An item that was added to a package's list under another name stayed behind](new-list-by-another-name.md) |
+| rebuilt before settings | [An object is rebuilt before its package has the script's settings (open)](new-rebuilt-before-settings.md) |
 | new | [A kernel missed a change to the sign of a package's NaN](new-sign-of-a-packages-nan.md) |
-| new | [A kernel took a package's list that could not be sent for something else](new-class-of-a-stand-in.md) |
-| new | [A package's list that both the driver and tasks fill is refused (open)](new-list-filled-by-both.md) |
+| type of a stand-in | [A kernel took a package's list that could not be sent for something else](new-class-of-a-stand-in.md) |
+| list filled by both | [A package's list that both the driver and tasks fill is refused (open)](new-list-filled-by-both.md) |
 | new | [A Numba function with a signature that calls itself failed the job](new-recursion-with-a-signature.md) |
 | new | [A Numba function that calls itself lost its defaults](new-recursion-with-a-default.md) |
-| new | [A package's constant lost its identity if a helper compared it](new-constant-compared-by-a-helper.md) |
-| new | [A kernel missed a small change to an array in a package's tuple](new-tuple-printed-alike.md) |
-| new | [`is` can confuse equal constants in a kernel (open)](new-equal-constants.md) |
+| rest of package's tuple | [A package's constant lost its identity if a helper compared it](new-constant-compared-by-a-helper.md) |
+| tuple printed alike | [A kernel missed a small change to an array in a package's tuple](new-tuple-printed-alike.md) |
+| equal constants | [`is` can confuse equal constants in a kernel (open)](new-equal-constants.md) |
 | new | [An unknown first bound was shown as the date of the units](new-unknown-bound-shown-as-a-date.md) |
 | new | [Another account could have the Slurm script delete any folder of yours](new-planted-slurm-folder.md) |
 | new | [Audits missed state, or crashed, once they freed memory](new-audits-missed-state-to-save-memory.md) |
@@ -318,15 +318,15 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | new | [What a handler of signals raised could be lost](new-ignored-interrupt.md) |
 | new | [Hosts were sent the driver's handles](new-handles-sent-with-a-cache.md) |
 | new | [Hosts were sent the driver's handles within tuples](new-handles-in-tuples.md) |
-| new | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
-| new | [A changing float costs seconds in a kernel that uses `is` (open)](new-shared-tuples.md) |
+| last nodes | [Nodes that had left for good kept a majority of controllers from committing](new-departed-witnesses-stay-listed.md) |
+| shared tuples | [A changing float costs seconds in a kernel that uses `is` (open)](new-shared-tuples.md) |
 | new | [Of two jobs that lacked workers, the wrong one made way](new-wrong-job-made-way.md) |
 | new | [Resuming an earlier version's export said that every Python kernel had changed](new-false-notice-for-earlier-exports.md) |
 | new | [A kernel could not use an object with a private slot](new-private-slot.md) |
 | new | [Slow but sound disks starved checkpoints](new-slow-disks-starved-checkpoints.md) |
 | new | [Some subclasses and members of enumerations arrived incomplete](new-subclasses-and-enumerations.md) |
 | enum with a dataclass | [A kernel cannot use an enumeration that inherits from a dataclass (open)](new-enum-with-a-dataclass.md) |
-| new | [Sound jobs failed over a log, or over an input that a kernel had restored](new-false-failures-over-input-files.md) |
+| restored input | [Sound jobs failed over a log, or over an input that a kernel had restored](new-false-failures-over-input-files.md) |
 | new | [Sound loops were said to carry a value](new-false-alarms-about-carried-values.md) |
 | new | [Terms that had not moved were labelled as another step's had](new-axes-move-in-some-steps.md) |
 | new | [The Slurm script could delete the stores without having asked what they held](new-slurm-return-in-a-trap.md) |
