@@ -215,6 +215,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | scale 7 | [Exports and resumes took several times a partition in memory](scale-7-memory-of-exports.md) |
 | scale 8 | [A failover to a slower clock passed the cap on lost work](scale-8-cap-after-a-failover.md) |
 | seed 76906134 | [One commit passed a cap that had just come back](seed-76906134-commit-behind-an-acknowledgement.md) |
+| seed 109005429 | [A capped job was held for a minute after its third machine had gone](seed-109005429-held-on-two-machines.md) |
 | subprocesses | [Scripts that a named script started all took its name](driver-1-subprocesses.md) |
 | simulator seeds | [A new start could take another job's worker](simulator-new-start-takes-a-held-worker.md) |
 | simulator seeds | [A machine with a very slow network was never left out](simulator-slow-network-stays-in.md) |

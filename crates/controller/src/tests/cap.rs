@@ -203,6 +203,40 @@ fn a_new_leader_does_not_hold_a_job_on_two_machines() {
 }
 
 #[test]
+fn a_job_is_not_held_for_a_checkpoint_whose_third_machine_has_gone() {
+    for fails_over in [false, true] {
+        // The machine has no worker, so its loss causes no rollback, which would end the checkpoint.
+        let mut world = World::new(3);
+        world.lose_worker(1);
+        world.run(CAP_MS);
+        world.slow_down();
+        let spec =
+            JobSpec { checkpoint_every_ms: None, work_lost_max_ms: Some(CAP_MS), ..spec("job") };
+        let mut driver = Driver::open(&mut world, spec, 6);
+        driver.iterate(&mut world, 20 * CAP_ITERATIONS);
+        world.machines[1].unsynced = Some(Vec::new());
+        assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS && is_held(&mut world));
+
+        world.machines[1].is_up = false;
+        if fails_over {
+            world.fail_over();
+        }
+        assert!(most_unsaved(&mut world, 2 * CAP_MS) > CAP_ITERATIONS, "{fails_over}");
+        let policy = world.job("job").checkpoint_policy;
+        assert!(policy.contains("fewer than three machines"), "{policy}");
+
+        // The cap returns with the machine.
+        (world.machines[1].is_up, world.machines[1].conn) = (true, None);
+        world.run(TICK_MS);
+        sync(&mut world);
+        world.run(2 * CAP_MS);
+        world.machines[1].unsynced = Some(Vec::new());
+        assert!(most_unsaved(&mut world, 2 * CAP_MS) <= CAP_ITERATIONS && is_held(&mut world));
+        assert!(world.rollbacks("job").is_empty());
+    }
+}
+
+#[test]
 #[ignore = "a known issue, which testing/known_issues runs"]
 fn a_slowdown_counts_though_the_leader_dies_and_the_next_ones_clock_is_behind() {
     let (mut world, mut driver) = slow(None);

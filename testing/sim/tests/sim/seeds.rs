@@ -148,12 +148,13 @@ fn a_seed_replays_exactly() {
 }
 
 /// Seeds that once missed the bound of promise 9. Any change to the system makes a seed play
-/// differently, so each cause is also a scenario: in `regressions.rs`, or for the last three, which
-/// met a bug that is still open, among the known issues.
+/// differently, so each cause is also a scenario: in `regressions.rs` or the controller's tests, or
+/// for the last three, which met a bug that is still open, among the known issues.
 #[test]
 fn the_seeds_that_once_stalled_keep_every_promise() {
     let fixed = [41_001_469, 40_983_691, 40_983_789, 40_006_630, 52_980_610, 53_000_380];
-    for seed in fixed.into_iter().chain([51_981_434, 74_992_710, 72_916_187]) {
+    let held = [109_005_429, 109_017_243];
+    for seed in fixed.into_iter().chain(held).chain([51_981_434, 74_992_710, 72_916_187]) {
         check_seeds(seed..seed + 1, &[]);
     }
 }

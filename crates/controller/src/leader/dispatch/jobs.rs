@@ -160,6 +160,8 @@ impl Leader {
             }
             return;
         };
+        // A job is not held for a checkpoint that could only time out.
+        checkpoints.check_machines(job, inventory.connected().count(), now, out);
         if let Some(failed) = checkpoints.failed_write(job).cloned()
             && inventory.unreachable(&job.checkpoints.manifest, Some(&failed.machine)).is_some()
         {
