@@ -152,7 +152,8 @@ fn a_seed_replays_exactly() {
 /// for the last three, which met a bug that is still open, among the known issues.
 #[test]
 fn the_seeds_that_once_stalled_keep_every_promise() {
-    let fixed = [41_001_469, 40_983_691, 40_983_789, 40_006_630, 52_980_610, 53_000_380];
+    let fixed =
+        [41_001_469, 40_983_691, 40_983_789, 40_006_630, 52_980_610, 53_000_380, 110_004_179];
     let held = [109_005_429, 109_017_243];
     for seed in fixed.into_iter().chain(held).chain([51_981_434, 74_992_710, 72_916_187]) {
         check_seeds(seed..seed + 1, &[]);

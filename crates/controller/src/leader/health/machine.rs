@@ -88,11 +88,15 @@ impl MachineRecord {
         lost(&self.pauses).max(lost(&self.gaps) * GAP_WEIGHT) / window_ms as f64
     }
 
-    /// The longest of its pauses and gaps in the latest few windows.
+    /// The longest of its pauses in the latest few windows. Gaps do not count, since its network is then at fault.
     pub fn longest_stall_ms(&self, now_ms: u64, tolerances: &Tolerances) -> u64 {
         let from = now_ms.saturating_sub(STUTTER_WINDOWS * tolerances.stutter_window_ms);
-        let stalls = self.pauses.0.iter().chain(&self.gaps.0);
-        stalls.map(|&(start, end)| end.saturating_sub(start.max(from))).max().unwrap_or(0)
+        self.pauses
+            .0
+            .iter()
+            .map(|&(start, end)| end.saturating_sub(start.max(from)))
+            .max()
+            .unwrap_or(0)
     }
 
     /// Returns how many probations in a row this makes.

@@ -104,7 +104,7 @@ impl Health {
         self.tested_links.insert((from.clone(), to.clone()), now_ms);
     }
 
-    /// The longest time for which a machine has lately not run, or not been heard from.
+    /// The longest time for which a machine has lately not run.
     pub fn longest_stall_ms(&self, machine: &MachineName, now_ms: u64) -> u64 {
         self.machines.get(machine).map_or(0, |it| it.longest_stall_ms(now_ms, &self.tolerances))
     }
