@@ -25,5 +25,3 @@ The review also found that a machine [stayed out while the other end of its link
 
 **Test.** `a_link_that_seldom_fails_cuts_no_replay_short` and `a_machine_is_kept_out_of_a_replay_only_until_that_ends_or_needs_it`, in `sim/tests/sim/stragglers.rs`. `a_machine_waits_for_two_minutes_*` holds the last exception.
 The review's are `*_of_a_job_that_has_declared_too_much_without_it`, in `controller/src/tests/memory.rs`, `*_whose_only_other_machine_stutters` and `*_gives_up_its_place_to_one_that_stutters`.
-
-**A regression of that fix, since mended.** At first a gap in a machine's network counted as a pause. In seed 110004179, where one of two machines was cut off for 1.5 s of every 1.9 s, the other then returned twice while the link still failed, and the job stalled for 81 s. Only pauses count now, and the seed is in `the_seeds_that_once_stalled_keep_every_promise`.
