@@ -23,7 +23,7 @@
 
 In the runs of 2846587 the host was not quiet: its virtual CPUs waited 9, 54 and 126 s for real ones, and 9, 15 and 26 s in those of c052d20. In the last two rows they waited under 4 s.
 
-A driver that waits for every step pays up to about 2 ms more for each, since [every commit is now witnessed](bugs/log-20-last-commits-lost.md). One with native kernels that runs ahead pays nothing that we could measure.
+A driver that waits for every step pays up to about 2 ms more for each, since [every commit is now witnessed](bugs/log-20-last-commits-lost.md). One with native kernels that ran ahead paid nothing that we could measure, until [their inputs were checked in every task](#at-285a2df3).
 The Python loop, a five-point mean of 256 by 256 cells on a cluster of its own, pays about 0.4 ms a step even so. Its runs at c052d20 vary widely, and we did not find which fix costs that.
 Slow disks under the witnesses slow every commit: with syncs of 1.2 s, a job that read a value in every fifth step fell from about 100 steps a second to one.
 
@@ -60,3 +60,31 @@ The main costs of the fixes from 719331fd to cb6ec921 follow, from their own fil
 - **Fewer unlike machines** serve kernels that use [`ctypes`](bugs/new-maths-through-ctypes.md), [complex numbers](bugs/new-hidden-complex.md), [the sign of a NaN](bugs/new-sign-of-a-nan.md) or [a package's dependency](bugs/new-packages-dependency.md). The resume of an earlier export says that these have other code, and goes on.
 - **Some sound scripts are refused:** one that [asks the class of an object that cannot be pickled](bugs/new-class-of-a-stand-in.md), an edit that [adds a wait at a cut](bugs/new-wait-taken-for-a-cut.md), one that treats alike [the items of a declared list that changed places](bugs/new-declared-order.md), and a rerun whose [cached result and generator both differ](bugs/new-seed-of-a-cached-draw.md).
 - **Recovery.** A replay [runs to its end without a machine whose link was mended](bugs/leader-18-long-replay.md), and [may roll back for a slow network](bugs/slow-network-in-a-replay.md). Replacing every worker with ones that load far more slowly [can cost a rollback](bugs/hangs-2-histories-lost-with-the-workers.md). Controllers send each other [five more messages a second](bugs/new-slow-leader.md).
+
+## At 285a2df3
+
+**Real,** on a host of 32 cores, in release builds. The commits took turns, with no warm-up run, and gave the same digests. The first two rows are the two commands above.
+The others are the C kernels of `bench/mpi/compare.py`, timed by its `under_stencil` on one worker of eight cores, with all processes on eight CPUs. MPI was not run.
+
+| | c052d20 | 285a2df3 | Ratio of medians |
+|---|---|---|---|
+| The ocean with three checkpoints, in seconds | 19.13, 18.84, 18.88 | 18.87, 18.89, 19.05 | 1.00 |
+| A value read in each step, in seconds | 16.56, 16.16, 18.79 | 22.08, 19.27, 23.85 | 1.33 |
+| `0.1ms`, in ms a step, over 8,000 steps | 0.200, 0.205, 0.257 | 0.361, 0.312, 0.346 | 1.69 |
+| `7ms`, over 200 | 9.17, 9.92, 12.13 | 23.33, 16.88, 29.98 | 2.35 |
+| `solver`, over 1,200 | 0.247, 0.240, 0.278 | 0.477, 0.534, 0.623 | 2.16 |
+| `stages`, over 40 | 61.5, 60.4, 74.6 | 123.8, 127.5, 136.1 | 2.07 |
+
+In the last turn the virtual CPUs waited 4 and 12 s for real ones, and in the others under 0.2 s.
+**Memory-bound C kernels take 1.7 to 2.4 times as long.** These runs include every fix, but [the check of each task's inputs](bugs/new-late-write.md) alone cost about as much on a busy host.
+The ocean benchmark does not show this, since its tasks spin for a set time. The Fortran ocean model and Python kernels were not timed.
+
+The other main costs of the fixes from 907e83f9 to abde762b follow, from their own files, which have the rest. The last few of those fixes came after these runs.
+
+- **Formats.** The messages change again, for [printed lines](bugs/new-lost-prints.md), which now get an answer and can come twice after a failover. An export [marks the hashes of its Python kernels](bugs/new-false-notice-for-earlier-exports.md), so the resume of an earlier one does not name an edited kernel, and earlier versions say of a newer one that every Python kernel differs.
+- **Each Python task** takes [some 3 µs more for settings](bugs/new-unsent-settings.md), and a few more system calls for each file that it keeps open, to [keep its place](bugs/new-misplaced-records.md) and [its length](bugs/new-readable-file-emptied.md).
+- **The driver** [reads each of the user's source files](bugs/new-edited-setting.md) once. A kernel that may load a library or start a program costs it [6 to 20 ms for each new snapshot](bugs/new-maths-through-ctypes.md#other-releases-and-programs).
+- **Restart points** are withheld from more loops: some that [keep one of two equal arrays](bugs/new-shifting-name.md), which was 8 of 35 sound loops written to probe it, and some that [hold a library's object or a read-only array](bugs/new-unseen-sharing.md) that cannot be told from others.
+- **Fewer unlike machines** serve kernels that [import by a computed name](bugs/new-packages-dependency.md#what-no-source-shows), [load a library or start a program](bugs/new-maths-through-ctypes.md#other-releases-and-programs), or [compute with complex numbers](bugs/new-hidden-complex.md). If every node differs from the driver, such a job fails, though its answer might have been right.
+- **Some sound scripts are refused:** a rerun whose [edit changes a formatter or the like](bugs/new-edited-setting.md) only for what the driver prints, and a kernel that [uses a formatter which cannot be pickled](bugs/new-unsent-settings.md). That file also names two forms that its fix made worse.
+- **Recovery.** [A long iteration](bugs/leader-18-long-iteration.md), or [a replay that a link has cut short](bugs/new-replay-cut-again-and-again.md), runs to its end without the machine whose link was mended. [More machines can be out at once](bugs/leader-18-stutter-brings-a-machine-back.md). A leader with [slow links to every majority](bugs/new-slow-quorums.md) learns later that it is cut off.

@@ -9,7 +9,8 @@ Reports: *late write*, from [the eighteenth audit](../audits.md#the-eighteenth-a
 **Fix.** Every task is checked (`kernels/src/native/mod.rs`). A task that runs on a band of a tile hashes only the rows that it is given, with their margins.
 Review found that the halos of an array or a list were never checked, so a later launch read 2 for 0. They are now hashed too. Messages are not, since the task that receives them uses them up.
 
-**Cost.** Each input is read twice more, so memory-bound kernels take about twice as long. These are milliseconds a step for the C kernels of `bench/mpi/compare.py`, on one worker of two cores.
+**Cost.** Each input is read twice more, so memory-bound kernels take about twice as long. On a mostly quiet host, four cases of `bench/mpi/compare.py` took [1.7 to 2.4 times as long as at c052d20](../cost-of-the-fixes.md#at-285a2df3), with all other fixes included.
+The table compares ways to check, in milliseconds a step for those C kernels, on one worker of two cores.
 They are medians of three runs in turn, with equal digests, on a host whose load was three times its cores.
 
 | Case | Unchecked | XXH3, which is the fix | XXH3 from a crate that uses AVX2 | Copy and compare |
