@@ -236,7 +236,7 @@ Reviews of that commit named each report by an area and a number. [The known iss
 | repeated lines | [A rollback to before a file was opened left its lines there twice](new-repeated-lines.md) |
 | overwritten lines | [Two cores overwrote each other's lines in a file that stayed open](new-overwritten-lines.md) |
 | overwritten lines | [Records went to the end of a file that several processes kept open](new-misplaced-records.md) |
-| rest of engine 3 | [Each new process emptied a file that was kept open with `"w+"`](new-readable-file-emptied.md) |
+| rest of engine 3, readable file not empty | [Each new process emptied a file that was kept open with `"w+"`](new-readable-file-emptied.md) |
 | overwritten lines | [Tasks that write at once overwrite each other's lines](new-lines-at-once.md) (open) |
 | repeated header | [A new process writes a file's header again](new-repeated-header.md) (open) |
 | new | [A package that only a kernel imported was not compared](new-package-of-a-kernel.md) |

@@ -15,6 +15,8 @@ Its cached function then runs from offset 0, and so writes its header or table o
 A task that seeks and writes may be storing a record, which must be kept, or may go on to ask for the size, and need the later records gone. Only a copy of the file in each checkpoint would serve both.
 
 **What remains.** A file in which tasks seek is still emptied. So is one whose descriptor is asked for, even for `os.fsync`, and an unbuffered one. So is one in scratch, or one that a library opens: nothing shows where their header ends. Going on at the end of those was tried: it kept the lines, but doubled a table that is right today.
-A cached function that looks at the file as it opens it finds the earlier tasks' data there.
 
-**Test.** `test_a_file_that_can_be_read_too_outlasts_a_worker` and the two after it, in `python/tests/test_open_files.py`. `testing/known_issues/engine/new_process_empties_a_readable_file.py` shows what remains.
+**A regression of this fix, still open** (*readable file not empty*). A cached function that looks at the file as it opens it finds the earlier tasks' data there, and a kernel that uses what it found gives a wrong answer.
+One that took the file's size, or read it, got 6 bytes after its worker was killed. Plain Python gives 0, and so did commit 907e83f9. No mend was tried.
+
+**Test.** `test_a_file_that_can_be_read_too_outlasts_a_worker` and the two after it, in `python/tests/test_open_files.py`. `testing/known_issues/engine/new_process_empties_a_readable_file.py` shows what remains, and `readable_file_is_not_empty.py` beside it the regression.
