@@ -39,4 +39,7 @@ So none was kept. Until the job has moved, a steady machine that is idle looks t
 
 Having workers time their own links would tell a far leader from slow machines. That was not tried: it needs new messages, and helps neither job for which no fix is general.
 
-**Test.** `leader/only_available_machine_stutters`, `leader/most_machines_stutter`, `leader/every_network_is_slow` and `leader/links_between_workers_are_slow`, among the known issues. The three seeds are in `the_seeds_that_once_stalled_*`.
+**A later seed.** In 111007566 the only machine has a delay of 157 ms. After 10 s a second worker becomes free, and the job starts again to use it, which is thought quicker than sending partitions.
+It then commits nothing new for 69 s, as it does on 907e83f. Not starting again on a slow network might avoid that. It was found too late to try.
+
+**Test.** `leader/new_start_on_a_slow_network`, `leader/only_available_machine_stutters`, `leader/most_machines_stutter`, `leader/every_network_is_slow` and `leader/links_between_workers_are_slow`, among the known issues. The three seeds are in `the_seeds_that_once_stalled_*`.
