@@ -4,6 +4,35 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by someone
 who wrote none of the system. All figures are real.
 
+## The nineteenth audit
+
+It had two waves, each on all five shapes at once, on sixteen CPUs of a host whose load average passed 250, so few jobs ran. **In neither was an answer wrong, or a commit undone, and we found no checkpoint lost. The first found one new bug, which is open.**
+
+| | First wave | Second wave, after the last fix |
+|---|---|---|
+| Commit | 685f27a | 6799a9e |
+| Seeds | 30085 to 30089, for 8 minutes | 30090 to 30094, for 9 minutes; and 30095, with only jobs that read files, for 8 |
+| Faults, and jobs | 687 among 70 | 1,191 among 117 |
+| Kinds of lasting fault, of twenty | 13 | 14 |
+| Finished jobs, values, fetches and exports that were NumPy's | 51; 28,863; 730; 408 | 87; 50,541; 1,057; 418 |
+| Checkpoints checked against the disks | 1,732 | 2,177 |
+| Controllers on empty and old disks | 11 and 13 | 11 and 39 |
+| Breaks | 5 | 19 |
+
+- **Two were [*flapping holder*](bugs/new-flapping-holder.md),** in seed 30089: stalls of 75 and 88 s, which the checker files under X6. The second wave did not have that fault.
+- Two were stalls that the documents admit, X1 and X5. The second wave did not have those faults either.
+- One, in seed 30089, was a false alarm. A resumed job saved its set-up as iteration 0, and then committed its import as iteration 40, which the check of the cap took for work.
+- Seventeen, in seed 30095, were false alarms about two saves that wrote no packs of their own. The checks allow for that only at a step where an input changes, so they blamed the older packs, and their deletion.
+  The record shows newer packs, of the checkpoint just before each, on three disks before the acknowledgement, and they stayed.
+- **Two more in seed 30095 are not settled.** After `fewer than three machines` were up, jobs rolled back to iterations 250 and 124, when the last saves that they had announced were of 125 and 50. Packs with the right steps had reached three disks 2 s before, so these look like provisional checkpoints, but we did not establish that they were acknowledged. Neither went to an older checkpoint, and every answer and input of that run was right.
+
+No check was changed, and no run was repeated.
+
+The eighteenth audit's checks by hand, but for Slurm's, were repeated on 685f27a only, and 206 held. Those that had shown *unsent settings*, *lasting settings*, *late write* and *lost prints* now hold. *Harmful patch* remains, and so does the time for choosing what to move (3.9 times, against our limit of three).
+Promise 12 gave what it did in the seventeenth audit.
+
+Promises 42, 57 and 69 were not checked, nor the memory of 52. Promises 43, 55, 56, 58, 61, 63 to 66 and 70, and the unlike machine of 12, were not checked on the last commit. Neither the simulator nor the cases that first showed bugs were run.
+
 ## The eighteenth audit
 
 It ran on 907e83f, on ten CPUs of a host whose load average passed 130. Seeds 30077 to 30084 covered all five shapes and all twenty lasting faults, in six runs of 8 to 10 minutes and two of about 4. Seed 30082 had only jobs that read files.

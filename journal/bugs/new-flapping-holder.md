@@ -1,0 +1,12 @@
+# Capped jobs wait for checkpoints while a machine's link to the leader flaps (open)
+
+Reports: *flapping holder*, from [the nineteenth audit](../audits.md#the-nineteenth-audit).
+
+**How it showed.** In seed 30089, on four machines, the link between the leader's machine and m3 was down for 5 s in every 6. Two jobs with a cap on lost work committed nothing for 75 and 88 s, although neither had a worker on m3 by then, and the other three machines could have held every copy.
+Each was held for a checkpoint that timed out, and then for the next, which took over 40 s. Other jobs went on. That breaks promises 45 and 46. No answer was wrong, and no checkpoint was lost.
+
+**Cause.** Not established. The logs show that m3 rejoined the leader about every 6 s, so it may have kept its place as a holder while its copies hardly moved. The host's load average was 260, but other jobs saved in 2 to 13 s for most of that time. Earlier commits were not compared.
+
+**Tried.** No fix: it was found as the last one went in.
+
+**Test.** `testing/known_issues/leader/capped_job_waits_for_a_flapping_link.py` makes the same fault, and is marked `racy`. **It has yet to show the bug:** on 6799a9e it and three variants (another link, shorter caps, and a delay while the link is up) stalled for at most 15 s. Seed 30089 ran on 685f27a, and the record is the only evidence.
