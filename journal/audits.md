@@ -31,7 +31,13 @@ No check was changed, and no run was repeated.
 The eighteenth audit's checks by hand, but for Slurm's, were repeated on 685f27a only, and 206 held. Those that had shown *unsent settings*, *lasting settings*, *late write* and *lost prints* now hold. *Harmful patch* remains, and so does the time for choosing what to move (3.9 times, against our limit of three).
 Promise 12 gave what it did in the seventeenth audit.
 
-Promises 42, 57 and 69 were not checked, nor the memory of 52. Promises 43, 55, 56, 58, 61, 63 to 66 and 70, and the unlike machine of 12, were not checked on the last commit. Neither the simulator nor the cases that first showed bugs were run.
+Promises 42, 57 and 69 were not checked, nor the memory of 52. Promises 43, 55, 56, 58, 61, 63 to 66 and 70, and the unlike machine of 12, were not checked on the last commit.
+
+Of the 206 cases that first showed bugs, 189 held on 685f27a, among them all 188 that had on cb6ec92, and that of a slow export. One of them, `state_check_misses_carried_variables`, held only in a second run: in the first, with a load average above 150, its control job of a few seconds ended with the right answer but without its export. It held on 907e83f too. No other case was repeated.
+The nine that showed a known issue in the seventeenth audit did so again. Leader 20, saved 30 and the case of crowded checkpoints again failed in their set-up, and gave no verdict. Five need gigabytes of disk, so four were left out and one was stopped.
+
+The simulator ran 65,000 new seeds: 25,000 from 109000000 and 25,000 from 110000000 before the last two fixes to the controller, and 15,000 from 111000000 after them. Four stalled, and none gave a wrong answer.
+Seeds 109005429, 109017243 and 110004179 led to those two fixes, and now pass. [Seed 111007566](bugs/simulator-nowhere-to-go.md) still fails.
 
 ## The eighteenth audit
 
