@@ -24,7 +24,7 @@ It had two waves, each on all five shapes at once, on sixteen CPUs of a host who
 - One, in seed 30089, was a false alarm. A resumed job saved its set-up as iteration 0, and then committed its import as iteration 40, which the check of the cap took for work.
 - Seventeen, in seed 30095, were false alarms about two saves that wrote no packs of their own. The checks allow for that only at a step where an input changes, so they blamed the older packs, and their deletion.
   The record shows newer packs, of the checkpoint just before each, on three disks before the acknowledgement, and they stayed.
-- **Two more in seed 30095 are not settled.** After `fewer than three machines` were up, jobs rolled back to iterations 250 and 124, when the last saves that they had announced were of 125 and 50. Packs with the right steps had reached three disks 2 s before, so these look like provisional checkpoints, but we did not establish that they were acknowledged. Neither went to an older checkpoint, and every answer and input of that run was right.
+- Two more in seed 30095 were false alarms too. After `fewer than three machines` were up, jobs rolled back to iterations 250 and 124, when the last saves that they had announced were of 125 and 50. Packs with the right steps had reached three disks 2 s before, and a second reader showed from the code that a job resumes only from an acknowledged checkpoint, so these were provisional ones. The check still reports them. Neither went to an older checkpoint, and every answer and input of that run was right.
 
 No check was changed, and no run was repeated.
 

@@ -5,7 +5,8 @@ Reports: *flapping holder*, from [the nineteenth audit](../audits.md#the-ninetee
 **How it showed.** In seed 30089, on four machines, the link between the leader's machine and m3 was down for 5 s in every 6. Two jobs with a cap on lost work committed nothing for 75 and 88 s, although neither had a worker on m3 by then, and the other three machines could have held every copy.
 Each was held for a checkpoint that timed out, and then for the next, which took over 40 s. Other jobs went on. That breaks promises 45 and 46. No answer was wrong, and no checkpoint was lost.
 
-**Cause.** Not established. The logs show that m3 rejoined the leader about every 6 s, so it may have kept its place as a holder while its copies hardly moved. The host's load average was 260, but other jobs saved in 2 to 13 s for most of that time. Earlier commits were not compared.
+**Cause.** Read from the record, and not reproduced. The new packs reached the other three machines within seconds, but the stalled jobs also needed older packs or pages whose third copy was on m3. Its sessions were probably too short to check those, and each reconnection began the 5 s of grace before a repair again.
+Once m3 missed a reconnection, repairs began, and both jobs saved within 7 s. That code is as it was at 907e83f. The case below probably needs such older packs.
 
 **Tried.** No fix: it was found as the last one went in.
 
