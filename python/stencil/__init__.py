@@ -12,6 +12,18 @@ A script opens a `Job`, declares fields, and launches kernels in an ordinary loo
 """
 
 import importlib
+import sys
+
+# Stencil looks inside Python's objects, so an untested interpreter could give wrong answers.
+if (
+    not (3, 11) <= sys.version_info[:2] <= (3, 14)
+    or sys.implementation.name != "cpython"
+    or "t" in sys.abiflags
+):
+    raise ImportError(
+        f"Stencil has not been tested on Python {sys.version}; "
+        "use CPython 3.11 to 3.14, and not its free-threaded build"
+    )
 
 from stencil._driver import compilers as _compilers
 
