@@ -1,19 +1,40 @@
 STENCIL := target/release/stencil
 PYTHON_SOURCES := python testing/known_issues/test_known_issues.py testing/faults/src crates/dashboard/tests examples bench docs/site
 
-.PHONY: faketime g++ gdb docs wheel test-wheel audit clean demo formats test test-quick debug-build lint test-rust test-planted test-known-issues test-root test-slurm toolchain test-python test-python-under test-newer-python test-dashboard chromium fuzz python gfortran network-tools mpi
+# The versions that `import stencil` accepts.
+PYTHONS := 3.11 3.12 3.13 3.14
+OTHER_PYTHONS = $(filter-out $(shell python3 -c 'import sys; print("%d.%d" % sys.version_info[:2])'),$(PYTHONS))
+# $(call share,N) is one process for every N cores, and at least two.
+share = $(shell echo $$(($$(nproc) / $(1) > 2 ? $$(nproc) / $(1) : 2)))
+pytest = -m pytest -q --durations 5 --dist worksteal --numprocesses $(call share,$(1))
+# Work that reads no clock gives way to the tests that do.
+IDLE := nice -n 19
+SUITES := test-python test-rust test-python-faults test-wheel test-planted test-dashboard lint lint-python $(MORE_SUITES)
+BUILDS := system-tools debug-build python
+
+.PHONY: $(BUILDS) faketime g++ gdb gfortran strace network-tools mpi chromium toolchain \
+	docs wheel audit clean demo formats fuzz lint lint-python test test-quick test-wheel test-rust \
+	test-planted test-known-issues test-root test-slurm test-python test-python-faults test-other-pythons test-dashboard
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
 demo: toolchain
 	cargo build --release --locked -p stencil-cli
 	$(STENCIL) bench ocean --grid 16x12 --steps $$((8 * $$(nproc))) --checkpoint-every 2 --check
 
+# Builds once, and then runs the suites side by side. `.ci/run` adds those that need root.
 # The debug build takes several gigabytes, so it is deleted after a pass, unless KEEP_BUILD is set.
-# The last two targets mostly compile, and use no clock, so they run side by side.
-# Their recipes empty MAKEFLAGS, or Cargo would keep to make's two jobs.
-test: lint test-rust test-python test-dashboard
-	$(MAKE) --jobs 2 --output-sync=target --keep-going test-planted test-wheel
-	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/maturin target/wheel python/stencil/*.so)
+test:
+	@$(MAKE) --no-print-directory timed-system-tools
+	@$(MAKE) --no-print-directory --jobs 2 --output-sync=recurse timed-debug-build timed-python
+	@$(MAKE) --no-print-directory --jobs $(call share,2) --output-sync=recurse --keep-going \
+		$(SUITES:%=timed-%) BUILT="$(BUILDS)"
+	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/lint target/maturin target/wheel target/python3.* python/stencil/*.so)
+
+# Makes one target, and says how long that took. Empty MAKEFLAGS keep Cargo from sharing make's jobs.
+timed-%:
+	@began=$$(date +%s); \
+	if MAKEFLAGS= $(MAKE) --no-print-directory $(BUILT:%=--old-file=%) $*; then verdict=passed; else verdict=FAILED; fi; \
+	echo "== $* $$verdict in $$(($$(date +%s) - began)) s"; [ $$verdict = passed ]
 
 # Unit tests, the simulator's scenarios, and jobs on small real clusters. It needs only Rust.
 test-quick: toolchain
@@ -30,50 +51,43 @@ clean:
 
 lint: toolchain
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --all-features --locked -- -D warnings
+	$(IDLE) cargo clippy --target-dir target/lint --workspace --all-targets --all-features --locked -- -D warnings
+
+lint-python: .venv/ready
+	.venv/bin/ruff format --check $(PYTHON_SOURCES)
+	.venv/bin/ruff check $(PYTHON_SOURCES)
+	.venv/bin/mypy
 
 # Run it after changing a type that is sent or stored. The versions follow from what it writes.
 formats: toolchain
 	STENCIL_WRITE_FORMATS=1 cargo test -q -p stencil-formats --test listings
 
-test-rust: toolchain network-tools
-	cargo test --workspace --locked --no-fail-fast
+test-rust: debug-build network-tools
+	testing/rust-tests.sh
 
-test-python: python gdb mpi
-	.venv/bin/ruff format --check $(PYTHON_SOURCES)
-	.venv/bin/ruff check $(PYTHON_SOURCES)
-	.venv/bin/mypy
-	.venv/bin/pytest -q --maxfail 3 --numprocesses auto --maxprocesses 6 --dist worksteal
+test-python: python gdb mpi strace
+	.venv/bin/python $(call pytest,2)
+
+test-python-faults: python debug-build
 	STENCIL_PYTHON="$(CURDIR)/.venv/bin/python" STENCIL_FAULT_LOAD='--python-workers 2 --long-workers 3' \
 		cargo test --workspace --locked --test faults -- machines::workers_are_killed
 
-# Runs the package's tests under another interpreter, as in `make test-python-under PYTHON=python3.13`.
-test-python-under: OTHER = target/venv-$(shell $(PYTHON) -c 'import sys; print(sys.implementation.cache_tag)')
-test-python-under: toolchain gfortran gdb mpi
-	@test -n "$(PYTHON)" || { echo "Name the interpreter: make $@ PYTHON=python3.13"; exit 1; }
-	$(PYTHON) -m venv $(OTHER)
-	$(OTHER)/bin/pip install -q "pip>=25.1"
-	$(OTHER)/bin/pip install -q --group dev
-	. $(OTHER)/bin/activate && maturin develop --locked
-	$(OTHER)/bin/pytest -q --numprocesses auto --maxprocesses 6 --dist worksteal
+# Runs the tests of capture, state and loops under each other version, since they look inside
+# Python's objects. `make test-python3.14` takes one. The package's compiled half serves them all.
+test-other-pythons: python
+	$(MAKE) --no-print-directory --jobs --output-sync=target --keep-going --old-file=python $(OTHER_PYTHONS:%=test-python%)
 
-# Runs the tests of capture, state and loops under Python 3.13, since they depend on its bytecode.
-# The package's compiled half serves every version. A shim of pyenv may exist, and yet fail.
-NEWER := target/venv-newer
-NEWER_PACKAGES := "cloudpickle>=3,<4" "numpy>=2" "pytest>=9" pytest-timeout pytest-xdist \
-	jax meson netCDF4 ninja numba pandas scipy tqdm xarray "zarr>=3"
-NEWER_TESTS := branches caches capture captured_objects contract effects f2py guards installed jit open_files preferences repeat reruns restart shipping
-test-newer-python: python
-	@set -e; \
-	for newer in python3.13 "$${PYENV_ROOT:-$$HOME/.pyenv}"/versions/3.13*/bin/python3.13 ""; do \
-		if "$$newer" -c "import ensurepip" 2>/dev/null; then break; fi; \
-	done; \
-	if [ -z "$$newer" ]; then echo "WARNING: install Python 3.13, or it goes untested"; exit 0; fi; \
-	"$$newer" -m venv $(NEWER); \
-	$(NEWER)/bin/pip install -q --disable-pip-version-check $(NEWER_PACKAGES); \
-	echo "$(CURDIR)/python" > $(NEWER)/lib/python3.13/site-packages/stencil.pth; \
-	$(NEWER)/bin/pytest -q --maxfail 3 --numprocesses auto --maxprocesses 6 --dist worksteal \
-		$(NEWER_TESTS:%=python/tests/test_%.py)
+VERSION_TESTS := branches caches capture captured_objects contract effects f2py guards installed jit open_files preferences repeat reruns restart shipping versions
+test-python3.%: python target/python3.%/ready
+	target/python3.$*/venv/bin/python $(call pytest,6) $(VERSION_TESTS:%=python/tests/test_%.py)
+
+.PRECIOUS: target/python3.%/ready
+target/python3.%/ready: pyproject.toml
+	python=$$(testing/find-python.sh 3.$* $(@D)/interpreter) && "$$python" -m venv $(@D)/venv
+	$(@D)/venv/bin/pip install -q "pip>=25.1"
+	$(@D)/venv/bin/pip install -q --group test
+	echo "$(CURDIR)/python" > $(@D)/venv/lib/python3.$*/site-packages/stencil.pth
+	touch $@
 
 test-dashboard: debug-build chromium .venv/ready
 	.venv/bin/pytest -q crates/dashboard/tests
@@ -84,8 +98,8 @@ test-dashboard: debug-build chromium .venv/ready
 wheel: toolchain target/wheel/tools/ready
 	rm -f dist/*.whl
 	. target/wheel/tools/bin/activate && \
-		MAKEFLAGS= CARGO_TARGET_DIR=target/wheel CARGO_PROFILE_RELEASE_DEBUG=false \
-		maturin build --release --locked --zig --compatibility manylinux_2_28 --out dist -- \
+		CARGO_TARGET_DIR=target/wheel CARGO_PROFILE_RELEASE_DEBUG=false \
+		$(IDLE) maturin build --release --locked --zig --compatibility manylinux_2_28 --out dist -- \
 		-C link-arg="$$(cc -print-file-name=libgcc_s.so.1)"
 
 target/wheel/tools/ready: pyproject.toml
@@ -115,13 +129,15 @@ python: toolchain gfortran .venv/ready
 	.venv/bin/pip install -q --group dev
 	touch $@
 
+system-tools: toolchain network-tools gfortran g++ gdb faketime strace mpi chromium
+
 # The fault tests cut networks with these. Without them, those tests are skipped with a warning.
 network-tools:
 	@PATH="$$PATH:/usr/sbin:/sbin"; { command -v nft && command -v ip; } >/dev/null || \
 		{ apt-get update -q && apt-get install -qy nftables iproute2; } || \
 		echo "WARNING: install nftables and iproute2, or network cuts go untested"
 
-gfortran g++ gdb faketime:
+gfortran g++ gdb faketime strace:
 	@command -v $@ >/dev/null || { apt-get update -q && apt-get install -qy $@; } || \
 		{ echo "Install $@ first"; exit 1; }
 
@@ -139,16 +155,16 @@ fuzz: toolchain
 	testing/fuzz/run.sh 600
 
 # Plants bugs in a copy of the tree, and shows that the simulator finds each.
-test-planted: toolchain
-	MAKEFLAGS= testing/sim/planted-bugs.sh
+test-planted: debug-build
+	$(IDLE) testing/sim/planted-bugs.sh
 
 # Shows each open bug, and expects it to fail. It needs root.
 test-known-issues: python debug-build network-tools faketime
-	.venv/bin/pytest -q -rsX --numprocesses auto --maxprocesses 20 --dist worksteal testing/known_issues
+	.venv/bin/python $(call pytest,3) -rfEs testing/known_issues
 
 # Acts as a second account, so it needs root.
 test-root: python
-	.venv/bin/pytest -q --numprocesses auto --maxprocesses 4 python/root_tests
+	.venv/bin/python $(call pytest,8) python/root_tests
 
 # Needs root, and installs Debian's Slurm. So it is not part of `test`.
 test-slurm: python

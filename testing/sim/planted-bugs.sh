@@ -4,10 +4,10 @@
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
-export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$root/target}
-# The copy is compiled once for each bug, with a few lines changed.
+built=${CARGO_TARGET_DIR:-$root/target}
+# Each copy is compiled once for each of its bugs, with a few lines changed.
 export CARGO_INCREMENTAL=1
-copy=$CARGO_TARGET_DIR/planted
+copies=$(($(nproc) >= 16 ? 3 : 1))
 
 no_stamp_check() {
     expected='read wrong inputs'
@@ -95,33 +95,48 @@ plant() {
     planted+=("$1")
 }
 
-# The copy has a version and a program name of its own. So it shares the compiled libraries of the
-# real tree, and can never be taken for it.
-rm -rf "$copy"
-mkdir -p "$copy"
-cp -R "$root/Cargo.lock" "$root/crates" "$root/testing" "$copy"
-mkdir "$copy/bench"
-cp -R "$root/bench/control" "$root/bench/programs" "$root/bench/workloads" "$copy/bench"
-sed 's/^version = ".*"/version = "0.0.0-planted"/' "$root/Cargo.toml" >"$copy/Cargo.toml"
-printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/testing/sim/Cargo.toml"
+# The copy has a version and a program name of its own. So it can begin with links to the compiled
+# libraries of the real tree, and can never be taken for it.
+make_copy() {
+    mkdir -p "$copy/bench" "$copy/target/debug"
+    cp -R "$root/Cargo.lock" "$root/crates" "$root/testing" "$copy"
+    cp -R "$root/bench/control" "$root/bench/programs" "$root/bench/workloads" "$copy/bench"
+    sed 's/^version = ".*"/version = "0.0.0-planted"/' "$root/Cargo.toml" >"$copy/Cargo.toml"
+    printf '[[bin]]\nname = "planted-sim"\npath = "src/main.rs"\n' >>"$copy/testing/sim/Cargo.toml"
+    [[ ! -d $built/debug ]] || cp -al "$built"/debug/{.fingerprint,build,deps} "$copy/target/debug"
+}
+
+# catch BUG
+catch() {
+    planted=() first_seed=0
+    "$1"
+    cargo build --manifest-path "$copy/Cargo.toml" --target-dir "$copy/target" --workspace \
+        --bin planted-sim 2>"$copy/log" || { cat "$copy/log" >&2; exit 2; }
+    "$copy/target/debug/planted-sim" "$first_seed" --count 2000 --failures-max 12 \
+        >"$copy/log" 2>&1 || true
+    if ! found=$(grep -m 1 -F "$expected" "$copy/log"); then
+        tail -n 30 "$copy/log" >&2
+        echo "MISSED $1: no seed reported \"$expected\"" >&2
+        exit 1
+    fi
+    printf 'caught %s (%s)\n    %s\n' "$1" "$(tail -n 1 "$copy/log")" "${found:0:200}"
+    for file in "${planted[@]}"; do cp "$root/crates/$file" "$copy/crates/$file"; done
+}
 
 [[ $# -gt 0 ]] || set -- no_stamp_check acknowledge_at_two_copies no_sync \
     resume_from_the_older_checkpoint \
     announce_a_replayed_iteration never_hold_back keep_a_pending_checkpoint_through_a_rollback \
     keep_a_machine_whose_link_is_broken bear_with_a_stuck_task_for_long
-for bug; do
-    planted=() first_seed=0
-    "$bug"
-    cargo build --manifest-path "$copy/Cargo.toml" --workspace --bin planted-sim 2>"$copy/log" ||
-        { cat "$copy/log" >&2; exit 2; }
-    "$CARGO_TARGET_DIR/debug/planted-sim" "$first_seed" --count 2000 --failures-max 12 \
-        >"$copy/log" 2>&1 || true
-    if ! found=$(grep -m 1 -F "$expected" "$copy/log"); then
-        tail -n 30 "$copy/log" >&2
-        echo "MISSED $bug: no seed reported \"$expected\"" >&2
-        exit 1
-    fi
-    printf 'caught %s (%s)\n    %s\n' "$bug" "$(tail -n 1 "$copy/log")" "${found:0:200}"
-    for file in "${planted[@]}"; do cp "$root/crates/$file" "$copy/crates/$file"; done
+bugs=("$@") lanes=() code=0
+rm -rf "$built/planted"
+for ((lane = 0; lane < copies && lane < $#; lane++)); do
+    (
+        copy=$built/planted/$lane
+        make_copy
+        for ((next = lane; next < ${#bugs[@]}; next += copies)); do catch "${bugs[next]}"; done
+        rm -rf "$copy"
+    ) &
+    lanes+=($!)
 done
-rm -rf "$copy"
+for lane in "${lanes[@]}"; do wait "$lane" || code=$?; done
+exit "$code"

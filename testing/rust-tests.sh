@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Runs what `cargo test --workspace` does, with the test programs side by side.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+if [[ $# -gt 0 ]]; then
+    # The simulator reads no clock and uses every core, so it gives way to the other tests.
+    [[ $1 == --test=sim ]] && niceness=19 || niceness=0
+    code=0
+    said=$(nice -n $niceness cargo test --workspace --locked --no-fail-fast --quiet "$1" 2>&1) || code=1
+    printf '%s\ncargo test %s took %s s\n' "$said" "$1" $SECONDS
+    exit $code
+fi
+
+list_programs='
+import json, sys
+targets = [it for package in json.load(sys.stdin)["packages"] for it in package["targets"]]
+print(*sorted({"--test=" + it["name"] for it in targets if it["kind"] == ["test"]}))'
+programs=$(cargo metadata --no-deps --format-version 1 | python3 -c "$list_programs")
+xargs --max-args 1 --max-procs $((($(nproc) + 3) / 4)) testing/rust-tests.sh <<<"--lib $programs --bins --doc"
