@@ -10,6 +10,9 @@
 pub const WIRE: u32 = hash(include_bytes!("../listings/wire.txt"));
 /// Of a controller's log and snapshots.
 pub const LOG: u32 = hash(include_bytes!("../listings/log.txt"));
+/// Of the logs of commit 2c8e4fa. They are read as they are, since their types have only gained
+/// variants, which a test checks.
+pub const EARLIER_LOG: u32 = hash(include_bytes!("../listings/log-2c8e4fa.txt"));
 
 /// FNV-1a, without white space, which a checkout may change.
 const fn hash(mut listing: &[u8]) -> u32 {

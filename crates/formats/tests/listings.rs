@@ -176,3 +176,25 @@ fn a_listing_changes_with_a_nested_type_and_not_with_a_comment() {
     assert_ne!(list(source), list(&source.replace("u32", "u64")));
     assert_eq!(list(source), list(&format!("/// Words.\n{source} id_type! {{ Other(u8) }}")));
 }
+
+/// Whether all that `old` encoded is read as `new`, with the same meaning.
+fn extends(new: &str, old: &str) -> bool {
+    let variants = old.strip_suffix("}").filter(|_| old.contains("\nenum "));
+    new == old || variants.is_some_and(|variants| new.starts_with(variants))
+}
+
+#[test]
+fn the_types_of_the_earlier_log_have_only_gained_variants() {
+    // These are in the listing only because they share a name with something that is logged.
+    const ONLY_SENT: [&str; 1] = ["struct ClusterStatus "];
+    let definitions = |listing: &'static str| listing.split("\n\n").map(str::trim);
+    let new = definitions(include_str!("../listings/log.txt"));
+    let changed = definitions(include_str!("../listings/log-2c8e4fa.txt"))
+        .filter(|old| !ONLY_SENT.iter().any(|name| old.contains(name)))
+        .filter(|old| !new.clone().any(|new| extends(new, old)));
+    let changed = Vec::from_iter(changed).join("\n\n");
+    assert!(
+        changed.is_empty(),
+        "stored logs need a migration, since these have changed:\n{changed}"
+    );
+}

@@ -21,15 +21,17 @@ pub(crate) fn claim(
     address: &str,
     create_log: fn(&Path) -> io::Result<()>,
 ) -> Result<(), OpenError> {
+    let current = format!("{HEADING}{FORMAT}\n{cluster}\n{address}\n");
     match fs::read_to_string(dir.join("format")) {
-        Ok(text) => check(dir, &text, cluster, address),
+        Ok(text) if text == current => Ok(()),
+        // An earlier release could not read what this one will write.
+        Ok(text) => check(dir, &text, cluster, address).and_then(|()| {
+            replace_file(dir, "format", &[current.as_bytes()]).map_err(|error| io_error(dir, error))
+        }),
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(damaged(dir, error)),
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(io_error(dir, error)),
         Err(_) if dir.join(LOG_FILE).exists() => Err(damaged(dir, "no format file")),
-        Err(_) => {
-            let text = format!("{HEADING}{FORMAT}\n{cluster}\n{address}\n");
-            create(dir, &text, create_log).map_err(|error| io_error(dir, error))
-        }
+        Err(_) => create(dir, &current, create_log).map_err(|error| io_error(dir, error)),
     }?;
     if !dir.join(LOG_FILE).exists() && dir.join(NEW_LOG_FILE).exists() {
         fs::rename(dir.join(NEW_LOG_FILE), dir.join(LOG_FILE)).map_err(|e| io_error(dir, e))?;
@@ -77,16 +79,14 @@ fn check(dir: &Path, text: &str, cluster: &str, address: &str) -> Result<(), Ope
     let mut lines = text.lines().filter(|_| is_whole);
     let found = lines.next().and_then(|line| line.strip_prefix(HEADING)?.parse::<u32>().ok());
     match (found, lines.next(), lines.next()) {
-        (Some(found), ..) if found != FORMAT => {
+        (Some(found), ..) if ![FORMAT, stencil_formats::EARLIER_LOG].contains(&found) => {
             Err(OpenError::OtherFormat { dir: dir.into(), found, known: FORMAT })
         }
-        (Some(FORMAT), Some(owner), _) if owner != cluster => {
-            Err(OpenError::OtherCluster(dir.into()))
-        }
-        (Some(FORMAT), _, Some(owner)) if owner != address => {
+        (Some(_), Some(owner), _) if owner != cluster => Err(OpenError::OtherCluster(dir.into())),
+        (Some(_), _, Some(owner)) if owner != address => {
             Err(OpenError::OtherAddress { dir: dir.into(), address: owner.into() })
         }
-        (Some(FORMAT), Some(_), Some(_)) => Ok(()),
+        (Some(_), Some(_), Some(_)) => Ok(()),
         _ => Err(damaged(dir, "the format file is unreadable")),
     }
 }

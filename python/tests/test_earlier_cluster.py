@@ -1,0 +1,28 @@
+"""A cluster's folder that commit 2c8e4fa wrote comes up with its jobs, which go on.
+
+It has a snapshot with later entries, and keys that were made for this test alone.
+"""
+
+import json
+import shutil
+from pathlib import Path
+
+from support import HERE, Cluster, run
+
+OCEAN = "ocean --grid 3x2 --steps 1500 --task-us 2000 --kernel wait --state-mib 0.001 --read --json"
+
+
+def test_its_jobs_go_on_from_their_checkpoints(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "clusters/2c8e4fa.tar.xz", tmp_path)
+    shutil.copy(HERE / "clusters/model.py", tmp_path)
+    with Cluster(tmp_path / "lab", machines=3, cores=1) as cluster:
+        jobs = {name: cluster.job(name) for name in ("plain", "declared", "ocean")}
+        assert [it["checkpoint"] for it in jobs.values()] == [300, 300, 172]
+        expected = run("run", "model.py", "--reference", "--", "plain", 400, cwd=tmp_path)[0]
+        for name in ("plain", "declared"):
+            words = "model.py", "--name", name, "--", name, 400
+            assert cluster.run("run", *words, cwd=tmp_path)[0] == expected
+        venues = ["--reference"], ["--name", "ocean", "--cluster", cluster.folder]
+        reference, continued = (json.loads(run("bench", *OCEAN.split(), *it)[0]) for it in venues)
+        assert continued["digest"] == reference["digest"]
+        assert all(cluster.job(name)["id"] == it["id"] for name, it in jobs.items())
