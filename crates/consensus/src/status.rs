@@ -15,6 +15,8 @@ pub struct Status {
     pub witnesses: Vec<String>,
     /// What keeps it from taking full part.
     pub waiting: Option<Waiting>,
+    /// The term and the index of its log's last entry. Of two logs, the newer has the greater.
+    pub log_end: Option<(u64, u64)>,
 }
 
 /// A member's part in the cluster.
@@ -74,8 +76,21 @@ pub enum Waiting {
     ForExcuseToEnd,
 }
 
+impl Waiting {
+    /// Whether an operator may have to recover from one log, which should then be the newest.
+    pub fn may_need_recovery(&self) -> bool {
+        matches!(
+            self,
+            Self::ForLostEntries(_)
+                | Self::Contradicted(_)
+                | Self::ForRecovery
+                | Self::ForLostVoters
+        )
+    }
+}
+
 const PUT_BACK_OR_RECOVER: &str = "put the newest folders back, or if those commits are gone for \
-    good, stop this controller and run `stencil recover` on its folder";
+    good, stop the controller with the newest log and run `stencil recover` on its folder";
 
 const LOST_VOTERS: &str = "most controllers have lost their logs, or are on copies from before they \
     last joined; put the newest folders back, or stop the controller with the newest log and run \

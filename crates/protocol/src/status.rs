@@ -23,6 +23,10 @@ pub struct ClusterStatus {
     pub drains: Vec<(MachineName, DrainState)>,
     /// What keeps this controller from voting, if anything does.
     pub waiting: Option<String>,
+    /// Whether that reason offers `stencil recover`.
+    pub may_need_recovery: bool,
+    /// The term and the index of the last entry in this controller's log.
+    pub log_end: Option<(u64, u64)>,
     /// The machines whose nodes are witnesses for the controllers' log, unless those are changing.
     pub witnesses: Vec<MachineName>,
     /// The CPU time that its process has used.

@@ -105,6 +105,22 @@ async fn view_of(
     }
 }
 
+/// Says whether this controller's log is the one to recover from. An older one would undo more.
+fn which_log_to_recover(view: &ClusterStatus, views: &[&ClusterStatus]) -> String {
+    match views.iter().filter(|it| it.log_end > view.log_end).max_by_key(|it| it.log_end) {
+        Some(newest) => {
+            format!(
+                "; do not recover from this log, since that of {} is newer",
+                newest.controller.address
+            )
+        }
+        None if view.log_end.is_some() => {
+            "; no controller that answers has a newer log than this one".into()
+        }
+        None => String::new(),
+    }
+}
+
 /// Believes the leader that most controllers point to, since a deposed one may not know it yet.
 fn merge(mut views: Vec<&ClusterStatus>, silent: Vec<String>) -> Option<Status> {
     // One controller may have answered under two names.
@@ -121,8 +137,13 @@ fn merge(mut views: Vec<&ClusterStatus>, silent: Vec<String>) -> Option<Status> 
         ..view.controller.clone()
     };
     let processes = views.iter().map(controller).chain(best.processes.iter().cloned()).collect();
-    let waits =
-        |view: &&ClusterStatus| Some((view.controller.address.clone(), view.waiting.clone()?));
+    let waits = |view: &&ClusterStatus| {
+        let mut reason = view.waiting.clone()?;
+        if view.may_need_recovery {
+            reason += &which_log_to_recover(view, &views);
+        }
+        Some((view.controller.address.clone(), reason))
+    };
     let leading = Some(best).filter(|view| view.controller.leader);
     Some(Status {
         leader_cpu: leader.as_ref().map(|_| Duration::from_millis(best.cpu_ms)),
@@ -135,4 +156,22 @@ fn merge(mut views: Vec<&ClusterStatus>, silent: Vec<String>) -> Option<Status> 
         silent,
         waiting: views.iter().filter_map(waits).collect(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_newest_log_is_offered_for_recovery() {
+        let views = [("a:1", (2, 90)), ("b:1", (3, 40)), ("c:1", (3, 39))].map(|(address, end)| {
+            let mut view = ClusterStatus { log_end: Some(end), ..Default::default() };
+            view.controller.address = address.into();
+            ClusterStatus { waiting: Some("it waits".into()), may_need_recovery: true, ..view }
+        });
+        for (address, said) in merge(views.iter().collect(), Vec::new()).unwrap().waiting {
+            let is_warned = said.contains("do not recover from this log, since that of b:1");
+            assert_eq!(is_warned, address != "b:1", "{said}");
+        }
+    }
 }

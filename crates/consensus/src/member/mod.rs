@@ -330,6 +330,7 @@ impl Member {
             .then(|| waiting.unwrap_or(Waiting::ToCatchUp))
             .or(stall)
             .or(has_outdated_excuse.then_some(Waiting::ForExcuseToEnd));
-        Status { role, leader, witnesses: lists.settled_machines(), waiting }
+        let log_end = self.last_log_id().map(|id| (id.leader_id.term, id.index()));
+        Status { role, leader, witnesses: lists.settled_machines(), waiting, log_end }
     }
 }

@@ -99,6 +99,9 @@ impl Turns {
         match message {
             Outgoing::Reply(Reply::Status(status)) => {
                 let known = self.log.status();
+                status.log_end = known.log_end;
+                status.may_need_recovery =
+                    known.waiting.as_ref().is_some_and(|it| it.may_need_recovery());
                 status.waiting = known.waiting.map(|waiting| waiting.to_string());
                 status.witnesses = known.witnesses.into_iter().map(MachineName).collect();
                 status.cpu_ms = cpu_ms();
