@@ -74,9 +74,7 @@ impl World {
     fn help_along(&mut self, calm: Micros) {
         let status = self.status();
         let is_idle = self.operators.values().all(Operator::only_watches);
-        for (machine, _) in
-            status.excluded.into_iter().filter(|(_, why)| is_idle && why == "drained")
-        {
+        for machine in self.drained().into_iter().filter(|_| is_idle) {
             self.request(|key| Request::Drain { key, machine, drained: false });
         }
         for job in status.jobs {

@@ -37,6 +37,8 @@ pub struct Export {
     stages: VecDeque<BTreeMap<StoreRequestTarget, StoreRequest>>,
     /// The copy of each pack on its third holder. Every machine is that equally often.
     third_copies: Vec<(PackId, MachineName)>,
+    /// Says who should hold its packs, if they are out of reach.
+    manifest: Manifest,
     absent_since_ms: Option<u64>,
     is_resumable: bool,
 }
@@ -102,6 +104,7 @@ impl Export {
             store_requests: StoreRequests::new(manifest.job(), folder),
             stages: [drafting, copying, assembling, sealing].into(),
             third_copies,
+            manifest: manifest.clone(),
             absent_since_ms: None,
             is_resumable,
         }
@@ -165,7 +168,12 @@ impl Export {
         if let Some(failure) = &self.store_requests.failure {
             return Step::Done(Err(failure.clone()));
         } else if self.absent_since_ms.is_some_and(|since_ms| now_ms >= since_ms + ABSENCE_MAX_MS) {
-            return Step::Done(Err("no machine that is up has all of the checkpoint".into()));
+            let needed = inventory.needed_for(&self.manifest, self.packs());
+            let needed = Vec::from_iter(needed.iter().map(MachineName::to_string)).join(", ");
+            return Step::Done(Err(format!(
+                "no machine that is up has all of the checkpoint; bring back {}, and export again",
+                if needed.is_empty() { "a node" } else { &needed }
+            )));
         }
         let (store_requests, mut orders) = (&mut self.store_requests, Vec::new());
         for (&target, store_request) in stage {

@@ -53,8 +53,9 @@ impl Inventory {
         let packs = manifest.pending_packs().chain(pages);
         // Each question would take up another thread of a store whose disk hangs.
         let replaced: BTreeSet<_> = self.connected().filter(|it| self.is_replaced(it)).collect();
-        let asked =
-            |pack| self.holders(pack).filter(|it| !replaced.contains(it)).cloned().collect();
+        let asked = |pack| {
+            self.staying_holders(pack).filter(|it| !replaced.contains(it)).cloned().collect()
+        };
         let holders: BTreeSet<BTreeSet<_>> = packs.map(asked).collect();
         let sessions = holders.iter().flatten().map(|name| (name.clone(), self.session(name)));
         let sessions: BTreeMap<_, _> = sessions.collect();

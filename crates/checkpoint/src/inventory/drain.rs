@@ -1,7 +1,8 @@
 //! Moves copies off drained machines, and says when such a machine is no longer needed.
 //!
 //! A copy on a drained machine can still be read, but it does not count toward the copies that a pack
-//! should have. The pack is therefore repaired like one that has lost a copy.
+//! should have. The pack is therefore repaired like one that has lost a copy, and a checkpoint is
+//! acknowledged only on the word of machines that stay (`journal/drained-copies.md`).
 
 use std::collections::BTreeSet;
 
@@ -22,6 +23,16 @@ impl Inventory {
         }
     }
 
+    /// The connected machines that are not drained.
+    pub fn staying(&self) -> impl Iterator<Item = &MachineName> {
+        self.connected().filter(|name| !self.drained.contains(name))
+    }
+
+    /// Those of them that hold this pack.
+    pub(super) fn staying_holders(&self, pack: PackId) -> impl Iterator<Item = &MachineName> {
+        self.holders(pack).filter(|name| !self.drained.contains(name))
+    }
+
     /// Whether a job or a reader still relies on a copy on this machine. It costs O(1) for each pack
     /// on the machine.
     pub fn relies_on<'a>(&self, name: &MachineName, owner: impl Fn(JobId) -> Owner<'a>) -> bool {
@@ -37,7 +48,7 @@ impl Inventory {
 
     /// Whether enough machines that are not drained are connected to take this machine's copies.
     pub fn can_evacuate<'a>(&self, name: &MachineName, owner: impl Fn(JobId) -> Owner<'a>) -> bool {
-        let others = self.connected().filter(|name| !self.drained.contains(name)).count();
+        let others = self.staying().count();
         others >= self.copies_possible()
             && self.packs_on(name).all(|pack| self.copies_wanted(pack, &owner) <= others)
     }
@@ -65,7 +76,7 @@ impl Inventory {
     }
 
     fn is_short_without_drained(&self, pack: PackId, wanted: usize) -> bool {
-        self.holders(pack).filter(|holder| !self.drained.contains(holder)).count() < wanted
+        self.staying_holders(pack).count() < wanted
     }
 
     pub(super) fn packs_on(&self, name: &MachineName) -> impl Iterator<Item = PackId> {

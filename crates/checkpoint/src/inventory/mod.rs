@@ -180,9 +180,9 @@ impl Inventory {
         }
     }
 
-    /// Where the next checkpoint should go, or `None` if too few machines are connected.
+    /// Where the next checkpoint should go, or `None` if too few machines stay.
     pub fn copysets(&self, now_ms: u64) -> Option<Copysets> {
-        let mut machines: Vec<_> = self.machines.iter().collect();
+        let mut machines: Vec<_> = self.staying().map(|it| (it, &self.machines[it])).collect();
         machines.sort_by_key(|(name, _)| self.reluctance(name, now_ms));
         let willing = machines.partition_point(|(name, _)| self.reluctance(name, now_ms).is_none());
         let chosen = machines.into_iter().take(willing.max(COPIES));
@@ -200,6 +200,11 @@ impl Inventory {
     /// The sets over all connected machines, however few.
     pub fn ring(&self) -> Option<Copysets> {
         Copysets::over_any(self.machines.iter().map(|(name, it)| (name.clone(), it.store)))
+    }
+
+    /// The sets over those that stay.
+    pub fn staying_ring(&self) -> Option<Copysets> {
+        Copysets::over_any(self.staying().map(|name| (name.clone(), self.machines[name].store)))
     }
 
     /// The sets over those of them that have not lately failed to store a pack, if there are any.
@@ -222,13 +227,13 @@ impl Inventory {
 
     /// The evidence for a checkpoint that was meant for three machines, if it lacks only third copies.
     pub fn safety_but_for_one(&self, manifest: &Manifest) -> Option<Safety> {
-        let safety = self.safety_with(manifest, self.machines.len().clamp(1, COPIES - 1))?;
+        let safety = self.safety_with(manifest, self.staying().count().clamp(1, COPIES - 1))?;
         ((safety.machines_min as usize) < COPIES && self.safety(manifest).is_none())
             .then_some(safety)
     }
 
     /// Whether every pack that the pending checkpoint writes or inherits is synced on enough
-    /// connected machines. It costs O(fields) while they are not.
+    /// machines that stay. It costs O(fields) while copies are still arriving.
     pub fn safety(&self, manifest: &Manifest) -> Option<Safety> {
         let sources = manifest.pending_sources().filter(|_| self.machines.len() >= COPIES)?;
         for (&field, &checkpoint) in &sources {
@@ -242,12 +247,15 @@ impl Inventory {
 
     /// The evidence that each of the pending checkpoint's packs has so many copies.
     fn safety_with(&self, manifest: &Manifest, copies: usize) -> Option<Safety> {
-        let stored = |pack| self.copies.get(pack).filter(|entry| entry.holders.len() >= copies);
+        let stored = |pack| {
+            let count = self.staying_holders(pack).count();
+            Some((count, self.copies.get(pack).filter(|_| count >= copies)?.bytes))
+        };
         let entries = manifest
             .pending()
             .and(manifest.pending_packs().map(stored).collect::<Option<Vec<_>>>())?;
-        let fewest = entries.iter().map(|entry| entry.holders.len()).min().unwrap_or(copies);
-        let bytes = entries.iter().map(|entry| entry.bytes).fold(0, u64::saturating_add);
+        let fewest = entries.iter().map(|&(count, _)| count).min().unwrap_or(copies);
+        let bytes = entries.iter().map(|&(_, bytes)| bytes).fold(0, u64::saturating_add);
         Some(Safety { machines_min: fewest as u32, bytes })
     }
 

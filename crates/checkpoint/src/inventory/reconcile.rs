@@ -143,10 +143,9 @@ impl Inventory {
                 at_ms <= self.now_ms || self.has_lost_recipient(pack, manifest)
             })
         });
-        // The packs of a pending checkpoint are still arriving, and are moved once it is saved.
         let leaving = self.packs_to_evacuate().into_iter().filter_map(in_use);
         let leaving = leaving.filter(|(pack, manifest)| {
-            manifest.pending() != Some(pack.checkpoint) && !self.repairs.contains_key(pack)
+            !self.is_arriving(*pack, manifest) && !self.repairs.contains_key(pack)
         });
         let stalled = self.stalled_packs().filter(|pack| !self.repairs.contains_key(pack));
         let due = due.chain(leaving).chain(stalled.filter_map(in_use));
@@ -166,16 +165,25 @@ impl Inventory {
         orders
     }
 
+    /// Whether a new pack may still be on its way to one of its holders, and that one is not late.
+    fn is_arriving(&self, pack: PackId, manifest: &Manifest) -> bool {
+        let is_expected =
+            |name| self.lacks_on(name, pack) && self.last_failure(name, self.now_ms).is_none();
+        manifest.pending() == Some(pack.checkpoint)
+            && manifest.holders(pack).iter().any(is_expected)
+    }
+
+    fn lacks_on(&self, name: &MachineName, pack: PackId) -> bool {
+        self.machines.get(name).is_some_and(|machine| !machine.packs.contains(&pack))
+    }
+
     /// Whether a new pack has reached all of its holders that are still here. No more copies are on
     /// their way then, and a job may be held back until there are enough.
     fn has_lost_recipient(&self, pack: PackId, manifest: &Manifest) -> bool {
-        let is_awaited = |name: &MachineName| {
-            self.machines.get(name).is_some_and(|machine| !machine.packs.contains(&pack))
-        };
         // A new leader has yet to hear from the holders.
         self.now_ms >= self.grace_ms
             && manifest.pending() == Some(pack.checkpoint)
-            && !manifest.holders(pack).iter().any(is_awaited)
+            && !manifest.holders(pack).iter().any(|name| self.lacks_on(name, pack))
     }
 
     fn start_repair(
@@ -210,7 +218,8 @@ impl Inventory {
         };
         let target = willing.or_else(|| lacking().min_by_key(|&name| rank(name)))?.clone();
         let busy = self.repairs.values().filter(|other| other.target.as_ref() == Some(&target));
-        let is_useless = (self.drained.contains(&target) && !self.is_short_without_stalled(pack))
+        let readable = entry.holders.iter().filter(|holder| !self.is_stalled(holder)).count();
+        let is_useless = (self.drained.contains(&target) && readable >= COPIES)
             || (self.is_stalled(&target) && self.is_replicated(pack));
         if is_useless || busy.count() >= REPAIRS_PER_TARGET_MAX {
             return None;

@@ -52,7 +52,7 @@ impl Inventory {
         self.needed(manifest).is_empty()
     }
 
-    fn needed_for(
+    pub(crate) fn needed_for(
         &self,
         manifest: &Manifest,
         packs: impl Iterator<Item = PackId>,

@@ -95,19 +95,20 @@ impl Inventory {
         self.machines.get(name).is_some_and(|machine| machine.backlog.is_late(before_ms))
     }
 
-    /// Whether enough machines are connected for a checkpoint, but too few have a disk that answers.
+    /// Whether enough machines stay for a checkpoint, but too few have a disk that answers.
     pub fn lacks_answering_disks(&self, now_ms: u64) -> bool {
-        let answering = self.machines.iter().filter(|(name, machine)| {
+        let answering = self.staying().filter(|&name| {
+            let machine = &self.machines[name];
             let mut late = machine.silent_since_ms.into_iter().chain(machine.backlog.late_at_ms);
             self.last_failure(name, now_ms).is_none()
                 || late.all(|since_ms| now_ms < since_ms + AWAITED_MS_MAX)
         });
-        self.machines.len() >= COPIES && answering.take(COPIES).count() < COPIES
+        self.staying().nth(COPIES - 1).is_some() && answering.take(COPIES).count() < COPIES
     }
 
-    /// Whether a pack has too few copies in stores that are not stalled.
+    /// Whether a pack has too few copies in stores that are neither stalled nor drained.
     pub(super) fn is_short_without_stalled(&self, pack: PackId) -> bool {
-        self.holders(pack).filter(|holder| !self.is_stalled(holder)).count() < COPIES
+        self.staying_holders(pack).filter(|holder| !self.is_stalled(holder)).count() < COPIES
     }
 
     /// The packs that must be copied because one or two holders are stalled. Three are taken to be slow

@@ -55,12 +55,12 @@ impl Inventory {
         pages.take_while(fits).collect()
     }
 
-    /// Whether three connected machines have reported this pack.
+    /// Whether three machines that stay have reported this pack.
     pub fn is_replicated(&self, pack: PackId) -> bool {
-        self.holders(pack).count() >= COPIES
+        self.staying_holders(pack).count() >= COPIES
     }
 
-    /// Asks each holder of these packs to verify them, once for each pending checkpoint. A stalled
+    /// Asks each holder that stays to verify these packs, once for each pending checkpoint. A stalled
     /// one is asked only if the others are too few.
     pub fn request_verification(
         &mut self,
@@ -71,7 +71,8 @@ impl Inventory {
         let mut requests = BTreeMap::<MachineName, Vec<PackId>>::new();
         for &pack in packs {
             for name in self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders) {
-                if self.is_stalled(name) && !self.is_short_without_stalled(pack) {
+                let is_spared = self.is_stalled(name) && !self.is_short_without_stalled(pack);
+                if is_spared || self.drained.contains(name) {
                     continue;
                 }
                 let Some(machine) = self.machines.get_mut(name) else { continue };
@@ -90,7 +91,8 @@ impl Inventory {
     /// How the verification of this pack for the pending checkpoint stands. It is void if too few
     /// of the copies that were to be read remain.
     pub fn verification_status(&self, manifest: &Manifest, pack: PackId) -> ConfirmationStatus {
-        let asked = self.holders(pack).filter_map(|it| self.machines[it].verifications.get(&pack));
+        let asked =
+            self.staying_holders(pack).filter_map(|it| self.machines[it].verifications.get(&pack));
         let asked: Vec<_> = asked.filter(|it| Some(it.checkpoint) == manifest.pending()).collect();
         match asked.iter().filter(|it| it.is_passed).count() {
             passed if passed >= COPIES => ConfirmationStatus::Enough(passed as u32),

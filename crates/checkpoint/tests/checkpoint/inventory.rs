@@ -333,10 +333,11 @@ fn packs_and_pages_leave_drained_machines_before_those_are_called_unneeded() {
     world.settle(0);
     assert!(drained.iter().all(|holder| is_needed(&world, holder)));
     world.deliver(0);
-    assert!(world.acknowledge());
+    assert!(!world.acknowledge(), "its copies on drained machines do not count");
     assert!(drained.iter().all(|holder| is_needed(&world, holder)));
 
     world.settle(0);
+    assert!(world.acknowledge());
     assert!(!drained.iter().any(|holder| is_needed(&world, holder)));
     for pack in world.manifest.saved_packs().chain([page]) {
         assert_eq!(world.holders(pack).iter().filter(|it| !drained.contains(it)).count(), 3);

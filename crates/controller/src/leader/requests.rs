@@ -19,8 +19,8 @@ pub(super) struct Requests {
     /// earlier drain is applied.
     deferred: BTreeMap<ConnId, Request>,
     proposed: BTreeMap<RetryKey, Vec<(ConnId, Request)>>,
-    /// The latest drain. The next is judged only once this is applied, since two drains that each
-    /// leave enough machines may not do so together.
+    /// The latest drain, or end of one. The next drain is judged only once this is applied, since two
+    /// that each leave enough machines may not do so together.
     drain: Proposal,
     /// The job and the next event for each client that follows one.
     followers: BTreeMap<ConnId, (JobId, u64)>,
@@ -73,17 +73,22 @@ impl Requests {
             let is_drain = ask.is_ok() && matches!(request, Request::Drain { drained: true, .. });
             let depends_on_nodes = is_drain || matches!(ask, Err(Refusal::Invalid(_)));
             if (depends_on_nodes && !now.has_heard_all())
-                || (is_drain && !out.is_applied(self.drain))
+                || (is_drain && self.is_proposing_drain(out))
             {
                 return drop(self.deferred.insert(conn, request));
             }
             let ask = Box::new(ask.unwrap_or_else(Ask::Refuse));
             let proposal = out.propose(Op::Ask(key, request.digest(), ask));
-            if is_drain {
+            if matches!(request, Request::Drain { .. }) {
                 self.drain = proposal;
             }
         }
         self.proposed.entry(key).or_default().push((conn, request));
+    }
+
+    /// Whether the drained machines will change before anything that is proposed now is applied.
+    pub fn is_proposing_drain(&self, out: &Output) -> bool {
+        !out.is_applied(self.drain)
     }
 
     pub fn answer(&mut self, conn: ConnId, reply: Reply, out: &mut Output) {

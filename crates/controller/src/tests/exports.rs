@@ -5,7 +5,7 @@ use stencil_protocol::Incarnation;
 use stencil_protocol::client::{Exporting, FromDriver, Receipt, Reply, Request, RetryKey};
 use stencil_protocol::export::{Description, ExportId};
 use stencil_protocol::node::{FromNode, StoreRequestId, StoreRequestTarget};
-use stencil_protocol::status::EventKind;
+use stencil_protocol::status::{EventKind, JobState};
 
 use super::*;
 use crate::Command;
@@ -158,4 +158,19 @@ fn a_failed_jobs_fallback_outranks_the_exports_before_it_and_no_later_one() {
     assert!((earlier.iteration + 1..provisional.iteration).contains(&description.iteration));
     assert!(description.descends_from(&earlier) && !description.descends_from(&provisional));
     assert!(!earlier.precedes(&description.id.unwrap()));
+}
+
+#[test]
+fn the_export_of_a_job_that_waits_for_its_checkpoint_fails_and_names_the_holders() {
+    let (mut world, mut driver) = running(6, |_| ());
+    driver.run(&mut world, 3000);
+    let state = world.controller.snapshot();
+    let pack = state.named("job").unwrap().checkpoints.manifest.saved_packs().next().unwrap();
+    world.machines.iter_mut().for_each(|machine| machine.is_up = !machine.packs.contains(&pack));
+    driver.run(&mut world, 20_000);
+    let JobState::WaitingForMachines(holders) = world.job("job").state else { panic!() };
+    world.ask(export(9001, "/x", Exporting::Once));
+    driver.run(&mut world, 35_000);
+    let said = format!("{:?}", receipt(&mut world, 9001));
+    assert!(holders.iter().all(|it| said.contains(&it.to_string())), "{said}");
 }

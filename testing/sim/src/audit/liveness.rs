@@ -93,10 +93,9 @@ impl World {
         let live = others.filter(|other| !matches!(other.state, JobState::Ended(_)));
         let held: usize = live.map(|other| other.workers.len() + other.spares as usize).sum();
         held > 0 && {
-            let mut drained = self.status().excluded;
-            drained.retain(|(_, why)| why == "drained");
+            let drained = self.drained();
             let machines = self.workers.keys().map(|&pid| self.host_of(pid).machine_name());
-            held >= machines.filter(|machine| drained.iter().all(|it| it.0 != *machine)).count()
+            held >= machines.filter(|machine| !drained.contains(machine)).count()
         }
     }
 

@@ -129,6 +129,12 @@ impl World {
         self.audit.effort = effort::Effort::since(self.now);
     }
 
+    /// The machines that are drained, by the committed log.
+    pub(crate) fn drained(&mut self) -> Vec<stencil_protocol::MachineName> {
+        let excluded = self.status().excluded.into_iter();
+        excluded.filter(|(_, why)| why == "drained").map(|(machine, _)| machine).collect()
+    }
+
     pub(crate) fn is_overdue(&self) -> bool {
         self.audit.effort.is_overdue(self.now, self.audit.input_monitor.learned())
     }
@@ -238,7 +244,9 @@ impl World {
                     "{checkpoint:?} of {label} left out {field:?}, which is live"
                 ));
             }
-            let copies = self.copies(id, true);
+            // The checkpoint before it is now deleted, so copies on drained machines do not count.
+            let (mut copies, drained) = (self.copies(id, true), self.drained());
+            copies.values_mut().for_each(|machines| machines.retain(|it| !drained.contains(it)));
             self.history.about(self.now, &label, JobFact::Acknowledged(checkpoint, copies));
         }
         self.moments.push(Moment::Event(event.clone()));

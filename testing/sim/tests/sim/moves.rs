@@ -2,6 +2,7 @@
 
 use stencil_protocol::client::Request;
 use stencil_protocol::peer::{Content, Header};
+use stencil_sim::Entry;
 
 use crate::*;
 
@@ -45,6 +46,32 @@ fn a_drain_hands_every_partition_to_the_spare_in_one_patch() {
     let counts = conclude(world);
     assert_eq!((counts["a patch for a drain"], counts["a partition moves"]), (1, 10));
     assert!(!counts.keys().any(|path| path.starts_with("a rollback")));
+}
+
+/// The simulator also checks each acknowledgement against the machines that are drained.
+#[test]
+fn a_job_outlives_the_machines_that_were_drained_as_a_save_to_them_began() {
+    for seed in 0..12 {
+        let mut world = World::new(Setup { sync_time: 40 * MS, ..setup(seed, 8) });
+        world.run_for(10 * SECOND);
+        world.add_job(spec(NAME), ring(16, 8000), false);
+        wait_for_event(&mut world, is_saved);
+        let doomed = world.holders(JOB).into_values().next().unwrap();
+        wait(&mut world, |it| matches!(it, Moment::Committed(Entry::Checkpoint)).then_some(()));
+        for machine in doomed.iter().map(|host| host.machine_name()) {
+            world.request(|key| Request::Drain { key, machine, drained: true });
+        }
+        world.run_until(120 * SECOND, |world| world.status().excluded.len() == doomed.len());
+        wait_for_event(&mut world, is_saved);
+        for hosts in world.holders(JOB).into_values() {
+            assert!(hosts.iter().filter(|it| !doomed.contains(it)).count() >= 3, "{hosts:?}");
+        }
+        for &host in &doomed {
+            world.pids_on(host).into_iter().for_each(|pid| world.kill(pid));
+        }
+        kill_a_worker(&mut world);
+        assert!(!conclude(world).contains_key("a job waits for machines"));
+    }
 }
 
 #[test]

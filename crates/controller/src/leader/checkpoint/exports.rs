@@ -66,7 +66,7 @@ impl Exports {
                 }
                 work => work,
             };
-            let has_machines = registry.node_conns().len() >= COPIES;
+            let has_machines = inventory.staying().nth(COPIES - 1).is_some();
             let work =
                 work.or_else(|| begin(job, jobs.get(job.id), has_machines, inventory, now, out));
             let Some(mut work) = work else { continue };
@@ -125,7 +125,7 @@ fn begin(
     let has_driver = coordinator.is_some_and(|it| it.driver.conn().is_some());
     let awaits_driver = has_driver && job.export_awaits_driver(wall_ms);
     let is_on_workers = job.is_running() && job.run.placed;
-    let can_save = has_machines && !is_stalled;
+    let can_save = has_machines && !is_stalled && job.waiting.is_empty();
     let (folder, request) = match (&exports.request, &exports.periodic) {
         (Some(_), _)
             if can_save && (awaits_driver || (is_on_workers && job.export_needs_checkpoint())) =>

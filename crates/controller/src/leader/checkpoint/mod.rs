@@ -65,8 +65,8 @@ pub(super) struct FailedWrite {
     pub reason: String,
 }
 
-const TOO_FEW_MACHINES: &str = "no checkpoint can be saved, since fewer than three machines are up; \
-    a failure would undo all work since the last one, or since the start";
+const TOO_FEW_MACHINES: &str = "no checkpoint can be saved, since fewer than three machines are up \
+    and not drained; a failure would undo all work since the last one, or since the start";
 const TOO_FEW_DISKS: &str = "no checkpoint can be saved, since a disk has stopped answering and no \
     other can take its place; a failure would undo all work since the last one, or since the start";
 
@@ -318,7 +318,7 @@ impl Checkpointer {
         now: Clock,
     ) -> Option<Safety> {
         let pending = job.checkpoints.pending.as_ref()?;
-        let is_hopeless = inventory.connected().count() <= COPIES
+        let is_hopeless = inventory.staying().count() <= COPIES
             || self.is_failing()
             || job.checkpoints.is_provisional();
         if !(is_hopeless && now.has_heard_all()) {
@@ -458,7 +458,8 @@ impl Checkpointer {
                 && (demand.history_bytes > HISTORY_BYTES_PROVISIONAL || demand.is_saved_lost));
         inventory.forgive(schedule.misses(), now.ms);
         let is_enough = |it: &Copysets| !it.are_lone() || may_rest_on_one_machine(job, demand);
-        let provisional = || inventory.ring().filter(|it| wants_provisional && is_enough(it));
+        let provisional =
+            || inventory.staying_ring().filter(|it| wants_provisional && is_enough(it));
         // A driver does not wait for room on a third disk.
         let is_short_of_room = (demand.is_for_files && schedule.is_failing()) || is_stuck;
         let with_room = is_short_of_room.then(|| inventory.willing_ring(now.ms)).flatten();
@@ -478,7 +479,7 @@ impl Checkpointer {
             let begin = AttemptOp::Checkpoint { copysets, deadline_ms, is_whole, above };
             self.proposal = out.propose_for_attempt(job, begin);
         }
-        self.check_machines(job, inventory.connected().count(), now, out);
+        self.check_machines(job, inventory.staying().count(), now, out);
     }
 
     /// Tells the schedule the job's size and speed. `block_us` is the time that one block takes.

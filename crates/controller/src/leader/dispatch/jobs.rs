@@ -161,7 +161,7 @@ impl Leader {
             return;
         };
         // A job is not held for a checkpoint that could only time out.
-        checkpoints.check_machines(job, inventory.connected().count(), now, out);
+        checkpoints.check_machines(job, inventory.staying().count(), now, out);
         if let Some(failed) = checkpoints.failed_write(job).cloned()
             && inventory.unreachable(&job.checkpoints.manifest, Some(&failed.machine)).is_some()
         {
@@ -173,6 +173,7 @@ impl Leader {
             && (led.driver.conn().is_some() || !job.export_needs_checkpoint());
         let may_save = checkpoints.is_reached(job, ranks, expects_answers, now.ms)
             && !led.record.is_in_doubt(job, out)
+            && !self.requests.is_proposing_drain(out)
             && !checkpoints.lacks_second_copies(job, demand, inventory);
         let mut evidence = checkpoints.poll(job, may_save, inventory, registry, now, out);
         let is_awaited = demand.is_for_files || checkpoints.is_stuck_on_history(job);
