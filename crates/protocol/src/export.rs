@@ -75,25 +75,10 @@ pub struct Description {
 }
 
 impl Description {
-    /// Which of its script's jobs it is of, as far as that can be told.
-    ///
-    /// Earlier versions did not say, but under `--name` they called a script's Nth job `NAME-N`, and
-    /// its cluster had then seen the jobs before it.
-    pub fn likely_number_in_script(&self) -> Option<u32> {
-        let Some(RunId::Started(_, earlier_jobs)) = self.id.map(|id| id.run) else {
-            return self.number_in_script;
-        };
-        let digits = self.job.rsplit_once('-')?.1;
-        let number: u32 = digits.parse().ok().filter(|_| !digits.starts_with(['0', '+']))?;
-        (u64::from(number) - 1 <= earlier_jobs).then_some(number)
-    }
-
-    /// Whether it is an earlier version's, of a job with a random name. That may have been any of
-    /// the jobs that its script left unnamed.
-    pub fn is_of_any_unnamed_job(&self) -> bool {
-        let is_digit = |it| matches!(it, b'0'..=b'9' | b'a'..=b'f');
-        let is_random = |end: &str| end.len() == 6 && end.bytes().all(is_digit);
-        self.author.is_none() && self.job.rsplit_once('-').is_some_and(|it| is_random(it.1))
+    /// Whether commit c052d20 or an earlier one wrote it. Those did not record which of a script's
+    /// jobs it is of, which way its axes run, which tiles its loop had edited, or whose outputs it has.
+    pub fn is_legacy(&self) -> bool {
+        self.author.is_none()
     }
 
     /// Whether the job came here by way of `other`, so that this export outranks that one.
@@ -393,7 +378,7 @@ impl FieldDescription {
 }
 
 /// Begins the [`code_hash`] of a Python kernel. Change it when the same kernel is pickled otherwise.
-pub const PICKLING: &str = "2:";
+pub const PICKLING: &str = "3:";
 
 /// What tells this kernel's code from other code, as [`Description::kernels`] lists it.
 pub fn code_hash(kernel: &KernelSpec) -> String {

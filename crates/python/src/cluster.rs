@@ -68,18 +68,18 @@ impl Cluster {
 
     fn open(
         &self,
-        name_and_place: (String, Option<u32>, Option<String>, bool, bool),
+        name_and_place: (String, Option<u32>, Option<String>, bool),
         workers_and_spares: (Option<u32>, u32),
         iterations: Option<u64>,
         seconds: [Option<f64>; 3],
         balance: bool,
         placement: &str,
     ) -> PyResult<Job> {
-        let (name, number, asked, is_first, is_in_loop) = name_and_place;
+        let (name, number, asked, is_first) = name_and_place;
         let mut spec =
             JobSpec { iterations: iterations.map(Iteration), balance, ..job_spec(&name) };
         (spec.number_in_script, spec.name_in_script) = (number, asked);
-        (spec.is_named_as_first, spec.is_opened_in_loop) = (is_first, is_in_loop);
+        spec.is_named_as_first = is_first;
         // Only a script can be kept from harming a finished job's files, and not a whole command.
         spec.has_epilogue = std::env::var_os("STENCIL_SUBMITTED_FROM").is_some();
         (spec.workers, spec.spares) = workers_and_spares;

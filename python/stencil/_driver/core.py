@@ -37,8 +37,6 @@ class JobCore(Described):
     _outputs: list[Any]
     _heirs: list[Any]
     """The outputs that take their stores over once the job has loaded its export."""
-    _checks: list[tuple[int, Callable[[], None]]]
-    """Each is called as soon as so many iterations have ended."""
     _tiles = 0
     """The number of tiles in the job's largest grid."""
     _staggered_axes: frozenset[int] = frozenset()
@@ -83,8 +81,6 @@ class JobCore(Described):
     def end_iteration(self) -> None:
         """Ends an iteration, in a loop that does not use `steps`. Progress counts these."""
         self._native.end_iteration()
-        while self._checks and self._checks[0][0] <= self.iteration:
-            self._checks.pop(0)[1]()
         if self._follower:
             self._follower.on_iteration()
 

@@ -1,6 +1,5 @@
 """What a script's jobs are called, and which of them takes the given name and its export."""
 
-import dis
 import errno
 import hashlib
 import itertools
@@ -13,12 +12,9 @@ import subprocess
 import sys
 from contextlib import suppress
 from pathlib import Path
-from types import FrameType
 from typing import Any, NamedTuple
 
 from stencil import _native
-from stencil._capture.origin import users_frames
-from stencil._driver import later_jobs
 from stencil.errors import Refused
 
 _NAMER = "STENCIL_JOB_NAMER"
@@ -31,7 +27,7 @@ _named = itertools.count(1)
 _reserved: dict[str, socket.socket] = {}
 _managers: set[tuple[int, ...]] = set()
 """The identities of the children that `multiprocessing` has started as managers."""
-_claimants: set[str | None] = set()
+_claimants: set[str] = set()
 """A later job that asks for one of these names may be the one whose export the first has taken."""
 _lineage = secrets.token_hex(16)
 """What only this process and its forks know. `stencil run` draws it before the script."""
@@ -44,7 +40,6 @@ class Naming(NamedTuple):
     number: int | None
     asked: str | None
     is_named_as_first: bool = False
-    is_one_of_several: bool = False
 
 
 def name_job(asked: str | None, is_reference: bool) -> Naming:
@@ -66,21 +61,28 @@ def name_job(asked: str | None, is_reference: bool) -> Naming:
             )
         chosen = os.environ.get("STENCIL_JOB_NUMBER")
         name = given if str(nth) == (chosen or "1") else f"{given}-{nth}"
-        is_first, has_others = nth == 1 and not chosen, any(map(_is_in_loop, users_frames()))
-        has_others |= is_first and later_jobs.is_one_certain(users_frames())
-        return Naming(name, number, asked, is_first, has_others)
+        return Naming(name, number, asked, nth == 1 and not chosen)
     script = re.sub(r"\W+", "-", Path(sys.argv[0]).stem, flags=re.ASCII).strip("-_")[:40]
     return Naming(asked or f"{script or 'python'}-{secrets.token_hex(3)}", number, asked)
 
 
 def note_opened(naming: Naming, job: _native.Job) -> None:
     """An export may not say which job it is of, or the script may have gained jobs since."""
-    if naming.is_named_as_first and (place := job.exported_place()):
-        name, number, asked, is_of_any_unnamed = place
-        if naming.asked != (name if number is None else asked):
-            _claimants.update({name, asked or name} - {naming.asked})
-        if is_of_any_unnamed and naming.asked != name:
-            _claimants.add(None)
+    if not (place := job.exported_place()):
+        return
+    name, number, asked, is_legacy = place
+    if is_legacy and not all(map(os.environ.get, ("STENCIL_SAME_SCRIPT", "STENCIL_JOB_NUMBER"))):
+        job.leave(None)
+        raise Refused(
+            f"the export for `{naming.name}` is from a version of Stencil that recorded too little "
+            "to check a script against it. See that this script has the exported one's mask, "
+            "coordinates and outputs, with the outputs in the same order. Then run the same "
+            "command with `--same-script --job-number N` before any `--`, where N says which of "
+            "the script's jobs was exported, and 1 is the first. To edit those, export the resumed "
+            "job again, or begin a new job from the data that `stencil.open_checkpoint` gives"
+        )
+    if naming.is_named_as_first and naming.asked != (name if number is None else asked):
+        _claimants.update({name, asked or name} - {naming.asked})
 
 
 def note_finished(name: str) -> None:
@@ -103,11 +105,6 @@ def is_export_unused() -> bool:
     listed = subprocess.run(command, capture_output=True, text=True, check=False).stdout
     jobs = map(json.loads, listed.splitlines())
     return any((job["name"], job["state"]) == (name, "queued") for job in jobs)
-
-
-def _is_in_loop(frame: FrameType) -> bool:
-    loops = (it for it in dis.get_instructions(frame.f_code) if it.opname == "FOR_ITER")
-    return any(it.offset < frame.f_lasti < it.argval for it in loops)
 
 
 def _claim_name(given: str) -> bool:

@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import hashlib
 import json
-import pickletools
 import re
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import asdict, dataclass, field, replace
@@ -148,14 +147,6 @@ def layout_digest(arrays: Mapping[str, Any]) -> str:
     return digest({name: [it["shape"][1:], *map(it.get, _LAYOUT)] for name, it in growing.items()})
 
 
-class Rival(NamedTuple):
-    """Another position that a store from before manifests may have had in its script."""
-
-    position: Manifest
-    may_be_own: bool
-    """Whether the store's files leave that open."""
-
-
 class Export(NamedTuple):
     """The export that a job was resumed from."""
 
@@ -212,50 +203,29 @@ class Newcomer:
 
     def recognise(
         self, found: Manifest, path: Path, has_stage: Callable[[Manifest], bool | None]
-    ) -> tuple[Manifest, list[Rival]]:
+    ) -> Manifest:
         """`found`, with the number that the export knows it by, if the store itself has none.
 
-        Also returns it with each other number that it may have had. `has_stage` says whether the
-        store has the record that is staged under a number, if that can be told.
+        That is its position among the script's outputs, which `--same-script` has confirmed.
+        `has_stage` says whether the store has the record that is staged under a number, if that
+        can be told.
         """
         export = self.export
         if not (export and export.job == UNNAMED and found.has_first_names):
-            return found, []
+            return found
         if self.job in found.jobs and export.is_loaded:
-            return found, []
-        is_mean = "time_bounds" in found.arrays
-        numbered = (replace(found, number=number) for number in range(len(export.fields)))
-        alike = [
-            it
-            for it in numbered
-            if it.id in export.fields
-            and is_mean == (f"{it.prefix}: weight" in export.fields)
-            and _means(it, export) <= {*found.arrays} - {*_AXES}
-        ]
-        if all(it.id in self.others for it in alike):
-            return self._unused(replace(found, has_first_names=False)), []
-        if any(has_stage(it) and it.id not in self.others for it in alike):
-            alike = [it for it in alike if has_stage(it)]
-        free = [it for it in alike if has_stage(it) is not False and it.id not in self.others]
-        if not free:
+            return found
+        own = replace(found, number=len(self.others))
+        if own.id not in export.fields:
+            return self._unused(replace(found, has_first_names=False))
+        was_mean = f"{own.prefix}: weight" in export.fields
+        if was_mean != ("time_bounds" in found.arrays) or has_stage(own) is False:
             raise BadInput(
                 f"{path} does not have the last record that the exported job took, so another run "
                 "may have written there since, or the script's outputs are in another order; put "
                 "those back as they were, or name a new folder"
             )
-        if len(free) > 1 and (paths := _exported_paths(export)):
-            were = [(it, paths[it.number]) for it in free if it.number < len(paths)]
-            free = [it for it, was in were if was == path] or [
-                it for it, was in were if was.name == path.name
-            ]
-            if len(free) != 1:
-                raise BadInput(
-                    f"the export is from a release that knew outputs by their paths, and {path} "
-                    "could be any of several; give the folder the name that it had"
-                )
-        # A script without declared state repeats its outputs, and is checked as it does.
-        rivals = (Rival(it, has_stage(it) is not False) for it in alike if it is not free[0])
-        return free[0], [] if export.driver_state else [*rivals]
+        return own
 
     def has_exported(self, found: Manifest) -> bool:
         """Whether the export was made while its job wrote to this store."""
@@ -274,26 +244,8 @@ class Newcomer:
         return manifest
 
 
-def _means(manifest: Manifest, export: Export) -> set[str]:
-    """The fields whose sums the export has for this store."""
-    start = f"{manifest.prefix}: sum of "
-    return {name.removeprefix(start) for name in export.fields if name.startswith(start)}
-
-
 def _makers(export: Export) -> set[str]:
     ids = (
         re.fullmatch(r"output \d+(?: record)? of ([^:]+)(?:: record)?", it) for it in export.fields
     )
     return {id[1] for id in ids if id}
-
-
-def _exported_paths(export: Export) -> list[Path]:
-    """The paths of the outputs, in order, in a restart point from before stores had manifests.
-
-    The pickle is only scanned, since loading it needs the script's loop to have begun.
-    """
-    if not export.driver_state:
-        return []
-    words = (it for _, it, _ in pickletools.genops(export.driver_state) if isinstance(it, str))
-    keys, makers = (word.partition("/") for word in words), _makers(export)
-    return [Path("/", path) for maker, _, path in keys if maker in makers and path]

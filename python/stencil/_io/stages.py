@@ -1,7 +1,7 @@
 """What an export from before manifests holds for its outputs.
 
-It names their fields by position, and their stores do not say which position they had. So that is
-found by comparing the staged records and the sums with the stores, and with the script.
+Their stores do not say whose records they have. So a store must at least have the record that the
+export has staged for it.
 """
 
 from __future__ import annotations
@@ -42,30 +42,6 @@ class Stages:
         shards = self._shards(position.id, partitions, int(record))
         return Staged(int(record), time, int(iteration), shards)
 
-    def weights(self, position: Manifest) -> set[float]:
-        """The sums of the weights of a mean, which differ only in tiles that were added late."""
-        chunks = self._chunks(f"{position.prefix}: weight")
-        return {float(np.frombuffer(chunk, np.float64, 1)[0]) for chunk in chunks}
-
-    def have_same_sums(self, first: Manifest, second: Manifest) -> bool:
-        """Whether it makes no difference which of the two a mean goes on from."""
-        names = ("weight", *(f"sum of {it.name}" for it in self._variables))
-        return all(
-            [*self._chunks(f"{first.prefix}: {name}")]
-            == [*self._chunks(f"{second.prefix}: {name}")]
-            for name in names
-        )
-
-    def can_be_confused(self, first: Manifest, second: Manifest) -> bool:
-        """Whether their fields would load in place of each other, and hold other data."""
-        description = json.loads(self._read("stencil.json"))["description"]
-        shapes = {it["name"]: it["shape"] for it in description["fields"]}
-        sums = [f": sum of {it.name}" for it in self._variables]
-        if any(shapes.get(first.prefix + it) != shapes.get(second.prefix + it) for it in sums):
-            return False
-        has_same_record = [*self._chunks(first.id)] == [*self._chunks(second.id)]
-        return not (has_same_record and self.have_same_sums(first, second))
-
     def _shards(
         self, name: str, partitions: Sequence[int], record: int
     ) -> Iterator[tuple[str, bytes]]:
@@ -90,9 +66,6 @@ class Stages:
             if count:
                 yield partition, np.frombuffer(ahead[:count], np.uint8)
                 del ahead[:count]
-
-    def _chunks(self, name: str) -> Iterator[bytes]:
-        return (self._read(it) for it in sorted((self._folder / name).glob("c.*")))
 
     def _read(self, name: str | Path) -> bytes:
         try:

@@ -14,7 +14,8 @@ use std::sync::Arc;
 use stencil_model::*;
 use stencil_protocol::client::Origin;
 use stencil_protocol::export::{
-    AxisDescription, FieldDescription, GraphDescription, LOAD_KERNEL, PICKLING, code_hash,
+    AxisDescription, Description, FieldDescription, GraphDescription, LOAD_KERNEL, PICKLING,
+    code_hash,
 };
 use stencil_protocol::record::decode_scalars;
 
@@ -56,8 +57,8 @@ impl Import {
     /// The notice of how this kernel differs from the exported job's, unless that has been given.
     pub fn change_in(&mut self, kernel: &KernelSpec) -> Option<String> {
         let description = &self.origin.contents.description;
-        let is_unknown = matches!(kernel.source, KernelSource::Python(_))
-            && !description.kernels.values().flatten().any(|hash| hash.starts_with(PICKLING));
+        let is_unknown =
+            matches!(kernel.source, KernelSource::Python(_)) && self.has_other_pickling();
         let change = match description.kernels.get(&kernel.name) {
             _ if kernel.source == KernelSource::Builtin => return None,
             Some(hashes) if hashes.contains(&code_hash(kernel)) => return None,
@@ -72,6 +73,12 @@ impl Import {
         let name = &kernel.name;
         let notice = || format!("{DIFFERS}: the kernel `{name}` {change}");
         self.reported.insert(name.clone()).then(notice)
+    }
+
+    /// Whether the export's version of Stencil gave the same Python kernels other fingerprints.
+    fn has_other_pickling(&self) -> bool {
+        let mut hashes = self.origin.contents.description.kernels.values().flatten();
+        !hashes.any(|hash| hash.starts_with(PICKLING))
     }
 
     /// The exported tile counts, if automatic tiles must keep them: because the record holds fetched
@@ -94,6 +101,7 @@ impl Import {
     /// The fields to load, and how the script's fields differ from the export's.
     fn compare(&self, schema: &Schema) -> Result<Comparison, Misuse> {
         let description = &self.origin.contents.description;
+        check_faces(description).map_err(|why| self.refusal(why))?;
         let (mut found, mut local) = (Comparison::default(), None);
         for (id, field) in (0..).map(FieldId).zip(&schema.fields) {
             let (name, ours) = (&field.name, FieldDescription::of(field, schema, false));
@@ -150,6 +158,8 @@ impl Import {
         let bound = local.map(|name| format!("`{name}` has a piece for each tile"));
         let has_edges = !description.graph.edges.is_empty();
         let bound = bound.or(has_edges.then(|| "a graph joins the tiles".into()));
+        let unknown = || "it does not say which tiles its loop has added or removed".into();
+        let bound = bound.or(description.is_legacy().then(unknown));
         let edited = self.edited().and_then(<[_]>::first);
         match bound.or(edited.map(|tile| format!("its loop has added or removed tile {tile}"))) {
             Some(why) if found.is_retiled => {
@@ -167,13 +177,7 @@ impl Import {
     /// The edit that takes the script's set-up to the export's restart point, which had this graph.
     /// The script's mask decides which tiles are in the job, but for those that the loop has edited.
     fn edit_to(&self, graph: &GraphDescription, structure: &Structure) -> Result<Edit, Misuse> {
-        let (mut graph, schema) = (graph.clone(), structure.schema());
-        if !self.origin.contents.description.fields.iter().any(|it| it.has_all_faces) {
-            // The versions that left out faces also declared no topologies for corners.
-            for added in added_for_corners(schema) {
-                graph.edges.iter_mut().for_each(|edge| edge[0] += u32::from(edge[0] >= added));
-            }
-        }
+        let schema = structure.schema();
         let mut edit = graph.edit_from(structure);
         let follows_mask = |id: &mut PartitionId| {
             let has_it = |it: &Topology| matches!(it, Topology::Grid(grid) if grid.contains(*id));
@@ -216,14 +220,23 @@ pub(super) fn is_land(schema: &Schema, tile: PartitionId) -> bool {
     })
 }
 
-/// The topologies that only give an earlier grid its diagonal links.
-fn added_for_corners(schema: &Schema) -> BTreeSet<u32> {
-    let twins = (0..).zip(&schema.topologies).filter_map(|(at, topology)| match topology {
-        Topology::Grid(grid) => schema.with_corners(grid).filter(|twin| twin.0 > at),
-        _ => None,
-    });
-    let tiled = || (0..schema.fields.len() as u32).filter_map(|it| schema.tiled(FieldId(it)));
-    twins.filter(|&twin| tiled().all(|(it, _)| it.grid != twin)).map(|twin| twin.0).collect()
+/// Refuses an export that has left out the faces between one of its tiles and a missing one.
+fn check_faces(description: &Description) -> Result<(), String> {
+    let lacks_tile = |field: &FieldDescription| {
+        let mut tiles = 0..field.tiles.iter().product();
+        tiles.any(|tile| description.graph.partitions.binary_search(&tile).is_err())
+    };
+    let lacks_faces = |field: &&FieldDescription| {
+        !field.has_all_faces && field.axes.iter().any(|it| it.is_staggered) && lacks_tile(field)
+    };
+    description.fields.iter().find(lacks_faces).map_or(Ok(()), |field| {
+        Err(format!(
+            "it is from a version of Stencil that left out the faces of `{}` beside a tile that is \
+             not in the job; begin a new job, upload the fields that `stencil.open_checkpoint` \
+             gives, and fill in those faces",
+            field.name
+        ))
+    })
 }
 
 /// Fields are loaded by position, so no label may show that an index now means another place.
@@ -339,7 +352,7 @@ impl Job {
             let mut compared = compared.inspect_err(|_| self.detach())?.unwrap_or_default();
             let is_python = |it: &KernelSpec| matches!(it.source, KernelSource::Python(_));
             let is_unknown = self.structure.schema().kernels.iter().any(is_python)
-                && self.origin().is_some_and(|it| it.contents.description.author.is_none());
+                && self.import.as_ref().is_some_and(Import::has_other_pickling);
             for change in changes {
                 match change.strip_prefix(OTHER_LAUNCHES).filter(|_| is_unknown) {
                     Some(place) => self.monitor.notify(format!(

@@ -76,7 +76,7 @@ pub struct JobSpec {
     pub name_in_script: Option<String>,
     /// Whether it has its name only because it is its script's first job.
     pub is_named_as_first: bool,
-    /// Whether its script may open more like it: in a loop, or in a later statement.
+    /// Nothing reads this. It is kept because stored logs hold it.
     pub is_opened_in_loop: bool,
     /// Whether its driver may have work left when the job has finished. A submitted one then records
     /// even its last fetch, and is run again from the record if it is killed before it exits.

@@ -83,7 +83,7 @@ impl Job {
         let is_in_doubt = spec.is_named_as_first && self.spec.number_in_script.is_none();
         let origin = self.exports.origin.as_ref().filter(|_| is_in_doubt);
         let Some(exported) = origin.map(|it| &it.contents.description) else { return Ok(()) };
-        match exported.likely_number_in_script() {
+        match exported.number_in_script {
             Some(0) => Err(Refusal::Invalid(format!(
                 "`{}` was exported as one of a pool's jobs, which have no order. Run a script that \
                  opens only that job, with `--job-number 1` before any `--`",
@@ -96,14 +96,6 @@ impl Job {
                  `--job-number 1`",
                 spec.name
             ))),
-            _ if spec.is_opened_in_loop && exported.is_of_any_unnamed_job() => {
-                Err(Refusal::Invalid(format!(
-                    "the export for `{}` is from a release that did not say which of a script's jobs \
-                     it was of, and this script may open several jobs. Run the same command with \
-                     `--job-number N` before any `--`, where 1 is the first",
-                    spec.name
-                )))
-            }
             _ => Ok(()),
         }
     }
