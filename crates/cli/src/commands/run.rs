@@ -77,6 +77,7 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
         None => python.env_remove("STENCIL_RESUMED"),
     };
     python.envs(args.name.map(|name| ("STENCIL_JOB", name))).env_remove("STENCIL_JOB_NAMER");
+    python.envs(args.number.same_script.then_some(("STENCIL_SAME_SCRIPT", "1")));
     python.envs(args.number.job_number.map(|number| ("STENCIL_JOB_NUMBER", number.to_string())));
     python.envs(args.debug.prepare()?.map(|folder| ("STENCIL_DEBUG_FOLDER", folder)));
     python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));

@@ -69,6 +69,8 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         let here = std::env::current_dir().map_err(Error::bad_input)?.display().to_string();
         let runner = ["stencil", "run", &file, "--name", &name, "--submitted-from", &here];
         let number = args.number.job_number.map(|number| format!("--job-number={number}"));
+        let number =
+            number.into_iter().chain(args.number.same_script.then(|| "--same-script".into()));
         driver
             .command
             .splice(..0, runner.map(String::from).into_iter().chain(number).chain(["--".into()]));
