@@ -107,7 +107,7 @@ class Job(JobCore):
                 self._native.check_while_waiting(check)
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
         self._outputs, self._grids, self._fields = [], [], {}
-        self._checks, self._heirs = [], []
+        self._heirs = []
         self._subsets: dict[frozenset[int], Subset] = {}
         self._axes: dict[tuple[int, ...], Axes] = {}  # Grids of one shape share them.
         self._loop_copies: builtins.list[Any] = []

@@ -455,13 +455,13 @@ impl Job {
     }
 
     /// What that export says of its job: its name, its number and the name that its script asked
-    /// for, and whether it may have been any unnamed one.
+    /// for, and whether it is a legacy export.
     fn exported_place(&self) -> PyResult<Option<Place>> {
         let job = &self.driver()?.job;
         Ok(job.origin().map(|origin| {
             let it = &origin.contents.description;
             let asked = it.name_in_script.clone();
-            (it.job.clone(), it.number_in_script, asked, it.is_of_any_unnamed_job())
+            (it.job.clone(), it.number_in_script, asked, it.is_legacy())
         }))
     }
 
