@@ -10,7 +10,6 @@ cannot see the record, whole or not.
 from __future__ import annotations
 
 import math
-import os
 import sys
 import threading
 from collections import deque
@@ -18,7 +17,6 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
 from functools import cache, partial
-from itertools import accumulate
 from math import prod
 from pathlib import Path
 from typing import Any
@@ -26,11 +24,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
-from stencil import values
 from stencil._driver.core import JobCore
 from stencil._io import records, store
 from stencil._io.axes import Labels
-from stencil._io.manifest import UNNAMED, Export, Manifest, Newcomer
+from stencil._io.manifest import UNNAMED, Export, Newcomer
 from stencil._io.stages import Stages
 from stencil._io.variables import Levels, Variable
 from stencil.errors import BadInput, Error
@@ -41,7 +38,6 @@ from stencil.topologies import Gather
 from stencil.values import Value
 
 _PUBLISH_EVERY_S = 0.1
-_BY_ORDER = "the export is from a release that knew outputs by their order"
 
 
 @dataclass(frozen=True)
@@ -115,15 +111,9 @@ class Output:
         self._choose_writers()
         self._written = self._settled = 0
         self._has_sample = self._has_begun = self._has_left_out = False
-        self._weights: list[Value | float] | None = None
-        """Those of the samples since the last record, while they are known and of use."""
         self._time_left_out: float | None = None
         self._is_sample_left_out = False
         """The last record from before a new store's export, and whether samples have followed."""
-        if export and self._store.rivals:
-            self._weights = []
-            check = partial(self._check_position, stages, export.has_more)
-            job._checks.append((export.iteration, check))
         # Once more iterations than the first number are committed, the second is safe to publish.
         self._due: deque[tuple[int, int]] = deque()
         self._committed = 0
@@ -143,10 +133,6 @@ class Output:
         self._launch(records.sample_output, weight, *sums, *self._fields)
         self._has_sample = True
         self._is_sample_left_out |= self._is_left_out and self._job._native.is_catching_up()
-        if self._weights is not None and self._job._native.is_in_loop():
-            self._weights = None
-        elif self._weights is not None:
-            self._weights.append(weight._peek() if isinstance(weight, values.Variable) else weight)
 
     def write(self, time: Value | float | None = None) -> None:
         """Adds a record, at `time` or else at the iteration.
@@ -177,8 +163,6 @@ class Output:
         elif self._is_mean and not self._written:
             self._start_after_left_out()
         self._has_sample = False
-        if self._weights:
-            self._weights.clear()
         for field in self._sums[1:] or self._fields:
             self._job._native.checksum(field._handle, None)
         if self._is_mean:
@@ -248,40 +232,6 @@ class Output:
         if self._store.manifest.first_iteration:
             for field in (self._parts, self._staged, *self._sums):
                 job._native.begin_after_export(field.name)
-
-    def _check_position(self, stages: Stages, has_more: bool) -> None:
-        """Refuses to load another output's fields. Call it at the end of the export's record."""
-        weights, self._weights = self._weights, None
-        record = self._settled if self._settled < self._written else None
-
-        def fits(position: Manifest) -> bool:
-            staged = stages.staged(position)
-            if (staged.record if staged else None) != record:
-                return False
-            if weights is None or not self._is_mean:
-                return True
-            return [0.0, *accumulate(map(float, weights))][-1] in stages.weights(position)
-
-        own, used = self._store.manifest, {it._id: it._store for it in self._job._outputs}
-        for rival, may_be_own in self._store.rivals:
-            # The script has not come to the end of a record that holds a part of an iteration.
-            if not (has_more or fits(rival)):
-                continue
-            other = used.get(rival.id)
-            if not has_more and not (fits(own) and (other or stages.have_same_sums(own, rival))):
-                raise BadInput(
-                    f"{_BY_ORDER}, and {self.path} could be taken for another; resume with all the "
-                    "exported script's outputs in their order, and export that job before you "
-                    "change them, or name new folders for all of them"
-                )
-            its = [it.position.id for it in other.rivals if it.may_be_own] if other else [own.id]
-            is_open = may_be_own and own.id in its and stages.can_be_confused(own, rival)
-            if is_open and os.environ.get("STENCIL_SAME_OUTPUTS") != "1":
-                raise BadInput(
-                    f"{_BY_ORDER}, and nothing tells {self.path} from another. See that the script "
-                    "opens all the exported one's outputs in their order, and then resume with "
-                    "STENCIL_SAME_OUTPUTS=1 in its environment"
-                )
 
     def _choose_writers(self) -> None:
         """Call it whenever the job's tiles may have changed, with no record staged."""

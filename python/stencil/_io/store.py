@@ -34,7 +34,6 @@ from stencil._io.manifest import (
     Author,
     Manifest,
     Newcomer,
-    Rival,
     digest,
     layout_digest,
 )
@@ -207,8 +206,6 @@ class Store:
         self._root, self._newcomer, self._contents = Path(path), newcomer, contents
         self._staged = staged
         self._has_stages: dict[int, bool | None] = {}
-        self.rivals: list[Rival] = []
-        """What else it may have been, to the job of an export from before manifests."""
         self._renames: list[tuple[Path, Path]] | None = None
         """While this is a list, changes are only drafted, and are noted here."""
         self._lock = threading.Lock()
@@ -329,7 +326,7 @@ class Store:
         is_foreign = found or {it.name for it in workspaces} - {_WORKSPACE + newcomer.job}
         own = None
         if found:
-            own, self.rivals = newcomer.recognise(found, self._root, self._has_stage)
+            own = newcomer.recognise(found, self._root, self._has_stage)
         if own and self._is_own(own):
             self._check_own(own)
             self.manifest = own
