@@ -16,6 +16,21 @@ PACKAGE_FOLDER = os.path.dirname(os.path.dirname(__file__)) + os.sep
 
 _LIBRARIES = (sysconfig.get_path("stdlib") + os.sep, PACKAGE_FOLDER)
 
+LISTED = frozenset(
+    {
+        *("numpy", "scipy", "pandas", "xarray", "jax", "jaxlib", "numba", "llvmlite", "torch"),
+        *("sklearn", "matplotlib", "zarr", "numcodecs", "netCDF4", "h5py", "dask", "distributed"),
+        *("stencil", "cloudpickle"),
+    }
+)
+"""The libraries whose own objects are trusted to be alike in every process."""
+
+
+def is_listed(module: object) -> bool:
+    """Whether the module of this name is in a listed library, or in Python's own."""
+    package = module.partition(".")[0] if isinstance(module, str) else None
+    return package in LISTED or package in sys.stdlib_module_names
+
 
 @cache
 def is_users_file(path: str | None) -> bool:
