@@ -8,6 +8,9 @@ import pytest
 import xarray
 from support import HERE, Cluster
 
+import stencil
+
+SAME = "--same-script", "--job-number", 1
 # These are what the reference run of 2c8e4fa printed.
 ANSWERS = {
     "ties": """[7, 7, 7, 7, 7, 7, 7, 7, 7]
@@ -51,3 +54,45 @@ def test_so_do_its_outputs(cluster: Cluster, tmp_path: Path) -> None:
     np.testing.assert_array_equal(records.u, [start + it for it in range(4, 25, 4)])
     assert means.time.values.tolist() == [2, 24] and means.depth.values.tolist() == [50]
     np.testing.assert_array_equal(means.u, [start[1:] + 1.5, start[1:] + 13.5])
+
+
+@pytest.mark.parametrize(
+    ("fixture", "number", "answer"),
+    [
+        ("format-1-sweep", 2, "5\n500"),
+        ("c052d20-roll", 1, str([0.0, 90.0, 180.0, 270.0])),
+    ],
+)
+def test_an_older_export_waits_to_be_told_what_it_lacks(
+    cluster: Cluster, tmp_path: Path, fixture: str, number: int, answer: str
+) -> None:
+    out, errors = resume(cluster, fixture, tmp_path, code=3)
+    assert not out and "--same-script --job-number N" in errors
+    assert "--same-script" in resume(cluster, fixture, tmp_path, "--job-number", number, code=3)[1]
+    # One of the scripts has rolled the exported longitudes.
+    script = tmp_path / "model.py"
+    script.write_text(script.read_text().replace("else 180", "else 0"))
+    assert resume(cluster, fixture, tmp_path, "--same-script", "--job-number", number)[0] == answer
+
+
+def test_a_submitted_script_is_told_too(cluster: Cluster, tmp_path: Path) -> None:
+    shutil.copytree(HERE / "exports/c052d20-roll", tmp_path, dirs_exist_ok=True)
+    line = "submit", "model.py", "--name", "told", "--resume-from", "exports", "--wait"
+    cluster.run(*line, cwd=tmp_path, code=1)
+    assert "--same-script" in cluster.run("logs", "told")[0]
+    cluster.run(*line, *SAME, cwd=tmp_path)
+
+
+@pytest.mark.parametrize("fixture", ["c052d20-faces", "format-1-edited"])
+def test_one_that_lacks_faces_can_only_be_loaded(
+    cluster: Cluster, tmp_path: Path, fixture: str
+) -> None:
+    errors = resume(cluster, fixture, tmp_path, *SAME, code=2)[1]
+    assert "left out the faces of `u`" in errors and "stencil.open_checkpoint" in errors
+    if cluster.job(fixture)["state"] != "failed":
+        cluster.run("cancel", fixture)
+    items = stencil.open_checkpoint(tmp_path / "exports").u.fillna(4.0).values
+    with stencil.Job(reference=True) as job:
+        axes = range(items.ndim)
+        u = job.grid([4 for _ in axes], [2 for _ in axes]).field("u", items, staggered=axes)
+        assert (u.fetch() == 4).all()

@@ -1,6 +1,5 @@
 """Which export is resumed or read, and that a damaged one never passes."""
 
-import functools
 import json
 import os
 import re
@@ -10,7 +9,6 @@ import subprocess
 import sys
 import tempfile
 import threading
-import traceback
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -19,10 +17,10 @@ import pytest
 import xarray
 from restartable_job import in_numpy
 from support import HERE, run, wait_for
+from test_earlier_exports import SAME
 from test_reruns import crc32c
 
 import stencil
-from stencil._driver import later_jobs
 
 # It runs a job for each rate. Each fails as it reaches the step `stop`, once that is exported.
 MODEL = """
@@ -164,7 +162,17 @@ def test_exports_without_descent_carry_on_through_successive_runs(cluster, name,
     steps = stencil.open_checkpoint("exports").attrs["iteration"] + 20
     resumed = json.loads(cluster.run("resume", "exports", "--name", name, "--json")[0])
     assert resumed["folder"].endswith("export-2000-0-2005")
-    words = "run", HERE / "restartable_job.py", "--name", name, *RESUME, "--", tmp_path, steps
+    words = (
+        "run",
+        HERE / "restartable_job.py",
+        "--name",
+        name,
+        *RESUME,
+        *SAME,
+        "--",
+        tmp_path,
+        steps,
+    )
     assert cluster.run(*words, "declared")[0].strip() == in_numpy(steps)
 
 
@@ -173,7 +181,7 @@ def test_an_earlier_versions_export_does_not_say_that_the_same_script_differs(
 ):
     shutil.copytree(HERE / "exports/format-1-declared", "old")
     steps = stencil.open_checkpoint("old").attrs["iteration"] + 2
-    words = "run", HERE / "restartable_job.py", "--name", name, "--resume-from", "old"
+    words = "run", HERE / "restartable_job.py", "--name", name, "--resume-from", "old", *SAME
     errors = cluster.run(*words, "--", tmp_path, steps, "declared")[1]
     assert "has other code" not in errors and errors.count("it is not known whether") == 1
 
@@ -181,14 +189,14 @@ def test_an_earlier_versions_export_does_not_say_that_the_same_script_differs(
 def test_nor_does_one_whose_folder_has_kept_its_name(cluster, name, tmp_path):
     shutil.copytree(HERE / "exports/format-1-declared", "old/export-2000-0-2005")
     steps = stencil.open_checkpoint("old").attrs["iteration"] + 2
-    words = "run", HERE / "restartable_job.py", "--name", name, "--resume-from", "old"
+    words = "run", HERE / "restartable_job.py", "--name", name, "--resume-from", "old", *SAME
     errors = cluster.run(*words, "--", tmp_path, steps, "declared")[1]
     assert "has other code" not in errors and errors.count("it is not known whether") == 1
 
 
 def test_nor_does_one_whose_kernel_captures_a_dataset_and_a_view_of_scratch(cluster, name):
     shutil.copytree(HERE / "exports/format-1-captured", ".", dirs_exist_ok=True)
-    out, errors = cluster.run("run", "model.py", "--name", name, "--resume-from", "exports")
+    out, errors = cluster.run("run", "model.py", "--name", name, *RESUME, *SAME)
     assert out.strip() == str([5.0] * 4)
     assert "differs" not in errors and "That, or an edit" in errors
 
@@ -342,28 +350,6 @@ def test_the_export_of_a_later_job_goes_only_to_the_job_that_is_named(cluster, n
     assert out.split() == ["5", "3200"][-len(rates) :]
 
 
-def test_an_earlier_releases_export_is_known_for_a_later_jobs_by_its_name(cluster, name, tmp_path):
-    def describe(job, job_id):
-        """Makes the only export that of a job with this name and id."""
-        shutil.rmtree("exports", ignore_errors=True)
-        folder = Path(f"exports/export-1000-{job_id}-1005")
-        shutil.copytree(HERE / "exports" / "format-1-declared", folder)
-        described = json.loads((folder / "stencil.json").read_text())["description"]
-        text = json.dumps(described | {"job": job})
-        whole = f'{{"format": 1, "crc32c": {crc32c(text.encode())}, "description": {text}}}'
-        (folder / "stencil.json").write_text(whole)
-
-    describe(f"{name}-2", 1)
-    steps = stencil.open_checkpoint("exports").attrs["iteration"] + 20
-    line = "run", HERE / "restartable_job.py", "--name", name, *RESUME
-    words = "--", tmp_path, steps, "declared"
-    assert "--job-number 2" in cluster.run(*line, *words, code=3)[1]
-    assert cluster.run(*line, "--job-number", 1, *words)[0].strip() == in_numpy(steps)
-    # A cluster's first job, as under Slurm, was no script's second.
-    describe(f"{name}-2", 0)
-    assert cluster.run(*line, *words)[0].strip() == in_numpy(steps)
-
-
 def test_a_later_job_with_the_exports_name_shows_that_the_first_was_given_it(cluster, name):
     fail_at(cluster, name, 3, 1000)
     Path("model.py").write_text(MODEL.replace("Job()", f"Job({name!r} if rate > 1 else 'new')"))
@@ -417,57 +403,6 @@ def test_the_slurm_script_repeats_an_export_whose_outcome_is_unknown(codes, is_e
 
 def test_the_slurm_script_keeps_the_stores_without_a_leader_although_the_driver_succeeded():
     assert call_in_slurm_trap("export_work", "3", 0).returncode == 1
-
-
-def test_an_earlier_releases_graph_may_follow_an_edit_of_a_star_grid(cluster, name):
-    shutil.copytree(HERE / "exports/format-1-edited", ".", dirs_exist_ok=True)
-    assert cluster.run("run", "model.py", "--name", name, *RESUME)[0] == "6.0\n"
-
-
-def test_an_earlier_releases_export_of_an_unnamed_job_is_not_given_to_one_of_several(cluster, name):
-    shutil.copytree(HERE / "exports/format-1-sweep", ".", dirs_exist_ok=True)
-    line, sweep = ("run", "model.py", "--name", name, *RESUME), Path("model.py").read_text()
-    out, errors = cluster.run(*line, code=3)
-    assert not out and "--job-number" in errors
-    assert cluster.run(*line, "--job-number", 2)[0] == "5\n500\n"
-    # So does a later statement that is sure to open another.
-    calls = sweep.replace("for rate in (1, 100):", "def member(rate):")
-    for text in (
-        f"{calls}\nmember(1)\nmember(100)",
-        sweep.replace("for rate in (1, 100):", "rate = 1\nif rate:") + "    with stencil.Job(): 0",
-    ):
-        Path("model.py").write_text(text)
-        out, errors = cluster.run(*line, code=3)
-        assert not out and "--job-number" in errors
-    # With nothing to show it beforehand, the second job does.
-    Path("model.py").write_text(f"{calls}\nmember(1)\nif member: member(100)")
-    assert "--job-number 2" in cluster.run(*line, code=3)[1]
-    Path("model.py").write_text(f"{calls}\nmember(100)")
-    assert cluster.run(*line)[0] == "500\n"
-
-
-@pytest.mark.parametrize(
-    "source",
-    [
-        "def run(due):\n if due:\n  Job()\nrun(1)\nrun(0)",
-        "def run(due):\n if not due: return\n Job()\nrun(1)\nrun(0)",
-        "def run(name):\n Job(name)\nrun(None)\nrun('other')",
-        "@functools.cache\ndef run():\n Job()\nrun()\nrun()",
-        "def run():\n Job()\n if run: return\n Job()\nrun()",
-        "Job()\nJob(reference=True)\nJob('other')\n0 and Job()\nif 0:\n Job()",
-        "Job()\nif 1: raise SystemExit\nJob()",
-    ],
-)
-def test_but_no_second_job_is_foreseen_that_may_not_come(source, tmp_path):
-    def job(*_, **__):
-        stack = (it for it, _ in traceback.walk_stack(sys._getframe()))
-        found.append(later_jobs.is_one_certain(it for it in stack if it.f_code.co_filename == path))
-
-    found, path = [], str(tmp_path / "sweep.py")
-    Path(path).write_text(source)
-    with suppress(SystemExit):
-        exec(compile(source, path, "exec"), {"Job": job, "functools": functools})
-    assert found[0] is False
 
 
 @pytest.mark.parametrize("first", ["spin-up", None])
@@ -614,10 +549,3 @@ def test_a_whole_command_is_not_run_again_after_its_job(cluster, name, tmp_path)
     command = f"cd {tmp_path}; rm -rf out; exec {sys.executable} model.py . 1"
     cluster.run("submit", "--name", name, "--wait", "--", "sh", "-c", command, code=4)
     assert xarray.open_zarr("out", chunks=None).u.values[:, 0, 0].tolist() == [*range(1, 7)]
-
-
-def test_a_reference_run_may_follow_an_earlier_releases_unnamed_job(cluster, name):
-    shutil.copytree(HERE / "exports/format-1-sweep", ".", dirs_exist_ok=True)
-    calls = Path("model.py").read_text().replace("for rate in (1, 100):", "def member(rate):")
-    Path("model.py").write_text(f"{calls}\nmember(100)\nstencil.Job(reference=True).finish()")
-    assert cluster.run("run", "model.py", "--name", name, *RESUME)[0] == "500\n"

@@ -13,6 +13,7 @@ import numpy as np
 import pytest
 import xarray
 from support import HERE, PATIENCE_S, Cluster, finish, start, wait_for
+from test_earlier_exports import SAME
 
 import stencil
 from stencil._io import store
@@ -39,6 +40,7 @@ def check(folder, steps, u="u", v="v", mean="mean"):
 
 def drive(cluster, folder, *words, export=None, name="owners"):
     resume = ["--resume-from", export] if export else []
+    resume += SAME if export == "export" else ()  # That is the folder of `without_manifests`.
     where = ["--cluster", cluster.folder, "--name", name]
     return start("run", SCRIPT, *where, *resume, "--", *words, cwd=folder)
 
@@ -118,43 +120,32 @@ def test_outputs_and_means_from_before_manifests_carry_on(cluster, tmp_path, kin
     check(tmp_path, 28)
 
 
-def test_outputs_from_before_manifests_may_be_dropped_reordered_and_overwritten(cluster, tmp_path):
-    without_manifests("declared", tmp_path)
-    finish(drive(cluster, tmp_path, 28, "declared", "mean7=mean", "u=u", export="export"))
-    check(tmp_path, 28, v=None)
+@pytest.mark.parametrize(
+    ("kind", "outputs"),
+    [("declared", ["mean7=mean", "u=u"]), ("undeclared", ["u=u", "v=v", "mean7=mean"])],
+)
+def test_outputs_from_before_manifests_must_keep_their_order(cluster, tmp_path, kind, outputs):
+    without_manifests(kind, tmp_path)
+    refused = drive(cluster, tmp_path, 28, kind, *outputs, export="export")
+    assert "outputs are in another order" in finish(refused, code=2)[1]
+    finish(drive(cluster, tmp_path, 28, kind, *OUTPUTS, export="export"))
+    check(tmp_path, 28)
     finish(drive(cluster, tmp_path, 6, "u=v", "overwrite"))
     assert values(tmp_path / "v") == [3, 6] and not (tmp_path / "v/v").exists()
-
-
-def test_like_outputs_from_before_manifests_may_be_swapped_with_no_state(cluster, tmp_path):
-    without_manifests("undeclared", tmp_path)
-    finish(drive(cluster, tmp_path, 28, "u=u", "v=v", "mean7=mean", export="export"))
-    check(tmp_path, 28)
 
 
 def test_like_outputs_from_before_manifests_may_be_renamed(cluster, tmp_path):
     without_manifests("declared", tmp_path)
     (tmp_path / "u").rename(tmp_path / "new")
     (tmp_path / "v").rename(tmp_path / "u")
-    finish(drive(cluster, tmp_path, 28, "declared", "u=new", "v=u", export="export"))
+    finish(drive(cluster, tmp_path, 28, "declared", "v=u", "u=new", export="export"))
     check(tmp_path, 28, u="new", v="u", mean=None)
 
 
-def test_a_mean_from_before_manifests_may_be_dropped_with_no_state(cluster, tmp_path):
-    without_manifests("means", tmp_path)
-    finish(drive(cluster, tmp_path, 28, "mean7=short", export="export"))
-    check(tmp_path, 28, u=None, v=None, mean="short")
-
-
-def test_outputs_from_before_manifests_keep_their_order_if_nothing_tells_them_apart(
-    cluster, tmp_path
-):
+def test_their_means_carry_on_without_the_staged_record(cluster, tmp_path):
     without_manifests("means", tmp_path)
     # The export has staged this record, which need not have reached the disk.
     shutil.rmtree(tmp_path / "short/u/c/0")
-    for outputs in (["mean7=short", "mean50=long"], ["mean7=short"]):
-        driver = drive(cluster, tmp_path, 50, *outputs, export="export")
-        assert "could be taken for another" in finish(driver, code=2)[1]
     finish(drive(cluster, tmp_path, 50, "mean50=long", "mean7=short", export="export"))
     check(tmp_path, 50, u=None, v=None, mean="short")
     assert values(tmp_path / "long") == [25.5]
@@ -174,8 +165,8 @@ def test_a_store_from_before_manifests_carries_on_with_nan_for_its_fill_value(cl
     root = json.loads((tmp_path / "u/zarr.json").read_text())
     root["consolidated_metadata"]["metadata"]["u"]["attributes"]["_FillValue"] = "NaN"
     (tmp_path / "u/zarr.json").write_text(json.dumps(root))
-    finish(drive(cluster, tmp_path, 28, "declared", "u=u", export="export"))
-    check(tmp_path, 28, v=None, mean=None)
+    finish(drive(cluster, tmp_path, 28, "declared", "v=v", "u=u", export="export"))
+    check(tmp_path, 28, mean=None)
 
 
 def test_a_script_with_no_state_may_be_resumed_into_new_folders(cluster, tmp_path):
@@ -659,14 +650,11 @@ main({steps}, "declared", "u=u")
     check(tmp_path, steps, v=None, mean=None)
 
 
-def test_outputs_from_before_manifests_that_nothing_tells_apart_are_refused(
-    cluster, tmp_path, monkeypatch
-):
+def test_the_order_of_outputs_from_before_manifests_must_be_confirmed(cluster, tmp_path):
     without_manifests("levels", tmp_path)
-    line = "run", "model.py", "--resume-from", "exports", "--"
-    assert "STENCIL_SAME_OUTPUTS=1" in cluster.run(*line, "10", cwd=tmp_path, code=2)[1]
-    monkeypatch.setenv("STENCIL_SAME_OUTPUTS", "1")
-    cluster.run(*line, "01", cwd=tmp_path)
+    line = "run", "model.py", "--resume-from", "exports"
+    assert "--same-script" in cluster.run(*line, "--", "10", cwd=tmp_path, code=3)[1]
+    cluster.run(*line, *SAME, "--", "01", cwd=tmp_path)
     means = [xarray.open_zarr(tmp_path / it, chunks=None).u.values.flat[0] for it in "01"]
     assert means == [50.5, 1050.5]
 

@@ -27,6 +27,7 @@ import xarray
 from restartable_job import in_numpy, start
 from support import HERE, Cluster, finish, run, wait_for
 from support import start as start_command
+from test_earlier_exports import SAME
 
 import stencil
 from stencil import write
@@ -188,7 +189,7 @@ def test_an_export_in_the_first_format_still_loads(cluster, tmp_path, kind):
     """These were written by the release that introduced the format. Never write them again."""
     folder = shutil.copytree(HERE / "exports" / f"format-1-{kind}", tmp_path / "export")
     steps = xarray.open_zarr(folder).attrs["iteration"] + 20
-    words = [*where(cluster, kind), "--resume-from", folder, "--", tmp_path, steps, kind]
+    words = [*where(cluster, kind), "--resume-from", folder, *SAME, "--", tmp_path, steps, kind]
     assert run("run", SCRIPT, *words)[0].strip() == in_numpy(steps)
 
 
@@ -1581,41 +1582,6 @@ def test_a_read_may_lie_at_an_export_before_which_a_launch_has_moved(
         assert u.fetch()[0] == 5
 
 
-def forget_author(path):
-    whole, crc = json.loads(path.read_text()), 0xFFFFFFFF
-    del whole["description"]["author"]
-    for byte in json.dumps(whole["description"]).encode():
-        crc ^= byte
-        for _ in range(8):
-            crc = (crc >> 1) ^ (0x82F63B78 * (crc & 1))
-    path.write_text(json.dumps(whole | {"crc32c": crc ^ 0xFFFFFFFF}))
-
-
-def test_an_earlier_export_refuses_a_new_wait_for_a_file(cluster, tmp_path, monkeypatch):
-    def drive(job, reads):
-        u = job.grid((4,), (2,)).field("u")
-        for _ in job.steps(1, stencil.State()):
-            job.launch(lambda u: add(u, np.loadtxt(path)), write(u))
-            if reads:
-                np.loadtxt(path)
-            job.launch(add, write(u), 1.0)
-        job.wait()
-
-    np.savetxt(path := str(tmp_path / "wind.txt"), [2.0])
-    monkeypatch.setattr(Surroundings, "has_caches", lambda _: False)
-    drive(job := stencil.Job("earlier wait", cluster=cluster.folder), reads=False)
-    abandon(job)
-    job._launcher.close()
-    cluster.run("export", "earlier wait", export := tmp_path / "export")
-    cluster.run("cancel", "earlier wait")
-    forget_author(*export.glob("*/stencil.json"))
-    cluster.run("resume", export)
-    # Had that export lain at a later wait in the next step, a launch would be applied twice.
-    with pytest.raises(stencil.Error, match="diverged"):
-        drive(stencil.Job("earlier wait", cluster=cluster.folder), reads=True)
-    cluster.run("cancel", "earlier wait")
-
-
 BLOW = """#include <stdio.h>
 #include "stencil.h"
 int blow(stencil_task *task) {
@@ -1973,5 +1939,14 @@ def test_a_driver_that_skips_steps_says_which_parameters_have_changed(cluster):
 
 def test_a_loop_that_ends_before_its_saved_step_is_refused(cluster, tmp_path):
     folder = shutil.copytree(HERE / "exports" / "format-1-declared", tmp_path / "export")
-    words = [*where(cluster, "short"), "--resume-from", folder, "--", tmp_path, 1, "declared"]
+    words = [
+        *where(cluster, "short"),
+        "--resume-from",
+        folder,
+        *SAME,
+        "--",
+        tmp_path,
+        1,
+        "declared",
+    ]
     assert "the loop has 1 steps" in run("run", SCRIPT, *words, code=2)[1]

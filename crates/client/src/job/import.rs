@@ -400,6 +400,7 @@ impl Job {
     /// Takes the partitions and edges of the restart point that came with the export's record.
     pub(super) fn take_exported_graph(&mut self) -> Result<()> {
         let Some(import) = &self.import else { return Ok(()) };
+        check_faces(&import.origin.contents.description).map_err(|why| import.refusal(why))?;
         let point = import.origin.contents.description.restart_point.as_ref();
         if let Some(graph) = point.and_then(|point| point.graph.as_ref())
             && !import.compare(self.structure.schema()).is_ok_and(|it| it.is_retiled)
