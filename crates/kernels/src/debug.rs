@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use stencil_model::files::FileUse;
 use stencil_model::*;
 
 /// The extension of a saved task's file.
@@ -50,7 +51,7 @@ impl SavedTask {
             part: self.part.as_ref(),
             is_in_place: false,
             iteration: self.iteration,
-            serial: None,
+            lineage: None,
             params: &self.params,
             reads: &self.reads,
             writes: &mut self.writes.clone(),
@@ -77,11 +78,26 @@ pub struct DebugLoader {
 impl KernelLoader for DebugLoader {
     fn load(&self, spec: &KernelSpec, schema: &Schema) -> Result<Arc<dyn Kernel>, KernelError> {
         let (kernel, debugging) = (self.inner.load(spec, schema)?, self.debugging.clone());
-        Ok(Arc::new(move |task: &mut Task<'_>| watch(task, &*kernel, &debugging)))
+        Ok(Arc::new(Watched { kernel, debugging }))
     }
 
     fn builtins(&self) -> Vec<String> {
         self.inner.builtins()
+    }
+}
+
+struct Watched {
+    kernel: Arc<dyn Kernel>,
+    debugging: Debugging,
+}
+
+impl Kernel for Watched {
+    fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
+        watch(task, &*self.kernel, &self.debugging)
+    }
+
+    fn take_files(&self) -> Vec<FileUse> {
+        self.kernel.take_files()
     }
 }
 

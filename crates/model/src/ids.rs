@@ -69,7 +69,18 @@ id_type! {
 }
 
 /// One run of a launch. It is the same after any rollback, and no other in its job shares it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 pub struct Serial {
     /// Where its block's entry begins in the job's record.
     pub block: u64,

@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use crate::files::{FileUse, Lineage};
 use crate::{
     Accumulator, Buffer, FieldId, Halo, Iteration, KernelError, KernelSource, KernelSpec, Launch,
-    Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema, Serial, Tile,
+    Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema, Tile,
 };
 
 /// The name of the built-in kernel that hashes a field before it leaves the job, so that a replay
@@ -27,8 +28,8 @@ pub struct Task<'a> {
     pub is_in_place: bool,
     /// When it runs.
     pub iteration: Iteration,
-    /// Which run of a launch it belongs to, if a rollback can repeat it.
-    pub serial: Option<Serial>,
+    /// Where it stands in its job, if a rollback can repeat it.
+    pub lineage: Option<&'a Lineage>,
     /// The launch's parameters.
     pub params: &'a [Scalar],
     /// The fields that it only reads.
@@ -163,6 +164,11 @@ pub trait Kernel: Send + Sync {
     fn band_bytes(&self) -> Option<usize> {
         None
     }
+
+    /// The files that this thread's runs have used since it last asked.
+    fn take_files(&self) -> Vec<FileUse> {
+        Vec::new()
+    }
 }
 
 impl<F: Fn(&mut Task<'_>) -> Result<(), KernelError> + Send + Sync> Kernel for F {
@@ -193,6 +199,9 @@ pub trait KernelLoader: Send + Sync {
 
     /// Releases that state, because the job has ended. Its kernels may fail from then on.
     fn close(&self) {}
+
+    /// Deletes what was kept in case the job's tasks were run again, since they never will be.
+    fn forget(&self) {}
 
     /// The names that [`KernelSource::Builtin`] can have.
     fn builtins(&self) -> Vec<String>;

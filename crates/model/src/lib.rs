@@ -11,6 +11,7 @@ mod coast;
 mod dtype;
 mod error;
 mod exact_sum;
+pub mod files;
 mod flooding;
 mod fold;
 mod grid;

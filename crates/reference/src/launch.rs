@@ -135,7 +135,7 @@ fn run_task(
         part: None,
         is_in_place: false,
         iteration,
-        serial: None,
+        lineage: None,
         params,
         reads: &reads,
         writes: &mut writes,

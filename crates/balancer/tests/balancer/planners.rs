@@ -82,6 +82,7 @@ impl Ring {
                     ungranted_us: 0,
                     state_bytes: 0,
                     histories: None,
+                    files: Vec::new(),
                 };
                 self.balancer.on_report(&report, Position(self.iterations));
             }

@@ -323,6 +323,7 @@ impl Run {
                 ungranted_us: 0,
                 state_bytes: 0,
                 histories: None,
+                files: Vec::new(),
             };
             self.balancer.on_report(&report, Position(self.committed));
         }

@@ -83,6 +83,7 @@ fn meddle(world: &mut World, driver: &mut Driver, dice: u64) {
                     ungranted_us: 1,
                     state_bytes: 1,
                     histories: None,
+                    files: Vec::new(),
                 }),
                 FromWorker::WorkerFault(assignment, WorkerFault::LinkBroken(RankId(1))),
                 FromWorker::Loads(assignment, Loads { partitions: vec![load], ..Loads::default() }),

@@ -6,7 +6,8 @@ mod orders;
 mod reports;
 
 pub use orders::{
-    Entry, Grant, Instance, Join, Order, PackRead, Patch, Plan, Shard, ShardWrite, ToWorker,
+    Entry, Grant, Instance, Join, Order, PackRead, Patch, Plan, Secured, Shard, ShardWrite,
+    ToWorker,
 };
 pub use reports::{
     Cause, FromWorker, Hello, KernelHistory, Loads, PartitionLoad, ProbeReply, Report, RunningTask,

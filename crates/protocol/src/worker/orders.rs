@@ -53,6 +53,8 @@ pub enum ToWorker {
         /// Where that worker listens.
         address: SocketAddr,
     },
+    /// This job has ended and cannot be retried, so delete the files that were kept for rollbacks.
+    Forget(JobId),
 }
 
 /// What a worker needs before its first grant.
@@ -60,6 +62,8 @@ pub enum ToWorker {
 pub struct Join {
     /// The assignment.
     pub assignment: Assignment,
+    /// Tells its job from those of other clusters.
+    pub incarnation: Incarnation,
     /// Where its first grant begins.
     pub position: Position,
     /// What was declared before that.
@@ -95,8 +99,21 @@ pub struct Grant {
     pub until: Position,
     /// The job's values below this are in the log. No later grant names them, so they can be forgotten.
     pub values_logged: ValueId,
+    /// How much of the job was safe when this was sent.
+    pub secured: Secured,
     /// In ascending order. Positions that do not concern this worker are left out.
     pub entries: Vec<Entry>,
+}
+
+/// How much of a job is safe from failures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secured {
+    /// The orders before this are committed.
+    pub committed: Position,
+    /// The place of the saved checkpoint in the job's record.
+    pub saved: u64,
+    /// That of the pending one.
+    pub pending: Option<u64>,
 }
 
 /// An order in its place.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use stencil_model::files::FileUse;
 use stencil_model::{Failure, Iteration, KernelId, PartitionId, Place, Scalar, Slice, ValueId};
 
 use crate::trace::Trace;
@@ -165,6 +166,9 @@ pub struct Report {
     /// How its kernels have gone in this attempt, if a task has ended. It is given only after a
     /// checkpoint, and in each new session.
     pub histories: Option<Vec<KernelHistory>>,
+    /// The files that its tasks have used in the orders since its last report, launch by launch. The
+    /// first report of a session repeats those of all orders that it does not know to be committed.
+    pub files: Vec<FileUse>,
 }
 
 /// What a worker cannot fix by itself.

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
+use stencil_model::files::Lineage;
 use stencil_model::{
     CodeHash, Declaration, Iteration, Kernel, KernelError, KernelId, KernelLoader, PartitionId,
-    Place, Schema,
+    Place, Schema, Serial,
 };
 use stencil_protocol::peer::{Content, Header};
-use stencil_protocol::{Assignment, Position, RankId};
+use stencil_protocol::worker::Secured;
+use stencil_protocol::{Assignment, Incarnation, Position, RankId};
 
 use super::tape::Stamp;
 
@@ -24,6 +26,9 @@ pub struct Context {
     pub serial: u64,
     pub schema: Arc<Schema>,
     pub addresses: BTreeMap<RankId, SocketAddr>,
+    incarnation: Incarnation,
+    /// The places of the saved and the pending checkpoint in the job's record.
+    checkpoints: (u64, Option<u64>),
     kernels: Vec<Arc<Loaded>>,
     /// Code to drop once every order up to this position is done.
     discarded: BTreeMap<CodeHash, Position>,
@@ -33,6 +38,7 @@ pub struct Context {
 impl Context {
     pub fn new(
         assignment: Assignment,
+        incarnation: Incarnation,
         serial: u64,
         schema: Schema,
         loader: Arc<dyn KernelLoader>,
@@ -43,6 +49,8 @@ impl Context {
             serial,
             schema: Arc::new(schema),
             addresses: BTreeMap::new(),
+            incarnation,
+            checkpoints: (0, None),
             kernels,
             discarded: BTreeMap::new(),
             loader,
@@ -72,6 +80,21 @@ impl Context {
             let hashes = due.map(|(hash, _)| hash).collect();
             Arc::make_mut(&mut context.schema).declare(Declaration::Discard(hashes));
         }
+    }
+
+    /// Learns where the job's checkpoints are.
+    pub fn set_checkpoints(self: &mut Arc<Self>, Secured { saved, pending, .. }: Secured) {
+        if self.checkpoints != (saved, pending) {
+            Arc::make_mut(self).checkpoints = (saved, pending);
+        }
+    }
+
+    /// That of the tasks of one launch.
+    pub fn lineage(&self, serial: Serial) -> Lineage {
+        let (saved, pending) = self.checkpoints;
+        let checkpoint = pending.filter(|&it| it <= serial.block).unwrap_or(saved);
+        let (job, attempt) = (self.incarnation.0, self.assignment.attempt.0);
+        Lineage { job, attempt, serial, saved, checkpoint }
     }
 
     /// Loads the kernel on first use, which may be slow: call it from a core.

@@ -154,6 +154,9 @@ impl Engine {
                 self.vacate();
                 self.job_loader.take().inspect(|(_, loader)| loader.close());
             }
+            ToWorker::Forget(job) => {
+                self.job_loader.iter().filter(|it| it.0 == job).for_each(|it| it.1.forget());
+            }
             ToWorker::Leave(_) | ToWorker::Trace { .. } | ToWorker::TestLink { .. } => {}
             ToWorker::Measure(assignment, most) => {
                 self.in_assignment(assignment, |run| run.tell_loads(most as usize))

@@ -84,6 +84,7 @@ impl Harness {
             let (assignment, schema) =
                 (self.assignment(rank.index()), self.structure.schema().clone());
             let join = Join {
+                incarnation: Default::default(),
                 debugging: None,
                 assignment,
                 position: Position(0),
@@ -129,7 +130,14 @@ impl Harness {
         let (assignment, until) = (self.assignment(worker), Position(from.0 + orders.len() as u64));
         let entry = |(at, order)| Entry { position: Position(at), epoch: self.epoch, order };
         let entries = (from.0..).zip(orders).map(entry).collect();
-        let grant = Grant { assignment, from, until, values_logged: ValueId(0), entries };
+        let grant = Grant {
+            assignment,
+            from,
+            until,
+            values_logged: ValueId(0),
+            secured: Default::default(),
+            entries,
+        };
         self.workers[worker].engine.on_leader(ToWorker::Grant(grant));
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_checkpoint::Inventory;
 use stencil_model::PartitionId;
-use stencil_protocol::worker::{Join, Order, Report, ToWorker};
+use stencil_protocol::worker::{Join, Order, Report, Secured, ToWorker};
 use stencil_protocol::{Assignment, Attempt, Position, RankId, encoded_len};
 
 use crate::ConnId;
@@ -307,7 +307,13 @@ impl Ranks {
             && let Some(granted) = &mut view.granted
         {
             view.granted_max = view.granted_max.max(Some(batch.until));
-            let grant = batch.grant(job.assignment(rank), std::mem::replace(granted, batch.until));
+            let from = std::mem::replace(granted, batch.until);
+            let secured = Secured {
+                committed: job.run.committed,
+                saved: job.history.base.record,
+                pending: job.checkpoints.pending.as_ref().map(|it| it.mark.record),
+            };
+            let grant = batch.grant(job.assignment(rank), from, secured);
             self.tell(rank, ToWorker::Grant(grant), out);
         }
     }
@@ -331,8 +337,16 @@ impl Ranks {
         self.held_back.remove(&id);
         let (schema, templates) = (joining.schema.clone(), joining.templates.clone());
         let (assignment, position) = (job.assignment(id), batch.from);
-        let debugging = job.debugging();
-        let join = Box::new(Join { assignment, position, schema, templates, restore, debugging });
+        let (incarnation, debugging) = (job.incarnation, job.debugging());
+        let join = Box::new(Join {
+            assignment,
+            incarnation,
+            position,
+            schema,
+            templates,
+            restore,
+            debugging,
+        });
         self.tell(id, ToWorker::Join(join), out);
         self.views.entry(id).and_modify(|view| {
             view.granted = view.conn.map(|_| position);

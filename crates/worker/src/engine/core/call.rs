@@ -3,6 +3,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
+use stencil_model::files::FileUse;
 use stencil_model::{
     Accumulator, Buffer, Halo, Iteration, Kernel, KernelError, Launch, Part, Rectangle,
     RectangleChecks, Task, messages,
@@ -28,6 +29,8 @@ pub struct KernelCall {
     hidden_land: HiddenLand,
     /// The memory in which edges are computed.
     part: Part,
+    /// The files that the task has used.
+    pub files: Vec<FileUse>,
 }
 
 impl KernelCall {
@@ -101,12 +104,13 @@ impl KernelCall {
             let place = bound.place(context, id);
             WorkerFault::Inconsistent(format!("{place} was about to read stale halos"))
         })?;
+        let lineage = context.lineage(bound.serial);
         let mut task = Task {
             partition: id,
             part: band,
             is_in_place: band.is_some(),
             iteration: bound.iteration,
-            serial: Some(bound.serial),
+            lineage: Some(&lineage),
             params: &bound.params,
             reads: &self.reads,
             writes: &mut self.writes,
@@ -117,6 +121,7 @@ impl KernelCall {
             schema,
         };
         let outcome = run(&mut task, kernel, partition);
+        self.files.extend(kernel.take_files());
         self.reads.clear();
         self.hidden_land.restore(partition, schema);
         for (&field, mut buffer) in launch.writes.iter().zip(self.writes.drain(..)) {

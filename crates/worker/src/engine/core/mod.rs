@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use stencil_model::files::FileUse;
 use stencil_model::{
     Accumulator, Buffer, Halo, Iteration, KernelId, Launch, PartitionId, Place, Scalar, Serial,
 };
@@ -179,6 +180,7 @@ impl Core {
         post: impl FnMut(RankId, Stamp, Content, &mut Buffer),
     ) -> Result<(), WorkerFault> {
         let Self { call, sends, launches, .. } = self;
+        call.files.clear();
         match self.kind {
             TaskKind::Send => {}
             TaskKind::Launch | TaskKind::Trial => {
@@ -274,6 +276,11 @@ impl Core {
     /// What the task's last launch has contributed.
     pub(super) fn reductions(&self) -> &[Accumulator] {
         self.call.reductions()
+    }
+
+    /// The files that the task has used.
+    pub(super) fn take_files(&mut self) -> Vec<FileUse> {
+        std::mem::take(&mut self.call.files)
     }
 
     /// The size of all the halos that the task made, if it made any.

@@ -81,14 +81,14 @@ pub struct Run {
 
 impl Run {
     pub fn new(join: Join, serial: u64, cores: u32, loader: Arc<dyn KernelLoader>) -> Self {
-        let Join { assignment, position, schema, templates, restore, .. } = join;
+        let Join { assignment, incarnation, position, schema, templates, restore, .. } = join;
         let (mut outbox, restored) =
             (Outbox::new(assignment), restore.is_empty().then(BTreeMap::new));
         if restored.is_none() {
             outbox.push(Action::Restore(assignment, restore));
         }
         Self {
-            context: Arc::new(Context::new(assignment, serial, schema, loader)),
+            context: Arc::new(Context::new(assignment, incarnation, serial, schema, loader)),
             unroller: Unroller::new(position, templates),
             tape: Tape::default(),
             values: Values::default(),
@@ -140,6 +140,8 @@ impl Run {
             return self.outbox.inconsistent(why);
         }
         self.watermark.forget_values_below(grant.values_logged);
+        self.watermark.forget_files_before(grant.secured.committed);
+        self.context.set_checkpoints(grant.secured);
         self.unroller.accept(grant);
         self.advance();
     }
@@ -256,9 +258,10 @@ impl Run {
         while let Some(step) = self.tape.front()
             && step.remaining == 0
             && !(step.reduces() && self.reductions.is_open(step.stamp.tick))
-            && let Some(TapeStep { stamp, busy, work, .. }) = self.tape.pop()
+            && let Some(TapeStep { stamp, busy, files, work, .. }) = self.tape.pop()
         {
             self.watermark.add_busy(busy);
+            self.watermark.add_files(stamp.tick.position, files);
             match work {
                 Work::Mark(Mark::Values(first, cells)) => self.watermark.add_values(first, &cells),
                 Work::Mark(Mark::Granted(until)) => {

@@ -71,6 +71,7 @@ impl Run {
             Err(fault) => return self.outbox.halt(fault),
             Ok(Some(partition)) => {
                 self.count_time(cursor, core, elapsed);
+                self.collect_files(cursor, core);
                 self.take_back(partition, core);
             }
             Ok(None) => {
@@ -104,6 +105,18 @@ impl Run {
         // A partition that has just added to a reduction does not go depth first. The other
         // partitions then add their terms sooner, and later work hides the wait for the total.
         self.walk(id, core.launches().any(|launch| launch.reductions.is_empty()));
+    }
+
+    /// Moves the files that a task has used to its launches, of which the first is at `cursor`.
+    fn collect_files(&mut self, cursor: Cursor, core: &mut Core) {
+        for used in core.take_files() {
+            let offset = self.tape.from(cursor).position(|step| step.serial == used.serial);
+            let at = Cursor(cursor.0 + offset.unwrap_or(0) as u64);
+            let step = self.tape.get_mut(at).expect("a task is at a step");
+            if !used.is_covered_by(&step.files) {
+                step.files.push(used);
+            }
+        }
     }
 
     /// Counts the time of a task that began at `cursor`.

@@ -142,6 +142,7 @@ impl Run {
             serial,
             remaining,
             busy: Duration::ZERO,
+            files: Vec::new(),
             work,
         });
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use stencil_model::files::FileUse;
 use stencil_model::{Scalar, ValueId};
 use stencil_protocol::Position;
 use stencil_protocol::worker::{FromWorker, KernelHistory, Report};
@@ -19,6 +20,9 @@ pub struct Watermark {
     /// These have been reported, but to a leader that may yet fail before it logs them.
     unlogged: VecDeque<(ValueId, Scalar)>,
     histories: Option<Vec<KernelHistory>>,
+    unreported_files: Vec<(Position, FileUse)>,
+    /// These have been reported, but their orders may not be committed.
+    uncommitted_files: VecDeque<(Position, FileUse)>,
 }
 
 impl Watermark {
@@ -46,6 +50,15 @@ impl Watermark {
         self.histories = Some(histories);
     }
 
+    /// Keeps the files that a launch of the order at `position` has used, for the next report.
+    pub fn add_files(&mut self, position: Position, files: Vec<FileUse>) {
+        self.unreported_files.extend(files.into_iter().map(|used| (position, used)));
+    }
+
+    pub fn forget_files_before(&mut self, committed: Position) {
+        while self.uncommitted_files.pop_front_if(|it| it.0 < committed).is_some() {}
+    }
+
     pub fn forget_values_below(&mut self, logged: ValueId) {
         while self.unlogged.pop_front_if(|(id, _)| *id < logged).is_some() {}
     }
@@ -55,14 +68,23 @@ impl Watermark {
         let values = std::mem::take(&mut self.unreported);
         self.unlogged.extend(&values);
         self.done = done;
-        self.report(values, load, outbox);
+        let files = self.unreported_files.iter().map(|it| it.1.clone()).collect();
+        self.uncommitted_files.extend(self.unreported_files.drain(..));
+        self.report(values, files, load, outbox);
     }
 
     pub fn report_again(&mut self, load: Load, outbox: &mut Outbox) {
-        self.report(self.unlogged.iter().copied().collect(), load, outbox);
+        let files = self.uncommitted_files.iter().map(|it| it.1.clone()).collect();
+        self.report(self.unlogged.iter().copied().collect(), files, load, outbox);
     }
 
-    fn report(&mut self, values: Vec<(ValueId, Scalar)>, load: Load, outbox: &mut Outbox) {
+    fn report(
+        &mut self,
+        values: Vec<(ValueId, Scalar)>,
+        files: Vec<FileUse>,
+        load: Load,
+        outbox: &mut Outbox,
+    ) {
         let (done, busy_us, state_bytes) =
             (self.done, self.busy.as_micros() as u64, load.state_bytes);
         let histories = self.histories.take();
@@ -74,6 +96,7 @@ impl Watermark {
             ungranted_us: 0,
             state_bytes,
             histories,
+            files,
         };
         outbox.tell(|assignment| FromWorker::Report(report(assignment)));
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stencil_model::{Iteration, Schema, Structure, ValueId};
 use stencil_protocol::client::Fetch;
-use stencil_protocol::worker::{Entry, Grant, Order};
+use stencil_protocol::worker::{Entry, Grant, Order, Secured};
 use stencil_protocol::{Assignment, Epoch, Position, RankId};
 use stencil_template::{Cache, CurrentHalos, Template};
 
@@ -125,13 +125,20 @@ impl Batch {
     }
 
     /// One rank's view of it, for a rank whose grants so far end at `from`.
-    pub fn grant(&self, assignment: Assignment, from: Position) -> Grant {
+    pub fn grant(&self, assignment: Assignment, from: Position, secured: Secured) -> Grant {
         let mut entries = self.common.clone();
         if let Some(private) = self.private.get(&assignment.rank) {
             entries.extend_from_slice(private);
             entries.sort_by_key(|entry| entry.position);
         }
-        Grant { assignment, from, until: self.until, values_logged: self.values_logged, entries }
+        Grant {
+            assignment,
+            from,
+            until: self.until,
+            values_logged: self.values_logged,
+            secured,
+            entries,
+        }
     }
 
     fn push_common(&mut self, epoch: Epoch, order: Order) {
