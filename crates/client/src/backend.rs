@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::MutexGuard;
 use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_protocol::Incarnation;
 use stencil_protocol::client::Claim;
 use stencil_protocol::client::Resources;
 use stencil_protocol::client::{DriverNumber, Past};
-use stencil_protocol::record::Entry;
 use stencil_protocol::status::Traffic;
 
-use crate::{Error, Monitor, Result, TilingBasis};
+use crate::{Error, Monitor, Result, Session, TilingBasis};
 
 /// Called now and then on a thread that waits, with no lock held. If it returns true, the call
 /// ends with [`Error::Interrupted`].
@@ -34,14 +34,13 @@ pub trait Backend: Send {
     /// Waits until every statement is committed, and after `Finish` until the job has ended.
     fn wait(&mut self) -> Result<()>;
 
-    /// Notes that the statements so far may read files.
-    fn note_readers(&mut self) {}
+    /// What the driver has exchanged with the leader, where there is a cluster.
+    fn session(&self) -> Option<MutexGuard<'_, Session>> {
+        None
+    }
 
-    /// Notes that the next statement may read files.
-    fn announce_reader(&mut self) {}
-
-    /// Waits until no such statement will be run again. Only a cluster ever does that.
-    fn wait_until_saved(&mut self) -> Result<()> {
+    /// Waits until `is_done` holds of that session, if there is one.
+    fn wait_until(&mut self, _is_done: fn(&mut Session) -> bool) -> Result<()> {
         Ok(())
     }
 
@@ -86,11 +85,6 @@ pub trait Backend: Send {
     /// Whether an earlier driver got further than this one has yet.
     fn is_catching_up(&self) -> bool {
         false
-    }
-
-    /// The next entry of that driver, if it is a block. Call it when there is room.
-    fn next_recorded_block(&self) -> Option<Entry> {
-        None
     }
 
     /// What had happened to the job when this driver opened it.

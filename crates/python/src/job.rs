@@ -555,17 +555,9 @@ impl Job {
         self.call(client::Job::end_block)
     }
 
-    fn allow_optional_cuts(&self) -> PyResult<()> {
-        self.driver()?.job.allow_optional_cuts();
+    fn note_difference(&self, text: String) -> PyResult<()> {
+        self.driver()?.job.note_difference(text);
         Ok(())
-    }
-
-    fn end_block_if_free(&self) -> PyResult<bool> {
-        self.call(client::Job::end_block_if_free)
-    }
-
-    fn end_block_to_read(&self) -> PyResult<()> {
-        self.call(client::Job::end_block_to_read)
     }
 
     fn wait_for_issued(&self) -> PyResult<()> {

@@ -168,7 +168,6 @@ def note_writer(job: _native.Job, known: Vocabulary) -> None:
     uses = _uses(job)
     silent_looks.announce()
     if not uses.writers:
-        job.allow_optional_cuts()
         with uses.unheard():
             if uses.presence:
                 uses.presence.show()
@@ -229,7 +228,7 @@ def wait(job: _native.Job) -> None:
 
 def _wait_to_read(job: _native.Job) -> None:
     """Like `wait`, but an earlier driver may have had the file in a cache that cannot be seen."""
-    job.end_block_to_read()
+    job.end_block()
     job.wait_for_issued()
     _after_waiting(job)
 
@@ -466,7 +465,7 @@ def _wait_for_writers(job: _native.Job, uses: _Uses, event: str, paths: list[str
     iteration = job.iteration()
     uncut = {_kind(it) for it in awaited if uses.writers[it] == iteration} - uses.cuts_early
     try:
-        if uncut and job.end_block_if_free():
+        if uncut:
             wait(job)
             uses.cuts_early |= {"native"} if uses.cuts_early else set()
         else:

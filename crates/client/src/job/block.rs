@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::slice;
 
 use stencil_model::*;
 
@@ -43,24 +42,6 @@ struct OpenScope {
     id: Scope,
     /// Whether a break from it has been issued.
     has_break: bool,
-}
-
-/// A place in the open block, outside any loop.
-#[derive(Clone, Copy)]
-pub(super) struct Place {
-    ops: usize,
-    args: usize,
-    registers: u32,
-}
-
-/// The ops that have been taken off the end of a block.
-pub(super) struct Tail {
-    ops: Vec<Op>,
-    args: Vec<Arg>,
-    /// Where it began in that block.
-    start: Place,
-    /// The first value of that block, and the one after its last.
-    values: Range<u64>,
 }
 
 impl Default for OpenBlock {
@@ -164,51 +145,6 @@ impl OpenBlock {
         }
         let (body, args) = (std::mem::take(&mut self.body), std::mem::take(&mut self.args));
         Block { body, args, ends_iteration, ..Block::default() }
-    }
-
-    /// Its present end.
-    pub fn place(&self) -> Place {
-        Place { ops: self.body.ops.len(), args: self.args.len(), registers: self.body.registers }
-    }
-
-    /// Takes off all that has been added since `start`.
-    pub fn split_off(&mut self, start: Place) -> Tail {
-        assert!(!self.is_in_loop());
-        let made = std::mem::replace(&mut self.body.registers, start.registers);
-        Tail {
-            ops: self.body.ops.split_off(start.ops),
-            args: self.args.split_off(start.args),
-            start,
-            values: self.first_value.0..self.first_value.0 + u64::from(made),
-        }
-    }
-
-    /// Puts `tail` back, whether or not what came before it has been closed. Values keep their ids.
-    pub fn append(&mut self, Tail { ops, args, start, values }: Tail) {
-        let value = |register: Register| ValueId(values.start + u64::from(register.0));
-        for mut op in ops {
-            let (operands, outs): (&mut [Operand], Vec<&mut Register>) = match &mut op {
-                Op::Launch(Launch { params, reductions, .. }) => {
-                    (params, reductions.iter_mut().map(|it| &mut it.1).collect())
-                }
-                Op::Compute(Compute { operands, out, .. }) => (operands, vec![out]),
-                Op::Record(Record { value, count, .. }) => (slice::from_mut(value), vec![count]),
-                Op::End(Until { done: it, .. }) | Op::Break(Break { condition: it, .. }) => {
-                    (slice::from_mut(it), vec![])
-                }
-                Op::Begin => (&mut [], vec![]),
-            };
-            for operand in operands {
-                *operand = match *operand {
-                    Operand::Arg(index) => self.operand(args[index as usize - start.args]),
-                    Operand::Register(register) => self.operand(Arg::Value(value(register))),
-                    constant => constant,
-                };
-            }
-            outs.into_iter().for_each(|out| out.0 = self.index_of(value(*out)) as u32);
-            self.body.ops.push(op);
-        }
-        self.body.registers = self.index_of(ValueId(values.end)) as u32;
     }
 
     /// Adds `launch` with these parameters and reductions, and returns the reduced values.

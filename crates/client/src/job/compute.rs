@@ -3,7 +3,10 @@
 use stencil_model::{self as model, Arg, Arithmetic, Channel, Scalar, ValueId};
 
 use crate::handle::Owner;
+use crate::session::Cause;
 use crate::{FieldRef, Job, Launch, Misuse, Param, Result, TopologyRef, Value, Variable};
+
+const READ: &str = "read a value that is still being made";
 
 impl Job {
     /// Runs a kernel over partitions, and returns a value for each of its reductions. The call
@@ -74,17 +77,20 @@ impl Job {
     /// so read a value some iterations after it was made, or pass it on unread.
     pub fn read(&mut self, value: Value) -> Result<Scalar> {
         let value = self.value_id(value)?;
-        if self.block.makes(value) && !self.block.is_in_loop() {
-            self.settle_cuts()?;
+        if self.block.makes(value) {
+            self.outside_loops(READ)?;
+            self.follow_record(Cause::Asked)?;
+        } else if self.block.is_newest(value) {
+            // The record may have ended that block before the script came to read from it.
+            let body = self.block.contents().0;
+            self.session().iter_mut().for_each(|it| it.confirm_cut(body));
         }
         if self.block.makes(value) {
-            if let Some(scalar) = self.exported_value(value)? {
+            let (index, made) = (self.block.index_of(value), self.block.contents().0.registers);
+            if let Some(scalar) = self.session().and_then(|mut it| it.read_early(index, made)) {
                 return Ok(scalar);
             }
-            self.cut("read a value that is still being made")?;
-        } else if self.block.is_newest(value) && self.block.contents().0.registers == 0 {
-            // The script would have cut here, so the values that follow begin a block for it too.
-            self.is_block_recut = false;
+            self.cut(READ)?;
         }
         self.block.on_awaited(value);
         self.backend.as_mut().ok_or(Misuse::Closed)?.read(value)
@@ -155,12 +161,9 @@ impl Job {
     pub(super) fn before_op(&mut self) -> Result<()> {
         self.backend()?;
         if self.block.is_full() {
-            self.settle_cuts()?;
+            return self.cut("launch");
         }
-        if self.block.is_full() {
-            return self.issue_block(false);
-        }
-        self.follow_recorded_cut(false)?;
+        self.follow_record(Cause::NextOp)?;
         Ok(self.block.check_room()?)
     }
 }

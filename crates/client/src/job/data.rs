@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use stencil_model::{Indices, ModelError, PartitionId, Pieces, Selection, Slice, Statement};
 
+use crate::session::Cause;
 use crate::{Error, FieldRef, Job, Result};
 
 /// An upload is split into statements of about this size, so that the log never stalls on one.
@@ -92,6 +93,7 @@ impl Job {
         if wanted.is_empty() {
             return Ok(Pieces::new());
         }
+        self.follow_record(Cause::Landmark)?;
         self.make_room()?;
         self.check_recorded_fetch(field)?;
         let pieces = self.backend()?.fetch(selection)?;

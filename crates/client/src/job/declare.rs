@@ -177,19 +177,14 @@ impl Job {
 
     /// Drops shipped data that only earlier launches read. It cannot be a kernel's own source.
     pub fn discard(&mut self, hashes: Vec<CodeHash>) -> Result<()> {
-        // A driver that skips to a restart point discards at other times, and must cut its blocks
-        // in the same places. So there the data goes only when the open block has ended. So it does if
-        // the exported job discarded at another time, as the length of a comment can make it.
-        // An optional cut brings that end forward if room is needed.
-        if (self.has_resumable_loop && !self.block.is_empty())
-            || self.longer_exported_block()?.is_some()
-        {
+        // In a resumable loop the data waits for the block's end, unless its room is needed.
+        if !self.has_resumable_loop {
+            self.cut_to_discard()?;
+        }
+        if !self.block.is_empty() {
             self.discarding.extend(hashes);
             return Ok(());
         }
-        let is_unasked = !self.block.is_empty() && self.is_iteration_exported();
-        self.cut("discard data")?;
-        self.unasked_cuts += u32::from(is_unasked);
         self.declare(Declaration::Discard(hashes))
     }
 

@@ -43,11 +43,6 @@ impl Fingerprinter {
         self.launches.split_off(body.launches().count())
     }
 
-    /// Puts those back.
-    pub fn append(&mut self, launches: Vec<Captured>) {
-        self.launches.extend(launches);
-    }
-
     /// The fingerprint of the block that has just been closed.
     pub fn finish(&mut self, block: &Block) -> Fingerprint {
         let fingerprint = self.so_far(&block.body, &block.args);

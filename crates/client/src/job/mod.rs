@@ -2,17 +2,17 @@
 //!
 //! The statements depend on the calls alone, never on timing, so a driver that is run again issues
 //! the same ones. There are three exceptions. Restart points may come at any time, code, kernels and
-//! subsets are declared only if the job lacks them, and some cuts [follow the record](optional_cuts).
+//! subsets are declared only if the job lacks them, and blocks end [where the record says](cuts).
 //! Nothing here does I/O; that is the [`Backend`]'s business.
 
 mod block;
 mod compute;
 mod constants;
+mod cuts;
 mod data;
 mod declare;
 mod fingerprint;
 mod import;
-mod optional_cuts;
 mod restart;
 mod scopes;
 mod scratch;
@@ -22,19 +22,20 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::MutexGuard;
 use stencil_model::{CodeHash, Iteration, KernelLoader, PartitionId, Statement, Structure};
 use stencil_protocol::client::{Claim, DriverNumber, InputFiles, Refusal};
-use stencil_protocol::record::CUT_TO_DISCARD;
 use stencil_protocol::status::Traffic;
 use stencil_protocol::{Incarnation, JobId};
 
-use self::block::{OpenBlock, Place};
+use self::block::OpenBlock;
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
 pub use self::scopes::History;
 use self::scratch::ScratchFields;
 pub use self::tiling::TilingBasis;
 use crate::handle::Owner;
+use crate::session::{Cause, Session};
 use crate::{Backend, Error, Interrupt, Misuse, Monitor, Param, ReferenceBackend, Result};
 
 /// All that a driver carries from one iteration to the next, besides the job's fields.
@@ -77,16 +78,6 @@ pub struct Job {
     is_between_iterations: bool,
     /// Whether the next block may have a launch that can read files.
     may_read_files: bool,
-    has_optional_cuts: bool,
-    /// Whether an export's record, and not the script, has decided where the open block lies.
-    is_block_recut: bool,
-    /// The cuts in an export's present iteration that have taken an entry unasked.
-    unasked_cuts: u32,
-    /// Whether a block of this iteration has had another number of writers than the recorded one.
-    is_miscounted: bool,
-    /// Where the open block would have been cut, if that has been put off, and each later place
-    /// between its ops, with whether the driver has read a file there.
-    put_off: Vec<(Place, bool)>,
     /// The names of the kernels that earlier drivers declared, until this driver declares them.
     inherited_kernels: BTreeSet<String>,
     /// If the job was resumed from an export.
@@ -120,11 +111,6 @@ impl Job {
             shipped_bytes: past.on_demand.schema().code.values().map(Bytes::len).sum(),
             is_between_iterations: false,
             may_read_files: false,
-            has_optional_cuts: false,
-            is_block_recut: false,
-            unasked_cuts: 0,
-            is_miscounted: false,
-            put_off: Vec::new(),
             inherited_kernels: kernels.map(|kernel| kernel.name.clone()).collect(),
             import: past.origin.clone().map(Import::new),
             backend: Some(backend),
@@ -193,20 +179,23 @@ impl Job {
     /// Whether the driver's next statement only repeats one of an earlier driver, or of an export.
     /// Unlike [`Self::is_catching_up`], it first loads the export if that is due.
     pub fn is_next_recorded(&mut self) -> Result<bool> {
-        if self.has_resumable_loop && !self.is_import_pending() {
-            // The record may end at a cut that this driver would make only in its next launch.
-            self.follow_recorded_cut(false)?;
-        }
+        // The record may end at a cut that this driver would make only in its next launch.
+        self.follow_record(Cause::NextOp)?;
         self.make_room()?;
         let will_skip = !self.has_resumable_loop && self.backend()?.past().newest_point.is_some();
         Ok(will_skip || self.is_catching_up())
+    }
+
+    /// Says how the driver's data differs from its predecessor's, in case a block is refused for that.
+    pub fn note_difference(&mut self, text: String) {
+        self.session().into_iter().for_each(|mut it| it.note_difference(&text));
     }
 
     /// Ends an iteration. Progress counts these, and checkpoints are cut between them.
     pub fn end_iteration(&mut self) -> Result<()> {
         self.outside_loops("end an iteration")?;
         self.check_import_is_ahead(false)?;
-        self.follow_recorded_cut(true)?;
+        self.follow_record(Cause::Landmark)?;
         self.issue_block(true)?;
         self.scratch.on_end_of_iteration();
         self.iteration = self.iteration.next();
@@ -215,13 +204,14 @@ impl Job {
 
     /// Waits until the workers have done everything so far.
     pub fn wait(&mut self) -> Result<()> {
-        self.cut("wait")?;
+        self.outside_loops("wait")?;
+        self.cut_if_free(Cause::Asked)?;
         self.backend()?.wait()
     }
 
     /// Issues the launches so far, as [`Job::wait`] does, but does not wait for them.
     pub fn end_block(&mut self) -> Result<()> {
-        self.cut("end a block")
+        self.cut_if_free(Cause::File)
     }
 
     /// Like [`Job::wait`], but it leaves out the open block, and so cuts none.
@@ -239,11 +229,11 @@ impl Job {
     /// launch. Call [`Job::wait`] first to be sure of that.
     pub fn wait_until_saved(&mut self) -> Result<bool> {
         if self.may_read_files {
-            self.backend()?.note_readers();
+            self.session().iter_mut().for_each(|it| it.note_readers());
         }
         // What an earlier driver issued is saved already, or waits for this one to catch up.
         if !self.is_catching_up() || self.backend()?.past().input_files == InputFiles::Unchanged {
-            self.backend()?.wait_until_saved()?;
+            self.backend()?.wait_until(Session::await_save)?;
         }
         self.may_read_files &= !self.block.is_empty();
         Ok(!self.may_read_files)
@@ -254,8 +244,8 @@ impl Job {
     pub fn secure_earlier_work(&mut self) -> Result<()> {
         match self.backend()?.past().input_files {
             InputFiles::Changing => {
-                self.backend()?.note_readers();
-                self.backend()?.wait_until_saved()
+                self.session().iter_mut().for_each(|it| it.note_readers());
+                self.backend()?.wait_until(Session::await_save)
             }
             InputFiles::Unchanged | InputFiles::AwaitDriver => Ok(()),
         }
@@ -271,6 +261,7 @@ impl Job {
         if !self.finishing {
             self.check_import_is_ahead(true)?;
             self.cut("finish")?;
+            self.follow_record(Cause::Landmark)?;
             self.make_room()?;
             self.backend()?.issue(Statement::Finish)?;
             self.finishing = true;
@@ -301,6 +292,10 @@ impl Job {
         }
     }
 
+    fn session(&self) -> Option<MutexGuard<'_, Session>> {
+        self.backend.as_ref()?.session()
+    }
+
     /// Waits until another statement may be issued, and issues first whatever has become due.
     fn make_room(&mut self) -> Result<()> {
         self.backend()?.make_room()?;
@@ -320,48 +315,6 @@ impl Job {
 
     fn outside_loops(&self, action: &'static str) -> Result<(), Misuse> {
         if self.block.is_in_loop() { Err(Misuse::InsideLoop(action)) } else { Ok(()) }
-    }
-
-    /// Issues the open block, if it holds anything, so that the driver can do `action`.
-    fn cut(&mut self, action: &'static str) -> Result<()> {
-        self.outside_loops(action)?;
-        self.settle_cuts()?;
-        if self.block.is_empty() { Ok(()) } else { self.issue_block(false) }
-    }
-
-    fn issue_block(&mut self, ends_iteration: bool) -> Result<()> {
-        self.issue_block_as(ends_iteration, false)
-    }
-
-    fn issue_block_as(&mut self, ends_iteration: bool, is_to_discard: bool) -> Result<()> {
-        self.make_room()?;
-        self.check_recut_block()?;
-        let is_remainder = self.is_remainder(ends_iteration)?;
-        let mut block = self.block.close(ends_iteration);
-        block.fingerprint = self.fingerprinter.finish(&block);
-        if is_to_discard || self.is_discard_recorded()? {
-            block.fingerprint.code = CUT_TO_DISCARD;
-        }
-        let recorded = self.backend()?.next_recorded_block().and_then(|it| it.writers());
-        self.is_miscounted |= recorded != Some(block.body.writers());
-        self.is_miscounted &= !ends_iteration;
-        self.is_between_iterations = ends_iteration;
-        if self.may_read_files {
-            self.backend()?.announce_reader();
-        }
-        if !is_remainder {
-            self.backend()?.issue(Statement::Block(block))?;
-        }
-        if self.may_read_files {
-            self.backend()?.note_readers();
-            // Any other block may have been cut between the note and its launch.
-            self.may_read_files = !ends_iteration;
-        }
-        if !self.discarding.is_empty() {
-            let hashes = std::mem::take(&mut self.discarding);
-            self.discard_inherited(hashes.into_iter().collect())?;
-        }
-        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@ use stencil_protocol::record::DIVERGED;
 
 use super::check_size;
 use super::import::{Import, is_land};
+use crate::session::Cause;
 use crate::{DriverState, Job, Misuse, Param, Result, Value};
 
 impl Job {
@@ -97,6 +98,7 @@ impl Job {
             self.detach();
             return Err(Refusal::Invalid(why).into());
         }
+        self.follow_record(Cause::Landmark)?;
         let scalars = self.backend()?.skip_to_restart_point()?;
         match structure {
             Some(later) => {

@@ -1,5 +1,6 @@
 //! A driver's side of the protocol, free of I/O and clocks.
 
+mod edits;
 mod fetch;
 mod record_copy;
 mod replay;
@@ -12,17 +13,18 @@ mod withheld;
 use std::sync::Arc;
 
 use stencil_model::{
-    Answer, Iteration, Pieces, Scalar, Selection, Slice, Statement, StatementId, ValueId,
+    Answer, Body, Fingerprint, Iteration, Pieces, Scalar, Selection, Slice, Statement, StatementId,
+    ValueId,
 };
 use stencil_protocol::client::{
     Fetch, FromDriver, Logged, Outcome, Past, Progress, Refusal, Resources, ToDriver, UNDONE,
 };
-use stencil_protocol::record::{Entry, answer_parts};
+use stencil_protocol::record::answer_parts;
 use stencil_protocol::status::Traffic;
 
+pub(crate) use self::edits::{Cause, OTHER_LAUNCHES, RecordedCut};
 use self::fetch::Fetcher;
 use self::record_copy::RecordCopy;
-pub(crate) use self::replay::OTHER_LAUNCHES;
 use self::replay::{Replay, Stop};
 pub use self::stream::RUN_AHEAD_BYTES_MAX;
 use self::stream::Stream;
@@ -395,9 +397,30 @@ impl Session {
         self.replay.is_some()
     }
 
-    /// The next entry of that driver, if it is a block. Call it when there is room.
-    pub fn next_recorded_block(&self) -> Option<Entry> {
-        self.replay.as_ref()?.next_block()
+    /// Whether that driver ended a block after the ops of `body`. Call it when there is room.
+    pub(crate) fn recorded_cut(
+        &mut self,
+        cause: Cause,
+        body: &Body,
+        fingerprint: impl Fn() -> Fingerprint,
+    ) -> Option<RecordedCut> {
+        self.replaying(|replay, _| replay.cut(cause, body, fingerprint)).flatten()
+    }
+
+    /// Notes that the script reads a value of the block before `body`, and so would have ended it.
+    pub(crate) fn confirm_cut(&mut self, body: &Body) {
+        self.replay.iter_mut().for_each(|replay| replay.confirm_cut(body));
+    }
+
+    /// The value with this index among the `made` of the open block, if an export's record has it in
+    /// a block that goes on.
+    pub(crate) fn read_early(&mut self, index: usize, made: u32) -> Option<Scalar> {
+        self.replay.as_mut()?.read_early(index, made)
+    }
+
+    /// Keeps `text` for the refusal of a block that has other data than the recorded one.
+    pub(crate) fn note_difference(&mut self, text: &str) {
+        self.replay.iter_mut().for_each(|replay| replay.note_difference(text));
     }
 
     /// A count of the pages and answers that only this driver has.

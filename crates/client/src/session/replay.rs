@@ -6,9 +6,7 @@
 //! A job that was resumed from an export may begin with that export's record. The script may have
 //! been edited since, so that part is compared *leniently*: declarations, edits and uploads are passed over,
 //! and a block must only make as many values as before. Differences are reported, not refused.
-//! But where that part ends inside an iteration, the script must have written fields as often in that
-//! iteration. Otherwise it may have waited at another place, and would repeat or lose a launch.
-//! No wait shows where a cut to discard data belongs, so if it ends at one, that block must be the same.
+//! The [exceptions](super::edits) are those that could give a wrong answer.
 //!
 //! Blocks are compared by their [fingerprints](stencil_model::Fingerprint), and declarations of code,
 //! kernels and subsets are passed over. A driver that has skipped to a restart point may have other
@@ -16,19 +14,18 @@
 //! describe steps that the workers never ran.
 
 use bytes::{Bytes, BytesMut};
-use stencil_model::{Iteration, Pieces, Scalar, Selection, Statement, ValueId};
+use stencil_model::{Body, Fingerprint, Iteration, Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_protocol::client::{Bookmark, FromDriver, Past};
 use stencil_protocol::record::{
-    CUT_TO_DISCARD, DIVERGED, Entry, Kind, Unreadable, decode_answer, indices_digest,
+    CUT_TO_DISCARD, DIVERGED, Entry, Kind, Unreadable, decode_answer, encode_scalars,
+    indices_digest,
 };
 
+use super::edits::{Cause, Edits, RecordedCut};
 use super::values::Values;
 
 /// How much of the record is read ahead of the driver.
 const BUFFER_BYTES: usize = 8 << 20;
-
-/// How the notice begins that blocks have other fingerprints than an export's.
-pub(crate) const OTHER_LAUNCHES: &str = "its launches or their arguments differ";
 
 /// Why a replay cannot go on.
 #[derive(Debug)]
@@ -64,6 +61,11 @@ pub(super) struct Replay {
     iteration: Iteration,
     value: ValueId,
     lenient: Leniency,
+    edits: Edits,
+    /// Why the driver ends the block that it issues next.
+    cause: Cause,
+    /// What the driver knows of how its data differs from its predecessor's.
+    difference: String,
     /// Whether the next entry is the restart point that the driver skips to.
     is_skipping: bool,
     has_skipped: bool,
@@ -79,18 +81,16 @@ struct Leniency {
     foreign_entries: u64,
     /// The sum of the digests of the recorded uploads, less that of the driver's.
     uploads: u64,
-    /// How many more launches than the recorded ones have written a field in this iteration.
-    extra_writers: i64,
-    /// Whether the last block was cut to discard data, and the script had other launches for it.
-    is_cut_unplaced: bool,
-    first_other_launch: Option<Iteration>,
+    /// The encoded values of the blocks that have been joined to the next.
+    joined: Bytes,
     first_other_upload: Option<Iteration>,
 }
 
 impl Replay {
     /// `None` if the job has no past.
     pub fn new(past: &Past) -> Option<Self> {
-        let record = past.origin.as_ref().and_then(|it| it.contents.description.record.as_ref());
+        let export = past.origin.as_ref().map(|it| &it.contents.description);
+        let record = export.and_then(|it| it.record.as_ref());
         (past.end.record > 0).then(|| Self {
             imported: record.map(|record| record.bytes),
             end: past.end.record,
@@ -103,6 +103,9 @@ impl Replay {
             iteration: Iteration(0),
             value: ValueId(0),
             lenient: Leniency::default(),
+            edits: export.map(Edits::new).unwrap_or_default(),
+            cause: Cause::Asked,
+            difference: String::new(),
             is_skipping: false,
             has_skipped: false,
             landed: None,
@@ -139,9 +142,55 @@ impl Replay {
         self.next.is_some() || self.is_import_due() || self.is_over()
     }
 
-    /// The next entry, if it is a block.
-    pub fn next_block(&self) -> Option<Entry> {
-        self.next.as_ref().filter(|it| matches!(it.kind, Kind::Block | Kind::Iteration)).cloned()
+    /// What becomes of the next entry if it is a block that ends no iteration, given the open one.
+    pub fn cut(
+        &mut self,
+        cause: Cause,
+        body: &Body,
+        fingerprint: impl Fn() -> Fingerprint,
+    ) -> Result<Option<RecordedCut>, Stop> {
+        let decide = |entry: &Entry| {
+            let fits = !body.ops.is_empty() && entry.scalars().len() == body.registers as usize;
+            if fits
+                && entry.writers().is_none_or(|writers| writers == body.writers())
+                && entry.fingerprint().data == fingerprint().data
+            {
+                Some(RecordedCut::Here)
+            } else if self.imported.is_some() {
+                self.edits.cut(cause, entry, body, &fingerprint)
+            } else {
+                // A block that can no longer become the recorded one is issued, to be refused.
+                (entry.writers() < Some(body.writers())
+                    || cause == Cause::Landmark && !body.ops.is_empty())
+                .then_some(RecordedCut::Here)
+            }
+        };
+        let cut = self.next.as_ref().filter(|it| it.kind == Kind::Block).and_then(decide);
+        self.cause = cause;
+        self.edits.on_cause(cause, body, cut == Some(RecordedCut::Here));
+        if let Some(entry) = self.next.take_if(|_| cut == Some(RecordedCut::PassedOver)) {
+            self.edits.on_unmatched(-i64::from(entry.writers().unwrap_or(1)), self.iteration);
+            self.lenient.joined = encode_scalars(entry.scalars());
+            self.look_ahead()?;
+        }
+        Ok(cut)
+    }
+
+    pub fn confirm_cut(&mut self, body: &Body) {
+        self.edits.on_cause(Cause::Asked, body, false);
+    }
+
+    pub fn read_early(&mut self, index: usize, made: u32) -> Option<Scalar> {
+        let is_block = |it: &&Entry| matches!(it.kind, Kind::Block | Kind::Iteration);
+        let entry = self.imported.and(self.next.as_ref()).filter(is_block)?;
+        self.edits.on_early_read();
+        entry.scalars().nth(index).filter(|_| entry.scalars().len() >= made as usize)
+    }
+
+    pub fn note_difference(&mut self, text: &str) {
+        if !text.is_empty() {
+            self.difference = format!(" ({text})");
+        }
     }
 
     /// Whether the driver has caught up.
@@ -159,24 +208,12 @@ impl Replay {
 
     /// Goes on beyond the export's record, and says how the script differs from that.
     pub fn pass_import(&mut self) -> Result<Vec<String>, Stop> {
-        if self.lenient.extra_writers != 0 {
-            return Err(self.diverged(
-                "the export lies inside that iteration, where the script waits after another \
-                 number of launches",
-            ));
-        }
-        if self.lenient.is_cut_unplaced {
-            return Err(self.diverged(
-                "the export lies inside that iteration, where the exported script did not wait, and \
-                 the launches before that place differ",
-            ));
+        let launches = self.edits.finish().map_err(|how| self.diverged(how))?;
+        if !self.lenient.joined.is_empty() {
+            return Err(self.diverged("the export lies inside that iteration, at another read"));
         }
         self.imported = None;
         self.look_ahead()?;
-        let launches = self
-            .lenient
-            .first_other_launch
-            .map(|iteration| format!("{OTHER_LAUNCHES}, first in iteration {iteration}"));
         let uploads = self.lenient.first_other_upload.map(|iteration| {
             format!(
                 "what it uploads differs, first in iteration {iteration}; the exported fields stand"
@@ -197,11 +234,20 @@ impl Replay {
             }
             _ => {}
         }
+        // A script may add launches and cuts to an export's, as long as they make no values.
+        if let Statement::Block(block) = statement
+            && (is_lenient && kind == Kind::Block && block.body.registers == 0)
+            && !self.next.as_ref().is_some_and(|it| it.kind == kind && it.scalars().len() == 0)
+        {
+            self.edits.on_unmatched(block.body.writers().into(), self.iteration);
+            return Ok(());
+        }
         let entry = self.take(kind)?;
         let (made, is_same, is_same_code) = match statement {
             Statement::Block(block) => {
                 let (ours, theirs) = (block.fingerprint, entry.fingerprint());
-                (block.body.registers, ours.data == theirs.data, ours.code == theirs.code)
+                let is_same_code = ours.code == theirs.code || theirs.code == CUT_TO_DISCARD;
+                (block.body.registers, ours.data == theirs.data, is_same_code)
             }
             _ => (0, entry.word == Entry::word_of(statement), true),
         };
@@ -209,9 +255,10 @@ impl Replay {
             return Err(self.diverged("its launches make another number of values"));
         } else if !is_same && !is_lenient {
             let how = match statement {
-                Statement::Block(_) => "its launches, their arguments or the data that their \
-                                        kernels capture differ"
-                    .into(),
+                Statement::Block(_) => format!(
+                    "its launches, their arguments or the data that their kernels capture differ{}",
+                    self.difference
+                ),
                 _ => format!("it {} otherwise", action(kind)),
             };
             return Err(self.diverged(&how));
@@ -221,15 +268,11 @@ impl Replay {
                  opens files, and so is another value of an environment variable that a kernel may \
                  read. One that computes their names may read those of your login",
             ));
-        } else if !is_same {
-            self.lenient.first_other_launch.get_or_insert(self.iteration);
         }
-        if let Statement::Block(block) = statement {
-            let extra = |theirs| i64::from(block.body.writers()) - i64::from(theirs);
-            let before = self.lenient.extra_writers;
-            self.lenient.extra_writers = entry.writers().map_or(0, |theirs| before + extra(theirs));
-            let is_marked = kind == Kind::Block && entry.fingerprint().code == CUT_TO_DISCARD;
-            self.lenient.is_cut_unplaced = is_marked && !is_same;
+        if is_lenient && let Statement::Block(block) = statement {
+            self.edits
+                .on_block(&entry, &block.body, block.fingerprint, self.cause, self.iteration)
+                .map_err(|how| self.diverged(how))?;
         }
         values.extend(self.value, entry.scalars());
         self.value.0 += u64::from(made);
@@ -263,7 +306,8 @@ impl Replay {
         (self.offset, self.iteration, self.value) = (at.record, at.iteration, at.value);
         (self.readable, self.next, self.is_asked, self.is_skipping) = (self.end, None, false, true);
         self.buffer.clear();
-        (self.lenient.extra_writers, self.lenient.is_cut_unplaced) = (0, false);
+        self.edits.on_skipped();
+        self.lenient.joined.clear();
         self.imported.take_if(|end| *end <= at.record);
         (self.has_skipped, self.lenient.uploads, self.lenient.foreign_entries) = (true, 0, 0);
         Ok(())
@@ -331,6 +375,10 @@ impl Replay {
                     entry.bytes = std::mem::take(&mut self.answer).into();
                     return Ok(Some(entry));
                 }
+            }
+            Kind::Block | Kind::Iteration if !lenient.joined.is_empty() => {
+                entry.bytes = [std::mem::take(&mut lenient.joined), entry.bytes].concat().into();
+                return Ok(Some(entry));
             }
             _ => return Ok(Some(entry)),
         }
