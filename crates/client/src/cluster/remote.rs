@@ -8,7 +8,6 @@ use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_net::Connection;
 use stencil_protocol::Incarnation;
 use stencil_protocol::client::{Claim, DriverNumber, Opened, Outcome, Past, Refusal};
-use stencil_protocol::record::Entry;
 use stencil_protocol::status::Traffic;
 
 use super::Cluster;
@@ -161,16 +160,12 @@ impl Backend for Remote {
         })
     }
 
-    fn announce_reader(&mut self) {
-        self.link.session.lock().announce_reader();
+    fn session(&self) -> Option<MutexGuard<'_, Session>> {
+        Some(self.link.session.lock())
     }
 
-    fn note_readers(&mut self) {
-        self.link.session.lock().note_readers();
-    }
-
-    fn wait_until_saved(&mut self) -> Result<()> {
-        self.wait_for(|session| session.await_save().then_some(()))
+    fn wait_until(&mut self, is_done: fn(&mut Session) -> bool) -> Result<()> {
+        self.wait_for(|session| is_done(session).then_some(()))
     }
 
     fn fail(&mut self, reason: String) {
@@ -230,9 +225,5 @@ impl Backend for Remote {
 
     fn is_catching_up(&self) -> bool {
         self.link.session.lock().is_catching_up()
-    }
-
-    fn next_recorded_block(&self) -> Option<Entry> {
-        self.link.session.lock().next_recorded_block()
     }
 }
