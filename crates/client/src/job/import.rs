@@ -304,17 +304,6 @@ impl Job {
         self.pending_import().is_some()
     }
 
-    /// Whether the driver is repeating its export's record.
-    pub(super) fn repeats_export(&self) -> bool {
-        self.pending_import().is_some_and(|it| it.origin.contents.description.record.is_some())
-    }
-
-    /// Whether that record also holds the end of the present iteration.
-    pub(super) fn is_iteration_exported(&self) -> bool {
-        let is_later = |it: &Origin| self.iteration.0 < it.contents.description.iteration;
-        self.repeats_export() && self.origin().is_some_and(is_later)
-    }
-
     /// Lets the field with this name begin empty, or as zeros, where the export's record ends.
     pub fn begin_after_export(&mut self, name: String) {
         if let Some(import) = &mut self.import {
@@ -430,13 +419,6 @@ impl Job {
                  exported one did; keep the fields' order, shapes and tiles",
                 ours.name
             ))),
-        }
-    }
-
-    pub(super) fn report_other_launches(&mut self) {
-        let change = "it makes more launches before a wait";
-        if self.import.as_mut().is_some_and(|import| import.reported.insert(change.into())) {
-            self.report_change(format!("{change}, first in iteration {}", self.iteration));
         }
     }
 
