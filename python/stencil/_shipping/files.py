@@ -414,7 +414,7 @@ def _wait_for_users(event: str, details: tuple[Any, ...]) -> None:
     else:
         return
     for job, uses in [*_jobs.items()]:
-        if uses.driver != _here():
+        if uses.driver != _here() or job.progress()[2]:
             continue
         if _names(opened) & uses.running and not job.is_in_loop():
             forget(job)

@@ -49,6 +49,8 @@ pub(super) struct Edits {
     is_unplaced: bool,
     /// Whether a wait of the script's would show that.
     can_be_placed: bool,
+    /// Whether the script has waited inside the open block.
+    has_passed_wait: bool,
     first: Option<Iteration>,
 }
 
@@ -89,9 +91,10 @@ impl Edits {
     pub fn on_cause(&mut self, cause: Cause, body: &Body, is_cut: bool) {
         let is_scripts = matches!(cause, Cause::Asked | Cause::File);
         if is_cut {
-            (self.is_unplaced, self.can_be_placed) = (!is_scripts, true);
+            (self.is_unplaced, self.can_be_placed) = (!is_scripts, !self.has_passed_wait);
         } else if is_scripts && body.registers == 0 {
             self.is_recut = false;
+            self.has_passed_wait |= cause == Cause::Asked && body.writers() > 0;
             self.is_unplaced &= !(self.can_be_placed && body.writers() == 0);
         }
     }
@@ -128,7 +131,7 @@ impl Edits {
                         other places; make only one of those changes at a time",
             );
         }
-        self.is_recut = has_values && cause == Cause::NextOp;
+        (self.is_recut, self.has_passed_wait) = (has_values && cause == Cause::NextOp, false);
         if !is_same {
             self.first.get_or_insert(iteration);
         }
