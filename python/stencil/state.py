@@ -35,7 +35,7 @@ from stencil._shipping import files
 from stencil.control import History
 from stencil.errors import BadInput
 from stencil.fields import Field, TiledField
-from stencil.values import Power, Value, Variable, Vector, Withdrawn
+from stencil.values import Value, Variable, Vector, Withdrawn
 
 # Restart points are this far apart in the workers' time, or take this share of it.
 _PERIOD_S = 0.25
@@ -1023,8 +1023,6 @@ class _Codec:
                 return "variable", id(item), item._peek()
             if isinstance(item, Value):
                 scalars.append(item._operand())
-                if isinstance(item, Power):
-                    return "power", len(scalars) - 1, item._base, item._exponent
                 return "value", len(scalars) - 1
             return ("field", item.name) if isinstance(item, Field) else self._code.reference(item)
 
@@ -1084,7 +1082,7 @@ class _Codec:
                 # Exports from before workers had booleans mark them here.
                 return Value._from_saved(native, bool(scalars[key]) if any(more) else scalars[key])
             if kind == "power":
-                return Power(Value._from_saved(native, scalars[key]), *more)
+                return Value._from_saved(native, scalars[key])
             if kind == "variable":
                 if key not in variables:
                     variables[key] = Variable(native, more[0])
