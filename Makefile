@@ -60,7 +60,7 @@ lint-python: .venv/ready
 
 # Run it after changing a type that is sent or stored. The versions follow from what it writes.
 formats: toolchain
-	STENCIL_WRITE_FORMATS=1 cargo test -q -p stencil-formats --test listings
+	STENCIL_WRITE_FORMATS=1 cargo test -q -p stencil-formats --test listings the_listings_are
 
 test-rust: debug-build network-tools
 	testing/rust-tests.sh
