@@ -114,6 +114,8 @@ def python_graph() -> Graph:
             elif isinstance(node, ast.ImportFrom) and node.module:
                 names = (f"{node.module}.{it.name}" for it in node.names)
                 yield from (file_of(name) or file_of(node.module) for name in names)
+            elif isinstance(node, ast.Call) and ast.unparse(node.func).endswith("import_module"):
+                yield from (file_of(it.value) for it in node.args if isinstance(it, ast.Constant))
 
     def packages(file: Path) -> set[Path]:
         return {folder / "__init__.py" for folder in file.parents}
@@ -133,3 +135,11 @@ def test_a_cycle_through_a_name_that_is_passed_on_is_found(tmp_path, monkeypatch
     (tmp_path / "a.rs").write_text("use crate::{b::{self, B}};\npub struct A(B);\n")
     (tmp_path / "b.rs").write_text("pub struct B(Box<super::A>);\n")
     assert cycles(rust_graph(tmp_path)) == ["a.rs -> b.rs; b.rs -> a.rs"]
+
+
+def test_so_is_one_through_importlib(tmp_path, monkeypatch):
+    monkeypatch.setitem(globals(), "ROOT", tmp_path)
+    monkeypatch.setitem(globals(), "PACKAGE", tmp_path)
+    (tmp_path / "a.py").write_text(f"from {tmp_path.name} import b\n")
+    (tmp_path / "b.py").write_text(f"importlib.import_module('{tmp_path.name}.a')\n")
+    assert cycles(python_graph()) == ["a.py -> b.py; b.py -> a.py"]

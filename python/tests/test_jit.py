@@ -1,5 +1,6 @@
 """Functions that Numba or JAX compiles give plain Python's answer, or are refused."""
 
+import dataclasses
 import functools
 import os
 import subprocess
@@ -52,12 +53,8 @@ def test_a_change_to_what_is_frozen_is_refused(launch, kind, first):
     kernel = lambda: float(compiled(1.0))  # noqa: E731
     assert (kernel() if first == "call" else launch(kernel)) == 2
     table[1] = 5
-    if (kind, first) == ("jax", "call"):
-        with pytest.raises(stencil.JobFailed, match=r"`shift`.*pass it as an argument"):
-            alone(kernel)
-    else:
-        with pytest.raises(stencil.BadInput, match=r"`shift`.*pass it as an argument"):
-            launch(kernel)
+    with pytest.raises(stencil.BadInput, match=r"`table`.*`shift`.*pass it as an argument"):
+        launch(kernel)
     table[1] = 1
     assert launch(kernel) == 2
 
@@ -157,38 +154,100 @@ def test_and_what_a_function_reads_of_a_static_argument(launch, reader, first):
         alone(kernel)
 
 
-def test_jax_reads_afresh_for_other_shapes(launch):
+@pytest.mark.parametrize("clears_all", [False, True])
+def test_a_change_is_refused_for_other_shapes_too_until_the_caches_are_cleared(launch, clears_all):
     rate = 2.0
     inner = jax.jit(lambda x: x.sum() * rate)
-    outer, mixed = jax.jit(lambda x: inner(x)), jax.jit(lambda x: inner(x[:2]))
+    outer = jax.jit(lambda x: inner(x))
     outer(np.ones(2))
     rate = 5.0
     kernel = lambda: float(outer(np.ones(3)))  # noqa: E731
+    for clear in [jax.clear_caches] if clears_all else [inner.clear_cache, outer.clear_cache]:
+        with pytest.raises(stencil.BadInput, match=r"`rate`.*clear_cache"):
+            launch(kernel)
+        clear()
     assert launch(kernel) == kernel() == 15
-    with pytest.raises(stencil.JobFailed, match="has changed since it was compiled"):
-        alone(lambda: float(mixed(np.ones(3))))
 
 
-def test_a_narrowed_array_that_the_function_does_not_read_may_change():
-    state, rate = np.ones(3), 1.0
-    scaled, energy = jax.jit(lambda x: x.sum() * rate), jax.jit(lambda x: (x * state).sum())
-    scaled(np.ones(2))
-    energy(1.0)
-    state[1], rate = 5, 2.0
-    assert alone(lambda: float(scaled(np.ones(3))) + state.sum()) == 13
-
-
-def test_to_take_a_change_back_mends_only_what_jax_had_traced_before_it(launch):
-    rate = 2.0
-    scaled = jax.jit(lambda x: x.sum() * rate)
-    scaled(np.ones(2))
+def test_so_is_one_after_a_call_with_other_types_until_numba_recompiles(launch):
+    rate = 1.0
+    scaled = numba.njit(lambda x: rate * x)
+    scaled(1)
     rate = 5.0
-    assert launch(lambda: float(scaled(np.ones(3)))) == 15
+    with pytest.raises(stencil.BadInput, match=r"`rate`.*recompile"):
+        launch(lambda: scaled(1.0))
+    scaled.recompile()
+    assert launch(lambda: scaled(1.0)) == 5
+
+
+def test_an_array_that_jax_has_narrowed_is_frozen_for_all_functions(launch):
+    table = np.ones(3)
+    first, largest = jax.jit(lambda x: (x * table).sum()), jax.jit(lambda x: x.max())
+    first(1.0)
+    table[1] = 5
+    assert launch(lambda: table.max()) == 5
+    kernel = lambda: float(largest(table))  # noqa: E731
+    with pytest.raises(stencil.BadInput, match="make a new array"):
+        launch(kernel)
+    table = table.copy()
+    assert launch(kernel) == kernel() == 5
+
+
+@pytest.mark.parametrize("kind", ["njit", "jax"])
+def test_to_take_a_change_back_does_not_mend_what_was_compiled_meanwhile(launch, kind):
     rate = 2.0
-    assert launch(lambda: float(scaled(np.ones(2)))) == 4
-    scaled(np.ones(3))
-    with pytest.raises(stencil.JobFailed, match="has changed since it was compiled"):
-        alone(lambda: float(scaled(np.ones(3))))
+    scaled = COMPILERS[kind](lambda x: x * rate)
+    scaled(1)
+    rate = 5.0
+    scaled(1.0)
+    rate = 2.0
+    with pytest.raises(stencil.BadInput, match="has changed since it was compiled"):
+        launch(lambda: float(scaled(1.0)))
+
+
+def test_a_class_travels_with_its_registration_as_a_pytree(job):
+    @jax.tree_util.register_dataclass
+    @dataclasses.dataclass
+    class Rates:
+        heat: float
+        power: int = dataclasses.field(metadata={"static": True})
+
+    @jax.tree_util.register_pytree_node_class
+    class Box:
+        def __init__(self, item):
+            self.item = item
+
+        def tree_flatten(self):
+            return [self.item], None
+
+        @classmethod
+        def tree_unflatten(cls, _, items):
+            return cls(*items)
+
+    def kernel():
+        ((path, _),) = jax.tree.leaves_with_path(box.item)
+        return float(raised(box)) + (jax.tree_util.keystr(path) == ".heat")
+
+    box, raised = Box(Rates(3.0, 2)), jax.jit(lambda it: it.item.heat ** int(it.item.power))
+    job.graph(2)
+    for box.item.heat in 3.0, 4.0:
+        assert job.launch(kernel, reduce="max") == kernel() == box.item.heat**2 + 1
+
+
+TEACHES = """import numba, statistics, stencil
+teach = lambda: numba.extending.overload(statistics.fmean)(lambda it: lambda it: sum(it) / len(it))
+with stencil.Job() as job:
+    job.graph(1)
+    {}
+    assert job.launch(numba.njit(lambda: statistics.fmean((3.0, 5.0))), reduce="max") == 4
+"""
+
+
+def test_what_numba_is_taught_about_a_library_needs_a_set_up_call(tmp_path):
+    (tmp_path / "model.py").write_text(TEACHES.format("teach()"))
+    assert "given to job.setup" in run("run", tmp_path / "model.py", "--reference", code=1)[1]
+    (tmp_path / "model.py").write_text(TEACHES.format("job.setup(teach)"))
+    run("run", tmp_path / "model.py", "--reference")
 
 
 def test_numba_does_not_freeze_what_a_large_array_holds(launch):
@@ -235,100 +294,31 @@ def test_clearing_one_cache_excuses_no_other_function(tmp_path):
     assert "5.0" in output and "has changed since it was compiled" in errors
 
 
-SCRIPT = """{}
-import params
-@numba.njit("f8()")
-def kernel(): return params.rate
-{}
-params.rate = 5.0
-with stencil.Job() as job:
-    job.graph(1)
-    job.launch(kernel, reduce="max")
-"""
-
-
-@pytest.mark.parametrize(
-    "imports", [("import stencil, numba", ""), ("import numba", "import stencil")]
-)
-def test_the_order_of_imports_does_not_matter(tmp_path, imports):
-    (tmp_path / "params.py").write_text("rate = 2.0")
-    (tmp_path / "model.py").write_text(SCRIPT.format(*imports))
-    line = [sys.executable, tmp_path / "model.py"]
-    done = subprocess.run(line, env=os.environ | {"STENCIL_REFERENCE": "1"}, capture_output=True)
-    assert b"has changed since it was compiled" in done.stderr
-
-
-EARLY = """import numba, numpy as np
-table, large = np.ones(3), np.ones(200_000)
-helper = numba.njit(lambda i: table[i] + large[i])
-kernel = numba.njit(lambda: 0.3 * helper(1) + np.exp(table).sum())
-kernel()
-{}[1] = 5
-import stencil
-with stencil.Job(reference=True) as job:
-    job.graph(1)
-    assert job.launch(kernel, reduce="max") == kernel()
-"""
-
-
-@pytest.mark.parametrize("changed", ["table", "large"])
-def test_a_change_before_stencil_is_imported_counts_too(tmp_path, changed):
-    (tmp_path / "model.py").write_text(EARLY.format(changed))
-    done = subprocess.run([sys.executable, tmp_path / "model.py"], capture_output=True)
-    is_refused = b"has changed since it was compiled" in done.stderr
-    assert is_refused if changed == "table" else done.returncode == 0, done.stderr
-
-
-EARLIER = """import numpy as np
-{}
-kernel()
-{}
-import stencil
-with stencil.Job(reference=True) as job:
-    job.graph(1)
-    assert job.launch(kernel, reduce="max") == kernel()
-"""
-FOR_NUMBA = """import numba
-table = np.ones(3, int)
-helper = numba.njit(lambda x: x.sum() * table[1])
-kernel = numba.njit(fastmath=True)(lambda: int(helper(np.sqrt(np.arange(2.0)))) + table[2])
-"""
-FOR_JAX = """import jax
-traced = jax.jit(lambda x: x + np.random.rand() if x.ndim else x)
-np.random.seed(1)
-traced(np.ones(2))
-kernel = lambda: float(traced(1.0))
-"""
-
-
-@pytest.mark.parametrize("change", ["table[2] = 5", ""])
-def test_so_does_one_to_an_integer(tmp_path, change):
-    (tmp_path / "model.py").write_text(EARLIER.format(FOR_NUMBA, change))
-    done = subprocess.run([sys.executable, tmp_path / "model.py"], capture_output=True)
-    has_changed = b"has changed since it was compiled" in done.stderr
-    assert has_changed if change else done.returncode == 0, done.stderr
-
-
-CALLS_ITSELF = """import numba
-table = np.ones(3)
+EARLY = """import jax, numba, numpy as np
+table = np.ones(3, np.float32)
 @numba.njit
 def count(n): return table[1] if n == 0 else count(n - 1)
-kernel = lambda: count(2)
+held = [jax.jit(lambda x: (x * table).sum()), numba.vectorize(lambda x: x * table[1])]
+kernels = lambda: count(2), lambda it=held[0]: float(it(1.0)), lambda it=held[1]: it(1.0)
+wanted = [kernel() for kernel in kernels]
+import stencil
+with stencil.Job(reference=True) as job:
+    job.graph(1)
+    for kernel, answer in zip(kernels, wanted):
+        try:
+            print(job.launch(kernel, reduce="max") == answer and "right")
+        except stencil.BadInput as error:
+            print(str(error).rpartition("; ")[2])
 """
 
 
-@pytest.mark.parametrize("change", ["table[1] = 5", ""])
-def test_and_one_for_a_function_that_calls_itself(tmp_path, change):
-    (tmp_path / "model.py").write_text(EARLIER.format(CALLS_ITSELF, change))
-    done = subprocess.run([sys.executable, tmp_path / "model.py"], capture_output=True)
-    has_changed = b"has changed since it was compiled" in done.stderr
-    assert has_changed if change else done.returncode == 0, done.stderr
+def test_what_was_compiled_before_stencil_was_imported_is_refused(tmp_path):
+    def outcomes(text):
+        (tmp_path / "model.py").write_text(text)
+        return subprocess.check_output([sys.executable, tmp_path / "model.py"], text=True)
 
-
-def test_a_launch_does_not_repeat_what_jax_traced_before_the_import(tmp_path):
-    check = "assert np.random.rand() == np.random.RandomState(1).rand(2)[1]"
-    (tmp_path / "model.py").write_text(EARLIER.format(FOR_JAX, "") + check)
-    subprocess.run([sys.executable, tmp_path / "model.py"], check=True)
+    assert outcomes(EARLY) == 3 * "move `import stencil` to the top of the script\n"
+    assert outcomes(f"import stencil\n{EARLY}") == 3 * "right\n"
 
 
 IMPORTS = """import numpy as np, stencil

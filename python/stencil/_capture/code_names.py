@@ -6,7 +6,13 @@ import re
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from types import CodeType
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+REFLECTION = {
+    *("getattr", "vars", "dir", "__dict__", "__getattribute__", "attrgetter", "methodcaller"),
+    *("asdict", "astuple", "getmembers", "dumps", "eval", "exec", "globals", "hasattr"),
+}
+"""Code that has one of these words may read any attribute."""
 
 _IDENTIFIER = re.compile(r"[^\W\d]\w*")
 _NAMES_A_VARIABLE = re.compile(r"(LOAD|STORE|DELETE)_(?:FAST|NAME|GLOBAL|DEREF|CLOSURE|FROM_DICT)")
@@ -131,6 +137,7 @@ def names(code: CodeType) -> Names:
         words.update(_identifiers(each.co_consts))
         if not SETTERS.isdisjoint(each.co_names):
             assigned.update(_identifiers(each.co_consts))
+    words.update(f"{name}=" for name in named_by("STORE_ATTR"))
     globals_read, stored = named_by(*_GLOBAL_READS), named_by("STORE_GLOBAL")
     rebound = stored | (named_by("STORE_DEREF") & {*code.co_freevars})
     sets = globals_read, rebound, frozenset(words), named_by(*_ATTRIBUTE_LOADS), frozenset(assigned)
@@ -178,7 +185,11 @@ def _start(step: dis.Instruction) -> object:
 
 
 @lru_cache(maxsize=_WALKED_MAX)
-def literal_keys(code: CodeType) -> dict[str, list[str]]:
+def literal_keys(code: CodeType, name: str = "") -> Any:
+    return _literal_keys(code).get(name) if name else _literal_keys(code)
+
+
+def _literal_keys(code: CodeType) -> dict[str, list[str]]:
     """For each outer variable that `code` reads only as in `rates["heat"]`, the keys it uses."""
     keys: dict[str, list[str]] = {}
     whole = set()

@@ -1,17 +1,26 @@
-"""The variables of the Fortran modules and common blocks that f2py has wrapped.
+"""The variables of the Fortran modules and common blocks that f2py has wrapped."""
 
-This file is also run as a script, to read them as they are just after an import.
-"""
-
-import hashlib
+import copy
+import ctypes
+import functools
 import importlib
-import json
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
+
+Place = tuple[Any, Any]
+"""A block and a variable's name; or for a private one, its module's name and (address, size)."""
+State = tuple[tuple[str, Any, Any], ...]
+"""For each module, its name, the variables that differ from a host's own, and some that do not.
+Each has its place, its value, a digest, and whether to set it even if that digest is not new."""
+
+_own: dict[Place, Any] = {}
+"""What the variables of this host held before they were given the driver's values."""
+_given: dict[str, dict[Place, bytes]] = {}
+_active: State = ()
 
 
 class Tie:
@@ -25,7 +34,7 @@ class Tie:
         self.array = array if self.is_copy else getattr(block, name)
         if not self.is_copy:
             # Numba may compile, and so freeze it, before the kernel's variables are set.
-            assign(block, name, array)
+            _give((block, name), array)
 
     def holds(self) -> bool:
         """Whether `array` still equals the Fortran array."""
@@ -63,29 +72,63 @@ def holder(array: Any) -> tuple[Any, str, Any] | None:
     return None
 
 
-def view(tie: Tie, offset: int, dtype: Any, shape: Any, strides: Any) -> Any:
-    """A part of the array of `tie`."""
-    return np.ndarray(shape, dtype, tie.array.ravel("K").view(np.uint8), offset, strides)
-
-
-def assign(block: Any, name: str, value: Any) -> None:
-    """A Fortran parameter cannot be written, but it never differs either."""
-    if bits(getattr(block, name)) != bits(value):
-        setattr(block, name, value)
-
-
 def bits(value: Any) -> tuple[Any, bytes] | None:
     """What tells the values of a variable apart."""
     return None if value is None else (value.shape, value.tobytes("F"))
 
 
-def digest(value: Any) -> str:
-    """A digest of the value of a variable."""
-    shape, data = bits(value) or (None, b"")
-    return f"{shape}{hashlib.sha256(data).hexdigest()}"
+def read(place: Place) -> Any:
+    """The array in which a variable lies."""
+    owner, key = place
+    if type(key) is str:
+        return getattr(owner, key)
+    return np.frombuffer((ctypes.c_char * key[1]).from_address(base_address(owner) + key[0]), "u1")
 
 
-if __name__ == "__main__":
-    home, block_name, sys.path[:] = json.loads(sys.argv[1])
-    fresh = variables(getattr(importlib.import_module(home), block_name))
-    print("\n" + json.dumps({name: digest(value) for name, value in fresh.items()}))
+@functools.cache
+def base_address(module: str) -> int:
+    """Where a compiled module is loaded. The linker's handle of it leads to that."""
+    handle = ctypes.CDLL(importlib.import_module(module).__file__)._handle
+    return ctypes.c_size_t.from_address(handle).value
+
+
+def adopt(state: State) -> None:
+    """Gives a host the driver's variables. What tasks have made of the others stays, as scratch."""
+    global _active
+    _active = state
+    for module, differing, others in state:
+        before, _given[module] = _given.get(module, {}), {}
+        for place, value, digest, is_reset in (*differing, *others):
+            if before.pop(place, None) != digest or is_reset:
+                _give(place, value)
+            _given[module][place] = digest
+        for place in before:
+            _write(place, _own.pop(place))
+
+
+def set_up(found: State, function: Callable[[], object]) -> None:
+    """Calls a set-up function on the variables that it found in the driver."""
+    launched = _active
+    adopt(tuple(it for it in found if it[0] in _given))
+    before = [(given, it, bits(read(it))) for given in _given.values() for it in given]
+    function()
+    for given, place, value in before:
+        if bits(read(place)) != value:
+            del given[place], _own[place]
+    adopt(launched)
+
+
+def _give(place: Place, value: Any) -> None:
+    if place not in _own:
+        _own[place] = copy.copy(read(place))
+    _write(place, value)
+
+
+def _write(place: Place, value: Any) -> None:
+    # A Fortran parameter cannot be written, but it never differs either.
+    if bits(present := read(place)) == bits(value):
+        return
+    if type(place[1]) is str:
+        setattr(*place, value)
+    else:
+        present[...] = value

@@ -80,9 +80,19 @@ def is_flat(array: np.ndarray[Any, Any]) -> bool:
     return is_contiguous and array.nbytes > 0 and not array.dtype.hasobject
 
 
+def address(array: np.ndarray[Any, Any]) -> int:
+    """Where its first item lies."""
+    return int(array.__array_interface__["data"][0])
+
+
 def is_compiled(obj: object) -> bool:
     """Whether `obj` is a function that Numba or JAX compiles."""
-    return is_numba(obj) or type(obj).__name__ in ("PjitFunction", "DUFunc", "GUFunc")
+    return is_numba(obj) or is_jax(obj) or type(obj).__name__ in ("DUFunc", "GUFunc")
+
+
+def is_jax(obj: object) -> bool:
+    """Whether `obj` is a function that JAX compiles."""
+    return type(obj).__name__ == "PjitFunction"
 
 
 def is_numba(obj: object) -> bool:

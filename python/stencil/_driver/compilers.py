@@ -5,17 +5,22 @@ wrapped here, functions count as compiled only from their first launch.
 """
 
 import functools
+import gc
 import importlib.util
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any
 
-is_watching = True
-"""A kernel's process turns this off."""
-watches_recompile = False
-in_kernel: Callable[[Any, Any, list[Any]], None] | None = None
-"""In a kernel's process, this hears what JAX traces, and may refuse it."""
+in_host = False
+"""Whether this is a kernel's process."""
+changed_statics: Sequence[tuple[Any, Any, str]] = ()
+"""There, those of the active kernel, as in `frozen.Frozen`."""
+
+_EXTENSIONS = (
+    "If the script has taught Numba a library's function or type, as with `overload`, do that in a "
+    "function that is given to job.setup, so that each process does."
+)
 
 
 @functools.cache
@@ -25,8 +30,9 @@ def watch() -> None:
     for name in _WATCHERS.keys() & sys.modules.keys():
         with suppress(AttributeError, ImportError):
             _WATCHERS[name]()
-    if _WATCHERS.keys() & sys.modules.keys():
-        _tell("note_those_compiled")
+    for thing in gc.get_objects() if _WATCHERS.keys() & sys.modules.keys() else ():
+        if type(thing).__name__ in ("CPUDispatcher", "PjitFunction", "DUFunc", "GUFunc"):
+            _tell("note_unseen", thing)
 
 
 class _Finder:
@@ -44,7 +50,7 @@ class _Finder:
             self._is_finding = False
         if spec and getattr(spec.loader, "name", None) == name:
             _follow(spec.loader, "exec_module", lambda _: _WATCHERS[name]())
-            if in_kernel and name == "jax":
+            if in_host and name == "jax":
                 _take_back_draws(spec.loader)
         return spec
 
@@ -75,21 +81,21 @@ def _tell(what: str, *arguments: Any) -> None:
 
     # What cannot be digested cannot be launched either, and the launch will say why.
     with interrupts.IgnoringFailure():
-        if is_watching:
+        if not in_host:
             getattr(importlib.import_module("stencil._shipping.frozen"), what)(*arguments)
 
 
 def _watch_numba() -> None:
-    global watches_recompile
     plain = importlib.import_module("numba.core.dispatcher").Dispatcher
     _follow(plain, "recompile", functools.partial(_tell, "note_recompiled"))
-    watches_recompile = True
-    if not is_watching:
+    if in_host:
         # A kernel may compile functions as it runs.
         restoring = importlib.import_module("stencil._capture.restoring")
         _follow(plain, "__init__", lambda it: restoring.with_own_globals(it.py_func))
+        untyped = importlib.import_module("numba.core.errors").TypingError
+        _follow(untyped, "__init__", lambda it: it.add_note(_EXTENSIONS))
     for kind in plain, importlib.import_module("numba.np.ufunc.ufuncbuilder").UFuncDispatcher:
-        _follow(kind, "compile", lambda it: _tell("note_compiled", it, it.py_func))
+        _follow(kind, "compile", functools.partial(_tell, "note_compiled"))
 
 
 def _watch_jax() -> None:
@@ -100,19 +106,28 @@ def _watch_jax() -> None:
     def followed(*arguments: Any, **options: Any) -> Any:
         result = trace(*arguments, **options)
         try:
-            body, jit, _, _, types, given, named = arguments
+            body, jit, _, _, _, given, named = arguments
             statics = [given[at] for at in jit.static_argnums if -len(given) <= at < len(given)]
             statics += [named[name] for name in jit.static_argnames if name in named]
-            numbers = [it for it in statics if isinstance(it, int | float | str)]
-            signature = repr(([(it.shape, str(it.dtype), it.weak_type) for it in types], numbers))
         except (AttributeError, TypeError, ValueError):
             return result
-        if in_kernel:
-            in_kernel(body, signature, statics)
-        _tell("note_traced", body, signature, statics)
+        for function, thing, why in changed_statics:
+            if body is function.__getstate__()["fun"] and any(it is thing for it in statics):
+                importlib.import_module("stencil._capture.refusals").refuse(why)
+        _tell("note_traced", body, statics)
         return result
 
     pjit._trace_for_jit = followed
+    if not in_host:
+        _follow(pjit, "jit_evict_fn", functools.partial(_tell, "note_cleared"))
+        importlib.import_module("jax._src.util").register_cache(_AllCaches, "Stencil")
+        importlib.import_module("stencil._capture.pytrees").watch()
+
+
+class _AllCaches:
+    """Stands among JAX's caches, to hear `jax.clear_caches`."""
+
+    cache_clear = staticmethod(functools.partial(_tell, "note_cleared"))
 
 
 _WATCHERS = {"numba": _watch_numba, "jax": _watch_jax}

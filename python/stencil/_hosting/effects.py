@@ -17,12 +17,12 @@ from typing import Any, NamedTuple, NoReturn
 import numpy as np
 from numpy.random import SeedSequence
 
-from stencil._capture import fortran, introspect
+from stencil._capture import fortran, introspect, refusals
 from stencil._capture.datasets import is_read_on_demand
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import SHIPPED, is_users_class
-from stencil._capture.restoring import Withheld
 from stencil._capture.scratch import EVERY_VARIABLE
+from stencil._capture.withheld import Withheld
 from stencil.errors import BadInput
 
 _STATELESS = (
@@ -102,6 +102,7 @@ class Watch:
 
     def check(self) -> None:
         """Refuses the kernel if its last task has made a change."""
+        refusals.check()
         self._tasks += 1
         if not self._guards.hold() or self._tasks.bit_count() == 1:
             for change in self.changes():

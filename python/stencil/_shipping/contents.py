@@ -1,48 +1,53 @@
 """Digests of the items of arrays, which do not depend on where those lie or came from."""
 
 import hashlib
+import io
 import os
+import re
 import sys
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import cloudpickle
 import numpy as np
 
 from stencil import _native
 from stencil._capture import datasets, interrupts, introspect
-from stencil._capture.guards import copy_of
 
 _WHOLE_BYTES_MAX = 256 << 20
 """No kernel can capture a larger variable once it has been read, so it is read in blocks."""
 _READ_BYTES_MAX = 4 << 30
-"""A larger one may take hours to read, so it is known by samples, and by its files' times."""
-_SAMPLES = 16
-_SAMPLE_BYTES = 4 << 20
+"""A larger one may take hours to read, so it is known by the sizes and times of its files."""
+_RANDOM_ID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+"""The form of the ids that xarray gives an open file and its locks."""
 _OPENERS = ("CachingFileManager", "AsyncArray")
 """The classes of xarray and Zarr that know where a variable's files are."""
-_of_memory: interrupts.WeakKeys[_native.Memory, bytes] = interrupts.WeakKeys()
+_of_memory: interrupts.WeakKeys[_native.Memory, dict[Any, bytes]] = interrupts.WeakKeys()
 _of_unread: dict[int, tuple[Any, bytes]] = {}
 """By id, what xarray reads variables through, which can have no weak reference."""
 
 
-def digest(array: Any) -> bytes:
-    """A digest of the items of `array`, in C's order."""
+def digest(array: Any, memory: _native.Memory | None = None) -> bytes:
+    """A digest of the items of `array`, in C's order, and without their padding.
+
+    If `memory` is a copy of the bytes that it lies in, the digest is kept for as long as that is.
+    """
     array = np.asarray(array)
-    if array.dtype.kind in "OUST":
-        return hashlib.sha256(repr(array.tolist()).encode(errors="replace")).digest()
-    if not (array.flags.c_contiguous and array.nbytes):
-        return hashlib.sha256(array.tobytes()).digest()
-    # The kernel's guards hold this copy, so an array that has not changed is not read again.
-    return of_memory(copy_of(array))
-
-
-def of_memory(memory: _native.Memory) -> bytes:
-    """A digest of the bytes that it has copied."""
-    if memory not in _of_memory:
-        _of_memory[memory] = hashlib.sha256(memory.copy).digest()
-    return _of_memory[memory]
+    if memory is not None:
+        key = introspect.address(array), array.shape, array.strides, array.dtype
+        if key not in (known := _of_memory.setdefault(memory, {})):
+            known[key] = digest(array)
+        return known[key]
+    data: Any
+    if array.dtype.names:
+        data = b"".join(digest(array[name]) for name in array.dtype.names)
+    elif array.dtype.kind in "OT" or array.dtype.char in "gG":
+        data = ascii(array.tolist()).encode()
+    else:
+        data = np.ascontiguousarray(array).ravel().view(np.uint8) if array.nbytes else b""
+    return hashlib.sha256(data).digest()
 
 
 def of_variable(variable: Any) -> bytes:
@@ -68,9 +73,9 @@ def of_variable(variable: Any) -> bytes:
 
 def _read(variable: Any) -> bytes:
     if variable.nbytes > _READ_BYTES_MAX:
-        samples = (variable[_sample(variable, at)].values for at in range(_SAMPLES))
-        parts = *map(digest, samples), *_selection(variable), *_file_stamps(variable)
-        return hashlib.sha256(b"".join(parts)).digest()
+        # Data on a server has no version, so no rerun can be known to read the same.
+        stamps = _file_stamps(variable) or [os.urandom(16)]
+        return hashlib.sha256(b"".join((_recipe(variable), *stamps))).digest()
     if variable.nbytes > _WHOLE_BYTES_MAX and variable.ndim:
         return hashlib.sha256(b"".join(map(digest, _blocks(variable)))).digest()
     # Reading a selection leaves the variable itself unread.
@@ -84,19 +89,17 @@ def _blocks(variable: Any) -> Iterator[Any]:
         yield from [variable[start:][: count or 1].values] if is_small else _blocks(variable[start])
 
 
-def _sources(variable: Any) -> Iterator[Any]:
-    """The objects through which xarray reads a variable, from the outermost."""
-    source = variable._data
-    while source is not None and not isinstance(source, np.ndarray):
-        yield source
-        source = getattr(source, "array", None)
+class _WithoutIds(cloudpickle.Pickler):  # type: ignore[misc]
+    def persistent_id(self, obj: Any) -> bytes | None:
+        return ascii(_RANDOM_ID.sub("", obj)).encode() if type(obj) is str else None
 
 
-def _selection(variable: Any) -> Iterator[bytes]:
-    """Which part of a file's array it stands for. That is lost once it has been read."""
-    for source in _sources(variable):
-        for index in getattr(getattr(source, "key", None), "tuple", ()):
-            yield digest(index) if isinstance(index, np.ndarray) else repr(index).encode()
+def _recipe(variable: Any) -> bytes:
+    """Which part of which array of its files it stands for, and how that is decoded."""
+    if variable.chunks:
+        return str(variable.data.name).encode()
+    _WithoutIds(out := io.BytesIO()).dump(variable._data)
+    return out.getvalue()
 
 
 def _file_stamps(variable: Any) -> list[bytes]:
@@ -116,14 +119,3 @@ def _files(opener: Any) -> Iterable[Path]:
         store = store._store
     place = getattr(store, "root", None) or getattr(store, "path", None)
     return [Path(place), *Path(place, opener.path).rglob("*")] if place else ()
-
-
-def _sample(variable: Any, number: int) -> tuple[slice, ...]:
-    """One of the blocks that lie evenly from the variable's first item to its last."""
-    room, index = _SAMPLE_BYTES // variable.dtype.itemsize, []
-    for size in reversed(variable.shape):
-        length = min(size, max(room, 1))
-        start = (size - length) * number // (_SAMPLES - 1)
-        index.append(slice(start, start + length))
-        room //= size
-    return tuple(reversed(index))

@@ -1,17 +1,21 @@
 """What stands for a kernel when a driver that is run again is compared with its job's record.
 
-A kernel's image holds line numbers and comments, and is encoded by what the driver has shipped
-before. A fingerprint leaves those out, and keeps code apart from data, since a driver that skips to
+A kernel's image holds line numbers, and shows which equal numbers, strings and tuples are one
+object. A fingerprint leaves those out, and keeps code apart from data, since a driver that skips to
 a restart point may have other code but not other data.
 """
 
 import io
+import itertools
 import pickle
+from collections import defaultdict
 from types import CodeType
 from typing import Any, NamedTuple
 
-BEGIN, END = "<a part that is no data>", "<the end of that part>"
-"""The pickler puts these very objects around code, and around digests of code."""
+from stencil._shipping.reach import Named, Uncompared
+
+END = "<the end of a part>"
+"""In a trace, this very object follows the contents of each `Named` and `Uncompared`."""
 
 _LEAVES = {type(None), bool, int, float, complex, str, bytes}
 
@@ -26,15 +30,45 @@ class Fingerprint(NamedTuple):
 
 def fingerprint(trace: list[Any], settings: bytes) -> Fingerprint:
     """`trace` has every object that a pickler has visited, in order and with repeats."""
+    data, codes, _ = _read(trace)
+    return Fingerprint(repr([*map(without_lines, codes)]).encode() + settings, _pickled(data))
+
+
+def by_path(trace: list[Any]) -> dict[str, bytes]:
+    """The numbers and strings in the fingerprint, by the variable or attribute that holds them."""
+    data, _, runs = _read(trace)
+    parts = defaultdict[str, list[Any]](list)
+    for (path, start), (_, end) in itertools.pairwise(runs):
+        parts[path] += (it for it in data[start:end] if type(it) is not tuple)
+    return {path: _pickled(part) for path, part in parts.items() if path and part}
+
+
+def without_lines(item: Any) -> Any:
+    """Code, or one of its constants, in a form whose `repr` is the same wherever it is written."""
+    if isinstance(item, CodeType):
+        # The instructions are only compared, as bytes, with those of the same version of Python.
+        return item.co_code, item.co_names, [*map(without_lines, item.co_consts)]
+    return sorted(map(repr, item)) if isinstance(item, frozenset) else item
+
+
+def _read(trace: list[Any]) -> tuple[list[Any], list[CodeType], list[tuple[str, int]]]:
+    """Its data, its code, and each path with the place at which a run of its data begins."""
     data: list[Any] = []
-    codes, depth = [], 0
+    codes, runs, paths, depth = [], [], [""], 0
     numbers: dict[int, int] = {}
     for item in trace:
         kind = type(item)
-        if item is BEGIN or item is END:
-            depth += 1 if item is BEGIN else -1
-        elif depth:
-            continue
+        if depth:
+            depth += (kind is Named or kind is Uncompared) - (item is END)
+        elif kind is Uncompared:
+            data.append(item.instead)
+            depth = 1
+        elif kind is Named:
+            paths.append(paths[-1] + item.name if item.name[0] == "." else item.name)
+            runs.append((paths[-1], len(data)))
+        elif item is END:
+            paths.pop()
+            runs.append((paths[-1], len(data)))
         elif kind in _LEAVES:
             data.append(item)
         elif kind is tuple or kind is frozenset:
@@ -42,16 +76,12 @@ def fingerprint(trace: list[Any], settings: bytes) -> Fingerprint:
         else:
             data.append((kind.__name__, numbers.setdefault(id(item), len(numbers))))
             if kind is CodeType:
-                codes.append(without_lines(item))
-    out = io.BytesIO()
-    pickler = pickle.Pickler(out, 3)
+                codes.append(item)
+    return data, codes, runs
+
+
+def _pickled(data: list[Any]) -> bytes:
+    pickler = pickle.Pickler(out := io.BytesIO(), 3)
     pickler.fast = True  # Which equal strings are one object must leave no mark.
     pickler.dump(data)
-    return Fingerprint(repr(codes).encode() + settings, out.getvalue())
-
-
-def without_lines(item: Any) -> Any:
-    """Code, or one of its constants, in a form whose `repr` is the same wherever it is written."""
-    if isinstance(item, CodeType):
-        return item.co_code, item.co_names, [*map(without_lines, item.co_consts)]
-    return sorted(map(repr, item)) if isinstance(item, frozenset) else item
+    return out.getvalue()

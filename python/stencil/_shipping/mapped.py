@@ -31,12 +31,22 @@ def file_of(array: Any, guards: Guards) -> str | None:
 def addresses(objects: list[Any], descriptors: set[int]) -> frozenset[int]:
     """The integers in `objects` and their data that point into memory, or are `descriptors`."""
     held = (*objects, *gc.get_referents(*introspect.parts(objects).values()))
-    with open("/proc/self/maps") as maps:
-        lines = [line.split() for line in maps]
-    spans = [range(*(int(it, 16) for it in line[0].split("-"))) for line in lines]
+    spans = _spans()
     numbers = {it for it in held if type(it) is int}
     inside = (it for it in numbers if it >= spans[0].start and any(it in span for span in spans))
     return frozenset((*inside, *(numbers & descriptors)))
+
+
+def has_an_address(data: Any) -> bool:
+    """Whether any aligned word in an array of bytes points into this process's memory."""
+    bounds = np.array([it for span in _spans() for it in (span.start, span.stop)], np.uint64)
+    words = data[: len(data) // 8 * 8].view(np.uint64)
+    return bool((np.searchsorted(bounds, words, side="right") % 2).any())
+
+
+def _spans() -> list[range]:
+    with open("/proc/self/maps") as maps:
+        return [range(*(int(it, 16) for it in line.split()[0].split("-"))) for line in maps]
 
 
 def _version(path: str) -> tuple[int, ...]:

@@ -5,6 +5,7 @@ with the snapshot that their tasks have filled. So each cache has a random token
 with each launch but is in no fingerprint, and which changes at each reset.
 """
 
+import functools
 import hashlib
 import os
 from collections import OrderedDict
@@ -14,7 +15,7 @@ from typing import Any
 from stencil._capture import caches, introspect
 from stencil._capture.guards import Guards
 from stencil._capture.interrupts import WeakValues
-from stencil._capture.origin import is_importable
+from stencil._capture.origin import is_importable, is_listed
 from stencil._capture.settings import is_standard
 from stencil._shipping.assignments import Assignments
 from stencil._shipping.pickler import Pickler
@@ -59,6 +60,8 @@ def installed_caches(sent: Assignments) -> tuple[Any, ...]:
 
 def _resettable(pickler: Pickler, sent: Assignments) -> Iterator[Any]:
     yield from (caches.entries(function)[0] for function in pickler.cached)
+    lazy = set(filter(_has_a_cached_property, set(map(type, pickler.trace))))
+    yield from (it for it in (pickler.trace if lazy else ()) if type(it) in lazy)
     roots = pickler.scratch_roots()
     if held := introspect.parts(roots):
         yield from (it for it in roots if id(it) in held and type(it) is not tuple)
@@ -76,6 +79,13 @@ def _token(thing: Any, guards: Guards) -> bytes:
         known = _generations[id(thing)] = _Generation(thing)
     guards.returns(known, known.guards.hold, True)
     return known.token
+
+
+def _has_a_cached_property(kind: type) -> bool:
+    bases = (it for it in kind.__mro__ if not is_listed(it.__module__))
+    return any(
+        type(it) is functools.cached_property for base in bases for it in vars(base).values()
+    )
 
 
 def _is_empty(thing: Any) -> bool:
