@@ -8,7 +8,8 @@ from contextlib import suppress
 from typing import Any, NamedTuple, NoReturn
 
 from stencil._capture.origin import is_users_class
-from stencil._capture.restoring import Withheld, itself
+from stencil._capture.restoring import itself
+from stencil._capture.withheld import Withheld
 
 _SPECIAL = frozenset(name for name, it in vars(Withheld).items() if it is Withheld._refuse)
 _TESTED = (

@@ -22,7 +22,8 @@ from stencil._capture import introspect, settings
 from stencil._capture.guards import are_equal, copy_of
 from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import SHIPPED, is_users_class
-from stencil._capture.restoring import Withheld, fill_instance
+from stencil._capture.restoring import fill_instance
+from stencil._capture.withheld import Withheld
 
 _DESCRIPTORS_MAX = 1 << 20
 """Addresses are larger than this."""

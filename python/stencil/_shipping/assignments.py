@@ -23,13 +23,12 @@ import numpy as np
 
 from stencil._capture import code_names, interrupts, introspect, settings
 from stencil._capture.fortran import is_fortran
-from stencil._capture.guards import Guards
 from stencil._capture.introspect import attributes, class_scope
 from stencil._capture.origin import is_importable, is_users, is_users_class, is_users_file
 from stencil._capture.restoring import ANY_VARIABLE
 from stencil._capture.settings import KNOWN_PACKAGES, Assignment, Step
 from stencil._capture.unsent import Unsent, likeness
-from stencil._shipping import fortran_settings, homes, preferences
+from stencil._shipping import fortran_state, homes, preferences
 from stencil._shipping.calls import Calls
 from stencil._shipping.pickler import Pickler
 
@@ -61,8 +60,7 @@ class Assignments(NamedTuple):
     """The functions of `functools.lru_cache` that it may call."""
     words: set[str]
     """The words of the script, and of the installed functions that it may call."""
-    stamps: dict[str, bytes]
-    """What a host must be replaced for, if it changes."""
+    fortran: tuple[Any, ...]
 
 
 def assignments(
@@ -97,10 +95,10 @@ def assignments(
         chooser.keep_flags_true()
         chooser.locate_choices()
     reached = (packages | kernel.packages) - KNOWN_PACKAGES
-    stamps = fortran_settings.add(reached, chooser.meant, chooser.spare, pickler.guards)
+    state = fortran_state.of_kernel(reached, words, pickler.guards)
     meant, spare = preferences.builtins_for_kernel(pickler, words, setups)
     chosen = (*chooser.meant, *meant), (*chooser.spare, *spare)
-    return Assignments(*chosen, kernel.compiled, kernel.cached, chooser.driver.words, stamps)
+    return Assignments(*chosen, kernel.compiled, kernel.cached, chooser.driver.words, state)
 
 
 class _Place(NamedTuple):
@@ -325,10 +323,6 @@ class _Chooser:
     def _add_members(self, holder: Any, at: _Place, chosen: set[str], named: set[str]) -> None:
         """Adds the `chosen` members of a module, class or record, and the `named` within those."""
         scope = class_scope(holder) if isinstance(holder, type) else vars(holder)
-        if chosen:
-            for name in sorted(name for name in scope if is_fortran(scope[name])):
-                for variable, value in _fortran_variables(scope[name], named, self._guards):
-                    self.meant.append((at.module, (*at.path, name, variable), value))
         known_as = at.path[-1] if at.path else at.module.rpartition(".")[2]
         left_to_hosts = _yet_to_be_made(scope) - self._chosen_attributes
         for name in sorted(name for name in chosen & scope.keys() if not name.startswith("__")):
@@ -518,17 +512,6 @@ def _functions(modules: list[ModuleType], named: set[str]) -> Iterator[FunctionT
                 member = getattr(member, "__func__", None) if type(member) in _WRAPPERS else member
                 if type(member) is FunctionType:
                     yield member
-
-
-def _fortran_variables(block: Any, named: set[str], guards: Guards) -> Iterator[tuple[str, Any]]:
-    """Copies of the named variables of a Fortran module or common block."""
-    for name in sorted(name for name in named if not name.startswith("_")):
-        # An allocatable array is None until it is allocated, and may be freed under any view.
-        value = getattr(block, name, block)
-        if value is None or isinstance(value, np.ndarray):
-            kept = None if value is None else value.copy("K")
-            guards.equals(block, block, name, kept)
-            yield name, kept
 
 
 def _is_raised(value: Any) -> bool:
