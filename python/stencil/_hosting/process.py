@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
-from stencil._capture import fortran, platform, settings
+from stencil._capture import platform, settings
 from stencil._capture.guards import Guards, are_equal
 from stencil._capture.introspect import ABSENT, attributes
 from stencil._capture.restoring import fill_instance
@@ -150,8 +150,6 @@ class PackageVariables:
                     self._assign(owner, name[0], value, homes.get((module, steps)))
                     if at < len(kept):
                         self._guard_entry((module, name[0]), owner, name[0])
-            elif fortran.is_fortran(owner):
-                fortran.assign(owner, name, value)
             # A package may make the owner on demand, and not have done so here.
             elif hasattr(owner, "__dict__") and not issubclass(type(owner), StandIn):
                 self._assign(owner, name, value, homes.get((module, steps)))

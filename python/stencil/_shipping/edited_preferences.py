@@ -18,7 +18,6 @@ from stencil import _native
 from stencil._capture import interrupts, preferences
 from stencil._capture.guards import Guards
 from stencil._capture.origin import is_users
-from stencil._shipping import contents
 from stencil._shipping.fingerprints import fingerprint
 from stencil._shipping.pickler import Pickler, Reach
 
@@ -102,7 +101,7 @@ def _digest(sent: tuple[Any, ...]) -> bytes:
 
 def _function(function: Any) -> Any:
     """Unlike its pickle, this does not show its folder or its lines."""
-    pickler = Pickler(Reach(sends_caches=False), contents.of_memory, Guards())
+    pickler = Pickler(Reach(sends_caches=False), lambda _: b"", Guards())
     try:
         pickler.dump(function)
     except Exception as error:
