@@ -67,12 +67,21 @@ pub enum FileChange {
         /// The log's length after the task.
         len: u64,
     },
-    /// It made, replaced, updated, renamed or removed it.
+    /// It made, replaced or updated it.
     Written,
     /// It made it, and removed it again.
     Temporary,
     /// It made a folder there, or tried to.
     MadeFolder,
+    /// It removed it, or gave it another name.
+    Removed,
+}
+
+impl FileChange {
+    /// Whether no other task of the same launch may use the path.
+    pub fn is_exclusive(self) -> bool {
+        matches!(self, Self::Written | Self::Temporary | Self::Removed)
+    }
 }
 
 /// One task's use of one path.
@@ -105,9 +114,8 @@ impl FileUse {
     /// Whether the outcome depends on which comes first, this change or `other`'s use of the path.
     fn disturbs(&self, other: &Self) -> bool {
         match self.change {
-            Some(FileChange::Written | FileChange::Temporary) => true,
             Some(FileChange::Appended { .. }) => other.found.is_some(),
-            Some(FileChange::MadeFolder) | None => false,
+            change => change.is_some_and(FileChange::is_exclusive),
         }
     }
 }
@@ -128,7 +136,7 @@ impl std::fmt::Display for Conflict<'_> {
         let (path, first, second) = (&writer.path, writer.partition, other.partition);
         let (deed, remedy) = match other.change {
             _ if other.path != writer.path => ("lists its folder", "write to another folder"),
-            Some(FileChange::Written | FileChange::Temporary) => {
+            Some(change) if change.is_exclusive() => {
                 ("does so too", "put the partition in the file's name, or use `job.output`")
             }
             _ => ("uses it", "put the partition in the file's name, or write it in another launch"),
@@ -157,7 +165,7 @@ pub fn conflict(uses: &[FileUse]) -> Option<Conflict<'_>> {
     uses.iter().filter(|it| it.change.is_some()).find_map(|writer| {
         let same = by_path[&(writer.serial, &*writer.path)].iter();
         let folder = writer.path.rsplit_once('/').map_or("", |(folder, _)| folder);
-        let is_written = matches!(writer.change, Some(FileChange::Written | FileChange::Temporary));
+        let is_written = writer.change.is_some_and(FileChange::is_exclusive);
         let listers = listings.get(&(writer.serial, folder)).filter(|_| is_written);
         let mut disturbed =
             same.take_while(|it| writer.disturbs(it)).chain(listers.into_iter().flatten());

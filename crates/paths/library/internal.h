@@ -1,0 +1,132 @@
+// The preloaded library. It replaces each function of the C library that takes a path, and asks an
+// observer before the call goes on. `../src/wire.rs` is the other end of its messages.
+//
+// Its functions may run in a child of `vfork`, so they take no locks and allocate nothing.
+#pragma once
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <stdarg.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#define EXPORT __attribute__((visibility("default")))
+
+struct replacement {
+    const char *name;
+    void *function;
+};
+
+// Declares a replacement. Its name in C differs from its symbol, so that it cannot clash with what
+// one version or another of the system's headers declares.
+#define DECLARE(type, name, ...) EXPORT type replaced_##name(__VA_ARGS__) __asm__(#name)
+
+// Begins the definition of a replacement, and lists it for `attach.c`.
+#define REPLACE(type, name, ...)                                                       \
+    DECLARE(type, name, __VA_ARGS__);                                                  \
+    __attribute__((used, section("replacements"))) struct replacement entry_##name = { \
+        #name, (void *)replaced_##name};                                               \
+    type replaced_##name(__VA_ARGS__)
+
+// The function that a replacement hides.
+#define ORIGINAL(name)                                 \
+    ({                                                 \
+        static void *found;                            \
+        if (!found) found = find_original(#name);      \
+        (__typeof__(&replaced_##name))found;           \
+    })
+
+// The first byte of a message.
+enum kind {
+    LOOK = 'l',
+    LOOK_AT_LINK = 'k',
+    LIST = 'i',
+    READ = 'r',
+    RUN = 'x',
+    UPDATE = 'u',
+    APPEND = 'a',
+    EMPTY = 'e',
+    MAKE_NAME = 'n',
+    MOVE_AWAY = 'm',
+    REMOVE = 'd',
+    MAKE_FOLDER = 'f',
+
+    STARTING = 'S',
+    NOT_STARTED = 'N',
+    STARTED = 'R',
+    CHILD = 'F',
+    HELD = 'H',
+    HELD_LOG = 'L',
+    MAPPED = 'M',
+    MESSAGE = 'C',
+};
+
+// Room for a path that the observer gives in place of another.
+struct path {
+    char text[PATH_MAX];
+};
+
+// observer.c
+
+void *find_original(const char *name);
+// The address of the observer that hears this thread now, if one does.
+const char *observer_address(void);
+// Whom the descriptors that this thread opens belong to.
+uint64_t current_owner(void);
+// Whether this process passes the library on to its programs without noting anything itself.
+extern bool is_dormant;
+// The path from which programs load this library.
+extern char library_path[PATH_MAX];
+// Whether this is a child of `vfork`, which has its parent's memory but descriptors of its own.
+bool is_borrowing_memory(void);
+// Asks about a use of `*path`, which starts in `folder`. The answer may point it at `room`.
+// Returns false, and sets `errno`, if the call must fail.
+bool note(enum kind kind, int folder, const char **path, struct path *room);
+// Tells the observer something, and returns whether it has heard.
+bool tell(enum kind kind, const char *text);
+bool path_of_descriptor(int file, struct path *path);
+bool exists(int folder, const char *path);
+
+// descriptors.c
+
+enum state {
+    UNTRACKED,
+    // It may be written, but the observer has only been told of a read.
+    UNWRITTEN,
+    WRITTEN,
+    LOG,
+};
+
+struct descriptor {
+    enum state state;
+    // Whether this library added `O_APPEND` itself.
+    bool is_fortran_log;
+    bool is_reported;
+    uint64_t owner, opening;
+    dev_t device;
+    ino_t inode;
+    off_t first_length, reported_offset;
+    FILE *stream;
+    void (*flush_units)(const int *);
+};
+
+// Begins to follow a descriptor. Returns null unless it is a regular file.
+struct descriptor *track(int file, enum state state);
+
+// opening.c
+
+// Asks about an opening with these flags, and gives the state that its descriptor will have.
+bool note_opening(int folder, const char **path, int flags, struct path *room, enum state *state);
+int open_noted(int folder, const char *path, int flags, mode_t mode);
+
+// fortran.c
+
+// While this thread is in a Fortran `open` that appends text, the `flush` of that run-time library.
+extern __thread void (*appending_fortran)(const int *);

@@ -1,0 +1,136 @@
+// The functions that look at, make, rename and remove names, without opening a file.
+#include "internal.h"
+
+// Replaces a function that has one path, which is called `path`.
+#define AT(type, failure, kind, folder, name, arguments, ...)                          \
+    REPLACE(type, name, __VA_ARGS__) {                                                 \
+        struct path room;                                                              \
+        return note(kind, folder, &path, &room) ? ORIGINAL(name) arguments : failure;  \
+    }
+#define PLAIN(kind, ...) AT(int, -1, kind, AT_FDCWD, __VA_ARGS__)
+#define IN_FOLDER(kind, ...) AT(int, -1, kind, folder, __VA_ARGS__)
+#define LOOK_BY(flags) (flags & AT_SYMLINK_NOFOLLOW ? LOOK_AT_LINK : LOOK)
+
+// Programs that were built for glibc before 2.33 call the forms that take a version.
+#define WITH_SIZES(suffix)                                                                         \
+    PLAIN(LOOK, stat##suffix, (path, status), const char *path, void *status)                      \
+    PLAIN(LOOK_AT_LINK, lstat##suffix, (path, status), const char *path, void *status)             \
+    IN_FOLDER(LOOK_BY(flags), fstatat##suffix, (folder, path, status, flags), int folder,          \
+              const char *path, void *status, int flags)                                           \
+    PLAIN(LOOK, __xstat##suffix, (version, path, status), int version, const char *path,           \
+          void *status)                                                                            \
+    PLAIN(LOOK_AT_LINK, __lxstat##suffix, (version, path, status), int version, const char *path,  \
+          void *status)                                                                            \
+    IN_FOLDER(LOOK_BY(flags), __fxstatat##suffix, (version, folder, path, status, flags),          \
+              int version, int folder, const char *path, void *status, int flags)                  \
+    PLAIN(LOOK, statfs##suffix, (path, status), const char *path, void *status)                    \
+    PLAIN(LOOK, statvfs##suffix, (path, status), const char *path, void *status)                   \
+    PLAIN(length ? UPDATE : EMPTY, truncate##suffix, (path, length), const char *path, off_t length)
+WITH_SIZES()
+WITH_SIZES(64)
+
+IN_FOLDER(LOOK_BY(flags), statx, (folder, path, flags, mask, status), int folder, const char *path,
+          int flags, unsigned mask, void *status)
+PLAIN(LOOK, access, (path, mode), const char *path, int mode)
+PLAIN(LOOK, eaccess, (path, mode), const char *path, int mode)
+PLAIN(LOOK, euidaccess, (path, mode), const char *path, int mode)
+IN_FOLDER(LOOK, faccessat, (folder, path, mode, flags), int folder, const char *path, int mode,
+          int flags)
+PLAIN(LOOK, chdir, (path), const char *path)
+AT(ssize_t, -1, LOOK_AT_LINK, AT_FDCWD, readlink, (path, text, size), const char *path, char *text,
+   size_t size)
+AT(ssize_t, -1, LOOK_AT_LINK, folder, readlinkat, (folder, path, text, size), int folder,
+   const char *path, char *text, size_t size)
+AT(char *, NULL, LOOK, AT_FDCWD, realpath, (path, text), const char *path, char *text)
+AT(char *, NULL, LOOK, AT_FDCWD, __realpath_chk, (path, text, size), const char *path, char *text,
+   size_t size)
+AT(char *, NULL, LOOK, AT_FDCWD, canonicalize_file_name, (path), const char *path)
+
+// Permissions, times and attributes are no part of a version, so changing them counts as a look.
+PLAIN(LOOK, chmod, (path, mode), const char *path, mode_t mode)
+IN_FOLDER(LOOK, fchmodat, (folder, path, mode, flags), int folder, const char *path, mode_t mode,
+          int flags)
+PLAIN(LOOK, chown, (path, user, group), const char *path, uid_t user, gid_t group)
+IN_FOLDER(LOOK_BY(flags), fchownat, (folder, path, user, group, flags), int folder,
+          const char *path, uid_t user, gid_t group, int flags)
+PLAIN(LOOK, utime, (path, times), const char *path, const void *times)
+PLAIN(LOOK, utimes, (path, times), const char *path, const void *times)
+IN_FOLDER(LOOK_BY(flags), utimensat, (folder, path, times, flags), int folder, const char *path,
+          const void *times, int flags)
+
+#define ATTRIBUTES(prefix, kind)                                                                  \
+    AT(ssize_t, -1, kind, AT_FDCWD, prefix##getxattr, (path, key, value, size), const char *path, \
+       const char *key, void *value, size_t size)                                                 \
+    AT(ssize_t, -1, kind, AT_FDCWD, prefix##listxattr, (path, keys, size), const char *path,      \
+       char *keys, size_t size)                                                                   \
+    PLAIN(kind, prefix##setxattr, (path, key, value, size, flags), const char *path,              \
+          const char *key, const void *value, size_t size, int flags)
+ATTRIBUTES(, LOOK)
+ATTRIBUTES(l, LOOK_AT_LINK)
+
+PLAIN(REMOVE, unlink, (path), const char *path)
+PLAIN(REMOVE, remove, (path), const char *path)
+PLAIN(REMOVE, rmdir, (path), const char *path)
+IN_FOLDER(REMOVE, unlinkat, (folder, path, flags), int folder, const char *path, int flags)
+PLAIN(MAKE_FOLDER, mkdir, (path, mode), const char *path, mode_t mode)
+IN_FOLDER(MAKE_FOLDER, mkdirat, (folder, path, mode), int folder, const char *path, mode_t mode)
+
+// The C library chooses the name. The folder is then made again, once the observer knows of it.
+REPLACE(char *, mkdtemp, char *pattern) {
+    if (!ORIGINAL(mkdtemp)(pattern)) return NULL;
+    if (!observer_address()) return pattern;
+    syscall(SYS_unlinkat, AT_FDCWD, pattern, AT_REMOVEDIR);
+    return replaced_mkdir(pattern, 0700) ? NULL : pattern;
+}
+
+// For a call that fails if the name is taken.
+static bool note_new_name(int folder, const char **path, struct path *room) {
+    const char *given = *path;
+    if (!observer_address()) return true;
+    if (!note(LOOK_AT_LINK, folder, path, room)) return false;
+    if (exists(folder, *path)) return true;
+    *path = given;
+    return note(MAKE_NAME, folder, path, room);
+}
+
+REPLACE(int, mkfifo, const char *path, mode_t mode) {
+    struct path room;
+    return note_new_name(AT_FDCWD, &path, &room) ? ORIGINAL(mkfifo)(path, mode) : -1;
+}
+
+REPLACE(int, symlinkat, const char *target, int folder, const char *path) {
+    struct path room;
+    return note_new_name(folder, &path, &room) ? ORIGINAL(symlinkat)(target, folder, path) : -1;
+}
+
+REPLACE(int, symlink, const char *target, const char *path) {
+    return replaced_symlinkat(target, AT_FDCWD, path);
+}
+
+REPLACE(int, linkat, int old_folder, const char *old, int folder, const char *path, int flags) {
+    struct path rooms[2];
+    if (!note(READ, old_folder, &old, &rooms[0]) || !note_new_name(folder, &path, &rooms[1]))
+        return -1;
+    return ORIGINAL(linkat)(old_folder, old, folder, path, flags);
+}
+
+REPLACE(int, link, const char *old, const char *path) {
+    return replaced_linkat(AT_FDCWD, old, AT_FDCWD, path, 0);
+}
+
+REPLACE(int, renameat2, int old_folder, const char *old, int folder, const char *path,
+        unsigned flags) {
+    struct path rooms[2];
+    if (!note(MOVE_AWAY, old_folder, &old, &rooms[0])) return -1;
+    bool may_go_on = flags & RENAME_NOREPLACE ? note_new_name(folder, &path, &rooms[1])
+                                              : note(MAKE_NAME, folder, &path, &rooms[1]);
+    return may_go_on ? ORIGINAL(renameat2)(old_folder, old, folder, path, flags) : -1;
+}
+
+REPLACE(int, renameat, int old_folder, const char *old, int folder, const char *path) {
+    return replaced_renameat2(old_folder, old, folder, path, 0);
+}
+
+REPLACE(int, rename, const char *old, const char *path) {
+    return replaced_renameat2(AT_FDCWD, old, AT_FDCWD, path, 0);
+}

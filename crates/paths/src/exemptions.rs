@@ -1,0 +1,81 @@
+//! Which paths belong to the machine and its software, and so are none of a job's files.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+
+/// Nothing in these is a stored file.
+const VIRTUAL: [&str; 3] = ["/proc", "/sys", "/dev"];
+/// Users keep data in these, although they lie in other folders of this file.
+const DATA: [&str; 2] = ["/dev/shm", "/run/media"];
+const PREFIXES: [&str; 3] = ["/", "/usr", "/usr/local"];
+/// What each of the prefixes may hold.
+const INSTALLED: [&str; 10] =
+    ["bin", "etc", "include", "lib", "lib32", "lib64", "libexec", "run", "sbin", "share"];
+/// How the names of folders begin that hold packages, caches or Stencil's workspaces anywhere.
+const NAMES: [&str; 5] = ["site-packages", "dist-packages", "__pycache__", ".stencil", ".job-"];
+
+/// The home folder as it is named, and as it really is.
+static HOMES: LazyLock<Vec<PathBuf>> = LazyLock::new(|| {
+    let named = std::env::home_dir();
+    named.iter().flat_map(|it| it.canonicalize()).chain(named.clone()).collect()
+});
+
+pub(crate) fn is_exempt_name(name: &OsStr) -> bool {
+    NAMES.iter().any(|start| name.as_bytes().starts_with(start.as_bytes()))
+}
+
+fn is_exempt_root(path: &Path) -> bool {
+    let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return false };
+    is_exempt_name(name)
+        || (name.as_bytes().starts_with(b".") && HOMES.iter().any(|home| home == parent))
+        || (name.as_bytes().starts_with(b"python3") && parent.ends_with("lib"))
+        || (INSTALLED.iter().any(|it| name == *it) && PREFIXES.iter().any(|it| parent == *it))
+}
+
+/// Whether an absolute path leads to installed software, to a hidden entry of the home folder, or to
+/// one of Stencil's workspaces. None of those is exempt if the working directory lies in it.
+pub fn is_exempt(path: &Path, working_directory: &Path) -> bool {
+    let data = DATA.iter().map(Path::new).find(|it| path.starts_with(it));
+    if data.is_none() && VIRTUAL.iter().any(|it| path.starts_with(it)) {
+        return true;
+    }
+    let mut folders = path.ancestors().take_while(|&it| Some(it) != data);
+    folders.any(|it| is_exempt_root(it) && !working_directory.starts_with(it))
+}
+
+/// The one name of an absolute path, as far as its folders go. A link at its end is not followed,
+/// and the path need not exist.
+pub fn resolve(path: &Path) -> PathBuf {
+    match (path.parent(), path.file_name()) {
+        (Some(parent), Some(name)) => {
+            parent.canonicalize().unwrap_or_else(|_| resolve(parent)).join(name)
+        }
+        _ => path.canonicalize().unwrap_or_else(|_| path.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn software_is_exempt_unless_the_job_works_in_it() {
+        let cases = [
+            ("/usr/share/zoneinfo/UTC", "/data", true),
+            ("/usr/share/model/in.nc", "/usr/share/model/run", false),
+            ("/usr/src/app/in.nc", "/data", false),
+            ("/data/lib/in.nc", "/", false),
+            ("/etc/passwd", "/", true),
+            ("/data/.venv/lib/python3.12/site-packages/a.py", "/data", true),
+            ("/data/out.zarr/.job-1/0", "/data", true),
+            ("/dev/null", "/dev/shm/run", true),
+            ("/dev/shm/in.nc", "/data", false),
+            ("/run/media/disk/in.nc", "/data", false),
+        ];
+        for (path, folder, wanted) in cases {
+            assert_eq!(is_exempt(path.as_ref(), folder.as_ref()), wanted, "{path} in {folder}");
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! Shows which paths a process and its programs use (`journal/preloaded-library.md`).
+//!
+//! A small library in C, which this crate embeds, replaces each function of the C library that
+//! takes a path. Before such a call goes on, it asks an [`Observer`], which may note the call, deny
+//! it, or give it another path. Code that takes no path never meets it.
+//!
+//! Start a process with [`preload`]. It notes nothing until it calls [`Observer::observe_process`]
+//! or [`Observer::observe_thread`]. The programs that it then starts report to the same observer.
+
+mod exemptions;
+mod library;
+mod observer;
+mod versions;
+mod wire;
+
+pub use exemptions::{is_exempt, resolve};
+pub use library::{
+    attach, newest_log, preload, report_open_files, report_to, send, set_paused, stop_reporting,
+};
+pub use observer::{Handler, Observer};
+pub use versions::{HASHED_BYTES_MAX, Versions};
+pub use wire::{Access, Answer, Call, Notice};

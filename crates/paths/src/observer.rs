@@ -1,0 +1,162 @@
+//! Answers the library's messages, on a thread of its own.
+
+use std::ffi::CString;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::{Component, Path};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
+use rustix::rand::{GetRandomFlags, getrandom};
+
+use crate::exemptions::{is_exempt, resolve};
+use crate::library::{self, Functions};
+use crate::wire::{Access, Answer, Call, Message, Notice, RawCall};
+
+/// Room for three paths.
+const MESSAGE_BYTES_MAX: usize = 16 << 10;
+/// As in Linux.
+const LINKS_MAX: usize = 40;
+
+/// Decides on calls. Its own calls are not observed. The caller waits, and may hold any lock.
+pub trait Handler: Send + 'static {
+    /// Answers a call whose path is not [exempt](is_exempt). No program is exempt.
+    fn on_call(&mut self, call: &Call) -> Answer;
+
+    /// Hears a notice from the process `pid`. The result matters only for a [`Notice::Message`].
+    fn on_notice(&mut self, _notice: Notice<'_>, _pid: u32) -> bool {
+        false
+    }
+}
+
+impl<F: FnMut(&Call) -> Answer + Send + 'static> Handler for F {
+    fn on_call(&mut self, call: &Call) -> Answer {
+        self(call)
+    }
+}
+
+/// Gives a [`Handler`] the calls of the threads and programs that report to it, one at a time,
+/// until it is dropped. It listens on an abstract socket, and hears only its own user.
+pub struct Observer {
+    address: CString,
+    listener: Arc<OwnedFd>,
+    functions: &'static Functions,
+    pid: u32,
+}
+
+impl Observer {
+    /// Starts its thread.
+    pub fn start(mut handler: impl Handler) -> io::Result<Self> {
+        let (functions, mut name) = (Functions::load()?, [0; 16]);
+        getrandom(&mut name, GetRandomFlags::empty())?;
+        let address = format!("stencil-paths-{:032x}", u128::from_le_bytes(name));
+        let (family, kind) = (AddressFamily::UNIX, SocketType::SEQPACKET);
+        let listener = Arc::new(net::socket_with(family, kind, SocketFlags::CLOEXEC, None)?);
+        net::bind(&listener, &net::SocketAddrUnix::new_abstract_name(address.as_bytes())?)?;
+        net::listen(&listener, i32::MAX)?;
+        let served = listener.clone();
+        std::thread::Builder::new()
+            .name("paths".into())
+            .spawn(move || serve(&served, &mut handler))?;
+        Ok(Self { address: CString::new(address)?, listener, functions, pid: std::process::id() })
+    }
+
+    /// Where another process can [report](crate::report_to) to it.
+    pub fn address(&self) -> &str {
+        self.address.to_str().expect("it was made from a string")
+    }
+
+    /// Observes every thread of this process. Returns false if the library was not preloaded.
+    pub fn observe_process(&self) -> bool {
+        library::report_to(self.address())
+    }
+
+    /// Observes this thread, and those that it starts, during `action`. The files that they open
+    /// belong to `owner`. A process that did not preload the library must [attach](crate::attach).
+    pub fn observe_thread<T>(&self, owner: u64, action: impl FnOnce() -> T) -> T {
+        struct Scope(&'static Functions, bool);
+        impl Drop for Scope {
+            fn drop(&mut self) {
+                self.0.observe_thread(c"", 0);
+                library::set_paused(self.1);
+            }
+        }
+        self.functions.observe_thread(&self.address, owner);
+        let _scope = Scope(self.functions, library::set_paused(false));
+        action()
+    }
+}
+
+impl Drop for Observer {
+    fn drop(&mut self) {
+        // A forked child shares the socket, and must leave it to its parent.
+        if self.pid == std::process::id() {
+            _ = net::shutdown(&self.listener, net::Shutdown::Both);
+        }
+    }
+}
+
+fn serve(listener: &OwnedFd, handler: &mut dyn Handler) {
+    library::set_paused(true);
+    let mut room = vec![0; MESSAGE_BYTES_MAX];
+    loop {
+        match net::accept_with(listener, SocketFlags::CLOEXEC) {
+            // The caller may have been killed.
+            Ok(connection) => _ = answer(&connection, &mut room, handler),
+            Err(Errno::INVAL) => return,
+            Err(_) => std::thread::sleep(Duration::from_millis(1)),
+        }
+    }
+}
+
+fn answer(connection: &OwnedFd, room: &mut [u8], handler: &mut dyn Handler) -> io::Result<()> {
+    let peer = net::sockopt::socket_peercred(connection)?;
+    if peer.uid != rustix::process::geteuid() {
+        return Ok(());
+    }
+    let pid = peer.pid.as_raw_nonzero().get().unsigned_abs();
+    let (len, _) = retry_on_intr(|| net::recv(connection, &mut *room, RecvFlags::empty()))?;
+    let answer = match Message::decode(&room[..len]) {
+        Some(Message::Call(call)) => decide(&call, pid, handler),
+        Some(Message::Notice(notice)) => match (handler.on_notice(notice, pid), notice) {
+            (false, Notice::Message(_)) => Answer::Deny(Errno::NOMSG.raw_os_error()),
+            _ => Answer::Proceed,
+        },
+        None => Answer::Proceed,
+    };
+    retry_on_intr(|| net::send(connection, &answer.encode(), SendFlags::NOSIGNAL))?;
+    Ok(())
+}
+
+fn decide(call: &RawCall<'_>, pid: u32, handler: &mut dyn Handler) -> Answer {
+    let &RawCall { access, follows_link, working_directory, start, path } = call;
+    if start == working_directory && start.starts_with("/proc") {
+        handler.on_notice(Notice::Lost(path), pid);
+    }
+    let is_ignored = |it: &Path| access != Access::Run && is_exempt(it, working_directory);
+    let given = start.join(path);
+    // A cache in the home folder stays exempt if it is a link to another disk.
+    let is_plain = !given.components().any(|it| it == Component::ParentDir);
+    if !given.is_absolute() || (is_plain && is_ignored(&given)) {
+        return Answer::Proceed;
+    }
+    let mut path = resolve(&given);
+    for _ in 0..LINKS_MAX {
+        if is_ignored(&path) {
+            break;
+        }
+        let Some(target) = follows_link.then(|| path.read_link().ok()).flatten() else {
+            return handler.on_call(&Call { access, path, pid });
+        };
+        let next = resolve(&path.with_file_name(target));
+        let of_link = if access.is_change() { Access::Look } else { access };
+        match handler.on_call(&Call { access: of_link, path, pid }) {
+            Answer::Redirect(_) if access.is_change() => path = next,
+            Answer::Proceed => path = next,
+            other => return other,
+        }
+    }
+    Answer::Proceed
+}
