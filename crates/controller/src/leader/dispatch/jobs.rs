@@ -35,6 +35,11 @@ impl Leader {
                             .into_iter()
                             .for_each(|fetching| fetching.on_lost(assignment.rank));
                     }
+                    let job = assignment.job;
+                    let has_ended = state.job(job).is_none_or(|it| it.outcome().is_some());
+                    if has_ended && state.shelved(job).is_none() {
+                        self.registry.tell_worker(&mut self.out, &worker, ToWorker::Forget(job));
+                    }
                     self.registry.tell_worker(&mut self.out, &worker, ToWorker::Leave(assignment));
                 }
                 Effect::Strayed { job, key, refusal } => {
