@@ -15,6 +15,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     compiler.args(["-std=gnu11", "-shared", "-fvisibility=hidden", "-U_FORTIFY_SOURCE"]);
     compiler.args(sources).arg("-o").arg(output);
     compiler.args(["-Wl,-Bsymbolic", "-Wl,-z,now", "-Wl,--no-as-needed", "-ldl", "-lpthread"]);
+    // Only `attach.c` refers to the list of replacements, and in a way that Zig's linker overlooks.
+    compiler.arg("-Wl,--no-gc-sections");
     match compiler.status()?.success() {
         true => Ok(()),
         false => Err(format!("{compiler:?} failed").into()),
