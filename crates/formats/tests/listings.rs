@@ -42,6 +42,15 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| !word.is_empty())
 }
 
+/// The words of a definition, but for the names of an enum's variants.
+fn mentions(text: &str) -> impl Iterator<Item = &str> {
+    let is_enum = text.lines().any(|line| line.starts_with("enum "));
+    text.lines().flat_map(move |line| {
+        let is_variant = is_enum && line.len() - line.trim_start().len() == 4;
+        words(line).skip(is_variant.into())
+    })
+}
+
 fn is_serde(name: &str) -> bool {
     matches!(name, "Serialize" | "Deserialize")
 }
@@ -125,7 +134,7 @@ fn listing(all: &[Definition], is_root: impl Fn(&Definition) -> bool) -> String 
     let mut found = BTreeSet::new();
     while let Some(definition) = next.pop() {
         if found.insert(definition) {
-            for word in words(&definition.text) {
+            for word in mentions(&definition.text) {
                 // The replicated log knows nothing of the protocol, which has several of its names.
                 let is_known = |each: &&Definition| {
                     definition.krate != "consensus" || each.krate != "protocol"
