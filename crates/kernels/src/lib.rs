@@ -6,6 +6,7 @@
 
 pub mod checksum;
 pub mod debug;
+mod files;
 pub mod float_modes;
 mod native;
 mod platform;
@@ -19,7 +20,8 @@ use stencil_model::{
     CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
 };
 
-pub use native::{Bundle, DriverContext, KeptFiles, NativeConfig, SetupCall};
+pub use files::{FileRequest, KeptFiles};
+pub use native::{Bundle, DriverContext, NativeConfig, SetupCall};
 pub use platform::Platform;
 pub use signature::{Argument, Signature};
 
@@ -38,12 +40,21 @@ enum Role {
     Isolated,
 }
 
+impl Role {
+    /// Whether the files of Python kernels are noted. In the other roles, tasks run in the driver or
+    /// in forked children of a host.
+    fn observes_python(self) -> bool {
+        matches!(self, Self::Worker | Self::Reference)
+    }
+}
+
 /// Loads built-in, native and Python kernels.
 pub struct Loader {
     builtins: Registry,
     libraries: native::Libraries,
     role: Role,
     hosts: Arc<python::Hosts>,
+    files: Arc<files::JobFiles>,
 }
 
 impl Loader {
@@ -79,12 +90,20 @@ impl Loader {
 
     fn new(mut builtins: Registry, role: Role) -> Self {
         builtins.add(CHECKSUM_KERNEL, checksum::run);
-        Self { builtins, libraries: Default::default(), role, hosts: Arc::default() }
+        Self {
+            builtins,
+            libraries: Default::default(),
+            role,
+            hosts: Arc::default(),
+            files: Arc::default(),
+        }
     }
-}
 
-impl KernelLoader for Loader {
-    fn load(&self, spec: &KernelSpec, schema: &Schema) -> Result<Arc<dyn Kernel>, KernelError> {
+    fn load_unobserved(
+        &self,
+        spec: &KernelSpec,
+        schema: &Schema,
+    ) -> Result<Arc<dyn Kernel>, KernelError> {
         let code = |hash| schema.code.get(hash).ok_or("its code was not shipped");
         Ok(match &spec.source {
             KernelSource::Builtin => self.builtins.load(spec, schema)?,
@@ -97,6 +116,17 @@ impl KernelLoader for Loader {
             }
         })
     }
+}
+
+impl KernelLoader for Loader {
+    fn load(&self, spec: &KernelSpec, schema: &Schema) -> Result<Arc<dyn Kernel>, KernelError> {
+        let load = || self.load_unobserved(spec, schema);
+        match (&spec.source, self.role) {
+            (KernelSource::Builtin, _) | (_, Role::Serial) => load(),
+            (KernelSource::Python(_), role) if !role.observes_python() => load(),
+            _ => Ok(Arc::new(files::Observed::load(self.files.clone(), schema, load)?)),
+        }
+    }
 
     fn for_job(&self) -> Option<Arc<dyn KernelLoader>> {
         Some(Arc::new(Self::new(self.builtins.clone(), self.role)))
@@ -105,6 +135,14 @@ impl KernelLoader for Loader {
     fn close(&self) {
         self.hosts.close();
         self.libraries.close();
+    }
+
+    fn survives_rollback(&self) -> bool {
+        !self.files.has_changes_to_undo()
+    }
+
+    fn forget(&self, job: u64) {
+        files::forget_copies(job);
     }
 
     fn builtins(&self) -> Vec<String> {

@@ -200,8 +200,14 @@ pub trait KernelLoader: Send + Sync {
     /// Releases that state, because the job has ended. Its kernels may fail from then on.
     fn close(&self) {}
 
-    /// Deletes what was kept in case the job's tasks were run again, since they never will be.
-    fn forget(&self) {}
+    /// Whether that state can serve the job's next attempt. It cannot if a rollback will undo changes
+    /// to files, which a kernel's cache may remember having made.
+    fn survives_rollback(&self) -> bool {
+        true
+    }
+
+    /// Deletes what was kept in case the tasks of this [job](Lineage::job) were run again.
+    fn forget(&self, _job: u64) {}
 
     /// The names that [`KernelSource::Builtin`] can have.
     fn builtins(&self) -> Vec<String>;

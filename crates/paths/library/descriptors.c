@@ -1,4 +1,4 @@
-// Follows the descriptors that were opened for writing, to see their first writes, to flush logs,
+// Follows the descriptors that were opened for writing, to see how they are used, to flush logs,
 // and to find those that a task leaves open.
 #include "internal.h"
 
@@ -48,7 +48,8 @@ struct descriptor *track(int file, enum state state) {
         syscall(SYS_fstat, file, &status) || !S_ISREG(status.st_mode))
         return NULL;
     struct descriptor *it = make_entry(file);
-    *it = (struct descriptor){.owner = current_owner(),
+    *it = (struct descriptor){.is_unread = state == UNWRITTEN,
+                              .owner = current_owner(),
                               .opening = __atomic_add_fetch(&openings, 1, __ATOMIC_RELAXED),
                               .device = status.st_dev,
                               .inode = status.st_ino,
@@ -80,7 +81,23 @@ __attribute__((noinline)) static bool note_update(int file, struct descriptor *i
     if (!observer_address() || !is_current(file, it) || !path_of_descriptor(file, &own)) return true;
     if (!note(UPDATE, AT_FDCWD, &path, &room)) return false;
     if (path != own.text && !reopen(file, path)) return false;
+    bool is_unread = it->is_unread;
     track(file, WRITTEN);
+    it->is_unread = is_unread;
+    return true;
+}
+
+__attribute__((noinline)) static void note_read(int file, struct descriptor *it) {
+    struct path own, room;
+    const char *path = own.text;
+    if (!observer_address() || !is_current(file, it) || !path_of_descriptor(file, &own)) return;
+    it->is_unread = false;
+    note(READ, AT_FDCWD, &path, &room);
+}
+
+static bool may_read(int file) {
+    struct descriptor *it = find(file);
+    if (it && it->is_unread) note_read(file, it);
     return true;
 }
 
@@ -89,21 +106,29 @@ static bool may_write(int file) {
     return !it || it->state != UNWRITTEN || note_update(file, it);
 }
 
+static bool may_use(int file) { return may_read(file) && may_write(file); }
+
 // Even a log is updated if its length is set.
 static bool may_resize(int file) {
     struct descriptor *it = find(file);
     return !it || it->state == WRITTEN || note_update(file, it);
 }
 
-#define WRITER(type, name, check, arguments, ...) \
-    REPLACE(type, name, __VA_ARGS__) { return check(file) ? ORIGINAL(name) arguments : -1; }
+#define CHECKED(type, name, check, arguments, ...) \
+    REPLACE(type, name, __VA_ARGS__) { return check ? ORIGINAL(name) arguments : -1; }
+#define READER(name, ...) CHECKED(ssize_t, name, may_read(file), __VA_ARGS__)
+#define WRITER(name, ...) CHECKED(ssize_t, name, may_write(file), __VA_ARGS__)
+#define COPIER(name, ...) CHECKED(ssize_t, name, may_read(from) && may_write(file), __VA_ARGS__)
 
-WRITER(ssize_t, write, may_write, (file, data, length), int file, const void *data, size_t length)
-WRITER(ssize_t, writev, may_write, (file, parts, count), int file, const void *parts, int count)
-WRITER(ssize_t, copy_file_range, may_write, (from, start, file, at, length, flags), int from,
-       off_t *start, int file, off_t *at, size_t length, unsigned flags)
-WRITER(ssize_t, splice, may_write, (from, start, file, at, length, flags), int from, off_t *start,
-       int file, off_t *at, size_t length, unsigned flags)
+READER(read, (file, data, length), int file, void *data, size_t length)
+READER(__read_chk, (file, data, length, room), int file, void *data, size_t length, size_t room)
+READER(readv, (file, parts, count), int file, const void *parts, int count)
+WRITER(write, (file, data, length), int file, const void *data, size_t length)
+WRITER(writev, (file, parts, count), int file, const void *parts, int count)
+COPIER(copy_file_range, (from, start, file, at, length, flags), int from, off_t *start, int file,
+       off_t *at, size_t length, unsigned flags)
+COPIER(splice, (from, start, file, at, length, flags), int from, off_t *start, int file, off_t *at,
+       size_t length, unsigned flags)
 
 // A Fortran unit that goes back is no log after all.
 static void note_seek(int file, off_t offset, int origin) {
@@ -129,6 +154,7 @@ static void *(*original_mmap)(void *, size_t, int, int, int, off_t);
 __attribute__((constructor)) static void find_mmap(void) { original_mmap = find_original("mmap"); }
 
 static void *map(void *start, size_t length, int access, int flags, int file, off_t offset) {
+    may_read(file);
     if (flags & MAP_SHARED && access & PROT_WRITE && find(file) && !may_map(file)) return MAP_FAILED;
     if (original_mmap) return original_mmap(start, length, access, flags, file, offset);
     return (void *)syscall(SYS_mmap, start, length, access, flags, file, offset);
@@ -142,21 +168,28 @@ static int track_duplicate(int file, int duplicate) {
 
 static int control(int (*original)(int, int, ...), int file, int command, void *argument) {
     if (command != F_DUPFD && command != F_DUPFD_CLOEXEC) return original(file, command, argument);
-    return may_write(file) ? track_duplicate(file, original(file, command, argument)) : -1;
+    return may_use(file) ? track_duplicate(file, original(file, command, argument)) : -1;
 }
 
-#define WITH_OFFSETS(suffix)                                                                       \
-    WRITER(ssize_t, pwrite##suffix, may_write, (file, data, length, at), int file,                 \
-           const void *data, size_t length, off_t at)                                              \
-    WRITER(ssize_t, pwritev##suffix, may_write, (file, parts, count, at), int file,                \
-           const void *parts, int count, off_t at)                                                 \
-    WRITER(ssize_t, pwritev##suffix##v2, may_write, (file, parts, count, at, flags), int file,     \
-           const void *parts, int count, off_t at, int flags)                                      \
-    WRITER(ssize_t, sendfile##suffix, may_write, (file, from, start, length), int file, int from,  \
-           off_t *start, size_t length)                                                            \
-    WRITER(int, ftruncate##suffix, may_resize, (file, length), int file, off_t length)             \
-    WRITER(int, fallocate##suffix, may_resize, (file, mode, at, length), int file, int mode,       \
-           off_t at, off_t length)                                                                 \
+#define WITH_OFFSETS(suffix, second)                                                               \
+    READER(pread##suffix, (file, data, length, at), int file, void *data, size_t length, off_t at) \
+    READER(__pread##suffix##_chk, (file, data, length, at, room), int file, void *data,            \
+           size_t length, off_t at, size_t room)                                                   \
+    READER(preadv##suffix, (file, parts, count, at), int file, const void *parts, int count,       \
+           off_t at)                                                                               \
+    READER(preadv##second, (file, parts, count, at, flags), int file, const void *parts,           \
+           int count, off_t at, int flags)                                                         \
+    WRITER(pwrite##suffix, (file, data, length, at), int file, const void *data, size_t length,    \
+           off_t at)                                                                               \
+    WRITER(pwritev##suffix, (file, parts, count, at), int file, const void *parts, int count,      \
+           off_t at)                                                                               \
+    WRITER(pwritev##second, (file, parts, count, at, flags), int file, const void *parts,          \
+           int count, off_t at, int flags)                                                         \
+    COPIER(sendfile##suffix, (file, from, start, length), int file, int from, off_t *start,        \
+           size_t length)                                                                          \
+    CHECKED(int, ftruncate##suffix, may_resize(file), (file, length), int file, off_t length)      \
+    CHECKED(int, fallocate##suffix, may_resize(file), (file, mode, at, length), int file,          \
+            int mode, off_t at, off_t length)                                                      \
     REPLACE(int, posix_fallocate##suffix, int file, off_t at, off_t length) {                      \
         return may_resize(file) ? ORIGINAL(posix_fallocate##suffix)(file, at, length) : errno;     \
     }                                                                                              \
@@ -175,23 +208,23 @@ static int control(int (*original)(int, int, ...), int file, int command, void *
         va_end(rest);                                                                              \
         return control(ORIGINAL(fcntl##suffix), file, command, argument);                          \
     }
-WITH_OFFSETS()
-WITH_OFFSETS(64)
+WITH_OFFSETS(, 2)
+WITH_OFFSETS(64, 64v2)
 
 REPLACE(int, dup, int file) {
-    return may_write(file) ? track_duplicate(file, ORIGINAL(dup)(file)) : -1;
+    return may_use(file) ? track_duplicate(file, ORIGINAL(dup)(file)) : -1;
 }
 
 REPLACE(int, dup2, int file, int other) {
-    return may_write(file) ? track_duplicate(file, ORIGINAL(dup2)(file, other)) : -1;
+    return may_use(file) ? track_duplicate(file, ORIGINAL(dup2)(file, other)) : -1;
 }
 
 REPLACE(int, dup3, int file, int other, int flags) {
-    return may_write(file) ? track_duplicate(file, ORIGINAL(dup3)(file, other, flags)) : -1;
+    return may_use(file) ? track_duplicate(file, ORIGINAL(dup3)(file, other, flags)) : -1;
 }
 
 REPLACE(FILE *, fdopen, int file, const char *mode) {
-    if (strpbrk(mode, "wa+") && !may_write(file)) return NULL;
+    if (!may_read(file) || (strpbrk(mode, "wa+") && !may_write(file))) return NULL;
     FILE *stream = ORIGINAL(fdopen)(file, mode);
     struct descriptor *it = find(file);
     if (it) it->stream = stream;

@@ -98,7 +98,7 @@ bool exists(int folder, const char *path);
 
 enum state {
     UNTRACKED,
-    // It may be written, but the observer has only been told of a read.
+    // It may be written, but the observer has not been told so yet.
     UNWRITTEN,
     WRITTEN,
     LOG,
@@ -108,6 +108,8 @@ struct descriptor {
     enum state state;
     // Whether this library added `O_APPEND` itself.
     bool is_fortran_log;
+    // Whether it may be read, but the observer has not been told so yet.
+    bool is_unread;
     bool is_reported;
     uint64_t owner, opening;
     dev_t device;

@@ -25,16 +25,16 @@ bool note_opening(int folder, const char **path, int flags, struct path *room, e
         bool is_there = exists(folder, *path);
         if (is_there ? is_exclusive : !creates) return true;
         if (!is_there) kind = EMPTY;
-        *path = given;
     }
     *state = kind == APPEND ? LOG : WRITTEN;
-    // Fortran opens even its inputs for both uses, so only a write shows that a file is updated.
-    // A descriptor that another program may inherit could be written unseen.
+    // Fortran opens inputs and outputs alike for both uses, so only a read or a write tells which a
+    // file is. But a descriptor that another program may inherit could be used unseen.
     if (kind == UPDATE && mode == O_RDWR && flags & O_CLOEXEC) {
-        kind = READ;
         *state = UNWRITTEN;
+        return true;
     }
-    if (kind == APPEND && mode == O_RDWR && !appending_fortran) {
+    *path = given;
+    if (kind != EMPTY && mode == O_RDWR && !appending_fortran) {
         if (!note(READ, folder, path, room)) return false;
         *path = given;
     }
@@ -51,7 +51,7 @@ int open_noted(int folder, const char *path, int flags, mode_t mode) {
     int file = ORIGINAL(openat)(folder, path, flags, mode);
     struct descriptor *tracked = track(file, state);
     if (tracked && is_fortran_log) {
-        tracked->is_fortran_log = true;
+        tracked->is_fortran_log = tracked->is_unread = true;
         tracked->flush_units = appending_fortran;
     }
     return file;

@@ -103,6 +103,7 @@ static int start_program(struct start it, char *const *variables) {
     if (it.searches && !strchr(it.path, '/')) it.path = search(it.path, &found);
     if (!note(RUN, AT_FDCWD, &it.path, &other)) return errno;
     if (!is_program(it.path) || !tell(STARTING, it.path)) return call_original(&it, variables);
+    if (!it.is_spawn) tell_of_child(getpid());
     int error = call_with_library(&it, variables, address);
     if (error) tell(NOT_STARTED, it.path);
     return error;

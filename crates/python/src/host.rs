@@ -1,5 +1,6 @@
 //! A host process's end of the mailbox: requests become NumPy views, and results become replies.
 
+use std::ffi::OsString;
 use std::io::Read;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -8,6 +9,7 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyFloat, PyTuple};
 use pyo3::{IntoPyObjectExt, intern};
+use stencil_kernels::FileRequest;
 use stencil_kernels::python::{
     Array, CLOSING_TIME_MAX, Given, Mailbox, Neighbour, Output, Reply, Request, kill_with_programs,
 };
@@ -32,9 +34,6 @@ pub struct Host {
     /// The land in the current task's tile.
     coast: Option<Coast>,
     cells: Option<Rectangle>,
-    /// The current task's serial and partition, which no other task of its job has.
-    #[pyo3(get)]
-    identity: Option<(u64, u64, u32)>,
 }
 
 /// What a kernel has returned for one reduction.
@@ -75,15 +74,7 @@ impl Host {
             classes: py.import("stencil.task")?.unbind(),
         };
         let (reductions, bins, coast, cells) = Default::default();
-        Ok(Self {
-            mailbox: Mailbox::open(mailbox)?,
-            views,
-            reductions,
-            bins,
-            coast,
-            cells,
-            identity: None,
-        })
+        Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions, bins, coast, cells })
     }
 
     /// Makes this process end when its worker does, or says so. If it is idle, it calls `close` first.
@@ -94,7 +85,10 @@ impl Host {
             let has_died = lifeline.read_exact(&mut [0]).is_err();
             if IS_IDLE.load(SeqCst) {
                 let (tell, closed) = std::sync::mpsc::channel();
-                std::thread::spawn(move || Python::attach(|py| tell.send(close.call0(py).is_ok())));
+                std::thread::spawn(move || {
+                    stencil_paths::stop_reporting();
+                    Python::attach(|py| tell.send(close.call0(py).is_ok()))
+                });
                 _ = closed.recv_timeout(CLOSING_TIME_MAX);
             } else if has_died {
                 kill_with_programs(std::process::id());
@@ -123,7 +117,6 @@ impl Host {
         let arguments = request.arguments.iter().map(|given| self.views.of(py, given, &request));
         let arguments = PyTuple::new(py, arguments.collect::<PyResult<Vec<_>>>()?)?;
         (self.coast, self.cells) = (request.coast.take(), request.cells.take());
-        self.identity = request.serial.map(|it| (it.block, it.launch, request.partition.0));
         let is_sized =
             |&i: &usize| matches!(request.arguments[i], Given::List(_) | Given::Outbox(..));
         let sized: Vec<usize> = (0..request.arguments.len()).filter(is_sized).collect();
@@ -214,6 +207,60 @@ impl Host {
         py.detach(|| while !self.mailbox.wait() {});
         let request: Request<'_> = self.mailbox.read().map_err(broken)?;
         Ok(PyBytes::new(py, request.code))
+    }
+
+    /// [`stencil_paths::report_to`].
+    #[staticmethod]
+    fn report_paths_to(address: &str) -> bool {
+        stencil_paths::report_to(address)
+    }
+
+    /// [`stencil_paths::set_paused`].
+    #[staticmethod]
+    fn pause_notes(is_paused: bool) -> bool {
+        stencil_paths::set_paused(is_paused)
+    }
+
+    /// [`stencil_paths::report_open_files`].
+    #[staticmethod]
+    fn report_open_files() {
+        stencil_paths::report_open_files();
+    }
+
+    /// [`stencil_paths::newest_log`].
+    #[staticmethod]
+    fn newest_log() -> u64 {
+        stencil_paths::newest_log()
+    }
+
+    #[staticmethod]
+    fn declare_paths(paths: Vec<OsString>, is_read_only: bool) {
+        FileRequest::Uses { paths, is_read_only }.send();
+    }
+
+    #[staticmethod]
+    fn exempt_folder(folder: OsString) {
+        FileRequest::Exempt(folder).send();
+    }
+
+    #[staticmethod]
+    fn lack_folder(folder: OsString) {
+        FileRequest::LackFolder(folder).send();
+    }
+
+    #[staticmethod]
+    fn begin_set_up(number: u64) {
+        FileRequest::BeginSetUp(number).send();
+    }
+
+    #[staticmethod]
+    fn end_set_up() {
+        FileRequest::EndSetUp.send();
+    }
+
+    #[staticmethod]
+    fn has_changed_files() -> bool {
+        FileRequest::HasChanged.send()
     }
 }
 

@@ -10,7 +10,7 @@ import sys
 import time
 import traceback
 from bdb import BdbQuit
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -20,7 +20,7 @@ from stencil import _native
 from stencil._capture.log_records import Sender
 from stencil._capture.origin import PACKAGE_FOLDER
 from stencil._capture.platform import UnlikeMachine
-from stencil._hosting import debugger, moved_axes, open_files
+from stencil._hosting import debugger, moved_axes, noting, open_files
 from stencil._hosting.loading import Kernels, Loaded
 from stencil._hosting.process import Outdated
 from stencil.errors import BadInput
@@ -63,16 +63,14 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
     """Runs the task that `host.next` gave, and replies."""
     key, printer.place, arguments, bins, sized = task
     try:
-        open_files.catch_up()
         try:
             loaded, own = kernels.load(key, arguments)
             began = time.monotonic()
-            result = kernels.run(loaded, own)
+            result = run_noted(kernels, loaded, own)
         finally:
             _native.reset_float_modes()
             if printer.unfinished:
                 printer.write("\n")
-        open_files.flush(host.identity or ())
         outputs = [(at, to, data) for at in sized for to, data in arguments[at]._outputs()]
         uses_of_sea = (
             [each._has_shown_sea for each in arguments if type(each) is Task] if bins else []
@@ -94,6 +92,17 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
         host.failed(str(mistake))
     except BaseException as error:
         host.failed(describe(error, kernels.active))
+
+
+def run_noted(kernels: Kernels, loaded: Loaded, arguments: Sequence[Any]) -> Any:
+    """Calls the kernel while the worker hears of its paths, and flushes its logs."""
+    was_paused = _native.Host.pause_notes(False)
+    try:
+        result = kernels.run(loaded, arguments)
+        open_files.flush()
+    finally:
+        _native.Host.pause_notes(was_paused)
+    return result
 
 
 def missing(error: ModuleNotFoundError) -> str:
@@ -173,16 +182,19 @@ def map_arena(path: str) -> list[mmap.mmap]:
 
 
 def main(serve: Callable[[_native.Host, Labelled], None] = serve) -> None:
-    version, mailbox, arena = sys.argv[1:]
+    version, mailbox, arena, *observer = sys.argv[1:]
     if int(version) != _native.WIRE_VERSION:
         sys.exit(f"the stencil package in {sys.executable} is from another release than the worker")
+    _native.Host.pause_notes(True)
+    if not _native.Host.report_paths_to(*observer):
+        sys.exit(f"{sys.executable} ignores LD_PRELOAD, so the files of kernels cannot be noted")
+    noting.hide_imports()
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     faulthandler.enable(2)
     host = _native.Host(mailbox, map_arena(arena))
     host.follow_worker(open_files.close)
     sys.stdin = io.StringIO()
     sys.stdout = sys.stderr = printer = Labelled()
-    open_files.watch(lambda: host.identity or ())
     logging.root.addHandler(Sender(lambda: printer.place))
     serve(host, printer)
 

@@ -11,9 +11,10 @@ use parking_lot::Mutex;
 use stencil_forensics::backtrace::KNOWN_CAUSE;
 use stencil_model::{Accumulator, Buffer, KernelError, Task};
 
+use super::Callable;
 use super::instance::{Image, Instance, Voice};
 use super::setup::Progress;
-use super::{Callable, kept, large_files};
+use crate::files;
 
 /// Unloading may not free all that a library has allocated. After this many such leaks, the copy for
 /// audits is reloaded only for a kernel's first two tasks. It still has another history than the
@@ -83,13 +84,13 @@ impl Auditors {
             }
         });
         KNOWN_CAUSE.set(None);
-        let (inputs, is_exact) = (kept::check(), !large_files::has_passed_the_end());
+        let inputs = files::thread::check_muted_set_up();
         if symptom.is_some() {
             // It may have stopped while it held a lock.
             (*instance, *progress) = Default::default();
             inputs?;
         }
-        Ok(symptom.filter(|_| is_exact))
+        Ok(symptom)
     }
 }
 

@@ -9,8 +9,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::files::MISSING_FOLDER;
-use crate::Role;
+use crate::{Role, files};
 
 const WORKER: &str = "STENCIL_WORKER";
 /// These make Fortran's run-time library print at once, so that an error can quote a task's output,
@@ -87,8 +86,8 @@ impl Environment {
             // SAFETY: this gives the thread a working directory of its own. Where it is forbidden, the
             // whole worker moves, and that is restarted after the job.
             unsafe { libc::unshare(libc::CLONE_FS) };
-            MISSING_FOLDER.set(enter().is_err().then_some(folder));
-            if MISSING_FOLDER.get().is_some() {
+            if enter().is_err() {
+                files::thread::lack_folder(folder);
                 _ = std::env::set_current_dir("/proc/self/ns");
             }
         }

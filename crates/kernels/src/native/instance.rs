@@ -12,25 +12,26 @@ use std::io::Write;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use libloading::os::unix::{Library, RTLD_LAZY, RTLD_LOCAL, RTLD_NOW};
 use rustix::fs::{MemfdFlags, memfd_create};
 use stencil_forensics::backtrace;
 use stencil_model::{KernelError, Task};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::allocations::{self, Allocations};
 use super::bundle::{self, Bundle};
 use super::calls::{self, Entry, INTERFACE_VERSION};
 use super::context::Environment;
 use super::elf::Elf;
-use super::files;
-use super::kept;
 use super::openmp::{self, Threads};
+use super::printing;
 use super::redirect::{self, OwnVariables};
 use super::statics::{self, Statics};
 use super::stops;
-use super::streams::{self, Streams};
 use crate::Signature;
+use crate::files::{self, Occasion};
 use crate::float_modes::StartingModes;
 use crate::platform::Platform;
 
@@ -48,6 +49,8 @@ pub struct Image {
     compared: Vec<String>,
     /// Whether a file that this process has loaded itself, as with `ctypes`, is used and not copied.
     uses_loaded_files: bool,
+    /// The hash of the file with the kernels.
+    hash: u64,
 }
 
 impl Image {
@@ -65,7 +68,8 @@ impl Image {
             Some((name.to_owned(), Elf::parse(std::fs::read(path).ok()?)?))
         });
         files.extend(runtime);
-        Ok(Self { files, imports, compared: bundle.compared.clone(), uses_loaded_files })
+        let hash = files.first().map_or(0, |(_, elf)| xxh3_64(&elf.bytes));
+        Ok(Self { files, imports, compared: bundle.compared.clone(), uses_loaded_files, hash })
     }
 
     /// Whether its kernels can keep state that is not in static variables, where it would be seen.
@@ -131,7 +135,6 @@ impl Image {
             }
         }
         let is_tracked = self.keeps_its_blocks();
-        let ships_cpp = self.files.iter().any(|(name, _)| name.starts_with("libstdc++"));
         let names = self.files.iter().map(|(name, _)| &**name);
         let paths: BTreeMap<&str, String> = names.zip(files.iter().map(path)).collect();
         for (((_, elf), mut file), _) in
@@ -140,17 +143,14 @@ impl Image {
             let own_path = path(file);
             let path_of = |name: &str| paths.get(name).map(String::as_str);
             let of_voice = |name: &str| match voice {
-                Voice::Heard => files::address_of::<false>(name),
-                Voice::Muted => files::address_of::<true>(name)
+                Voice::Heard => printing::address_of::<false>(name),
+                Voice::Muted => printing::address_of::<true>(name)
                     .or_else(|| allocations::address_of(name).filter(|_| is_tracked)),
             };
-            // A C++ library that is shipped has its own calls replaced.
-            let of_streams = |name: &str| (!ships_cpp).then(|| streams::address_of(name)).flatten();
             let address_of = |name: &str| {
                 redirect::address_of(name)
                     .or_else(|| openmp::address_of(name, self.allows_teams()))
                     .or_else(|| of_voice(name))
-                    .or_else(|| of_streams(name))
             };
             let relinked = elf.relinked(&own_path, path_of, address_of);
             file.write_all(&relinked.ok_or("it has over 4 GiB of static variables")?)?;
@@ -171,24 +171,33 @@ impl Image {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Function(usize);
 
-/// Whether what an instance prints reaches the user.
-#[derive(Clone, Copy)]
+/// Whether what an instance prints and writes reaches the user.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Voice {
     Heard,
     Muted,
 }
 
 /// What would belong to the whole process if the library had one to itself.
-#[derive(Default)]
 struct ProcessState {
+    /// Tells its open files from those of other instances.
+    owner: u64,
+    voice: Voice,
     modes: StartingModes,
     variables: OwnVariables,
     allocations: Allocations,
 }
 
 impl ProcessState {
+    fn new(voice: Voice) -> Self {
+        static OWNERS: AtomicU64 = AtomicU64::new(1);
+        let (modes, variables, allocations) = Default::default();
+        Self { owner: OWNERS.fetch_add(1, Relaxed), voice, modes, variables, allocations }
+    }
+
     /// Also returns whether `action` drew from a generator that it had not seeded.
     fn run<T>(&mut self, environment: Environment, action: impl FnOnce() -> T) -> (T, bool) {
+        let action = || files::thread::run_native(self.owner, self.voice == Voice::Muted, action);
         let action = || self.allocations.during(action);
         self.modes.isolated(|| redirect::with(environment, &mut self.variables, action))
     }
@@ -223,14 +232,8 @@ pub struct Instance {
     threads: Threads,
     /// The dynamic linker's number for each file with thread-local variables, and their size.
     thread_locals: Vec<(usize, usize)>,
-    /// Whether it has ever opened a file for writing, and whether it can do so as a stream of C.
-    has_output: bool,
-    has_streams: bool,
-    /// Fortran's `flush`, in its own copy of the run-time library.
-    flush_units: Option<unsafe extern "C" fn(*const i32)>,
-    cpp_streams: Option<Streams>,
+    image_hash: u64,
     process: ProcessState,
-    voice: Voice,
 }
 
 impl Instance {
@@ -247,9 +250,9 @@ impl Instance {
     /// Unloads it and loads it again, which resets all of its variables.
     pub fn reload(mut self, image: &Image, environment: Environment) -> Result<Self, KernelError> {
         if let Some(files) = self.unload() {
-            return Self::open(image, files, environment, self.voice);
+            return Self::open(image, files, environment, self.process.voice);
         }
-        let mut another = Self::load(image, environment, self.voice)?;
+        let mut another = Self::load(image, environment, self.process.voice)?;
         another.leaks_unseen = true;
         Ok(another)
     }
@@ -260,11 +263,14 @@ impl Instance {
         environment: Environment,
         voice: Voice,
     ) -> Result<Self, KernelError> {
-        let mut process = ProcessState::default();
+        let mut process = ProcessState::new(voice);
         // SAFETY: running the user's code, constructors included, is the purpose.
         let open = || unsafe { Library::open(Some(path(&files[0])), RTLD_NOW | RTLD_LOCAL) };
         let library = process.run(environment, open).0.map_err(|error| cannot_load(&error))?;
         image.keep_openmp_loaded();
+        if !image.uses_loaded_files && (image.opens_files() || !image.compared.is_empty()) {
+            stencil_paths::attach().map_err(|error| cannot_load(&error))?;
+        }
         let base = |index: usize| Some(locate(&path(&files[index]), libc::RTLD_NOLOAD)?.0);
         let loaded = image.user_files().filter_map(|(index, elf)| Some((base(index)?, elf)));
         let (mut segments, mut variables) = (Vec::new(), Vec::new());
@@ -273,13 +279,10 @@ impl Instance {
             segments.extend(elf.writable.iter().map(shifted));
             variables.extend(elf.variables.iter().map(|(name, at)| (name.clone(), shifted(at))));
         }
-        let is_stream = |it: &String| it.contains("fstream") || it.contains("filebuf");
-        let has_cpp_streams = image.imports.iter().any(is_stream);
         let with_locals = image.user_files().filter(|(_, elf)| elf.thread_local_bytes > 0);
         let thread_locals = with_locals
             .filter_map(|(index, elf)| Some((module_id(&files[index])?, elf.thread_local_bytes)));
         let mut instance = Self {
-            cpp_streams: has_cpp_streams.then(|| Streams::new(&library, &variables)).flatten(),
             base: base(0).unwrap_or_default(),
             segments,
             variables,
@@ -287,27 +290,21 @@ impl Instance {
             leaks_unseen: image.has_thread_locals(),
             threads: Threads::of(&library, image.allows_teams()),
             thread_locals: thread_locals.collect(),
-            has_output: false,
-            has_streams: image.imports.iter().any(|it| it.starts_with("fopen") || it == "fdopen"),
-            // SAFETY: it takes the address of a unit's number.
-            flush_units: unsafe { library.get("_gfortran_flush_i4") }.ok().map(|flush| *flush),
             library: Some(library),
             files,
+            image_hash: image.hash,
             process,
-            voice,
         };
         instance.check_version()?;
         if let Some(init) = instance.own_symbol("stencil_init") {
             // SAFETY: `stencil.h` gives it this type.
             let init = unsafe { std::mem::transmute::<usize, unsafe extern "C" fn()>(init) };
             // SAFETY: it is the user's code.
-            let call = || instance.threads.hold(|| unsafe { stops::catch(|| init()) });
-            let (outcome, _) =
-                kept::setting_up(0, false, || instance.process.set_up(environment, call));
-            outcome.map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
+            let call = || flushed(instance.threads.hold(|| unsafe { stops::catch(|| init()) }));
+            let set_up = || instance.process.set_up(environment, call).0.map(|()| true);
+            files::thread::set_up(image.hash, Occasion::Copy, set_up)
+                .map_err(|why| format!("its library's `stencil_init` failed: {why}"))?;
         }
-        instance.flush();
-        instance.check_set_up()?;
         Ok(instance)
     }
 
@@ -356,13 +353,8 @@ impl Instance {
         task: &mut Task<'_>,
     ) -> Result<(), KernelError> {
         let entry = self.entry(function);
-        let call = || self.threads.hold(|| calls::call(entry, signature, task));
-        let outcome = self.process.run(environment, call);
-        if outcome.0.is_ok() {
-            self.flush();
-        }
-        files::check()?;
-        match outcome {
+        let call = || flushed(self.threads.hold(|| calls::call(entry, signature, task)));
+        match self.process.run(environment, call) {
             (Ok(()), true) => {
                 Err("it drew from `rand` or a relative without seeding it first, so the \
                 numbers would depend on earlier tasks; seed it in every task, from the partition \
@@ -382,36 +374,13 @@ impl Instance {
         task: &mut Task<'_>,
     ) -> Result<(), KernelError> {
         let entry = self.entry(function);
-        let call = || self.threads.hold(|| calls::call(entry, signature, task));
-        let (result, _) = self.process.set_up(environment, call);
-        if result.is_ok() {
-            self.flush();
-        }
-        self.check_set_up().and(result)
+        let call = || flushed(self.threads.hold(|| calls::call(entry, signature, task)));
+        self.process.set_up(environment, call).0
     }
 
-    /// An audit's copy may have read a changed file, since its results show whether that matters.
-    fn check_set_up(&self) -> Result<(), KernelError> {
-        files::check().and(if matches!(self.voice, Voice::Heard) { kept::check() } else { Ok(()) })
-    }
-
-    /// Writes out what it has buffered for the files that it keeps open. Its process may be killed
-    /// at any time, and a task that a checkpoint holds is never run again. Code that has failed may
-    /// still hold a file's lock, so this must not follow a failure.
-    fn flush(&mut self) {
-        // SAFETY: the instance is loaded, and runs no task.
-        self.cpp_streams.as_ref().inspect(|streams| unsafe { streams.flush() });
-        self.has_output |= files::has_opened_output();
-        if !self.has_output {
-            return;
-        }
-        // SAFETY: to each of these, a null pointer means every open file.
-        unsafe {
-            self.flush_units.inspect(|flush| flush(std::ptr::null()));
-            if self.has_streams {
-                libc::fflush(std::ptr::null_mut());
-            }
-        }
+    /// The key under which the job keeps the files of the last of the set-up calls with these hashes.
+    pub fn set_up_key(&self, calls: &[u64]) -> u64 {
+        calls.iter().fold(self.image_hash, |key, call| xxh3_64_with_seed(&call.to_le_bytes(), key))
     }
 
     fn entry(&self, function: Function) -> Entry {
@@ -460,7 +429,12 @@ impl Instance {
         let (library, files) = (self.library.take()?, std::mem::take(&mut self.files));
         match self.is_permanent {
             true => std::mem::forget(library),
-            false => self.process.modes.isolated(|| drop(library)),
+            false => self.process.modes.isolated(|| match self.process.voice {
+                Voice::Heard => drop(library),
+                Voice::Muted => {
+                    files::thread::run_native(self.process.owner, true, || drop(library))
+                }
+            }),
         }
         let is_loaded = files.iter().any(|file| locate(&path(file), libc::RTLD_NOLOAD).is_some());
         // SAFETY: blocks are tracked only if no code but its own files knows of them.
@@ -477,6 +451,12 @@ impl Drop for Instance {
     fn drop(&mut self) {
         self.unload();
     }
+}
+
+/// Writes out the logs that code has left open. Its process may be killed at any time, and a task
+/// that a checkpoint holds is never run again. Code that has failed may still hold a file's lock.
+fn flushed<T, E>(outcome: Result<T, E>) -> Result<T, E> {
+    outcome.inspect(|_| stencil_paths::report_open_files())
 }
 
 fn path(file: &File) -> String {

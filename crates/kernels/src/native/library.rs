@@ -18,7 +18,7 @@ use super::instance::{Function, Image, Instance, Voice};
 use super::setup::{Progress, Setups};
 use super::statics::Statics;
 use super::{Callable, NativeConfig};
-use crate::Role;
+use crate::{Role, files};
 
 const NOT_A_SETUP_CALL: &str = "it sets its library's variables, but other copies of the library cannot \
     repeat it. That takes a launch with numbers alone, on all partitions and outside `repeat`, and a \
@@ -99,7 +99,7 @@ impl Library {
         let idle = self.idle.lock().pop();
         let pooled = idle.map_or_else(|| self.another(environment), Ok)?;
         let function = pooled.instance.find(name);
-        let setups = Setups::find(setups, &pooled.instance, environment, self.role);
+        let setups = Setups::find(setups, is_setup, &pooled.instance, environment, self.role);
         self.idle.lock().push(pooled);
         let (function, setups) = (function?, setups?);
         let (audited, first_task) = (0.into(), Once::new());
@@ -164,7 +164,11 @@ impl Library {
             return kernel.run(&mut pooled.instance, task);
         }
         let inputs = (task.writes.to_vec(), task.reductions.to_vec());
-        kernel.run(&mut pooled.instance, task)?;
+        let (outcome, can_repeat) =
+            files::thread::keeping_originals(|| kernel.run(&mut pooled.instance, task));
+        if outcome.is_err() || !can_repeat {
+            return outcome;
+        }
         match self.auditors.compare(&self.image, kernel, nth, task, inputs)? {
             Some(symptom) => Err(audit::refusal(&symptom, &pooled.statics.changed_variables())),
             None => Ok(()),

@@ -9,18 +9,15 @@ mod bundle;
 mod calls;
 mod context;
 mod elf;
-mod files;
 mod instance;
-mod kept;
-mod large_files;
 mod last_words;
 mod library;
 mod openmp;
+mod printing;
 mod redirect;
 mod setup;
 mod statics;
 mod stops;
-mod streams;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -37,7 +34,6 @@ pub use self::bundle::Bundle;
 pub use self::context::DriverContext;
 use self::context::Environment;
 use self::instance::{Function, Instance};
-pub use self::kept::KeptFiles;
 use self::library::Library;
 pub use self::setup::SetupCall;
 use self::setup::Setups;
@@ -97,14 +93,13 @@ impl Libraries {
             Some(library) => library.clone(),
             None => {
                 let code = schema.code.get(&hash).ok_or("its code was not shipped")?;
-                Arc::new(kept::within(schema, hash, || Library::load(code, environment, role))?)
+                Arc::new(Library::load(code, environment, role)?)
             }
         };
         loaded.insert(hash, library.clone());
-        let callable =
-            kept::within(schema, hash, || library.find(&spec.name, config, environment))?;
+        let callable = library.find(&spec.name, config, environment)?;
         let name = spec.name.clone();
-        Ok(NativeKernel { name, hash, library, callable, role })
+        Ok(NativeKernel { name, library, callable, role })
     }
 }
 
@@ -129,7 +124,6 @@ impl Callable {
 
 pub(crate) struct NativeKernel {
     name: String,
-    hash: CodeHash,
     library: Arc<Library>,
     callable: Callable,
     role: Role,
@@ -139,8 +133,7 @@ impl NativeKernel {
     /// Nothing stops C from writing to an input, so each is hashed before and after the task.
     fn run_checked(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
         let before: Vec<u64> = input_hashes(task).map(|(_, hash)| hash).collect();
-        let outcome =
-            kept::within(task.schema, self.hash, || self.library.run(&self.callable, task));
+        let outcome = self.library.run(&self.callable, task);
         let changed = input_hashes(task).zip(before).find(|((_, new), old)| new != old);
         let Some(((input, _), _)) = changed else { return outcome };
         let (Input::Field(field) | Input::Halo(field)) = input;

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::{DriverContext, Environment};
 use super::instance::{Function, Instance};
-use super::kept;
+use crate::files::{self, Occasion};
 use crate::{Role, Signature};
 
 /// One set-up call, as the driver made it.
@@ -38,6 +38,8 @@ struct Call {
 pub struct Setups {
     calls: Vec<Call>,
     hashes: Vec<u64>,
+    /// Whether the kernel is itself the last of them.
+    ends_with_kernel: bool,
 }
 
 /// The set-up calls that one instance has made.
@@ -52,6 +54,7 @@ impl Setups {
     /// `environment` is that of the kernel that carries the calls.
     pub(crate) fn find(
         calls: Vec<SetupCall>,
+        ends_with_kernel: bool,
         instance: &Instance,
         environment: Environment,
         role: Role,
@@ -69,7 +72,8 @@ impl Setups {
                 made,
             })
         };
-        Ok(Self { calls: calls.into_iter().map(find).collect::<Result<_, KernelError>>()?, hashes })
+        let calls = calls.into_iter().map(find).collect::<Result<_, KernelError>>()?;
+        Ok(Self { calls, hashes, ends_with_kernel })
     }
 
     /// How many calls an instance has missed. `None` if it has made others, which cannot be undone.
@@ -98,12 +102,16 @@ impl Setups {
                 ..*task
             };
             let number = progress.hashes.len() + 1;
-            let is_superseded = self.calls[number..].iter().any(|it| it.function == call.function);
-            let set_up = || instance.set_up(call.function, signature, call.environment, &mut task);
-            kept::setting_up(number, is_superseded, set_up)
+            let is_launched = self.ends_with_kernel && number == self.calls.len();
+            let occasion = if is_launched { Occasion::Launch } else { Occasion::Copy };
+            let key = instance.set_up_key(&self.hashes[..number]);
+            let set_up = || {
+                instance.set_up(call.function, signature, call.environment, &mut task)?;
+                Ok(statics.has_changed() || instance.has_allocated())
+            };
+            progress.has_set_variables = files::thread::set_up(key, occasion, set_up)
                 .map_err(|why| format!("its set-up call `{name}` failed: {why}"))?;
             progress.hashes.push(hash);
-            progress.has_set_variables = statics.has_changed() || instance.has_allocated();
         }
         Ok(())
     }

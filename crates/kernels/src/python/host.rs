@@ -14,7 +14,7 @@ use stencil_forensics::{faults, oom, tripwire};
 use stencil_model::KernelError;
 
 use super::{Mailbox, Reply, Request, WIRE_VERSION, arena};
-use crate::Role;
+use crate::{Role, files};
 
 /// These variables limit libraries to one thread. Every core has its own host, and a sum that is
 /// split over threads is not reproducible.
@@ -220,7 +220,8 @@ impl Host {
         let module =
             if role == Role::Isolated { "stencil._check.host" } else { "stencil._hosting.host" };
         command.args(["-P", "-m", module, &WIRE_VERSION.to_string()]);
-        command.args([mailbox.path(), arena::path()?]);
+        let observer = files::thread::address().filter(|_| role.observes_python());
+        command.args([mailbox.path(), arena::path()?, observer.unwrap_or_default()]);
         command.envs(THREAD_COUNTS.map(|name| (name, "1"))).env("PYTHONHASHSEED", "0");
         for (name, value) in adjustments.iter().flatten() {
             match value.is_empty() {
@@ -228,6 +229,7 @@ impl Host {
                 false => command.env(name, value),
             };
         }
+        stencil_paths::preload(&mut command).map_err(cannot_start)?;
         command.stdin(Stdio::piped());
         // Any other host may need its driver's terminal.
         if role == Role::Worker {

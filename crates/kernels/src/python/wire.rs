@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 use stencil_model::{
     Accumulator, Coast, CodeHash, Dtype, Iteration, PartitionId, RandomStream, Rectangle, Reduce,
-    Scalar, Serial,
+    Scalar,
 };
 
 /// Changes with anything in this file or in the mailbox. The host refuses to start on another.
-pub const WIRE_VERSION: u32 = 10;
+pub const WIRE_VERSION: u32 = 11;
 
 /// One task.
 #[derive(Debug, Serialize, Deserialize)]
@@ -23,8 +23,6 @@ pub struct Request<'a> {
     pub partition: PartitionId,
     /// When it runs.
     pub iteration: Iteration,
-    /// With the partition, this tells it from every other task. One on a part of a tile has none.
-    pub serial: Option<Serial>,
     /// What to call it with.
     pub arguments: Vec<Given>,
     /// The land in its tile, if it has any and the task needs to know.

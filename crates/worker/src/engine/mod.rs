@@ -155,7 +155,8 @@ impl Engine {
                 self.job_loader.take().inspect(|(_, loader)| loader.close());
             }
             ToWorker::Forget(job) => {
-                self.job_loader.iter().filter(|it| it.0 == job).for_each(|it| it.1.forget());
+                let run = self.run.iter().filter(|run| run.assignment().job == job);
+                run.for_each(|run| self.loader.forget(run.incarnation().0));
             }
             ToWorker::Leave(_) | ToWorker::Trace { .. } | ToWorker::TestLink { .. } => {}
             ToWorker::Measure(assignment, most) => {
@@ -316,7 +317,7 @@ impl Engine {
         }
         self.wiring += 1;
         self.job_loader
-            .take_if(|(job, _)| *job != assignment.job)
+            .take_if(|(job, loader)| *job != assignment.job || !loader.survives_rollback())
             .inspect(|(_, loader)| loader.close());
         let fresh =
             || (assignment.job, self.loader.for_job().unwrap_or_else(|| self.loader.clone()));

@@ -1,0 +1,257 @@
+//! What one task has found at each path, and what it has done there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use stencil_model::files::{FileChange, FileUse, Lineage, Version};
+use stencil_model::{PartitionId, Task};
+use stencil_paths::{Access, Versions};
+
+use super::overlay::Originals;
+use super::undo::Undo;
+
+/// What a process's threads share about one job's files.
+#[derive(Default)]
+pub struct JobFiles {
+    versions: Versions,
+    /// The logs that have been opened, and are not exempt.
+    logs: Mutex<BTreeSet<PathBuf>>,
+    has_changes_to_undo: AtomicBool,
+}
+
+impl JobFiles {
+    pub fn has_changes_to_undo(&self) -> bool {
+        self.has_changes_to_undo.load(Relaxed)
+    }
+}
+
+/// The job of a thread's latest task, and the means to undo that task.
+#[derive(Default)]
+pub struct Context {
+    job: Arc<JobFiles>,
+    undo: Option<Undo>,
+}
+
+impl Context {
+    pub fn begin_task(&mut self, job: &Arc<JobFiles>, lineage: Option<Lineage>) {
+        // Cloning for every task would have all the cores write to one reference count.
+        if !Arc::ptr_eq(&self.job, job) {
+            self.job = job.clone();
+        }
+        self.undo = lineage.map(Undo::new);
+    }
+
+    pub fn without_undo(&self) -> Self {
+        Self { job: self.job.clone(), undo: None }
+    }
+
+    pub fn versions(&self) -> &Versions {
+        &self.job.versions
+    }
+
+    pub fn add_log(&self, path: &Path) {
+        self.job.logs.lock().insert(path.into());
+    }
+
+    pub fn is_log(&self, path: &Path) -> bool {
+        self.job.logs.lock().contains(path)
+    }
+}
+
+/// A [`FileUse`] whose task is not known yet.
+pub struct Noted {
+    path: PathBuf,
+    found: Option<Version>,
+    change: Option<FileChange>,
+    set_up: Option<u64>,
+    is_once: bool,
+}
+
+impl Noted {
+    pub fn is_change(&self) -> bool {
+        self.change.is_some()
+    }
+
+    /// If plain code makes the call only once, then all its copies count as the first partition's.
+    pub fn of_set_up(self, key: u64, is_once: bool) -> Self {
+        Self { set_up: Some(key), is_once, ..self }
+    }
+
+    pub fn by(self, task: &Task<'_>) -> FileUse {
+        let Self { path, found, change, set_up, is_once } = self;
+        // Copies that each update what they have read do not add up to one call.
+        let is_update = change.is_some() && matches!(found, Some(Version::Contents { .. }));
+        FileUse {
+            serial: task.lineage.map(|it| it.serial).unwrap_or_default(),
+            kernel: task.launch.kernel,
+            partition: if is_once && !is_update { PartitionId(0) } else { task.partition },
+            path: path.to_string_lossy().into(),
+            found,
+            change,
+            set_up,
+        }
+    }
+}
+
+/// The most that a task has done to a path.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Effect {
+    None,
+    MadeFolder,
+    Appended,
+    Updated,
+    /// Nothing that was there before can be seen any more.
+    Replaced,
+}
+
+struct Entry {
+    /// What was there before the task changed it.
+    original: Version,
+    found: Option<Version>,
+    effect: Effect,
+    /// Whether this task made the copy by which the path would be put back.
+    has_made_copy: bool,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    entries: BTreeMap<PathBuf, Entry>,
+    /// The folder that the last call has begun to rename.
+    moving: Option<PathBuf>,
+}
+
+impl Ledger {
+    /// Prepares for a call. The path is first put back, if an earlier attempt has changed it.
+    pub fn note(
+        &mut self,
+        access: Access,
+        path: &Path,
+        context: &mut Context,
+        mut originals: Option<&mut Originals>,
+    ) -> io::Result<()> {
+        if let Some(undo) = &mut context.undo {
+            undo.restore(path)?;
+            if matches!(access, Access::List | Access::MoveAway | Access::Remove) {
+                undo.restore_contents(path)?;
+            }
+        }
+        let is_futile = matches!(access, Access::MoveAway | Access::Remove) && !is_there(path);
+        let access = if is_futile { Access::Look } else { access };
+        originals.iter_mut().for_each(|it| it.note(access, path));
+        self.enter(access, path, context)?;
+        match (self.moving.take(), access) {
+            (_, Access::MoveAway) if is_folder(path) => self.moving = Some(path.into()),
+            (Some(folder), Access::Replace) => {
+                for entry in folder.read_dir()? {
+                    let name = entry?.file_name();
+                    self.note(Access::MoveAway, &folder.join(&name), context, None)?;
+                    self.note(Access::Replace, &path.join(name), context, None)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn enter(&mut self, access: Access, path: &Path, context: &mut Context) -> io::Result<()> {
+        let Context { job, undo } = context;
+        let entry = self.entries.entry(path.into()).or_insert_with(|| {
+            let original = job.versions.of(path, Access::Look);
+            Entry { original, found: None, effect: Effect::None, has_made_copy: false }
+        });
+        let reads = matches!(access, Access::List | Access::Read | Access::Run | Access::MoveAway);
+        let is_vague = matches!(entry.original, Version::File { .. } | Version::Folder);
+        if (reads || access == Access::Update) && is_vague && entry.effect < Effect::Updated {
+            entry.original = job.versions.of(path, access);
+        }
+        if reads && entry.effect < Effect::Replaced {
+            entry.found = Some(entry.original);
+        } else if matches!(access, Access::Look | Access::Remove) && entry.effect == Effect::None {
+            entry.found.get_or_insert(entry.original);
+        }
+        let effect = match access {
+            Access::Look | Access::List | Access::Read | Access::Run => Effect::None,
+            Access::MakeFolder => Effect::MadeFolder,
+            Access::Append => Effect::Appended,
+            Access::Update => Effect::Updated,
+            Access::Replace | Access::MoveAway | Access::Remove => Effect::Replaced,
+        };
+        let is_new_folder = effect == Effect::MadeFolder && entry.original == Version::Absent;
+        if let Some(undo) = undo.as_mut().filter(|_| effect >= Effect::Updated || is_new_folder) {
+            job.has_changes_to_undo.store(true, Relaxed);
+            entry.has_made_copy |= undo.keep(path)?;
+        }
+        entry.effect = entry.effect.max(effect);
+        Ok(())
+    }
+
+    /// Notes that the task has added to a log which was open already.
+    pub fn note_addition(&mut self, path: &Path) {
+        let (original, effect) = (Version::Absent, Effect::Appended);
+        let new = Entry { original, found: None, effect, has_made_copy: false };
+        let entry = self.entries.entry(path.into()).or_insert(new);
+        entry.effect = entry.effect.max(effect);
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.entries.values().any(|it| it.effect >= Effect::Appended)
+    }
+
+    /// Whether the task has done more to the path than append.
+    pub fn has_rewritten(&self, path: &Path) -> bool {
+        self.entries.get(path).is_some_and(|it| it.effect >= Effect::Updated)
+    }
+
+    /// Compares each path with what was there before.
+    pub fn finish(self, context: &mut Context) -> Vec<Noted> {
+        let mut all: Vec<Noted> = Vec::new();
+        for (path, entry) in self.entries {
+            let (found, change) = entry.outcome(&path, &context.job.versions);
+            // A copy of an unchanged file could only undo what someone else does to it.
+            if entry.has_made_copy && matches!(change, None | Some(FileChange::Temporary)) {
+                context.undo.iter_mut().for_each(|undo| undo.discard(&path));
+            }
+            let temporary = all.last().filter(|it| it.change == Some(FileChange::Temporary));
+            let is_inside_temporary = temporary.is_some_and(|it| path.starts_with(&it.path));
+            if (found.is_some() || change.is_some()) && !is_inside_temporary {
+                all.push(Noted { path, found, change, set_up: None, is_once: false });
+            }
+        }
+        all
+    }
+}
+
+impl Entry {
+    fn outcome(&self, path: &Path, versions: &Versions) -> (Option<Version>, Option<FileChange>) {
+        // Whether a shared folder or log exists yet, and how long that is, depends on other tasks.
+        let if_read = self
+            .found
+            .filter(|it| !matches!(it, Version::Absent | Version::Folder | Version::File { .. }));
+        match self.effect {
+            Effect::None => (self.found, None),
+            Effect::MadeFolder => (if_read, Some(FileChange::MadeFolder)),
+            Effect::Appended => {
+                let len = versions.of(path, Access::Look).file_len();
+                (if_read, len.map(|len| FileChange::Appended { len }))
+            }
+            Effect::Updated if versions.of(path, Access::Read) == self.original => {
+                (self.found, None)
+            }
+            _ if is_there(path) => (self.found, Some(FileChange::Written)),
+            _ if self.original == Version::Absent => (None, Some(FileChange::Temporary)),
+            _ => (self.found, Some(FileChange::Removed)),
+        }
+    }
+}
+
+fn is_there(path: &Path) -> bool {
+    path.symlink_metadata().is_ok()
+}
+
+fn is_folder(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|it| it.is_dir())
+}

@@ -1,0 +1,23 @@
+//! Notes the files that tasks use, and holds tasks to the rules for them
+//! (`journal/files-of-tasks.md`).
+//!
+//! Each thread that runs tasks has an [observer](stencil_paths::Observer). Native kernels, the
+//! thread's Python host and their programs all report to it, and a [monitor] answers them.
+
+mod kept;
+mod ledger;
+mod monitor;
+mod observed;
+mod overlay;
+mod programs;
+mod repeat;
+mod request;
+pub(crate) mod thread;
+mod undo;
+
+pub use self::kept::KeptFiles;
+pub(crate) use self::ledger::JobFiles;
+pub(crate) use self::monitor::Occasion;
+pub(crate) use self::observed::Observed;
+pub use self::request::FileRequest;
+pub(crate) use self::undo::forget_copies;

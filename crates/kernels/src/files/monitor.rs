@@ -1,0 +1,312 @@
+//! Answers the calls of one thread's tasks, and judges each task as it ends.
+#![allow(unsafe_code)]
+
+use std::mem::take;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use stencil_model::files::Lineage;
+use stencil_model::{KernelError, Schema};
+use stencil_paths::{Access, Answer, Call, Notice};
+
+use super::kept::KeptFiles;
+use super::ledger::{Context, JobFiles, Ledger, Noted};
+use super::overlay::{Originals, Overlay};
+use super::programs::Programs;
+use super::repeat::Repeat;
+use super::request::FileRequest;
+
+/// Why a set-up call is made.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Occasion {
+    /// The task is the call's own launch.
+    Launch,
+    /// A copy of a library needs it. That repeats it, if the job has kept its files.
+    Copy,
+    /// A host repeats what the driver has called.
+    Host,
+}
+
+/// A set-up call that is in progress.
+struct SetUp {
+    key: u64,
+    occasion: Occasion,
+    /// What it uses, unless the job has that already.
+    ledger: Option<Ledger>,
+    repeat: Option<Repeat>,
+    is_muted: bool,
+}
+
+#[derive(Default)]
+pub struct Monitor {
+    context: Context,
+    /// The address of the job's schema, while a task borrows that.
+    schema: Option<usize>,
+    caches: Vec<PathBuf>,
+    missing_folder: PathBuf,
+    /// Whether anything has been heard since the last task was judged.
+    has_news: bool,
+    ledger: Ledger,
+    set_up: Option<SetUp>,
+    /// What the task's finished set-up calls have used.
+    noted: Vec<Noted>,
+    programs: Programs,
+    /// The files that processes have mapped for writing.
+    mapped: Vec<(u32, PathBuf)>,
+    /// A file that the task must not leave open, and has.
+    held: Option<PathBuf>,
+    /// Why the task fails, whatever it may say itself.
+    refusal: Option<String>,
+    /// The private copies of the muted instance that is running.
+    muted: Option<Overlay>,
+    muted_refusal: Option<String>,
+    originals: Option<Originals>,
+}
+
+impl Monitor {
+    /// Runs `action` as a task, during which this thread's own calls are not observed.
+    pub fn during_task<T>(
+        monitor: &Mutex<Self>,
+        job: &Arc<JobFiles>,
+        schema: &Schema,
+        lineage: Option<Lineage>,
+        action: impl FnOnce() -> T,
+    ) -> T {
+        struct Scope<'a>(&'a Mutex<Monitor>, bool);
+        impl Drop for Scope<'_> {
+            fn drop(&mut self) {
+                self.0.lock().schema = None;
+                stencil_paths::set_paused(self.1);
+            }
+        }
+        let _scope = Scope(monitor, stencil_paths::set_paused(true));
+        let mut locked = monitor.lock();
+        locked.context.begin_task(job, lineage);
+        locked.schema = Some(std::ptr::from_ref(schema).expose_provenance());
+        drop(locked);
+        action()
+    }
+
+    pub fn on_call(&mut self, &Call { access, ref path, .. }: &Call) -> Answer {
+        self.has_news = true;
+        let is_special = || path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir());
+        if self.caches.iter().any(|it| path.starts_with(it)) || is_special() {
+            return Answer::Proceed;
+        }
+        if access == Access::Append {
+            self.context.add_log(path);
+        }
+        self.answer(access, path).unwrap_or_else(|error| {
+            self.refuse(format!(
+                "`{}` cannot be copied or put back ({error}), as it must be for a task that may run \
+                 again; free some space on its disk, or use `job.output`",
+                path.display()
+            ));
+            Answer::Deny(error.raw_os_error().unwrap_or(libc::EIO))
+        })
+    }
+
+    fn answer(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
+        let Some(SetUp { occasion, ledger, repeat, is_muted, .. }) = &mut self.set_up else {
+            if let Some(overlay) = &mut self.muted {
+                return overlay.answer(access, path, self.originals.as_ref());
+            }
+            self.ledger.note(access, path, &mut self.context, self.originals.as_mut())?;
+            return Ok(Answer::Proceed);
+        };
+        if let Some(ledger) = ledger.as_mut().filter(|_| !*is_muted) {
+            // Only a launch is sure to be made again after a rollback, so only that may be undone.
+            let mut plain = self.context.without_undo();
+            let context =
+                if *occasion == Occasion::Launch { &mut self.context } else { &mut plain };
+            ledger.note(access, path, context, None)?;
+        }
+        let Some(repeat) = repeat else { return Ok(Answer::Proceed) };
+        repeat.answer(access, path, *is_muted, self.context.versions())
+    }
+
+    pub fn on_notice(&mut self, notice: Notice<'_>, pid: u32) -> bool {
+        self.has_news = true;
+        match notice {
+            Notice::Starting(program) => self.programs.expect(program),
+            Notice::NotStarted(program) | Notice::Started(program) => self.programs.hear(program),
+            Notice::Child(child) => self.programs.add(child),
+            Notice::Message(bytes) => {
+                return postcard::from_bytes(bytes).is_ok_and(|it| self.on_request(it, pid));
+            }
+            Notice::Lost(path) => self.on_lost(path),
+            _ if self.muted.is_some() => {}
+            Notice::Mapped(path) => self.mapped.push((pid, path.into())),
+            Notice::Held(path) => self.on_held(path, false),
+            Notice::HeldLog(path) => self.on_held(path, true),
+        }
+        true
+    }
+
+    fn on_request(&mut self, request: FileRequest, pid: u32) -> bool {
+        match request {
+            FileRequest::Uses { paths, is_read_only } => {
+                self.programs.allow_static();
+                self.originals.iter_mut().for_each(Originals::give_up);
+                for path in paths.iter().map(Path::new) {
+                    let path = path.canonicalize().unwrap_or_else(|_| stencil_paths::resolve(path));
+                    self.declare(path, is_read_only, pid);
+                }
+            }
+            FileRequest::Exempt(folder) => {
+                let inside = stencil_paths::resolve(&Path::new(&folder).join("any"));
+                let new = inside.parent().filter(|it| !self.caches.iter().any(|old| old == it));
+                self.caches.extend(new.map(PathBuf::from));
+            }
+            FileRequest::LackFolder(folder) => self.lack_folder(folder.into()),
+            FileRequest::BeginSetUp(key) => self.begin_set_up(key, Occasion::Host),
+            FileRequest::EndSetUp => {
+                self.end_set_up(true).into_iter().for_each(|it| self.refuse(it))
+            }
+            FileRequest::HasChanged => return self.ledger.has_changes(),
+        }
+        true
+    }
+
+    /// Notes the calls that a program may be about to make unseen.
+    fn declare(&mut self, path: PathBuf, is_read_only: bool, pid: u32) {
+        if path.is_dir() && !is_read_only {
+            return self.refuse(format!(
+                "it gives `stencil.uses` the folder `{}`; name each file that may be written, or \
+                 add read_only=True",
+                path.display()
+            ));
+        }
+        let reading = if path.is_dir() { Access::List } else { Access::Read };
+        for access in [reading].into_iter().chain((!is_read_only).then_some(Access::Update)) {
+            self.on_call(&Call { access, path: path.clone(), pid });
+        }
+        if !path.is_symlink() {
+            let entries = path.read_dir().into_iter().flatten().flatten();
+            entries.for_each(|entry| self.declare(entry.path(), true, pid));
+        }
+    }
+
+    /// Merely not finding the file would not do, since models often fall back on a default.
+    fn on_lost(&mut self, path: &Path) {
+        // Python itself looks for source, to quote it in warnings.
+        let name = path.to_string_lossy();
+        if !(name == "." || name.starts_with('<') || name.ends_with(".py")) {
+            self.refuse(format!(
+                "it uses the relative path `{name}`, but its machine lacks the driver's working \
+                 directory, {}; run the script from a folder that every machine has, or give a full \
+                 path",
+                self.missing_folder.display()
+            ));
+        }
+    }
+
+    fn on_held(&mut self, path: &Path, is_log: bool) {
+        let (ledger, repeat) = match &mut self.set_up {
+            Some(it) => (it.ledger.as_mut(), it.repeat.as_ref()),
+            None => (Some(&mut self.ledger), None),
+        };
+        let privately_changed = repeat.and_then(|it| it.changed(path));
+        let is_rewritten = ledger.as_ref().is_some_and(|it| it.has_rewritten(path));
+        if is_log && !is_rewritten && privately_changed.is_none() {
+            let is_jobs = self.context.is_log(path);
+            ledger.filter(|_| is_jobs).into_iter().for_each(|it| it.note_addition(path));
+        } else if is_rewritten || privately_changed.is_some() || self.context.is_log(path) {
+            self.held.get_or_insert(privately_changed.unwrap_or_else(|| path.into()));
+        }
+    }
+
+    fn refuse(&mut self, why: String) {
+        self.refusal.get_or_insert(why);
+    }
+
+    pub fn lack_folder(&mut self, folder: PathBuf) {
+        self.missing_folder = folder;
+    }
+
+    pub fn begin_set_up(&mut self, key: u64, occasion: Occasion) {
+        // SAFETY: `during_task` borrows it for as long as it is set, and unsets it under the lock.
+        let schema = self.schema.map(|at| unsafe { &*std::ptr::with_exposed_provenance(at) });
+        let kept = schema.filter(|_| occasion != Occasion::Launch);
+        let kept = kept.and_then(|schema| KeptFiles::find(schema, key));
+        let ledger = kept.is_none().then(Ledger::default);
+        let repeat =
+            kept.or((occasion == Occasion::Host).then(KeptFiles::default)).map(Repeat::new);
+        self.set_up = Some(SetUp { key, occasion, ledger, repeat, is_muted: false });
+    }
+
+    /// Returns why the call's effects cannot be trusted, if they cannot.
+    pub fn end_set_up(&mut self, is_once: bool) -> Option<String> {
+        let SetUp { key, ledger, repeat, is_muted, .. } = self.set_up.take()?;
+        let noted = ledger.into_iter().flat_map(|it| it.finish(&mut self.context));
+        let noted = noted.filter(|it| repeat.is_none() || !it.is_change());
+        self.noted.extend(noted.map(|it| it.of_set_up(key, is_once)));
+        let refusal = repeat?.into_refusal()?;
+        // An audit's results show whether the change matters.
+        if is_muted { self.muted_refusal.replace(refusal).and(None) } else { Some(refusal) }
+    }
+
+    pub fn set_muted(&mut self, is_muted: bool) {
+        self.muted = is_muted.then(Overlay::default);
+        if let Some(set_up) = self.set_up.as_mut().filter(|_| is_muted) {
+            set_up.is_muted = true;
+            set_up.repeat.get_or_insert_with(|| Repeat::new(KeptFiles::default()));
+        }
+    }
+
+    pub fn take_muted_refusal(&mut self) -> Option<String> {
+        self.muted_refusal.take()
+    }
+
+    pub fn keep_originals(&mut self) {
+        (self.originals, self.has_news) = (Some(Originals::default()), true);
+    }
+
+    pub fn has_lost_originals(&self) -> bool {
+        self.originals.as_ref().is_some_and(|it| !it.are_complete())
+    }
+
+    pub fn has_running_programs(&mut self) -> bool {
+        self.has_news && self.programs.any_is_running()
+    }
+
+    /// Judges the task, which has had this `outcome`, and returns what it has used.
+    pub fn finish<T>(
+        &mut self,
+        outcome: Result<T, KernelError>,
+    ) -> Result<(T, Vec<Noted>), KernelError> {
+        if !take(&mut self.has_news) {
+            return Ok((outcome?, Vec::new()));
+        }
+        for (pid, path) in take(&mut self.mapped) {
+            if self.ledger.has_rewritten(&path) && is_mapped(pid, &path) {
+                self.held.get_or_insert(path);
+            }
+        }
+        let of_programs = take(&mut self.programs).finish();
+        let mut noted = take(&mut self.noted);
+        noted.extend(take(&mut self.ledger).finish(&mut self.context));
+        (self.set_up, self.originals, self.muted_refusal) = Default::default();
+        let leftover = self.held.take().as_deref().map(left_open).or(of_programs);
+        let result = self.refusal.take().map_or(outcome, |why| Err(why.into()))?;
+        leftover.map_or(Ok((result, noted)), |why| Err(why.into()))
+    }
+}
+
+fn left_open(path: &Path) -> String {
+    format!(
+        "it leaves `{}` open for writing, but the next task may run in another process, and a lost \
+         process loses what it has buffered; close the file in each task, or use `job.output`. Only \
+         a log may stay open: a file that Python or C opens with mode \"a\", or Fortran text with \
+         position=\"append\", and that the task does not also empty",
+        path.display()
+    )
+}
+
+/// Whether the process still has a mapping through which it can change the file.
+fn is_mapped(pid: u32, path: &Path) -> bool {
+    let maps = std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();
+    let ending = format!(" {}", path.display());
+    maps.lines().any(|line| line.ends_with(&ending) && line.contains("w-s "))
+}

@@ -1,0 +1,117 @@
+//! Private copies of files, for code that runs again and must not change the real ones.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use stencil_paths::{Access, Answer, HASHED_BYTES_MAX};
+use tempfile::TempDir;
+
+/// A temporary folder that stands for some paths, and for all that lies under them.
+#[derive(Default)]
+pub struct Overlay {
+    root: Option<TempDir>,
+    covered: BTreeSet<PathBuf>,
+}
+
+impl Overlay {
+    /// What stands for `path`, if anything does.
+    pub fn private(&self, path: &Path) -> Option<PathBuf> {
+        path.ancestors().find(|it| self.covered.contains(*it))?;
+        Some(self.root.as_ref()?.path().join(path.strip_prefix("/").ok()?))
+    }
+
+    /// The path for which `private` stands.
+    pub fn real(&self, private: &Path) -> Option<PathBuf> {
+        Some(Path::new("/").join(private.strip_prefix(self.root.as_ref()?).ok()?))
+    }
+
+    /// Makes `path` private, with nothing there yet.
+    pub fn cover(&mut self, path: &Path) -> io::Result<PathBuf> {
+        if self.root.is_none() {
+            // The name makes it exempt.
+            let parent = std::env::temp_dir().canonicalize()?;
+            self.root = Some(TempDir::with_prefix_in(".stencil-copies-", parent)?);
+        }
+        self.covered.insert(path.into());
+        let private = self.private(path).ok_or(io::ErrorKind::InvalidInput)?;
+        private.parent().map(fs::create_dir_all).transpose()?;
+        Ok(private)
+    }
+
+    /// Sends a change to a private copy, and all later calls on that path too. The paths among
+    /// `originals` are found as they are there.
+    pub fn answer(
+        &mut self,
+        access: Access,
+        path: &Path,
+        originals: Option<&Originals>,
+    ) -> io::Result<Answer> {
+        if self.private(path).is_none() {
+            if let Some((outermost, source)) = originals.and_then(|it| it.outermost(path)) {
+                copy_tree(&source, &self.cover(outermost)?)?;
+            } else if access == Access::Append || (access == Access::Replace && path.is_file()) {
+                fs::write(self.cover(path)?, "")?;
+            } else if access.is_change() && !(access == Access::MakeFolder && path.exists()) {
+                copy_tree(path, &self.cover(path)?)?;
+            }
+        }
+        Ok(self.private(path).map_or(Answer::Proceed, Answer::Redirect))
+    }
+}
+
+/// Copies what is at `from`, if anything, but for the files that `to` has already.
+fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
+    let Ok(status) = from.symlink_metadata() else { return Ok(()) };
+    if status.is_dir() {
+        fs::create_dir_all(to)?;
+        let copy = |it: fs::DirEntry| copy_tree(&it.path(), &to.join(it.file_name()));
+        from.read_dir()?.try_for_each(|entry| copy(entry?))
+    } else if to.symlink_metadata().is_ok() || !from.is_file() {
+        Ok(())
+    } else {
+        fs::copy(from, to).map(drop)
+    }
+}
+
+/// The files that a task changes, as they were before it, so that it can be audited.
+#[derive(Default)]
+pub struct Originals {
+    copies: Overlay,
+    listed: BTreeSet<PathBuf>,
+    has_given_up: bool,
+}
+
+impl Originals {
+    pub fn note(&mut self, access: Access, path: &Path) {
+        if access == Access::List {
+            self.listed.insert(path.into());
+        }
+        let status = path.metadata().ok();
+        let is_kept = match access {
+            // A header is often written only if the log is new.
+            Access::Append | Access::MakeFolder => status.is_none(),
+            _ => access.is_change(),
+        };
+        if is_kept && !self.has_given_up && self.copies.private(path).is_none() {
+            self.has_given_up = status.is_some_and(|it| it.is_dir() || it.len() > HASHED_BYTES_MAX)
+                || self.copies.cover(path).and_then(|copy| copy_tree(path, &copy)).is_err();
+        }
+    }
+
+    pub fn give_up(&mut self) {
+        self.has_given_up = true;
+    }
+
+    /// Whether another run can find all as the task did. A listing shows only the real files.
+    pub fn are_complete(&self) -> bool {
+        let mut folders = self.copies.covered.iter().filter_map(|it| it.parent());
+        !self.has_given_up && !folders.any(|it| self.listed.contains(it))
+    }
+
+    /// The outermost path that holds `path` and has been kept, and its copy.
+    fn outermost<'a>(&self, path: &'a Path) -> Option<(&'a Path, PathBuf)> {
+        let outermost = path.ancestors().filter(|it| self.copies.covered.contains(*it)).last()?;
+        Some((outermost, self.copies.private(outermost)?))
+    }
+}

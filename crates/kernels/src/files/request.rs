@@ -1,0 +1,34 @@
+//! What a Python host tells the worker's monitor of files, besides its calls.
+
+use std::ffi::OsString;
+
+use serde::{Deserialize, Serialize};
+
+/// One such message. Paths are absolute.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FileRequest {
+    /// The task uses files or folders where the library cannot see it.
+    Uses {
+        /// The files and folders.
+        paths: Vec<OsString>,
+        /// Whether the task leaves them unchanged.
+        is_read_only: bool,
+    },
+    /// This folder is a compiler's cache.
+    Exempt(OsString),
+    /// The machine lacks this folder, which is the driver's working directory.
+    LackFolder(OsString),
+    /// The set-up function with this key begins.
+    BeginSetUp(u64),
+    /// It has ended.
+    EndSetUp,
+    /// Asks whether the task has changed a file so far.
+    HasChanged,
+}
+
+impl FileRequest {
+    /// Sends it, and returns the answer. Without a monitor, that is false.
+    pub fn send(&self) -> bool {
+        stencil_paths::send(&postcard::to_stdvec(self).expect("a request always encodes"))
+    }
+}

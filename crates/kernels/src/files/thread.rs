@@ -1,0 +1,129 @@
+//! The observer of the calling thread, and what that thread tells its monitor.
+
+use std::cell::RefCell;
+use std::io;
+use std::path::Path;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use stencil_model::files::Lineage;
+use stencil_model::{KernelError, Schema};
+use stencil_paths::{Answer, Call, Handler, Notice, Observer};
+
+use super::ledger::{JobFiles, Noted};
+use super::monitor::{Monitor, Occasion};
+
+/// A program whose output has been read may need a moment more to exit.
+const EXIT_TIME_MAX: Duration = Duration::from_secs(2);
+
+struct Shared(Arc<Mutex<Monitor>>);
+
+impl Handler for Shared {
+    fn on_call(&mut self, call: &Call) -> Answer {
+        self.0.lock().on_call(call)
+    }
+
+    fn on_notice(&mut self, notice: Notice<'_>, pid: u32) -> bool {
+        self.0.lock().on_notice(notice, pid)
+    }
+}
+
+struct Observation {
+    observer: Observer,
+    monitor: Arc<Mutex<Monitor>>,
+    pid: u32,
+}
+
+thread_local! {
+    static OWN: RefCell<Option<Rc<Observation>>> = const { RefCell::new(None) };
+}
+
+fn existing() -> Option<Rc<Observation>> {
+    // A library's destructors may run after this thread's own.
+    OWN.try_with(|own| own.borrow().clone()).ok()?
+}
+
+fn start() -> io::Result<Rc<Observation>> {
+    let monitor = Arc::<Mutex<Monitor>>::default();
+    let observer = Observer::start(Shared(monitor.clone()))?;
+    let new = Rc::new(Observation { observer, monitor, pid: std::process::id() });
+    _ = OWN.try_with(|own| own.replace(Some(new.clone())));
+    Ok(new)
+}
+
+fn with_monitor<T: Default>(action: impl FnOnce(&mut Monitor) -> T) -> T {
+    existing().map_or_else(T::default, |own| action(&mut own.monitor.lock()))
+}
+
+/// Runs a task or loads a kernel, and judges what that has done with files.
+pub(super) fn observe<T>(
+    job: &Arc<JobFiles>,
+    schema: &Schema,
+    lineage: Option<Lineage>,
+    action: impl FnOnce() -> Result<T, KernelError>,
+) -> Result<(T, Vec<Noted>), KernelError> {
+    // A driver may have forked, which the observer's thread does not survive. A worker never does.
+    let own = existing().filter(|it| lineage.is_some() || it.pid == std::process::id());
+    let own = own.map_or_else(start, Ok);
+    let own = own.map_err(|error| format!("its use of files cannot be observed: {error}"))?;
+    Monitor::during_task(&own.monitor, job, schema, lineage, || {
+        let outcome = action();
+        let mut deadline = None;
+        while own.monitor.lock().has_running_programs()
+            && Instant::now() < *deadline.get_or_insert_with(|| Instant::now() + EXIT_TIME_MAX)
+        {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        own.monitor.lock().finish(outcome)
+    })
+}
+
+/// Where a host reports that this thread starts.
+pub fn address() -> Option<String> {
+    existing().map(|own| own.observer.address().to_owned())
+}
+
+/// Runs the native code of the instance `owner`. If that is muted, it changes only private copies.
+pub fn run_native<T>(owner: u64, is_muted: bool, action: impl FnOnce() -> T) -> T {
+    let own = existing().or_else(|| is_muted.then(start)?.ok());
+    let Some(own) = own else { return action() };
+    if !is_muted {
+        return own.observer.observe_thread(owner, action);
+    }
+    own.monitor.lock().set_muted(true);
+    let result = own.observer.observe_thread(owner, action);
+    own.monitor.lock().set_muted(false);
+    result
+}
+
+/// Makes the set-up call with this `key`. `action` returns whether plain code would make it once
+/// for all partitions, and not once in each.
+pub fn set_up(
+    key: u64,
+    occasion: Occasion,
+    action: impl FnOnce() -> Result<bool, KernelError>,
+) -> Result<bool, KernelError> {
+    with_monitor(|monitor| monitor.begin_set_up(key, occasion));
+    let outcome = action();
+    let is_once = matches!(outcome, Ok(true)) || occasion != Occasion::Launch;
+    with_monitor(|monitor| monitor.end_set_up(is_once)).map_or(outcome, |why| Err(why.into()))
+}
+
+/// Runs a task so that muted instances will find its files as they were before it. Also returns
+/// whether that has succeeded.
+pub fn keeping_originals<T>(action: impl FnOnce() -> T) -> (T, bool) {
+    with_monitor(Monitor::keep_originals);
+    (action(), !with_monitor(|monitor| monitor.has_lost_originals()))
+}
+
+/// Fails if a muted instance's set-up has read a file that has changed, and was not kept.
+pub fn check_muted_set_up() -> Result<(), KernelError> {
+    with_monitor(Monitor::take_muted_refusal).map_or(Ok(()), |why| Err(why.into()))
+}
+
+/// Notes that this machine lacks the driver's working directory.
+pub fn lack_folder(folder: &Path) {
+    with_monitor(|monitor| monitor.lack_folder(folder.into()));
+}

@@ -1,0 +1,64 @@
+//! Replacements for the functions with which C and Fortran print.
+//!
+//! A muted instance, such as that of an [audit](super::audit), prints nothing. And what Fortran
+//! prints is noted, so that the error for a [`STOP`](super::stops) can quote it.
+#![allow(unsafe_code)]
+
+use std::ffi::c_int;
+use std::sync::LazyLock;
+
+use super::calls::items;
+use super::stops;
+
+/// The address of a C stream that discards what it is given.
+static NOWHERE: LazyLock<usize> =
+    // SAFETY: both are C strings.
+    LazyLock::new(|| unsafe { libc::fopen(c"/dev/null".as_ptr(), c"we".as_ptr()) } as usize);
+
+/// The address of the replacement for the symbol called `name`, if it has one.
+pub fn address_of<const IS_MUTED: bool>(name: &str) -> Option<usize> {
+    let address = match name {
+        "write" => write::<IS_MUTED> as *const (),
+        "writev" => writev::<IS_MUTED> as _,
+        _ if !IS_MUTED => return None,
+        "printf" | "vprintf" | "__printf_chk" | "__vprintf_chk" | "puts" | "putchar" => print as _,
+        "stdout" | "stderr" if *NOWHERE != 0 => std::ptr::from_ref(&*NOWHERE).cast(),
+        _ => return None,
+    };
+    Some(address as usize)
+}
+
+extern "C" fn print() -> c_int {
+    1
+}
+
+/// Fortran's run-time library prints with this and with [`writev`].
+unsafe extern "C" fn write<const IS_MUTED: bool>(
+    file: c_int,
+    data: *mut libc::c_void,
+    len: usize,
+) -> isize {
+    // SAFETY: the caller's bytes are the one part.
+    unsafe { writev::<IS_MUTED>(file, &libc::iovec { iov_base: data, iov_len: len }, 1) }
+}
+
+unsafe extern "C" fn writev<const IS_MUTED: bool>(
+    file: c_int,
+    parts: *const libc::iovec,
+    count: c_int,
+) -> isize {
+    if matches!(file, libc::STDOUT_FILENO | libc::STDERR_FILENO) {
+        // SAFETY: the caller gives so many parts, and each is so many bytes.
+        let bytes =
+            |part: &libc::iovec| unsafe { items(part.iov_base.cast(), part.iov_len as i64) };
+        // SAFETY: as above.
+        let text: Vec<u8> =
+            unsafe { items(parts, count.into()) }.iter().flat_map(bytes).copied().collect();
+        stops::note_output(&text);
+        if IS_MUTED {
+            return text.len() as isize;
+        }
+    }
+    // SAFETY: these are the caller's arguments to the same function.
+    unsafe { libc::writev(file, parts, count) }
+}
