@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import os
 import tempfile
 from collections.abc import Callable, Sequence
@@ -9,13 +10,15 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from stencil import _native
-from stencil._capture import settings
 from stencil._capture.platform import compares_machines
+from stencil._capture.settings import is_secret
 from stencil._driver import venue
 from stencil._libraries import compiling, linking
 from stencil._native import Setup
-from stencil._shipping import surroundings
+from stencil._shipping.first_driver import FirstDriver
 from stencil.errors import BadInput
+
+_library_facts = functools.lru_cache(16)(_native.library_facts)
 
 
 @dataclass(frozen=True)
@@ -34,8 +37,8 @@ class NativeKernel:
         self, job: _native.Job, launch: _native.Launch, setups: Sequence[Setup], is_setup: bool
     ) -> Callable[[], bool]:
         """Makes it the kernel of `launch`. Returns a test of whether that is still up to date."""
-        launch.native(context := self._context(), setups, is_setup)
-        surroundings.keep_variables(job, [(os.fsdecode(a), os.fsdecode(b)) for a, b in context[0]])
+        FirstDriver(job).require(_library_facts(self.code))
+        launch.native(self._context(job), setups, is_setup)
         job.declare(launch, self.name, self.code)
         seen = dict(os.environb) if self.reads_environment else None
         here = os.getcwd() if self.opens_files else None
@@ -44,17 +47,24 @@ class NativeKernel:
             and (here is None or os.getcwd() == here)
         )
 
-    def _context(self) -> _native._Context:
+    def _context(self, job: _native.Job) -> _native._Context:
         """What it sees of the driver's process."""
-        variables = sorted(each for each in os.environb.items() if self._may_read(each[0]))
-        return variables, venue.working_directory() if self.opens_files else None
+        # Fortran's run-time library reads these. One sets the byte order of files.
+        variables = [it for it in os.environb.items() if it[0].startswith(b"GFORTRAN_")]
+        if self.reads_environment:
+            values = (
+                FirstDriver(job).environment(self._names, filter(self._names, os.environb)).values
+            )
+            # A machine must have each secret that is sent, so only those that it names are.
+            variables = [
+                (name, value)
+                for name, value in values.items()
+                if value is not None and (not is_secret(value) or self._names(name))
+            ]
+        return sorted(variables), venue.working_directory() if self.opens_files else None
 
-    def _may_read(self, variable: bytes) -> bool:
-        if not self.reads_environment:
-            # Fortran's run-time library reads these. One sets the byte order of files.
-            return variable.startswith(b"GFORTRAN_")
-        is_named = len(variable) > 2 and variable in self.code
-        return is_named or settings.is_sent_unasked(os.fsdecode(variable))
+    def _names(self, variable: bytes) -> bool:
+        return variable.startswith(b"GFORTRAN_") or (len(variable) > 2 and variable in self.code)
 
 
 class Library:

@@ -6,8 +6,9 @@
 #![allow(unsafe_code)]
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::CStr;
+use std::ffi::{CStr, c_int, c_void};
 use std::path::PathBuf;
+use std::sync::LazyLock;
 
 use libloading::os::unix::Library;
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,11 @@ impl Platform {
         Self::of_library(&names, &BTreeMap::new()).0.values().fold(0, |all, one| all ^ one)
     }
 
+    /// The facts that come from the machine itself, and not from the version of a library.
+    pub fn of_processor(&self) -> impl Iterator<Item = (String, u64)> {
+        self.0.clone().into_iter().filter(|(name, _)| !name.starts_with("the version of lib"))
+    }
+
     pub(crate) fn check_against(&self, drivers: &Self) -> Result<(), KernelError> {
         let differing = drivers.0.iter().filter(|&(name, fact)| self.0.get(name) != Some(fact));
         let differing: Vec<_> = differing.map(|(name, _)| &**name).collect();
@@ -86,6 +92,23 @@ impl Platform {
             self.0.insert("the version of the C library".into(), xxh3_64(version.to_bytes()));
         }
     }
+
+    /// How many shared libraries this process has loaded since it began.
+    pub fn libraries_loaded() -> u64 {
+        unsafe extern "C" fn first(
+            info: *mut libc::dl_phdr_info,
+            _: usize,
+            to: *mut c_void,
+        ) -> c_int {
+            // SAFETY: the loader passes a valid description, and `to` is the count below.
+            unsafe { *to.cast() = (*info).dlpi_adds };
+            1
+        }
+        let mut count = 0_u64;
+        // SAFETY: `count` outlives the call.
+        unsafe { libc::dl_iterate_phdr(Some(first), (&raw mut count).cast()) };
+        count
+    }
 }
 
 fn words(list: &'static str) -> impl Iterator<Item = &'static str> {
@@ -100,6 +123,15 @@ fn is_maths(maths: &Library, name: &str) -> bool {
         is_in(maths) && !Library::new("libc.so.6").is_ok_and(|c| is_in(&c))
     }
 }
+
+static ARGUMENTS: LazyLock<Vec<(f64, f64)>> = LazyLock::new(|| {
+    let argument = |number: usize| {
+        let bits = xxh3_64(&number.to_le_bytes());
+        let scale = [1.0, 1.0, 1.0, -1.0, 0.01, 4.0, -4.0, 60.0][bits as usize % 8];
+        (bits >> 11) as f64 / (1_u64 << 52) as f64 * scale
+    };
+    (0..SAMPLES).map(|n| (argument(n), argument(n + SAMPLES))).collect()
+});
 
 /// A hash of what the function called `name` returns for many arguments of many sizes.
 fn sample(maths: &Library, name: &str, is_double: bool, is_binary: bool) -> Option<u64> {
@@ -130,13 +162,8 @@ fn sample(maths: &Library, name: &str, is_double: bool, is_binary: bool) -> Opti
             }
         }
     };
-    let argument = |number: usize| {
-        let bits = xxh3_64(&number.to_le_bytes());
-        let scale = [1.0, 1.0, 1.0, -1.0, 0.01, 4.0, -4.0, 60.0][bits as usize % 8];
-        (bits >> 11) as f64 / (1_u64 << 52) as f64 * scale
-    };
     let mut hash = Xxh3::new();
-    let results = (0..SAMPLES).map(|n| function(argument(n), argument(n + SAMPLES)));
+    let results = ARGUMENTS.iter().map(|&(x, y)| function(x, y));
     results.filter(|result| !result.is_nan()).for_each(|result| hash.update(&result.to_le_bytes()));
     Some(hash.digest())
 }

@@ -118,7 +118,8 @@ pub enum Failure {
     #[error(
         "{place} would give other bits than on the driver's machine, because every machine of the \
          cluster differs from that one; for example in {difference}. Install the same versions \
-         everywhere, run the driver on a worker's machine with `stencil submit`, or set \
+         everywhere, hold the driver to older processors with `stencil run --cpu LEVEL`, run it on \
+         a worker's machine with `stencil submit`, or set \
          STENCIL_COMPARE_MACHINES=0 for the driver to accept differences in the last bits"
     )]
     UnlikeMachines { place: Place, difference: String },

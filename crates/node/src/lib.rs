@@ -10,6 +10,7 @@ mod crash;
 mod logic;
 mod scoreboard;
 mod server;
+pub mod startup;
 mod supervised;
 mod vitals;
 

@@ -1,72 +1,77 @@
-//! Which of a driver's environment variables its kernels get, and how a later run of it gets those.
+//! A job's environment variables: which belong to a machine, and how the job keeps
+//! those of its first driver (`journal/job-environment.md`).
 
 use std::collections::BTreeMap;
-use std::ffi::{OsStr, OsString};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::process::Command;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stencil_model::secrets::{Key, conceal, is_listed, reveal};
 
-/// Begins a piece that holds [`Variables`]. It is longer than a mark, so a new driver that has caught
-/// up discards those of the earlier ones.
-const HEADING: &[u8] =
-    b"This piece says with which settings a node started the job's submitted script.";
+/// Begins each piece of a job's code that describes its first driver. No driver discards those, and no
+/// export holds them.
+pub const NOTE: &[u8] = b"The job's first driver had ";
+/// Follows [`NOTE`] in the piece that holds [`Variables`].
+const HEADING: &[u8] = b"these variables:";
 /// Linux seldom starts a program with more.
 const BYTES_MAX: usize = 2 << 20;
 
-/// Variables that configure a process. A star stands for any text.
-const OF_THE_HOST: &str = "STENCIL_* PYTHON* PYTEST_* LD_* *_NUM_THREADS NPY_*_CPU_FEATURES \
-    OPENBLAS_CORETYPE GLIBC_TUNABLES";
-/// Variables that differ when a driver is run again.
-const OF_THE_SESSION: &str = "_ SHLVL PWD OLDPWD PATH HOSTNAME TMPDIR TERM* TMUX* STY WINDOW* \
-    DISPLAY LINES COLUMNS SSH_* XDG_* DBUS_* SLURM_* SLURMD_* PBS_* LSB_* VSCODE_*";
-/// A name that has one of these anywhere is that of a secret.
-const OF_A_SECRET: [&str; 4] = ["TOKEN", "SECRET", "PASSWORD", "_KEY"];
+/// Variables that configure one process, or name something that only one machine or terminal has. A
+/// star stands for any text.
+const MACHINES_OWN: &str = "STENCIL_* PYTHON* PYTEST_* LD_* *_NUM_THREADS NPY_*_CPU_FEATURES \
+    OPENBLAS_CORETYPE GLIBC_TUNABLES *_VISIBLE_DEVICES _ SHLVL PWD OLDPWD HOSTNAME TMPDIR TERM \
+    TERM_* TERMCAP TMUX* STY WINDOW WINDOWID DISPLAY XAUTHORITY LINES COLUMNS KRB5CCNAME SSH_* XDG_* \
+    DBUS_* VSCODE_*";
 
-/// Whether a kernel that may read any variable is sent this one. The others are sent only by name.
-pub fn is_sent_unasked(name: &OsStr) -> bool {
-    let name = name.to_string_lossy();
-    let matches = |pattern: &str| match pattern.split_once('*') {
-        Some((start, end)) => name.strip_prefix(start).is_some_and(|rest| rest.ends_with(end)),
-        None => name == pattern,
-    };
-    !(OF_THE_HOST.split(' ').chain(OF_THE_SESSION.split(' ')).any(matches)
-        || OF_A_SECRET.iter().any(|word| name.contains(word)))
+/// Whether each process keeps its own value of this variable.
+pub fn is_machines_own(name: &[u8]) -> bool {
+    is_listed(MACHINES_OWN, &String::from_utf8_lossy(name))
 }
 
-/// All the variables that a submitted driver inherited, of those that are sent unasked.
+/// Values by their names.
+pub type Environment = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// The variables that a job's first driver inherited, without those that were its machine's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Variables(BTreeMap<Vec<u8>, Vec<u8>>);
+pub struct Variables {
+    /// The key of the digests.
+    pub key: Key,
+    /// Whether a node started that driver.
+    pub is_submitted: bool,
+    /// Each as [`conceal`] gives it.
+    pub values: Environment,
+}
 
 impl Variables {
-    /// The piece of code in which a job keeps them, if all are among those `sent` with a kernel.
-    ///
-    /// Any other value may be a secret that the log should not hold. And with only some of them, the
-    /// next driver would mix two nodes' settings.
-    pub fn piece(
-        mut inherited: Vec<(OsString, OsString)>,
-        sent: &[(OsString, OsString)],
-    ) -> Option<Vec<u8>> {
-        inherited.retain(|it| is_sent_unasked(&it.0));
-        inherited.iter().all(|it| sent.contains(it)).then_some(())?;
-        let entries = inherited.into_iter().map(|it| (it.0.into_vec(), it.1.into_vec()));
-        postcard::to_extend(&Self(entries.collect()), HEADING.to_vec()).ok()
+    /// Describes a driver that has inherited these.
+    pub fn new(inherited: &Environment, key: Key, is_submitted: bool) -> Self {
+        let shared = inherited.iter().filter(|(name, _)| !is_machines_own(name));
+        let values = shared.map(|(name, value)| (name.clone(), conceal(name, value, &key)));
+        Self { key, is_submitted, values: values.collect() }
+    }
+
+    /// The piece of code in which a job keeps them.
+    pub fn piece(&self) -> Vec<u8> {
+        postcard::to_extend(self, [NOTE, HEADING].concat()).expect("variables always encode")
     }
 
     /// Finds them in a job's code.
     pub fn kept_in<'a>(code: impl Iterator<Item = &'a Bytes>) -> Option<Self> {
-        let mut small = code.filter(|it| it.len() <= BYTES_MAX);
-        small.find_map(|it| postcard::from_bytes(it.strip_prefix(HEADING)?).ok())
+        let decode =
+            |it: &Bytes| postcard::from_bytes(it.strip_prefix(NOTE)?.strip_prefix(HEADING)?).ok();
+        code.filter(|it| it.len() <= BYTES_MAX).find_map(decode)
     }
 
-    /// Makes `command` inherit these in the place of this process's own.
-    pub fn give_to(&self, command: &mut Command) {
-        for (name, _) in std::env::vars_os().filter(|it| is_sent_unasked(&it.0)) {
-            command.env_remove(name);
+    /// The environment for another run of the driver, on a node that has `own`. The error is the name of
+    /// a secret that the node lacks, or of which it has another value.
+    pub fn restore(&self, own: &Environment) -> Result<Environment, String> {
+        let mut restored = own.clone();
+        restored.retain(|name, _| is_machines_own(name));
+        for (name, logged) in self.values.iter().filter(|(name, _)| !is_machines_own(name)) {
+            let value = reveal(name, logged, own.get(name).map(Vec::as_slice));
+            let value = value.ok_or_else(|| String::from_utf8_lossy(name))?;
+            restored.insert(name.clone(), value.to_vec());
         }
-        let pairs = self.0.iter().map(|it| (OsStr::from_bytes(it.0), OsStr::from_bytes(it.1)));
-        command.envs(pairs.filter(|it| is_sent_unasked(it.0)));
+        Ok(restored)
     }
 }
 
@@ -74,17 +79,32 @@ impl Variables {
 mod tests {
     use super::*;
 
-    #[test]
-    fn variables_are_kept_only_if_a_kernel_carries_them_all() {
-        let pairs = |names: &str, value: &str| {
-            Vec::from_iter(names.split(' ').map(|name| (name.into(), value.into())))
-        };
-        let inherited = pairs("RATE GAIN MY_TOKENS OMP_NUM_THREADS PATH SLURM_JOB_ID", "v");
-        let piece = |sent: Vec<_>| Variables::piece(inherited.clone(), &sent);
-        assert_eq!((piece(pairs("RATE", "v")), piece(pairs("RATE GAIN", "w"))), (None, None));
+    fn environment(text: &str) -> Environment {
+        let pairs = text.split(' ').filter_map(|it| it.split_once('='));
+        pairs.map(|(name, value)| (name.into(), value.into())).collect()
+    }
 
-        let code = ["other".into(), piece(pairs("RATE GAIN MY_TOKENS", "v")).unwrap().into()];
-        let wanted = ["GAIN", "RATE"].map(|name| (name.into(), "v".into()));
-        assert_eq!(Variables::kept_in(code.iter()), Some(Variables(wanted.into())));
+    #[test]
+    fn a_piece_holds_no_secret_and_nothing_of_the_machine() {
+        let hidden = "MY_TOKENS=hidden db_password=hidden SLURM_JWT=hidden \
+                      DB=sql://me:hidden@host/db TMPDIR=hidden OMP_NUM_THREADS=hidden";
+        let inherited = environment(&format!("{hidden} SITE=https://host/@shown"));
+        let variables = Variables::new(&inherited, [1; 16], true);
+        let piece = Bytes::from(variables.piece());
+        let text = String::from_utf8_lossy(&piece);
+        assert!(text.contains("@shown") && !text.contains("hidden"));
+        assert_ne!(variables.values, Variables::new(&inherited, [2; 16], true).values);
+        assert_eq!(Variables::kept_in(["other".into(), piece].iter()), Some(variables));
+    }
+
+    #[test]
+    fn a_driver_gets_its_first_variables_only_where_its_secrets_are() {
+        let first = environment("RATE=1 SLURM_NODEID=0 A_TOKEN=one TMPDIR=/first");
+        let restore = |own| Variables::new(&first, [1; 16], true).restore(&environment(own));
+        let restored = restore("RATE=2 EXTRA=2 B_TOKEN=two A_TOKEN=one TMPDIR=/second");
+        assert_eq!(restored, Ok(environment("RATE=1 SLURM_NODEID=0 A_TOKEN=one TMPDIR=/second")));
+        for own in ["A_TOKEN=two", "RATE=1"] {
+            assert_eq!(restore(own), Err("A_TOKEN".into()));
+        }
     }
 }

@@ -7,8 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{FieldId, PartitionId, Place};
 
+use crate::client::UNDONE;
 use crate::environment::Variables;
 use crate::export::Contents;
+use crate::record::DIVERGED;
 use crate::*;
 
 /// From a node.
@@ -126,6 +128,32 @@ pub enum DriverEnd {
     Exited(i32, String),
     /// It never began, for this machine's lack of room. Another machine may do.
     NoRoom,
+    /// Like `Exited`, after its job had refused it. Another run may do better.
+    Refused(DriverRefusal, i32, String),
+    /// It never began, since this node does not have its first run's value of the secret with this name.
+    LacksSecret(String),
+}
+
+/// Why a job has refused one run of its driver, and is itself unharmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DriverRefusal {
+    /// It differs from the driver that made the job's record, perhaps because its machine does.
+    Diverged,
+    /// The cluster has gone back to an older log.
+    Undone,
+}
+
+impl DriverRefusal {
+    /// Every variant.
+    pub const ALL: [Self; 2] = [Self::Diverged, Self::Undone];
+    /// Gives a submitted driver the path of the pipe to which it writes its refusal, as one byte.
+    pub const PIPE_VARIABLE: &str = "STENCIL_REFUSALS";
+
+    /// The refusal with which a session has ended, if this message gives one.
+    pub fn of(message: &str) -> Option<Self> {
+        let mut all = [DIVERGED, UNDONE].into_iter().zip(Self::ALL);
+        all.find_map(|(start, refusal)| message.starts_with(start).then_some(refusal))
+    }
 }
 
 /// From the leader.
@@ -147,7 +175,7 @@ pub enum ToNode {
     /// Have the store do this.
     Store(StoreOrder),
     /// Run the driver of the job with this id and name, unless it is running here already. It is
-    /// told if the job has finished. Any `variables` take the place of the node's own.
+    /// told if the job has finished. Any `variables` are those of its first run.
     StartDriver {
         job: JobId,
         incarnation: Incarnation,

@@ -27,6 +27,7 @@ static ALLOCATOR: stencil_cli::Allocator = stencil_cli::Allocator;
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("WIRE_VERSION", stencil_kernels::python::WIRE_VERSION)?;
     module.add("LOG_RECORD_MARK", stencil_client::protocol::status::LOG_RECORD_MARK)?;
+    module.add("NOTE", stencil_client::protocol::environment::NOTE)?;
     module.add("TILES_MAX", stencil_model::Limit::TILES.most)?;
     module.add_class::<guards::Guards>()?;
     module.add_class::<memory::Memory>()?;
@@ -40,11 +41,17 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(export::choose_export, module)?)?;
     module.add_function(wrap_pyfunction!(export::check_export, module)?)?;
     module.add_function(wrap_pyfunction!(platform::pack_library, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::library_facts, module)?)?;
     module.add_function(wrap_pyfunction!(platform::list_kept_files, module)?)?;
     module.add_function(wrap_pyfunction!(platform::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(platform::sample_maths, module)?)?;
-    module.add_function(wrap_pyfunction!(platform::is_sent_unasked, module)?)?;
-    module.add_function(wrap_pyfunction!(platform::list_variables, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::libraries_loaded, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::is_machines_own, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::conceal_variable, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::compare_secret, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::note_variables, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::noted_variables, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::report_divergence, module)?)?;
     module.add_function(wrap_pyfunction!(platform::reset_float_modes, module)?)?;
     module.add_function(wrap_pyfunction!(platform::seal, module)?)?;
     module.add_function(wrap_pyfunction!(command::private_folder, module)?)?;

@@ -1,13 +1,16 @@
 //! What kernels depend on in a machine: libraries, the C library's arithmetic and floating-point modes.
 
 use std::collections::BTreeMap;
-use std::ffi::OsString;
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use pyo3::buffer::PyBuffer;
 use pyo3::prelude::*;
-use stencil_client::protocol::environment::{self, Variables};
+use stencil_client::protocol::environment::{self, Environment, Variables};
+use stencil_client::protocol::node::DriverRefusal;
+use stencil_client::protocol::record::DIVERGED;
 use stencil_kernels::{Bundle, KeptFiles, Platform, float_modes};
+use stencil_model::secrets::{self, Key};
 use stencil_model::{CodeHash, PartitionId};
 
 use crate::convert::BadInput;
@@ -24,6 +27,16 @@ pub fn pack_library(
     let bundle = Bundle::new(files, compared, compares_machines);
     let bundle = bundle.map_err(|error| BadInput::new_err(error.message))?;
     Ok((bundle.encode(), bundle.reads_environment(), bundle.opens_files()))
+}
+
+/// What the library in `code` needs of the processor and the C library.
+#[pyfunction]
+pub fn library_facts(code: &[u8]) -> BTreeMap<String, String> {
+    let platform = Bundle::platform_of(code).unwrap_or_default();
+    platform
+        .of_processor()
+        .map(|(name, value)| (format!("{name}, for a library"), format!("{value:x}")))
+        .collect()
 }
 
 /// The piece that lists the files which the first `calls` set-up calls of `library` may have read.
@@ -49,17 +62,44 @@ pub fn sample_maths(name: &str) -> u64 {
 }
 
 #[pyfunction]
-pub fn is_sent_unasked(name: OsString) -> bool {
-    environment::is_sent_unasked(&name)
+pub fn libraries_loaded() -> u64 {
+    Platform::libraries_loaded()
 }
 
-/// [`Variables::piece`].
 #[pyfunction]
-pub fn list_variables(
-    inherited: Vec<(OsString, OsString)>,
-    sent: Vec<(OsString, OsString)>,
-) -> Option<Vec<u8>> {
-    Variables::piece(inherited, &sent)
+pub fn is_machines_own(name: &[u8]) -> bool {
+    environment::is_machines_own(name)
+}
+
+#[pyfunction]
+pub fn conceal_variable(name: &[u8], value: &[u8], key: Key) -> Vec<u8> {
+    secrets::conceal(name, value, &key)
+}
+
+/// How this machine differs from the driver's, unless its `own` value is the secret that was logged.
+#[pyfunction]
+pub fn compare_secret(name: &[u8], logged: &[u8], own: Option<&[u8]>) -> Option<String> {
+    secrets::reveal(name, logged, own).is_none().then(|| secrets::difference(name))
+}
+
+/// The note in which a job keeps the variables of its first driver.
+#[pyfunction]
+pub fn note_variables(inherited: Environment, key: Key, is_submitted: bool) -> Vec<u8> {
+    Variables::new(&inherited, key, is_submitted).piece()
+}
+
+/// The key and the values in that note, if it is among these.
+#[pyfunction]
+pub fn noted_variables(notes: Vec<Vec<u8>>) -> Option<(Vec<u8>, Environment)> {
+    let notes = Vec::from_iter(notes.into_iter().map(Bytes::from));
+    Variables::kept_in(notes.iter()).map(|it| (it.key.to_vec(), it.values))
+}
+
+/// Tells the node of a submitted driver that another machine may suit it. Returns the message to raise.
+#[pyfunction]
+pub fn report_divergence(how: &str) -> String {
+    stencil_client::report_refusal(DriverRefusal::Diverged);
+    format!("{DIVERGED}: {how}")
 }
 
 #[pyfunction]

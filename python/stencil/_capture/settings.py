@@ -1,37 +1,425 @@
-"""The state outside a kernel's own objects on which its answer can depend.
+"""The one table of the settings that travel with a kernel (`journal/one-table-of-settings.md`).
 
-That is the environment, the settings of libraries, and the variables of installed packages that the
-driver may have set. The driver reads them with each snapshot (`_shipping/surroundings.py`), and a
-host adopts them before it loads or calls that kernel (`_hosting/process.py`).
+The driver reads those of every imported library with each snapshot (`_shipping/surroundings.py`).
+A host adopts them, and refuses a task that leaves one changed (`_hosting/settings.py`).
 """
 
+import _csv  # noqa: F401
 import contextvars
-import copy
+import decimal
 import functools
+import importlib
+import json
+import locale
 import logging
 import os
 import re
 import sys
 import warnings
 from collections.abc import Callable, Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 
-from stencil import _native
-from stencil._capture import platform
-from stencil._capture.guards import Guards
-from stencil._capture.introspect import is_plain
+from stencil._capture.guards import Guards, are_equal
+from stencil._capture.introspect import ABSENT, is_plain
+from stencil._capture.origin import is_users
+from stencil._capture.platform import UnlikeMachine
 
-_JAX_OF_THE_HOST = ".*(dir|path|platform|dump|log|cache|port|backend|device|profile)"
-_FORMATTERS = ("formatter", "override_repr")
+SIMPLE = (type(None), bool, int, float, complex, str, bytes, np.number, np.bool_, np.dtype)
+Values: TypeAlias = dict[str, Any]
+"""The settings of one group, by their names. Each is `SIMPLE`, or is a function."""
+Settings: TypeAlias = dict[str, Values]
+ARGUMENTS = b"sys.argv"
+"""Stands for the script's arguments among the names of environment variables."""
+
+_JAX_OF_THE_HOST = re.compile("dir|path|platform|dump|log|cache|port|backend|device|profile")
+_LOCALES = "LC_CTYPE", "LC_COLLATE", "LC_MESSAGES", "LC_MONETARY", "LC_NUMERIC", "LC_TIME"
+_UNICODE = "C.UTF-8"
+_FIRST_FILTERS = tuple(warnings.filters)
+
+
+class Pickled(bytes):
+    """A setting that is a function, as it travels. It is empty if that cannot be pickled."""
+
+
+class Environment(NamedTuple):
+    """The environment variables and the arguments that a kernel sees."""
+
+    values: dict[bytes, bytes | None]
+    """None unsets one of a machine's own."""
+    differing: frozenset[bytes]
+    """The names of those in which the present driver differs from the job's first."""
+    arguments: tuple[str, ...]
+
+
+def is_secret(value: bytes | None) -> bool:
+    """Whether the value of a variable, as it travels, is only a digest."""
+    return value is not None and value.startswith(b"\0")
+
+
+class Group(NamedTuple):
+    """Some settings of one module. Each function takes that module first."""
+
+    module: str
+    read: Callable[[Any], Values]
+    write: Callable[[Any, Values], object]
+    defaults: Callable[[Any], Values] = lambda _: {}
+    """Fingerprints leave these out, so that it does not matter when a module is imported."""
+    guard: Callable[[Any, Guards], object] | None = None
+    """Sets guards that are quicker than reading the settings again."""
+    is_harmless: Callable[[Values, Values], bool] = lambda _old, _new: False
+    """Whether a change concerns only which messages are shown, so that a task may make it."""
+    is_data: bool = True
+    """If not, they count as code, which a driver that skips steps may have edited. Imports change
+    such settings, and the skipped steps may have made some."""
+
+
+def _one(module: str, getter: str, setter: str, default: Any = ABSENT) -> Group:
+    """A setting that one function reads, and another sets."""
+
+    def guard(owner: Any, guards: Guards) -> None:
+        guards.returns(owner, getattr(owner, getter), getattr(owner, getter)())
+
+    key = getter.removeprefix("get").removeprefix("_")
+    return Group(
+        module,
+        lambda owner: {key: getattr(owner, getter)()},
+        lambda owner, values: getattr(owner, setter)(values[key]),
+        lambda _: {key: default},
+        guard,
+    )
+
+
+def _options(
+    module: str, table: Callable[[Any], Any], write: Callable[[Any, str, Any], object]
+) -> Group:
+    """The settings in a library's own table of options, which may be nested."""
+
+    def read(owner: Any) -> Values:
+        return dict(_flattened(table(owner)))
+
+    def write_all(owner: Any, values: Values) -> None:
+        now = read(owner)
+        for key in differing(now, values):
+            if key in now and key in values:
+                write(owner, key, values[key])
+
+    return Group(module, read, write_all, guard=lambda it, guards: _guard_all(table(it), guards))
+
+
+def _flattened(options: Values, prefix: str = "") -> Iterator[tuple[str, Any]]:
+    for name, value in options.items():
+        if isinstance(value, dict):
+            yield from _flattened(value, f"{prefix}{name}.")
+        elif isinstance(value, SIMPLE) or callable(value):
+            yield prefix + name, value
+
+
+def _guard_all(options: Values, guards: Guards) -> None:
+    guards.items(options)
+    for inner in options.values():
+        if isinstance(inner, dict):
+            _guard_all(inner, guards)
+
+
+def _in_context(*_: Any) -> None:
+    """NumPy replaces the values of context variables to change these, and `guard` sees that."""
+
+
+def _raises_alike(old: Values, new: Values) -> bool:
+    return all({old[key], new[key]} <= {"ignore", "warn", "print"} for key in differing(old, new))
+
+
+def _set_printing(_: object, values: Values) -> None:
+    options = {key: it for key, it in values.items() if not key.startswith("formatter")}
+    formatter = {key.partition(".")[2]: it for key, it in values.items() if "." in key}
+    np.set_printoptions(**options, formatter=formatter or None)  # type: ignore[arg-type]
+
+
+def _masked(core: Any) -> Values:
+    option = core.masked_print_option
+    return {"display": str(option.display()), "enabled": bool(option.enabled())}
+
+
+def _set_masked(core: Any, values: Values) -> None:
+    core.masked_print_option.set_display(values["display"])
+    core.masked_print_option.enable(values["enabled"])
+
+
+def _warning_filters(_: object) -> Values:
+    """Filters change what a kernel does only if one of them turns a warning into an error."""
+    filters = [
+        (action, _pattern(text), kind.__module__, kind.__name__, _pattern(module), line)
+        for action, text, kind, module, line in warnings.filters
+        if isinstance(kind, type) and kind.__module__.startswith(("builtins", "numpy"))
+    ]
+    while filters and filters[-1][0] != "error":
+        filters.pop()
+    return {"filters": json.dumps(filters)}
+
+
+def _pattern(given: re.Pattern[str] | str | None) -> str:
+    return re.escape(given) + r"\Z" if isinstance(given, str) else given.pattern if given else ""
+
+
+def _set_warning_filters(_: object, values: Values) -> None:
+    warnings.resetwarnings()
+    warnings.filters[:] = _FIRST_FILTERS  # type: ignore[index]
+    for action, text, home, name, module, line in reversed(json.loads(values["filters"])):
+        kind = getattr(importlib.import_module(home), name)
+        warnings.filterwarnings(action, text, kind, module, line)
+
+
+def _guard_warning_filters(_: object, guards: Guards) -> None:
+    guards.attributes(warnings, "filters")
+    guards.items(warnings.filters)
+
+
+def _adds_no_error(old: Values, new: Values) -> bool:
+    before, after = json.loads(old["filters"]), json.loads(new["filters"])
+    return all(it in before for it in after if it[0] == "error")
+
+
+def _loggers() -> list[logging.Logger]:
+    known = logging.root, *logging.root.manager.loggerDict.values()
+    return [it for it in known if isinstance(it, logging.Logger)]
+
+
+def _log_levels(_: object) -> Values:
+    levels = sorted((it.name, it.level) for it in _loggers() if it.level)
+    return {"": logging.root.manager.disable, **dict(levels)}
+
+
+def _set_log_levels(_: object, values: Values) -> None:
+    logging.disable(values[""])
+    for name in filter(None, differing(_log_levels(_), values)):
+        logging.getLogger(name).setLevel(values.get(name, 0))
+
+
+def _guard_log_levels(_: object, guards: Guards) -> None:
+    guards.items(logging.root.manager.loggerDict)
+    guards.attribute(logging.root.manager, "disable", by_value=True)
+    for logger in _loggers():
+        guards.entry(vars(logger), "level")
+
+
+def _decimal_context(_: object) -> Values:
+    now = decimal.getcontext()
+    keys = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
+    traps = " ".join(sorted(signal.__name__ for signal, is_on in now.traps.items() if is_on))
+    return {key: getattr(now, key) for key in keys} | {"traps": traps}
+
+
+def _set_decimal_context(_: object, values: Values) -> None:
+    traps = [getattr(decimal, name) for name in values["traps"].split()]
+    options: Values = {**values, "traps": traps}
+    decimal.setcontext(decimal.Context(**options))
+
+
+def _guard_decimal_context(_: object, guards: Guards) -> None:
+    now = decimal.getcontext()
+    for key in _decimal_context(_).keys() - {"traps"}:
+        guards.attribute(now, key, by_value=True)
+    # The traps of a context are only a view of it, so the guard's subject keeps the copy alive.
+    guards.returns(copy := now.copy(), functools.partial(getattr, now, "traps"), copy.traps)
+
+
+def _locales(_: object) -> Values:
+    """Python takes the types of characters from the login. Any with UTF-8 counts as the plain one,
+    since a login's locale is often missing on other machines."""
+    now = {name: locale.setlocale(getattr(locale, name)) for name in _LOCALES}
+    return now | ({"LC_CTYPE": _UNICODE} if locale.getencoding() == "UTF-8" else {})
+
+
+def _set_locales(_: object, values: Values) -> None:
+    for category in differing(_locales(_), values):
+        try:
+            locale.setlocale(getattr(locale, category), values[category])
+        except locale.Error:
+            raise UnlikeMachine(
+                f"its locales ({os.uname().nodename} lacks the script's locale, "
+                f"`{values[category]}`; install it, or set one that every machine has)"
+            ) from None
+
+
+def _guard_locales(_: object, guards: Guards) -> None:
+    now = functools.partial(vars(locale)["_setlocale"], locale.LC_ALL)
+    guards.returns(locale, now, now())
+
+
+def _jax_options(jax: Any) -> Values:
+    """A member of an enum goes by its value, so that no host must import JAX to read it."""
+    options = jax.config.values.items()
+    return {
+        key: getattr(it, "value", it) for key, it in options if not _JAX_OF_THE_HOST.search(key)
+    }
+
+
+def _guard_jax_options(jax: Any, guards: Guards) -> None:
+    for key in _jax_options(jax):
+        guards.attribute(jax.config._value_holders[key], "value", by_value=True)
+
+
+@functools.cache
+def _xarray_defaults(xarray: Any) -> Values:
+    """xarray changes its table in place, so the module that has it is run once more."""
+    options = xarray.core.options
+    exec(options.__loader__.get_code(options.__name__), scope := {"__name__": options.__name__})
+    return dict(_flattened(scope["OPTIONS"]))
+
+
+TABLE = {
+    "NumPy's errors": Group(
+        "numpy",
+        lambda m: m.geterr(),
+        lambda m, values: m.seterr(**values),
+        guard=_in_context,
+        is_harmless=_raises_alike,
+    ),
+    "NumPy's handlers": _one("numpy", "geterrcall", "seterrcall")._replace(guard=_in_context),
+    "NumPy's buffers": _one("numpy", "getbufsize", "setbufsize")._replace(guard=_in_context),
+    "NumPy's printing": Group(
+        "numpy",
+        lambda m: dict(_flattened(m.get_printoptions())),
+        _set_printing,
+        guard=lambda m, guards: guards.items(m.get_printoptions()["formatter"] or {}),
+    ),
+    "masked arrays": Group(
+        "numpy.ma.core",
+        _masked,
+        _set_masked,
+        lambda _: {"display": "--", "enabled": True},
+        lambda m, guards: guards.items(vars(m.masked_print_option)),
+    ),
+    "warnings": Group(
+        "warnings",
+        _warning_filters,
+        _set_warning_filters,
+        guard=_guard_warning_filters,
+        is_harmless=_adds_no_error,
+        is_data=False,
+    ),
+    "logging": Group(
+        "logging",
+        _log_levels,
+        _set_log_levels,
+        guard=_guard_log_levels,
+        is_harmless=lambda _old, _new: True,
+        is_data=False,
+    ),
+    "Python's stack": _one("sys", "getrecursionlimit", "setrecursionlimit")._replace(is_data=False),
+    "Python's integers": _one("sys", "get_int_max_str_digits", "set_int_max_str_digits"),
+    "calendar": _one("calendar", "firstweekday", "setfirstweekday", 0),
+    "csv": _one("_csv", "field_size_limit", "field_size_limit"),
+    "decimal": Group("decimal", _decimal_context, _set_decimal_context)._replace(
+        guard=_guard_decimal_context
+    ),
+    "the locale": Group("locale", _locales, _set_locales, guard=_guard_locales),
+    "JAX": _options("jax", _jax_options, lambda m, key, it: m.config.update(key, it))._replace(
+        guard=_guard_jax_options
+    ),
+    "mpmath": Group(
+        "mpmath",
+        lambda m: {"prec": m.mp.prec},
+        lambda m, values: setattr(m.mp, "prec", values["prec"]),
+        lambda _: {"prec": sys.float_info.mant_dig},
+    ),
+    "pandas": _options(
+        "pandas", lambda m: m.options.d, lambda m, key, it: m.set_option(key, it)
+    )._replace(
+        defaults=lambda m: {k: it.defval for k, it in m._config.config._registered_options.items()}
+    ),
+    "scipy.special": Group(
+        "scipy.special",
+        lambda m: m.geterr(),
+        lambda m, values: m.seterr(**values),
+        lambda m: dict.fromkeys(m.geterr(), "ignore") | {"memory": "raise"},
+        is_harmless=_raises_alike,
+    ),
+    "scikit-learn": Group(
+        "sklearn",
+        lambda m: m.get_config(),
+        lambda m, values: m.set_config(**values),
+        lambda m: m._config._global_config,
+    ),
+    "PyTorch": Group(
+        "torch",
+        lambda m: {"dtype": str(m.get_default_dtype()).removeprefix("torch.")},
+        lambda m, values: m.set_default_dtype(getattr(m, values["dtype"])),
+        lambda _: {"dtype": "float32"},
+    ),
+    "xarray": _options(
+        "xarray", lambda m: m.core.options.OPTIONS, lambda m, key, it: m.set_options(**{key: it})
+    )._replace(defaults=_xarray_defaults),
+}
+"""By the names that messages give them. `docs/kernel-contract.md` lists them."""
+
+
+def module_of(name: str) -> Any:
+    """The module of an imported group."""
+    return sys.modules[TABLE[name].module]
+
+
+def is_library(module: str) -> bool:
+    """Whether a module has been imported, and is not one of the user's that has the same name."""
+    return sys.modules.get(module) is not None and not is_users(sys.modules[module])
+
+
+def _is_ready(module: str) -> bool:
+    """Another thread may still be importing it."""
+    spec = getattr(sys.modules.get(module), "__spec__", None)
+    return is_library(module) and not getattr(spec, "_initializing", False)
+
+
+def imported() -> list[str]:
+    """The names of the groups whose modules this process has."""
+    return [name for name, group in TABLE.items() if _is_ready(group.module)]
+
+
+def read() -> Settings:
+    """All the settings of those."""
+    return {name: TABLE[name].read(module_of(name)) for name in imported()}
+
+
+def without_defaults(name: str, values: Values) -> Values:
+    """Those of a group's settings that a mere import of its module might not have."""
+    defaults = TABLE[name].defaults(module_of(name))
+    return {key: values[key] for key in differing(defaults, values) if key in values}
+
+
+def chosen() -> Settings:
+    """The settings that count as data, without their defaults."""
+    found = ((name, without_defaults(name, it)) for name, it in read().items())
+    return {name: values for name, values in found if values and TABLE[name].is_data}
+
+
+def differing(old: Values, new: Values) -> list[str]:
+    """The names of the settings that have other values, or that only one side has."""
+    return [key for key in old | new if not are_equal(old.get(key, ABSENT), new.get(key, ABSENT))]
+
+
+def guard(guards: Guards) -> None:
+    """Guards every setting, and which of the modules have been imported."""
+    for name, group in TABLE.items():
+        guards.entry(sys.modules, group.module)
+        if not _is_ready(group.module):
+            if is_library(group.module):
+                guards.returns(name, functools.partial(_is_ready, group.module), False)
+        elif group.guard:
+            group.guard(module_of(name), guards)
+        else:
+            now = functools.partial(group.read, module_of(name))
+            guards.returns(name, now, now())
+    guards.returns(np, contextvars.copy_context, contextvars.copy_context())
+
+
 KNOWN_PACKAGES = {
     *("numpy", "scipy", "pandas", "xarray", "jax", "jaxlib", "numba", "torch", "sklearn"),
     *("stencil", "cloudpickle", "zarr", "netCDF4", "matplotlib", "pytest", "_pytest"),
     *sys.stdlib_module_names,
 }
 """Packages whose settings are in `LIBRARIES`, if they have any that change results."""
-SIMPLE = (type(None), bool, int, float, complex, str, bytes, np.number, np.bool_, np.dtype)
 
 Step = str | tuple[str | int]
 """An attribute, or in a tuple the key of a dictionary's entry or the index of an item."""
@@ -66,160 +454,6 @@ class Keys(NamedTuple):
     """Those of a dictionary, whose entries are sent one by one."""
 
     keys: tuple[str | int, ...]
-
-
-class Settings(NamedTuple):
-    """What a kernel's process adopts before it imports anything for the kernel."""
-
-    environment: tuple[tuple[str, str | None], ...]
-    is_whole_environment: bool
-    libraries: tuple[tuple[str, Any], ...]
-    extensions: tuple[tuple[str, Any], ...] = ()
-    """The name and the bytes of each compiled module of the user's own."""
-    machine: platform.Facts = ()
-
-
-class _Library(NamedTuple):
-    read: Callable[[Any], Any]
-    write: Callable[[Any, Any], object]
-    table: Callable[[Any], Any] | None = None
-    """Gives all that `read` depends on, if that is much quicker."""
-
-    def guard(self, module: Any, guards: Guards) -> None:
-        """Guards the settings that `module` has now."""
-        now = functools.partial(self.table or self.read, module)
-        guards.returns(module, now, copy.deepcopy(now()) if self.table else now())
-
-
-def _flattened(options: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
-    for name, value in options.items():
-        if isinstance(value, dict):
-            yield from _flattened(value, f"{prefix}{name}.")
-        elif isinstance(value, SIMPLE):
-            yield prefix + name, value
-
-
-def _named_options(
-    table: Callable[[Any], Any], write: Callable[[Any, str, Any], object], unsent: str = "$"
-) -> _Library:
-    """A library with a table of options. Those whose names match `unsent` stay the host's own."""
-    is_unsent = functools.cache(re.compile(unsent).match)
-
-    def read(module: Any) -> Any:
-        return tuple(each for each in _flattened(table(module)) if not is_unsent(each[0]))
-
-    def write_all(module: Any, wanted: Any) -> None:
-        present = dict(read(module))
-        for name, value in wanted:
-            if present.get(name, value) != value:
-                write(module, name, value)
-
-    return _Library(read, write_all, table)
-
-
-def _decimal_context(decimal: Any) -> Any:
-    now = decimal.getcontext()
-    traps = sorted((signal for signal, on in now.traps.items() if on), key=repr)
-    return now.prec, now.rounding, now.Emin, now.Emax, now.capitals, now.clamp, None, traps
-
-
-def _numpy(_: object) -> Any:
-    printing = [each for each in np.get_printoptions().items() if isinstance(each[1], SIMPLE)]
-    return tuple(np.geterr().items()), np.geterrcall(), np.getbufsize(), tuple(printing)
-
-
-def _set_numpy(_: object, settings: Any) -> None:
-    errors, handler, buffer, printing = settings
-    np.seterr(**dict(errors))
-    np.seterrcall(handler)
-    np.setbufsize(buffer)
-    # NumPy would drop its formatters, which are among the `preferences`.
-    kept: dict[str, Any] = {
-        it: now for it, now in np.get_printoptions().items() if it in _FORMATTERS
-    }
-    np.set_printoptions(**dict(printing) | kept)
-
-
-def _warning_filters(_: object) -> Any:
-    """Filters change what a kernel does only if one of them turns a warning into an error."""
-    filters = [
-        each for each in warnings.filters if each[2].__module__.startswith(("builtins", "numpy"))
-    ]
-    errors = [at for at, each in enumerate(filters) if each[0] == "error"]
-    return tuple(filters[: errors[-1] + 1]) if errors else ()
-
-
-def _set_warning_filters(_: object, filters: Any) -> None:
-    warnings.resetwarnings()
-    warnings.filters[:] = (*filters, *_DEFAULT_FILTERS)  # type: ignore[index]
-
-
-def _log_levels(_: object) -> Any:
-    loggers = [("", logging.root), *logging.root.manager.loggerDict.items()]
-    levels = ((name, getattr(logger, "level", 0)) for name, logger in loggers)
-    return logging.root.manager.disable, tuple(sorted(each for each in levels if each[1]))
-
-
-def _set_log_levels(_: object, settings: Any) -> None:
-    logging.disable(settings[0])
-    for name, level in (dict.fromkeys(dict(_log_levels(_)[1]), 0) | dict(settings[1])).items():
-        logging.getLogger(name).setLevel(level)
-
-
-def _arguments(_: object) -> tuple[str, ...]:
-    return os.path.basename(sys.argv[0]), *sys.argv[1:]
-
-
-_DEFAULT_FILTERS = tuple(warnings.filters)
-LIBRARIES = {
-    "numpy": _Library(_numpy, _set_numpy),
-    "warnings": _Library(_warning_filters, _set_warning_filters),
-    "sys": _Library(lambda m: m.getrecursionlimit(), lambda m, v: m.setrecursionlimit(v)),
-    "sys.argv": _Library(_arguments, lambda m, v: setattr(m, "argv", list(v))),
-    "logging": _Library(_log_levels, _set_log_levels),
-    "decimal": _Library(_decimal_context, lambda m, v: m.setcontext(m.Context(*v))),
-    "jax": _named_options(
-        lambda m: m.config.values, lambda m, name, v: m.config.update(name, v), _JAX_OF_THE_HOST
-    ),
-    "mpmath": _Library(lambda m: m.mp.prec, lambda m, v: setattr(m.mp, "prec", v)),
-    "pandas": _named_options(
-        lambda m: m.options.d, lambda m, name, v: m.set_option(name, v), r"display\."
-    ),
-    "scipy.special": _Library(lambda m: m.geterr(), lambda m, v: m.seterr(**v)),
-    "sklearn": _Library(lambda m: m.get_config(), lambda m, v: m.set_config(**v)),
-    "torch": _Library(lambda m: m.get_default_dtype(), lambda m, v: m.set_default_dtype(v)),
-    "xarray": _named_options(
-        lambda m: dict(m.get_options()), lambda m, name, v: m.set_options(**{name: v})
-    ),
-}
-"""The settings that travel with a kernel. `docs/kernel-contract.md` lists them."""
-ALWAYS_SENT = ("numpy", "warnings", "sys")
-
-
-def module_of(library: str) -> str:
-    """The name of the module that has the settings which `LIBRARIES` lists under this name."""
-    return library.removesuffix(".argv")
-
-
-def guard_those_always_sent(guards: Guards) -> None:
-    """Guards the environment and the settings of `ALWAYS_SENT`, in well under a microsecond."""
-    guards.items(vars(os.environ)["_data"])
-    guards.attributes(warnings, "filters")
-    guards.items(warnings.filters)
-    guards.returns(sys, sys.getrecursionlimit, sys.getrecursionlimit())
-    # NumPy keeps its settings in context variables, and replaces their values to change them.
-    guards.returns(np, contextvars.copy_context, contextvars.copy_context())
-
-
-def libraries_with_settings() -> dict[str, Callable[[], Any]]:
-    """For each imported library whose settings can change results, a function that reads them."""
-    names = LIBRARIES.keys() & sys.modules.keys() - {"warnings", "sys", "logging"}
-    return {name: functools.partial(LIBRARIES[name].read, sys.modules[name]) for name in names}
-
-
-def is_sent_unasked(name: str) -> bool:
-    """Whether a kernel that may read any environment variable is sent this one."""
-    return _native.is_sent_unasked(name)
 
 
 def is_private(path: tuple[Step, ...]) -> bool:

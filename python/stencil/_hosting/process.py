@@ -1,118 +1,155 @@
-"""Gives a host the settings of each kernel's driver, and undoes what a task does to them."""
+"""Makes a host like the driver of each kernel, and holds each task to that."""
 
 import builtins
 import copy
 import functools
 import importlib
-import importlib.machinery
 import importlib.util
 import os
+import pickle
 import sys
-import time
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from typing import Any
+from importlib.machinery import ExtensionFileLoader, ModuleSpec
+from typing import Any, NamedTuple
 
-from stencil._capture import fortran, platform, settings
+from stencil._capture import fortran, settings
 from stencil._capture.guards import Guards, are_equal
 from stencil._capture.introspect import ABSENT, attributes
 from stencil._capture.restoring import fill_instance
 from stencil._capture.scratch import EVERY_VARIABLE
-from stencil._capture.settings import LIBRARIES, Assignment, Path, Settings, Stamps, Step, module_of
+from stencil._capture.settings import Assignment, Environment, Path, Settings, Step
+from stencil._capture.software import Identity
 from stencil._capture.unsent import StandIn, Unsent
+from stencil._hosting.admission import Admission
+from stencil._hosting.admission import Outdated as Outdated
 from stencil._hosting.effects import refuse
 from stencil._hosting.folder import WorkingDirectory
+from stencil._hosting.settings import HeldSettings, received
+from stencil._hosting.variables import Variables
+from stencil.errors import BadInput
+
+_PARTS_KEPT = 256
 
 
-class Outdated(Exception):
-    """This process holds another version of something that it can load or compile only once."""
+class Driver(NamedTuple):
+    """The driver's process, as of one snapshot."""
+
+    folder: str
+    extensions: tuple[tuple[str, Any], ...]
+    """The name and the bytes of each compiled module of the user's own."""
+    environment: Environment
+    settings: Settings
+    identity: Identity | None
+    """It is None for a kernel that may run on any machine."""
 
 
 class Process:
-    """The settings of this process. Between tasks they are exactly those that were last adopted."""
+    """This process. Between tasks it is exactly like the driver that it last adopted."""
 
-    def __init__(self) -> None:
-        self.folder = WorkingDirectory()
-        self._settings = Settings((), False, ())
-        self._inherited = dict(os.environ)
-        self._variables = self._inherited
-        # For each library, the settings that it was given, and those that it then reported.
-        self._given: dict[str, Any] = {}
-        self._reported: dict[str, Any] = {}
-        self._checked: set[platform.Facts] = set()
+    def __init__(self, load: Callable[[bytes], Any]) -> None:
+        """`load` unpickles a setting that is a function."""
+        self._folder, self._admission = WorkingDirectory(), Admission()
+        self._variables, self._settings = Variables(), HeldSettings()
+        self._identity: Identity | None = None
         self._guards = Guards()
         self._stamps: dict[str, int | bytes] = {}
+        # Kernels share these parts, so that a change of kernel need only compare addresses.
+        self._part = functools.lru_cache(_PARTS_KEPT)(pickle.loads)
+        self._received = functools.lru_cache(_PARTS_KEPT)(lambda it: received(self._part(it), load))
+        # Every import goes through these two functions, and nothing public shows its end.
+        machinery, compiled = vars(sys.modules["_frozen_importlib"]), vars(sys.modules["_imp"])
+        machinery["_load_unlocked"] = functools.partial(self._import, machinery["_load_unlocked"])
+        compiled["create_dynamic"] = functools.partial(self._link, compiled["create_dynamic"])
 
-    def require(self, stamps: Stamps) -> None:
+    def require(self, stamps: Iterable[tuple[str, int | bytes]]) -> None:
         """Notes the versions that a kernel is about to use, or else raises `Outdated`."""
         if any(self._stamps.setdefault(name, stamp) != stamp for name, stamp in stamps):
             raise Outdated
 
-    def adopt(self, new: Settings) -> None:
-        """Writes only what differs, since a process changes kernels at nearly every task."""
-        if new is self._settings:
-            return
-        has_written = new[:2] != self._settings[:2]
-        if has_written:
-            kept = self._inherited.items()
-            if new.is_whole_environment:
-                kept = {name: it for name, it in kept if not settings.is_sent_unasked(name)}.items()
-            wanted = dict((*kept, *new.environment))
-            self._variables = {name: it for name, it in wanted.items() if it is not None}
-            self._write_variables()
-        self._settings = Settings(*new[:2], ())
-        for name, code in new.extensions:
-            _load_extension(name, code)
-        for name, value in new.libraries:
-            if name not in self._given or self._given[name] != value:
-                self._write_library(name, value)
-                has_written = True
-        if has_written:
-            self._guard()
-        if new.machine not in self._checked:
-            platform.check(new.machine)
-            self._checked.add(new.machine)
-        self._settings = new
+    def driver(self, folder: str, extensions: tuple[tuple[str, Any], ...], piece: bytes) -> Driver:
+        """Takes the piece that `Surroundings.describe` has made."""
+        environment, sent, identity = pickle.loads(piece)
+        machine = self._part(identity) if identity else None
+        return Driver(folder, extensions, self._part(environment), self._received(sent), machine)
 
-    def restore(self) -> list[str]:
+    def adopt(self, driver: Driver) -> None:
+        """Writes only what differs, since a process changes kernels at nearly every task."""
+        self._folder.enter(driver.folder)
+        self._identity = driver.identity
+        if self._variables.adopt(driver.environment) | self._settings.adopt(driver.settings):
+            self._guard()
+
+    @contextmanager
+    def loading(self, driver: Driver) -> Iterator[None]:
+        """Adopts `driver` for a block that imports or sets up, and undoes that block's settings.
+
+        If the machine is unlike the driver's, that outranks any error of the block.
+        """
+        self.adopt(driver)
+        self._admit(None)
+        failure = None
+        try:
+            for name, code in driver.extensions:
+                _load_extension(name, code)
+            yield
+        except Exception as error:
+            failure = error
+            raise
+        finally:
+            self._restore()
+            self._variables.forget_reads()
+            self._admit(failure)
+
+    def run(self, function: Callable[..., Any], arguments: Sequence[Any]) -> Any:
+        """Calls a kernel, and checks what it has loaded, read and changed."""
+        failure = None
+        try:
+            result = function(*arguments)
+        except Exception as error:
+            failure = error
+            raise
+        finally:
+            changed = self._restore()
+            self._admit(failure)
+            self._variables.check()
+            self._folder.check(failure)
+        if changed:
+            raise BadInput(
+                f"it left {changed[0]} changed, which would reach only this process; make that "
+                "change in the script before the launch instead, or undo it before the kernel "
+                "returns. If an import makes it, import that module in the script"
+            )
+        return result
+
+    def _admit(self, failure: Exception | None) -> None:
+        # The error of a module that is needed and missing already names its remedy.
+        if self._identity and not isinstance(failure, ModuleNotFoundError):
+            self._admission.check(self._identity)
+
+    def _restore(self) -> list[str]:
         """Undoes what a task or an import has changed, and describes the settings concerned."""
-        changed = self.folder.restore()
+        changed = self._folder.restore()
         if not self._guards.hold():
-            changed += [f"the environment variable `{name}`" for name in self._write_variables()]
-            for name, value in self._given.items():
-                if not are_equal(self._read_library(name), self._reported[name]):
-                    changed.append(f"the settings of `{name}`")
-                    self._write_library(name, value)
+            changed += self._variables.restore() + self._settings.restore()
             self._guard()
         return changed
 
-    def accept_formatters(self) -> None:
-        """Notes that NumPy's have been set, which shows among its other options."""
-        self._reported["numpy"] = self._read_library("numpy")
-
-    def _write_variables(self) -> list[str]:
-        differing = sorted({name for name, _ in os.environ.items() ^ self._variables.items()})
-        for name in differing:
-            if name in self._variables:
-                os.environ[name] = self._variables[name]
-            else:
-                del os.environ[name]
-        if "TZ" in differing:
-            time.tzset()
-        return differing
-
-    def _read_library(self, name: str) -> Any:
-        return LIBRARIES[name].read(sys.modules[module_of(name)])
-
-    def _write_library(self, name: str, value: Any) -> None:
-        LIBRARIES[name].write(importlib.import_module(module_of(name)), value)
-        self._given[name], self._reported[name] = value, self._read_library(name)
-
     def _guard(self) -> None:
         guards = self._guards = Guards()
-        settings.guard_those_always_sent(guards)
-        for name in self._given.keys() - settings.ALWAYS_SENT:
-            LIBRARIES[name].guard(sys.modules[module_of(name)], guards)
+        guards.items(self._variables.present)
+        guards.entry(vars(sys), "argv")
+        guards.items(vars(sys).get("argv", []))
+        settings.guard(guards)
+
+    def _import(self, load: Callable[[ModuleSpec], Any], spec: ModuleSpec) -> Any:
+        module = load(spec)
+        self._settings.on_import(spec.name)
+        return module
+
+    def _link(self, create: Callable[..., Any], spec: ModuleSpec, *more: Any) -> Any:
+        with self._admission.loading_extension(spec.name):
+            return create(spec, *more)
 
 
 class PackageVariables:
@@ -275,7 +312,7 @@ def _load_extension(name: str, code: Any) -> None:
     # The file stays open, since the dynamic linker knows libraries by their paths.
     with open(os.memfd_create(name), "wb", closefd=False) as file:
         file.write(code)
-        loader = importlib.machinery.ExtensionFileLoader(name, f"/proc/self/fd/{file.fileno()}")
+        loader = ExtensionFileLoader(name, f"/proc/self/fd/{file.fileno()}")
     # One that needs files from beside itself is left to be imported from this machine's path.
     with suppress(ImportError):
         module = importlib.util.module_from_spec(importlib.util.spec_from_loader(name, loader))  # type: ignore[arg-type]

@@ -11,7 +11,7 @@ from stencil.errors import BadInput
 _SHIPPED_BYTES_MAX = 32 << 20
 """Shipped code must fit in one entry of the controllers' log."""
 
-_SYSTEM_FOLDERS = ("/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/")
+SYSTEM_FOLDERS = ("/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/")
 _RUNTIMES = re.compile(
     r"(ld-linux.*|lib(c|m|mvec|dl|rt|util|pthread|gcc_s|stdc\+\+|c\+\+(abi)?|[gi]?omp5?))\.so.*"
 )
@@ -31,7 +31,7 @@ def dependencies(library: Path, search: Sequence[str]) -> tuple[dict[str, bytes]
     shipped, compared, room = {}, {}, _SHIPPED_BYTES_MAX - library.stat().st_size
     found = _resolve(library, search)
     for name in sorted(found, key=lambda name: (found[name].stat().st_size, name)):
-        path, is_system = found[name], str(found[name].resolve()).startswith(_SYSTEM_FOLDERS)
+        path, is_system = found[name], str(found[name].resolve()).startswith(SYSTEM_FOLDERS)
         if is_runtime(name) or (is_system and _FORTRAN_RUNTIMES.fullmatch(name)):
             continue
         if not (is_system or _VENDORS.fullmatch(name)) and path.stat().st_size <= room:

@@ -1,100 +1,158 @@
-"""Reads the settings of the driver's process that travel with a kernel."""
+"""Reads what travels with a kernel from the driver's process: its settings, its environment, its
+compiled modules, and the identity of its machine."""
 
 import functools
 import importlib.util
 import os
 import pathlib
+import pickle
 import sys
-import time
 import zlib
-from collections.abc import Sequence
+from collections.abc import Collection
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from stencil import _native
-from stencil._capture import settings
+from stencil._capture import interrupts, platform, settings, software
 from stencil._capture.guards import Guards
-from stencil._capture.origin import is_users_file
-from stencil._capture.restoring import ANY_VARIABLE
-from stencil._capture.settings import Settings
+from stencil._capture.origin import is_listed, is_users, is_users_file
+from stencil._capture.settings import TABLE, Pickled, Settings
+from stencil._capture.software import Identity, Package
 from stencil._libraries import linking
-from stencil._shipping.assignments import LOADS_LIBRARIES
+from stencil._shipping.files import unheard
+from stencil._shipping.fingerprints import Fingerprint, fingerprint
+from stencil._shipping.first_driver import FirstDriver
+from stencil._shipping.pickler import Pickler, Reach, Ship
 from stencil.errors import BadInput
 
-_THIS_DRIVER = os.urandom(8)
+_READ_ARGUMENTS = ("argv", "parse_args", "parse_known_args")
+_EXACT = {"", "stencil", "cloudpickle", "numpy", *sys.stdlib_module_names}
+"""With only these, Stencil's own kernels give the same bits on any machine."""
 
 
-def read(words: set[str], packages: set[str], guards: Guards) -> Settings:
-    """The settings for a kernel whose code has these words and uses these installed packages."""
-    settings.guard_those_always_sent(guards)
-    guards.attributes(time, "tzname")
+class Around(NamedTuple):
+    """The driver's process, as of one snapshot."""
+
+    extensions: tuple[tuple[str, Any], ...]
+    """The name and the bytes of each compiled module of the user's own, for the kernel's image."""
+    stamps: dict[str, int | bytes]
+    """The version of each, since a process can load only one."""
+    marks: Fingerprint
+    """What it adds to the kernel's fingerprint."""
+    settings: Settings
+    words: frozenset[str]
+    packages: frozenset[str]
+    is_exact: bool
+    """Whether the kernel may run on any machine."""
+
+
+def read(kernel: object, pickler: Pickler, words: Collection[str], ship: Ship) -> Around:
+    """Reads and guards the surroundings of the kernel in `pickler`, whose code has these words."""
+    packages, guards = frozenset(pickler.packages), pickler.guards
+    sent: Settings = {}
+    code: list[Any] = []
+    data: list[Any] = [sys.argv[1:] if any(it in words for it in _READ_ARGUMENTS) else None]
+    for name, values in settings.read().items():
+        sent[name], chosen = {}, settings.without_defaults(name, values)
+        for key, value in values.items():
+            sent[name][key], mark = _portable(value, ship, guards)
+            if key in chosen:
+                (data if TABLE[name].is_data else code).append((name, key, mark))
+    settings.guard(guards)
+    guards.items(vars(os.environ)["_data"])
+    guards.attributes(sys, "argv")
+    guards.items(sys.argv)
     guards.returns(os, os.getcwd, os.getcwd())
-    may_use_any = bool(packages - settings.KNOWN_PACKAGES)
-    libraries = []
-    for name, library in settings.LIBRARIES.items():
-        if name == "sys.argv":
-            is_used = not words.isdisjoint(("argv", "parse_args", "parse_known_args"))
-        else:
-            is_used = may_use_any or name.partition(".")[0] in (*packages, *settings.ALWAYS_SENT)
-        if is_used:
-            guards.entry(sys.modules, settings.module_of(name))
-        if is_used and (module := sys.modules.get(settings.module_of(name))):
-            libraries.append((name, library.read(module)))
-            if name not in settings.ALWAYS_SENT:
-                library.guard(module, guards)
-    variables = tuple(vars(os.environ)["_data"].items())
-    environment = _environment(frozenset(words), frozenset(packages), variables)
-    return Settings(environment, ANY_VARIABLE in words, tuple(libraries), _extensions(packages))
+    paths = _extensions(packages)
+    stamps: dict[str, int | bytes] = {name: _checksum_with_dependencies(it) for name, it in paths}
+    extensions = tuple((name, _contents(path)) for name, path in paths)
+    marks = Fingerprint(ascii((code, stamps)).encode(), ascii(data).encode())
+    is_exact = _is_stencils(kernel) and not pickler.codes and packages <= _EXACT
+    return Around(extensions, stamps, marks, sent, frozenset(words), packages, is_exact)
 
 
-def keep_variables(job: _native.Job, sent: Sequence[tuple[str, str | None]]) -> None:
-    """Lets the next run of a submitted script inherit its variables, if a kernel is sent all."""
-    if sent and "STENCIL_SUBMISSION" in _inherited():
-        values = [(name, value) for name, value in sent if value is not None]
-        if piece := _native.list_variables([*_inherited().items()], values):
-            job.ship(piece)
+def _is_stencils(kernel: Any) -> bool:
+    """Whether it is one of Stencil's own kernels, and does not adapt another function."""
+    if type(kernel) is functools.partial:
+        return _is_stencils(kernel.func)
+    if not str(getattr(kernel, "__module__", "")).startswith("stencil."):
+        return False
+    return not hasattr(kernel, "function") or _is_stencils(kernel.function)
 
 
-@functools.cache
-def _inherited() -> dict[str, str]:
-    with open("/proc/self/environ", "rb") as file:
-        pairs = (os.fsdecode(each).partition("=") for each in file.read().split(b"\0"))
-        return {name: value for name, _, value in pairs if name}
+def _portable(value: Any, ship: Ship, guards: Guards) -> tuple[Any, Any]:
+    """A setting's value as it is sent, and as it is compared with an earlier driver's."""
+    if isinstance(value, settings.SIMPLE):
+        return value, value
+    reach = Reach()
+    try:
+        while True:
+            alone = Pickler(reach, ship, Guards())
+            alone.dump(value)
+            if alone.is_final():
+                guards.returns(value, alone.guards.hold, True)
+                return Pickled(alone.out.getvalue()), tuple(fingerprint(alone.trace, b""))
+    except Exception as error:
+        interrupts.pass_on(error)
+        return Pickled(), None
 
 
-@functools.lru_cache(maxsize=256)
-def _environment(
-    words: frozenset[str], packages: frozenset[str], _present: object
-) -> tuple[tuple[str, str | None], ...]:
-    """The variables that the kernel names, that the script has changed, or that a package owns."""
-    prefixes = (*(f"{name.upper()}_" for name in packages), *["XLA_"] * ("jax" in packages))
-    looks_up = not words.isdisjoint(("environ", "getenv"))
-    names = {word for word in words if word in os.environ or (looks_up and word.isupper())}
-    inherited = _inherited()
-    for name in os.environ.keys() | inherited.keys():
-        is_changed = os.environ.get(name) != inherited.get(name)
-        is_wanted = is_changed or ANY_VARIABLE in words or name.startswith(prefixes) or name == "TZ"
-        if is_wanted and settings.is_sent_unasked(name):
-            names.add(name)
-    # Each worker sets this one for itself.
-    return tuple((name, os.environ.get(name)) for name in sorted(names - {"STENCIL_WORKER"}))
+class Surroundings:
+    """What the hosts of one job are told of its driver."""
+
+    def __init__(self, job: _native.Job) -> None:
+        software.forget()
+        self._first = FirstDriver(job)
+        self._first.note_if_submitted()
+        self._identities: dict[object, tuple[bytes, list[Package]]] = {}
+
+    def describe(self, around: Around) -> tuple[bytes, Fingerprint]:
+        """What a host needs beside a kernel's image, and what that adds to its fingerprint.
+
+        It changes with much that is not the kernel, so it must be no part of what a job declares.
+        """
+        identity, releases = b"", list[Package]()
+        if platform.compares_machines() and not around.is_exact:
+            may_choose = around.packages - platform.portable_packages()
+            facts = platform.facts().items()
+            self._first.require({k: it for k, it in facts if may_choose or k != platform.PROCESSOR})
+            identity, releases = self._identity(around.packages)
+        named = {os.fsencode(word) for word in around.words}
+        wanted = () if around.words.isdisjoint(("environ", "environb", "getenv")) else named
+        environment = self._first.environment(named.__contains__, wanted)
+        changes = self._first.changes(wanted)
+        # An import in a step that a later driver skips may have set one that no kernel names.
+        data = [it for it in changes.items() if it[0] in named]
+        marks = Fingerprint(ascii((changes, releases)).encode(), ascii(data).encode())
+        parts = pickle.dumps(environment, 5), pickle.dumps(around.settings, 5), identity
+        return pickle.dumps(parts, 5), marks
+
+    def _identity(self, used: frozenset[str]) -> tuple[bytes, list[Package]]:
+        """A pickled `Identity`, and the descriptions of the installed packages among `used`."""
+        key = used, tuple(sys.path), _native.libraries_loaded()
+        if key not in self._identities:
+            with unheard():
+                identity = _identity(used)
+            installed = (it for it in used | {"numpy"} if not is_users(sys.modules.get(it)))
+            releases = [
+                identity.packages[it] for it in sorted(installed) if it in identity.packages
+            ]
+            self._identities[key] = pickle.dumps(identity, 5), releases
+        return self._identities[key]
 
 
-def stamps(words: set[str], packages: set[str]) -> dict[str, int | bytes]:
-    """Which version the driver has of the code that a process can load only once.
-
-    A driver that is run again may have another, after a module was rebuilt or installed anew.
-    """
-    found: dict[str, int | bytes] = {}
-    for name, path in _files(packages):
-        if _is_own_extension(path):
-            found[name] = _checksum_with_dependencies(path)
-        elif name in packages and not is_users_file(path):
-            found[name] = _time_of(path)
-    # Which library such a kernel loads is not known.
-    return found | ({"ctypes": _THIS_DRIVER} if words & LOADS_LIBRARIES else {})
+def _identity(used: frozenset[str]) -> Identity:
+    places = {name: it for name in sorted(software.importable()) if (it := software.find(name))}
+    return Identity(
+        platform.facts(),
+        used,
+        frozenset(platform.portable_packages() - sys.stdlib_module_names),
+        {name: software.describe(name, it, name in used) for name, it in places.items()},
+        frozenset(name for name, it in places.items() if is_users_file(str(it[0]))),
+        frozenset(map(software.describe_library, software.loaded_libraries())),
+    )
 
 
 @functools.cache
@@ -105,30 +163,17 @@ def _checksum_with_dependencies(path: str) -> int:
     return zlib.crc32(b"".join((_contents(path).tobytes(), *libraries.values())))
 
 
-@functools.cache
-def _time_of(path: str) -> int:
-    return os.stat(path).st_mtime_ns if os.path.isfile(path) else 0
-
-
-def _extensions(packages: set[str]) -> tuple[tuple[str, Any], ...]:
-    """The compiled modules in these packages that are not installed, with their bytes."""
-    return tuple((name, _contents(it)) for name, it in _files(packages) if _is_own_extension(it))
-
-
-def _is_own_extension(path: str) -> bool:
-    return path.endswith(".so") and is_users_file(path)
-
-
-def _files(packages: set[str]) -> list[tuple[str, str]]:
-    """The modules of those of `packages` that are not known, with their paths."""
+def _extensions(packages: frozenset[str]) -> list[tuple[str, str]]:
+    """The compiled modules in these packages that are not installed, with their paths."""
     paths = {}
-    for package in packages - settings.KNOWN_PACKAGES - {""}:
+    for package in (it for it in packages if it and not is_listed(it)):
         if package not in sys.modules:
             paths[package] = getattr(importlib.util.find_spec(package), "origin", None)
         for name, module in [*sys.modules.items()]:
             if name.partition(".")[0] == package:
                 paths[name] = getattr(module, "__dict__", {}).get("__file__")
-    return sorted((name, path) for name, path in paths.items() if isinstance(path, str))
+    compiled = ((name, it) for name, it in paths.items() if type(it) is str and it.endswith(".so"))
+    return sorted((name, path) for name, path in compiled if is_users_file(path))
 
 
 @functools.cache

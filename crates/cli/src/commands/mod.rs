@@ -3,6 +3,7 @@
 
 mod bench;
 mod completions;
+mod cpu;
 mod dashboard;
 mod debug;
 mod drain;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use stencil_client::Cluster;
 use stencil_kernels::python::interpreter;
 
+use super::cpu::CpuArg;
 use super::debug::DebugArg;
 use super::options::{DriverGraceArg, JobNumberArg};
 use super::resume::{ResumeArg, resume_for_driver};
@@ -42,6 +43,8 @@ pub(crate) struct Args {
     number: JobNumberArg,
     #[command(flatten)]
     debug: DebugArg,
+    #[command(flatten)]
+    cpu: CpuArg,
     /// Given to the script
     #[arg(last = true, value_name = "ARGS")]
     args: Vec<OsString>,
@@ -65,6 +68,8 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
         wait_for_input_files(folder, name);
     }
     let mut python = Command::new(interpreter());
+    stencil_node::startup::prepare(&mut python);
+    args.cpu.apply(&mut python)?;
     match args.check {
         true => {
             python.args(["-P", "-m", "stencil._check", if context.json { "json" } else { "text" }])

@@ -5,6 +5,7 @@ use std::path::{Component, Path, PathBuf};
 use stencil_client::{Cluster, job_spec};
 use stencil_protocol::node::Driver;
 
+use super::cpu::CpuArg;
 use super::debug::DebugArg;
 use super::options::{DriverGraceArg, JobNumberArg};
 use super::requests::KeyArg;
@@ -52,6 +53,8 @@ pub(crate) struct Args {
     #[command(flatten)]
     debug: DebugArg,
     #[command(flatten)]
+    cpu: CpuArg,
+    #[command(flatten)]
     key: KeyArg,
     /// The script's arguments, or a command. `stencil` there means the cluster's own program
     #[arg(last = true, value_name = "ARGS")]
@@ -69,9 +72,10 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         let here = std::env::current_dir().map_err(Error::bad_input)?.display().to_string();
         let runner = ["stencil", "run", &file, "--name", &name, "--submitted-from", &here];
         let number = args.number.job_number.map(|number| format!("--job-number={number}"));
-        driver
-            .command
-            .splice(..0, runner.map(String::from).into_iter().chain(number).chain(["--".into()]));
+        let options = number.into_iter().chain(args.cpu.word()).chain(["--".into()]);
+        driver.command.splice(..0, runner.map(String::from).into_iter().chain(options));
+    } else if args.cpu.word().is_some() {
+        return Err(Error::bad_input("--cpu is for a script; give it to the command itself"));
     } else if args.number.job_number.is_some() {
         return Err(Error::bad_input(
             "--job-number is for a script; give it to the command itself",

@@ -8,12 +8,14 @@ use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_net::Connection;
 use stencil_protocol::Incarnation;
 use stencil_protocol::client::{Claim, DriverNumber, Opened, Outcome, Past, Refusal};
+use stencil_protocol::node::DriverRefusal;
 use stencil_protocol::record::Entry;
 use stencil_protocol::status::Traffic;
 
 use super::Cluster;
 use super::background::Running;
 use super::link::Link;
+use super::refusals::report_refusal;
 use crate::backend::Interrupter;
 use crate::{Backend, End, Error, Interrupt, Monitor, Result, Session, TilingBasis};
 
@@ -105,6 +107,11 @@ impl Remote {
     }
 
     fn error(&self, end: &End) -> Error {
+        if let End::Refused(Refusal::Invalid(why)) = end
+            && let Some(refusal) = DriverRefusal::of(why)
+        {
+            report_refusal(refusal);
+        }
         match end.clone() {
             End::Job(Outcome::Finished) => Refusal::Ended(self.claim.name.clone()).into(),
             End::Job(Outcome::Failed(failure)) => failure.into(),

@@ -39,7 +39,9 @@ impl Drivers {
     pub fn on_ended(&mut self, job: JobId, end: DriverEnd) -> Option<DriverEnd> {
         let saw_outage = self.saw_outage.remove(&job)?;
         Some(match end {
-            DriverEnd::Exited(code, _) if saw_outage && NO_ANSWER.contains(&code) => {
+            DriverEnd::Exited(code, _) | DriverEnd::Refused(_, code, _)
+                if saw_outage && NO_ANSWER.contains(&code) =>
+            {
                 DriverEnd::Killed
             }
             end => end,

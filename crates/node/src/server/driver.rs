@@ -1,7 +1,9 @@
 //! One run of a submitted driver.
 
+use std::ffi::OsString;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
 use std::process::Stdio;
@@ -12,12 +14,14 @@ use rustix::io::Errno;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use stencil_net::{Access, Role};
 use stencil_protocol::environment::Variables;
-use stencil_protocol::node::{Driver, DriverEnd, Printer};
+use stencil_protocol::node::{Driver, DriverEnd, DriverRefusal, Printer};
 use stencil_protocol::{Incarnation, JobId};
 use tokio::process::{Child, Command};
 
+use super::refusals::Refusals;
 use super::{Config, Shared, output};
 use crate::crash::DeathWatch;
+use crate::startup;
 
 /// What a shell exits with when its command was killed by SIGKILL or SIGTERM.
 const SHELL_KILLED: [i32; 2] = [137, 143];
@@ -78,13 +82,21 @@ async fn live(
     let home = shared.config.data_dir.join("drivers").join(job.to_string());
     let mut command = command(&shared.config, &driver.command)?;
     if let Some(variables) = variables {
-        tracing::info!(job = name, "giving a driver the environment variables of an earlier one");
-        variables.give_to(command.as_std_mut());
+        let own = std::env::vars_os().map(|(name, value)| (name.into_vec(), value.into_vec()));
+        let restored = match variables.restore(&own.collect()) {
+            Ok(restored) => restored.into_iter(),
+            Err(secret) => return Ok(DriverEnd::LacksSecret(secret)),
+        };
+        let in_os = |(name, value)| (OsString::from_vec(name), OsString::from_vec(value));
+        command.env_clear().envs(restored.map(in_os));
     }
+    startup::prepare(command.as_std_mut());
+    command.env(DriverRefusal::PIPE_VARIABLE, home.join("refusals"));
     let (for_thread, folder) = (shared.clone(), home.clone());
-    tokio::task::spawn_blocking(move || {
+    let refusals = tokio::task::spawn_blocking(move || {
         claim(&folder, incarnation)?;
-        write_files(&for_thread.config, &folder, &driver, &controllers)
+        write_files(&for_thread.config, &folder, &driver, &controllers)?;
+        Refusals::create(&folder.join("refusals"))
     })
     .await??;
 
@@ -115,9 +127,12 @@ async fn live(
 
     let death = death_watch.examine(status, false, None);
     tracing::info!(job = name, how = death.how, "a driver ended");
-    let tail = output.tail(!status.success()).await;
+    let tail = output.tail().await;
     Ok(match status.code().filter(|code| !SHELL_KILLED.contains(code)) {
-        Some(code) => DriverEnd::Exited(code, tail),
+        Some(code) => match refusals.last().filter(|_| code != 0) {
+            Some(refusal) => DriverEnd::Refused(refusal, code, tail),
+            None => DriverEnd::Exited(code, tail),
+        },
         None if status.code().is_none() && death.self_inflicted => DriverEnd::Crashed(death.how),
         None => DriverEnd::Killed,
     })

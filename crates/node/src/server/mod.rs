@@ -7,6 +7,7 @@ mod config;
 mod driver;
 mod launcher;
 mod output;
+mod refusals;
 mod worker;
 
 use std::collections::BTreeMap;

@@ -5,9 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use stencil_protocol::client::UNDONE;
 use stencil_protocol::node::Printer;
-use stencil_protocol::record::DIVERGED;
 use tokio::fs::File;
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
@@ -24,8 +22,6 @@ const TAIL_BYTES: usize = 4096;
 /// The wait for the last output, which a disk could hold up, or a process that left the child's
 /// group could hold open.
 const END_WAIT: Duration = Duration::from_secs(2);
-/// By these words the leader knows that a driver's exit is no verdict on its job.
-const REFUSALS: [&str; 2] = [DIVERGED, UNDONE];
 
 /// Points the command's output at a task that ends with it.
 pub(super) fn capture(
@@ -57,18 +53,12 @@ pub(super) struct Output {
 }
 
 impl Output {
-    /// The last lines of a child that has ended, even if they could not be passed on yet. One that has
-    /// succeeded may have printed anything before those.
-    pub async fn tail(self, has_failed: bool) -> String {
+    /// The last lines of a child that has ended, even if they could not be passed on yet.
+    pub async fn tail(self) -> String {
         _ = tokio::time::timeout(END_WAIT, self.relay).await;
         let left = rustix::io::ioctl_fionread(&self.source.pipe).unwrap_or_default();
         _ = self.source.read(left as usize);
-        let taken = self.source.taken();
-        let tail = String::from_utf8_lossy(&taken.tail);
-        match taken.refusal.filter(|it| has_failed && !tail.contains(it)) {
-            Some(refusal) => format!("{refusal} [...]\n{}", tail.trim_end()),
-            None => tail.trim_end().to_owned(),
-        }
+        String::from_utf8_lossy(&self.source.taken().tail).trim_end().to_owned()
     }
 }
 
@@ -83,8 +73,6 @@ struct Taken {
     /// What has not been passed on.
     pending: Vec<u8>,
     tail: Vec<u8>,
-    /// The last of [`REFUSALS`], which later output may have pushed out of the tail.
-    refusal: Option<&'static str>,
 }
 
 impl Source {
@@ -97,8 +85,6 @@ impl Source {
         let count = rustix::io::read(&self.pipe, &mut bytes)?;
         taken.pending.extend(&bytes[..count]);
         taken.tail.extend(&bytes[..count]);
-        let text = String::from_utf8_lossy(&taken.tail);
-        taken.refusal = REFUSALS.into_iter().find(|it| text.contains(it)).or(taken.refusal);
         let excess = taken.tail.len().saturating_sub(TAIL_BYTES);
         taken.tail.drain(..excess);
         Ok(count)

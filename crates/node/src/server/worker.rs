@@ -20,7 +20,7 @@ use tokio::sync::{Notify, mpsc};
 use super::{Config, Shared, Task, output};
 use crate::crash::DeathWatch;
 use crate::vitals::Vitals;
-use crate::{Directive, Node, WorkerSetup, scoreboard};
+use crate::{Directive, Node, WorkerSetup, scoreboard, startup};
 
 /// A worker that falls this far behind is about to be killed for its silence.
 const DIRECTIVES_MAX: usize = 64;
@@ -124,6 +124,7 @@ impl Run {
         let Shared { config, launcher, .. } = &*self.shared;
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         let mut command = config.own_command();
+        startup::prepare(command.as_std_mut());
         command.arg("worker").arg(name.to_string()).env("STENCIL_WORKER", name.to_string());
         // A config file that has gone bad since the node started must not keep workers down.
         command.env("STENCIL_CONFIG", "").stdin(OwnedFd::from(theirs)).kill_on_drop(true);

@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_protocol::MachineName;
-use stencil_protocol::client::{Outcome, RetryKey, UNDONE};
+use stencil_protocol::client::{Outcome, RetryKey};
 use stencil_protocol::environment::Variables;
-use stencil_protocol::node::{DriverEnd, ToNode};
-use stencil_protocol::record::DIVERGED;
+use stencil_protocol::node::{DriverEnd, DriverRefusal, ToNode};
 use stencil_protocol::status::ScriptState;
 
 use super::Driver;
@@ -28,8 +27,6 @@ const RESTART_MS: u64 = 100;
 pub struct Hosting {
     /// The key of the job's driver when this leader last started the submitted one.
     started_after: Option<RetryKey>,
-    /// Whether that run had no earlier one to diverge from, whatever it prints.
-    is_first_run: bool,
     proposal: Proposal,
     not_before_ms: u64,
     futile_runs: u32,
@@ -37,11 +34,8 @@ pub struct Hosting {
     logged: u64,
     /// When each machine last had no room for the driver. They are tried last, and in turn.
     crowded: BTreeMap<MachineName, u64>,
-    /// The machines on which it has diverged from its record since it last got further.
+    /// The machines that lack its secrets, or on which it has diverged, since it last got further.
     divergent: BTreeSet<MachineName>,
-    /// Whether it is started with the variables of an earlier run. That is the last resort, since a
-    /// machine's own may say where its files are.
-    lends_variables: bool,
     must_move: bool,
     /// Since when the script of a finished job has been missing, and how often it was killed.
     missing_since_ms: Option<u64>,
@@ -52,19 +46,24 @@ pub struct Hosting {
 fn script_end(end: DriverEnd) -> Option<ScriptState> {
     let reason = match end {
         DriverEnd::Exited(0, _) => return Some(ScriptState::Succeeded),
-        DriverEnd::Exited(code, output) => {
+        DriverEnd::Exited(code, output) | DriverEnd::Refused(_, code, output) => {
             format!("it exited with code {code} after finishing the job\n{}", output.trim_end())
         }
         DriverEnd::Crashed(how) => format!("it crashed after finishing the job ({how})"),
+        DriverEnd::LacksSecret(name) => lack_of_secret(&name),
         DriverEnd::Killed | DriverEnd::NoRoom => return None,
     };
     Some(ScriptState::Failed { reason })
 }
 
-/// Those of the last driver that caught up with the record. A retry may be meant to have others.
-fn earlier_variables(job: &Job) -> Option<Variables> {
+fn lack_of_secret(name: &str) -> String {
+    format!("no node has the value of the secret `{name}` with which it first ran")
+}
+
+/// Those of the job's first driver, if a node started it.
+fn first_variables(job: &Job) -> Option<Variables> {
     let code = job.history.head_structure.schema().code.values();
-    Variables::kept_in(code).filter(|_| !job.drivers.is_retried)
+    Variables::kept_in(code).filter(|it| it.is_submitted)
 }
 
 impl Hosting {
@@ -108,14 +107,14 @@ impl Hosting {
         if let Some((conn, drivers)) = registry.drivers_on(host)
             && drivers.insert(job.id)
         {
-            (self.started_after, self.is_first_run) = (job.drivers.key, job.drivers.key.is_none());
+            self.started_after = job.drivers.key;
             let start = ToNode::StartDriver {
                 job: job.id,
                 incarnation: job.incarnation,
                 name: job.spec.name.clone(),
                 driver: submitted.clone(),
                 has_finished: job.history.finished,
-                variables: self.lends_variables.then(|| earlier_variables(job)).flatten(),
+                variables: first_variables(job),
             };
             out.tell_node(conn, start);
         }
@@ -145,12 +144,17 @@ impl Hosting {
         out: &mut Output,
     ) {
         let Some(machine) = job.drivers.host.as_ref() else { return };
-        let has_diverged = matches!(&end, DriverEnd::Exited(_, text) if text.contains(DIVERGED));
-        if job.history.finished || job.outcome().is_some() {
-            let may_lend = has_diverged && !self.is_first_run && job.can_repeat_script();
-            if may_lend && self.begin_lending(job) {
-                return;
-            }
+        let logged = job.history.head.statement.0;
+        let futile = std::mem::replace(&mut self.logged, logged) == logged;
+        if !futile {
+            self.divergent.clear();
+        }
+        let has_ended = job.history.finished || job.outcome().is_some();
+        if (!has_ended || job.can_repeat_script()) && self.tries_elsewhere(&end, machine, registry)
+        {
+            return;
+        }
+        if has_ended {
             self.epilogue_kills += u32::from(job.can_repeat_script());
             let too_often = (self.epilogue_kills > EPILOGUE_KILLS_MAX).then(|| {
                 let reason = "it keeps being killed after finishing the job".into();
@@ -161,41 +165,31 @@ impl Hosting {
             }
             return;
         }
-        let logged = job.history.head.statement.0;
-        let futile = std::mem::replace(&mut self.logged, logged) == logged;
         let has_crashed = matches!(end, DriverEnd::Crashed(_));
-        let is_undone = matches!(&end, DriverEnd::Exited(_, text) if text.contains(UNDONE));
+        let is_undone = matches!(end, DriverEnd::Refused(DriverRefusal::Undone, ..));
         self.futile_runs =
             u32::from(has_crashed || is_undone) + if futile { self.futile_runs } else { 0 };
         self.not_before_ms = now_ms + (RESTART_MS << self.futile_runs.min(4));
-        if !futile {
-            self.divergent.clear();
-            self.lends_variables = false;
-        }
-        if has_diverged {
-            self.divergent.insert(machine.clone());
-            if self.divergent.len() < DIVERGENT_HOSTS_MAX
-                && registry.connected_nodes().any(|(name, _)| !self.divergent.contains(name))
-            {
-                self.must_move = true;
-                return;
-            } else if self.begin_lending(job) {
-                return;
-            }
-        }
         // The end of a driver that has been replaced by hand is no verdict on the job.
         let key = job.drivers.key;
         let is_replaced =
             job.drivers.is_by_hand() && (key != self.started_after || driver.conn().is_some());
         let why = match end {
-            // It was ahead of the log, which its next run will not be, unless it only prints so.
-            DriverEnd::Exited(..) if is_undone && self.futile_runs < FUTILE_RUNS_MAX => return,
-            DriverEnd::Exited(code, output) if !is_replaced => {
+            // It was ahead of the log, which its next run will not be.
+            _ if is_undone && self.futile_runs < FUTILE_RUNS_MAX => return,
+            DriverEnd::Exited(code, output) | DriverEnd::Refused(_, code, output)
+                if !is_replaced =>
+            {
                 format!("it exited with code {code} before finishing the job\n{output}")
             }
             DriverEnd::Crashed(how) if !is_replaced && self.futile_runs >= FUTILE_RUNS_MAX => {
                 format!("it crashed {FUTILE_RUNS_MAX} times without getting further ({how})")
             }
+            DriverEnd::LacksSecret(name) if !is_replaced => format!(
+                "{}. Start a node with that value and run `stencil retry`, or export the job and \
+                 resume it with another value",
+                lack_of_secret(&name)
+            ),
             DriverEnd::NoRoom => {
                 self.must_move = true;
                 self.crowded.insert(machine.clone(), now_ms);
@@ -207,14 +201,22 @@ impl Hosting {
         self.proposal = out.propose_for_job(job, JobOp::DriverFailed { key, why });
     }
 
-    /// Has every machine tried again with an earlier run's variables, if that is new and possible.
-    fn begin_lending(&mut self, job: &Job) -> bool {
-        let begins = !self.lends_variables && earlier_variables(job).is_some();
-        if begins {
-            self.divergent.clear();
-            self.lends_variables = true;
-        }
-        begins
+    /// Moves a driver that `machine` may not suit, unless every other has been tried.
+    fn tries_elsewhere(
+        &mut self,
+        end: &DriverEnd,
+        machine: &MachineName,
+        registry: &Registry,
+    ) -> bool {
+        let hosts_max = match end {
+            DriverEnd::Refused(DriverRefusal::Diverged, ..) => DIVERGENT_HOSTS_MAX,
+            DriverEnd::LacksSecret(_) => usize::MAX,
+            _ => return false,
+        };
+        self.divergent.insert(machine.clone());
+        self.must_move = self.divergent.len() < hosts_max
+            && registry.connected_nodes().any(|(name, _)| !self.divergent.contains(name));
+        self.must_move
     }
 
     /// The driver of a job that has finished is left to write its results.

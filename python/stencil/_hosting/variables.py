@@ -1,0 +1,119 @@
+"""Gives a host the job's environment variables, and notices a task that reads a doubtful one.
+
+A variable is in doubt if the present driver has another value than the job's first, or if it is a
+secret, of which only a digest travels (`journal/job-environment.md`).
+"""
+
+import os
+import sys
+import time
+from collections.abc import Iterator
+from typing import Any
+
+from stencil import _native
+from stencil._capture.platform import UnlikeMachine
+from stencil._capture.settings import ARGUMENTS, Environment, is_secret
+from stencil._hosting.admission import is_called_by_kernel
+from stencil.errors import BadInput
+
+
+class Variables:
+    """The environment and the arguments of this process."""
+
+    def __init__(self) -> None:
+        self.present: dict[bytes, bytes] = vars(os.environ)["_data"]
+        self._inherited = dict(self.present)
+        self._own = {name: it for name, it in self.present.items() if _native.is_machines_own(name)}
+        """Those of the machine, and those that listed libraries have set for themselves."""
+        self._sent, self._wanted = Environment({}, frozenset(), ()), dict(self.present)
+        self._read: set[bytes] = set()
+        self._verified: set[tuple[bytes, bytes]] = set()
+        self._listed: dict[int, object] = {}
+        os.environ.__class__ = os.environb.__class__ = self._watching_class()
+        vars(sys)["__getattr__"] = self._attribute_of_sys
+
+    def _watching_class(self) -> type[Any]:
+        variables = self
+
+        class Watched(os._Environ):  # type: ignore[type-arg]
+            def __iter__(self) -> Iterator[Any]:
+                # Libraries copy or search the whole environment, which is no use of any one value.
+                variables._listed = {id(it): it for it in super().__iter__()}
+                return iter(variables._listed.values())
+
+            def __getitem__(self, name: Any) -> Any:
+                if id(name) not in variables._listed:
+                    variables._note_read(self.encodekey(name))
+                return super().__getitem__(name)
+
+            def __setitem__(self, name: Any, value: Any) -> None:
+                super().__setitem__(name, value)
+                if not is_called_by_kernel():
+                    variables._own[self.encodekey(name)] = self.encodevalue(value)
+
+        return Watched
+
+    def _attribute_of_sys(self, name: str) -> list[str]:
+        """`sys` lacks its `argv` while that is in doubt, so that a read comes here."""
+        if name != "argv":
+            raise AttributeError(f"module 'sys' has no attribute {name!r}")
+        self._note_read(ARGUMENTS)
+        return [*self._sent.arguments]
+
+    def _note_read(self, name: bytes) -> None:
+        value = self._sent.values.get(name) or b""
+        is_unverified = is_secret(value) and (name, value) not in self._verified
+        if (is_unverified or name in self._sent.differing) and is_called_by_kernel():
+            self._read.add(name)
+
+    def adopt(self, sent: Environment) -> bool:
+        """Takes the variables that a kernel was sent. Says whether they are new."""
+        if sent is self._sent or sent == self._sent:
+            return False
+        wanted = self._own | {
+            name: self._inherited.get(name) if is_secret(value) else value
+            for name, value in sent.values.items()
+        }
+        self._sent, self._wanted = sent, {name: it for name, it in wanted.items() if it is not None}
+        self.restore()
+        return True
+
+    def restore(self) -> list[str]:
+        """Undoes all changes but those of listed libraries, and describes them."""
+        changed = []
+        for name in sorted({name for name, _ in self.present.items() ^ self._wanted.items()}):
+            value = self.present.get(name)
+            if value is None or value != self._own.get(name):
+                changed.append(f"the environment variable `{os.fsdecode(name)}`")
+            elif name not in self._sent.values:
+                self._wanted[name] = value
+            if name in self._wanted:
+                os._Environ.__setitem__(os.environb, name, self._wanted[name])
+            else:
+                del os.environb[name]
+            if name == b"TZ":
+                time.tzset()
+        if vars(sys).pop("argv", [*self._sent.arguments]) != [*self._sent.arguments]:
+            changed.append("`sys.argv`")
+        if ARGUMENTS not in self._sent.differing:
+            sys.argv = [*self._sent.arguments]
+        return changed
+
+    def forget_reads(self) -> None:
+        """What a package reads as a kernel is loaded shows in its variables, which are compared."""
+        self._read.clear()
+
+    def check(self) -> None:
+        """Refuses a task that has read a variable whose value may not be its driver's."""
+        while self._read:
+            name = self._read.pop()
+            shown, value = os.fsdecode(name), self._sent.values.get(name) or b""
+            if name in self._sent.differing:
+                raise BadInput(
+                    f"it reads `{shown}`, of which this driver has another value than the job's "
+                    "first; run `stencil retry`, and then the script with the first value. To go "
+                    "on with another, export the job and resume it"
+                )
+            if difference := _native.compare_secret(name, value, self._inherited.get(name)):
+                raise UnlikeMachine(difference)
+            self._verified.add((name, value))
