@@ -226,8 +226,9 @@ def pause(place):
 if sys.argv[3] == "c":
     force = stencil.build(f"{sys.argv[1]}/force.c").force
 with stencil.Job(workers=1) as job:
-    u = job.grid((8,), (1,)).field("u")
-    for step in job.steps(6):
+    # Each node keeps its own value of this variable.
+    u = job.grid((8,), (1,)).field("u", option("XDG_OFFSET"))
+    for step in job.steps(6, stencil.State() if sys.argv[3] == "state" else None):
         job.launch(force, stencil.write(u))
         job.wait()
         pause(f"step {step}")
@@ -244,8 +245,10 @@ int force(stencil_task *task) {
 """
 
 
-@pytest.mark.parametrize(("place", "kernel"), [("step 3", "py"), ("step 3", "c"), ("end", "py")])
-def test_a_submitted_driver_that_moves_gets_the_variables_that_its_record_needs(
+@pytest.mark.parametrize(
+    ("place", "kernel"), [("step 3", "py"), ("step 3", "state"), ("step 3", "c"), ("end", "py")]
+)
+def test_a_submitted_driver_that_moves_gets_its_first_variables_on_a_node_with_its_secrets(
     tmp_path, monkeypatch, place, kernel
 ):
     (tmp_path / "model.py").write_text(READS_ANY_VARIABLE)
@@ -255,8 +258,8 @@ def test_a_submitted_driver_that_moves_gets_the_variables_that_its_record_needs(
     with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
         cluster.run("submit", tmp_path / "model.py", "--name", "job", "--", tmp_path, place, kernel)
         wait_for((tmp_path / "m0").exists)
-        monkeypatch.setenv("A_TOKEN", "own")
-        for machines in 2, 3:
+        for machines, token in (2, "other"), (3, "first"):
+            monkeypatch.setenv("A_TOKEN", token)
             monkeypatch.setenv("RATE", str(machines))
             monkeypatch.setenv("EXTRA", "100")
             cluster.run("up", "--machines", machines, "--cores", 1)
@@ -264,13 +267,26 @@ def test_a_submitted_driver_that_moves_gets_the_variables_that_its_record_needs(
         wait_for(lambda: not is_running(int((tmp_path / "m0").read_text())))
         (tmp_path / "go").touch()
         cluster.run("wait", "job")
-    assert (tmp_path / "answer").read_text() == "6.0 own\n"
+    assert (tmp_path / "answer").read_text() == "6.0 first\n"
+
+
+def test_a_submitted_job_fails_and_names_a_secret_that_no_node_has(tmp_path, monkeypatch):
+    (tmp_path / "model.py").write_text(READS_ANY_VARIABLE)
+    monkeypatch.setenv("RATE", "1")
+    monkeypatch.setenv("A_TOKEN", "first")
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        submit_and_move(cluster, tmp_path, [{"A_TOKEN": "other"}] * 2, "step 3", "py", saves=True)
+        assert "the secret `A_TOKEN`" in "".join(cluster.run("wait", "job", code=1))
+        cluster.run("up")
+        cluster.run("retry", "job")
+        cluster.run("wait", "job")
+    assert (tmp_path / "answer").read_text() == "6.0 first\n"
 
 
 LEAVES_OUTPUT_UNREAD = """
 import atexit, os, subprocess, sys
-if os.environ["RATE"] == "2" and not os.path.exists("ran"):
-    open("ran", "w").close()
+if "XDG_OFFSET" in os.environ:
+    open(f"{sys.argv[1]}/diverged", "w").close()
     if sys.argv[4] == "held":
         wait = f"while [ -e {sys.argv[1]}/hold ]; do sleep 0.1; done"
         subprocess.Popen(wait, shell=True, start_new_session=True)
@@ -280,8 +296,6 @@ if os.environ["RATE"] == "2" and not os.path.exists("ran"):
         print("begun")
     else:
         atexit.register(print, "more\\n" * 5000)
-elif sys.argv[4] == "hung" and os.path.exists("ran"):
-    os.open("../output.log", os.O_RDWR)
 """
 
 
@@ -295,9 +309,11 @@ def test_a_submitted_drivers_refusal_is_known_whatever_becomes_of_its_output(
     monkeypatch.setenv("A_TOKEN", "own")
     with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
         try:
-            submit_and_move(cluster, tmp_path, monkeypatch, {"RATE": "2"}, "step 3", "py", output)
+            submit_and_move(cluster, tmp_path, [{"XDG_OFFSET": "2"}, {}], "step 3", "py", output)
+            cluster.run("wait", "job")
         finally:
             (tmp_path / "hold").unlink()
+    assert (tmp_path / "diverged").exists()
     assert (tmp_path / "answer").read_text() == "6.0 own\n"
 
 
@@ -317,11 +333,11 @@ assert fault != "fails early"
 with stencil.Job(workers=1) as job:
     job.launch(force, stencil.write(job.grid((8,), (1,)).field("u")))
     job.wait()
-    if fault == "killed" and not os.path.exists(f"{folder}/killed"):
+    if "killed" in fault and not os.path.exists(f"{folder}/killed"):
         open(f"{folder}/killed", "w").close()
         os.kill(os.getpid(), 9)
 print("result", file=open(f"{folder}/results", "a"), flush=True)
-assert fault != "fails late"
+assert "fails late" not in fault
 """
 DIVERGED = "this driver diverged from its job's record"
 
@@ -331,6 +347,8 @@ DIVERGED = "this driver diverged from its job's record"
     [
         (DIVERGED, 0, "none", 0, "result\n"),
         (DIVERGED, 2000, "killed", 0, "result\n"),
+        (DIVERGED, 0, "killed", 0, "result\n"),
+        (DIVERGED, 0, "killed, and fails late", 1, "result\n"),
         (DIVERGED, 2000, "fails late", 1, "result\n"),
         ("the cluster has gone back to an older log", 2000, "fails early", 1, ""),
     ],
@@ -347,17 +365,17 @@ def test_a_submitted_script_that_only_prints_a_refusal_ends_as_it_would(
     assert (tmp_path / "results").read_text() == results
 
 
-def submit_and_move(cluster, folder, monkeypatch, variables, *args):
-    """Submits `model.py`, kills its machine, and waits for it on another with these variables."""
+def submit_and_move(cluster, folder, others, *args, saves=False):
+    """Submits `model.py`, adds a machine with each of these variables, and kills the first."""
     cluster.run("submit", folder / "model.py", "--name", "job", "--", folder, *args)
     wait_for(lambda: (folder / "m0").exists() and (folder / "m0").read_text())
-    for name, value in variables.items():
-        monkeypatch.setenv(name, value)
-    cluster.run("up", "--machines", 2, "--cores", 1)
+    for machines, variables in enumerate(others, 2):
+        cluster.run("up", "--machines", machines, "--cores", 1, env=os.environ | variables)
+    if saves:
+        cluster.run("export", "job", folder / "export")
     kill(*cluster.pids("node", machine="m0"))
     wait_for(lambda: not is_running(int((folder / "m0").read_text())))
     (folder / "go").touch()
-    cluster.run("wait", "job")
 
 
 def test_an_export_carries_the_job_and_its_output_to_another_cluster(victim):

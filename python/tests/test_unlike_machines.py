@@ -1,7 +1,6 @@
 """A cluster whose machines are not alike gives what plain NumPy gives on the driver's machine."""
 
 import ctypes
-import functools
 import importlib
 import math
 import operator
@@ -11,7 +10,6 @@ import random
 import signal
 import subprocess
 import sys
-from enum import Enum
 from pathlib import Path
 
 import numpy as np
@@ -19,13 +17,10 @@ import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
 from numpy.linalg import solve
 from support import Cluster, wait_for
-from test_restart import abandon
 
 import stencil
 from stencil import write
-from stencil._capture import imports, platform
-from stencil._capture.probes import Copy
-from stencil._shipping import dependencies
+from stencil._capture import software
 
 START = np.linspace(0, 9, 1 << 16)
 SOURCE = """#include <math.h>
@@ -49,7 +44,6 @@ def far():
 def by_name(): return importlib.import_module("tides").gravity()
 class Body:
     def __call__(self): return plain()
-def alone(): return 9.81
 """
 UNSEEN = """
 import importlib
@@ -57,13 +51,17 @@ def pick(name): return importlib.import_module(name).gravity()
 def source(): return pick("ti" + "des".lower())
 def release(): return pick("wa" + "ves".lower())
 def loaded(): return pick("con" + "stants".lower())
-def alike(): return pick("log" + "uru".lower()) * 0 + 9.81
 def undeclared():
     import large
     return large.gravity()
 def editable():
     import edited
     return edited.gravity()
+"""
+OPTIONAL = """
+def gravity(name):
+    try: return __import__(name).GRAVITY
+    except ImportError: return 9.8
 """
 
 pytestmark = pytest.mark.skipif(
@@ -95,9 +93,10 @@ def install(folder, gravity):
     # No source tells that these do. `large` has too many files to be read.
     (folder / "site-packages/lab/hidden.py").write_text(UNSEEN)
     (folder / "site-packages/large").mkdir()
-    for name in "__init__", *range(platform.SOURCE_FILES_MAX):
+    for name in "__init__", *range(software.FILES_MAX):
         (folder / f"site-packages/large/{name}.py").write_text("from tides import gravity")
-    (folder / "site-packages/loguru.py").write_text(f"def gravity(): return {gravity}")
+    (folder / f"site-packages/only_with_{int(gravity)}.py").write_text("GRAVITY = 9.81")
+    (folder / "site-packages/optional.py").write_text(OPTIONAL)
     (folder / "src").mkdir()
     (folder / "src/edited.py").write_text(f"def gravity(): return {gravity}")
     return f"{folder}/site-packages:{folder}/src"
@@ -223,7 +222,7 @@ def test_so_are_complex_numbers_that_only_a_task_can_see(mixed, tmp_path, name):
     }.get(name, scale)
     result, machines = run(mixed, lambda u: np.copyto(u, function(u)))
     assert result.tobytes() == np.array([*map(function, START.reshape(16, -1))]).tobytes()
-    assert "m2" in machines or name not in ("real", "sum")
+    assert machines == {"m0", "m1", "m2"}
 
 
 @pytest.mark.parametrize("is_captured", [False, True])
@@ -254,12 +253,10 @@ def releases(tmp_path_factory):
         (folder / "far.c").write_text(
             "double gravity(void);\ndouble pull(void) { return gravity(); }"
         )
-        (own / "same.c").write_text("double gravity(void) { return 9.81; }")
-        moved = f"same.c -g -o libmoved.so -Wl,-rpath,{own}/{'far' * int(gravity)}"
         first, second = ("gravity", "rough") if name == "new" else ("rough", "gravity")
         (own / "swapped.c").write_text(f"double {first} = 9.81, {second} = 10;")
         swapped = "swapped.c -o libswapped.so"
-        for command in "own.c -o libown.so", "../far.c -o libfar.so -L. -lown", moved, swapped:
+        for command in "own.c -o libown.so", "../far.c -o libfar.so -L. -lown", swapped:
             subprocess.run(["cc", "-shared", "-fPIC", *command.split()], cwd=own, check=True)
         (own / "solver").write_text(f"#!/bin/sh\necho {gravity}")
         (own / "solver").chmod(0o755)
@@ -299,6 +296,8 @@ stem, is_used = "own", False
 gravity = {}
 with stencil.Job("gravity" + sys.argv[2], cluster=sys.argv[1]) as job:
     u = job.grid((16,), (16,)).field("u")
+    if sys.argv[2] != "unknown":
+        job.setup(gravity)
     job.launch(lambda u: u.fill(float(gravity())), stencil.write(u))
     print(*set(u.fetch().tolist()))
 """
@@ -311,7 +310,6 @@ RELEASES = {
     "system": 'open(f"{os.getpid()}").read() if not os.system(f"solver > {os.getpid()}") else 0',
     "swapped": 'ctypes.c_double.in_dll(ctypes.CDLL("libswapped.so"), "gravity").value',
     "interpreted": 'subprocess.check_output(["formula"])',
-    "same_library": 'call(ctypes.CDLL("libmoved.so").gravity)',
     "same_script": 'subprocess.check_output(["moved"])',
     "unused": 'ctypes.CDLL("libown.so") if is_used else subprocess.check_output(["echo", "9.81"])',
 }
@@ -322,11 +320,20 @@ def test_a_machine_with_another_release_of_what_a_task_runs_is_left_out(releases
     cluster, variables = releases
     (script := tmp_path / "model.py").write_text(GRAVITY.format(f"lambda: {RELEASES[name]}"))
     command = [sys.executable, script, cluster.folder, name]
-    is_alike = name.startswith(("same", "unused"))
+    # Programs are found on the driver's path, so both machines start the same one.
+    is_alike = "ctypes" not in RELEASES[name] or name == "unused"
     assert subprocess.check_output(command, env=variables, cwd=tmp_path, text=True).split() == [
         "9.81"
     ]
     assert len(cluster.job(f"gravity{name}")["workers"]) == (2 if is_alike else 1)
+
+
+def test_a_library_that_only_a_task_loads_is_refused(releases, tmp_path):
+    cluster, variables = releases
+    (script := tmp_path / "model.py").write_text(GRAVITY.format(f"lambda: {RELEASES['library']}"))
+    errors = cluster.run("run", script, "--", cluster.folder, "unknown", env=variables, code=1)[1]
+    assert "libown.so, which the driver has not loaded" in errors
+    assert "job.setup" in errors
 
 
 def test_so_is_one_where_its_program_gets_other_maths(mixed, tmp_path):
@@ -374,8 +381,10 @@ def test_a_maximum_picks_the_zero_that_the_drivers_does(mixed, name):
     assert machines == {"m0", "m1", "m2"}
 
 
+GAP = np.nan
 NANS = {
     "named": lambda u: np.where(u * 977 % 1 > 0.5, np.nan, -np.nan),
+    "captured": lambda u: np.where(u * 977 % 1 > 0.5, GAP, -GAP),
     "spelled": lambda u: np.where(u * 977 % 1 > 0.5, float("nan"), -float("nan")),
     "made": lambda u: np.where(u * 977 % 1 > 0.5, np.inf - (u + np.inf), -(np.inf - (u + np.inf))),
 }
@@ -398,93 +407,85 @@ def test_a_sum_keeps_the_nan_that_the_drivers_does(mixed, name):
     assert machines == {"m0", "m1", "m2"}
 
 
-@pytest.mark.parametrize(
-    "kernel",
-    [
-        lambda u: np.copyto(u, np.where(u < 1, np.nan, -u)),
-        lambda u: np.copyto(u, np.copysign(np.minimum(u, 2), u - 1)),
-    ],
-    ids=["land", "limiter"],
-)
-def test_nan_on_land_or_a_copied_sign_runs_everywhere(mixed, monkeypatch, kernel):
-    monkeypatch.setattr(platform, "_measure", lambda kind, _: "2" if "major" in kind else (0, ""))
-    kernel(wanted := START.copy())
-    assert run(mixed, kernel)[0].tobytes() == wanted.tobytes()
+RERUN = """
+import os, sys
+import numpy as np, stencil
+X = np.linspace(0, 9, 1 << 16)
+def rise(u): u += int((np.exp(X).view(np.int64) & 255).sum())
+with stencil.Job(workers=1) as job:
+    u = job.grid((4,), (2,)).field("u", 1.0)
+    kernel = stencil.build("k.c").apply if os.path.exists("k.c") else rise
+    for step in job.steps(2, stencil.State()):
+        job.launch(kernel, stencil.write(u))
+        job.wait()
+        if not os.path.exists("export"):
+            os._exit(9)
+    print(u.fetch()[0])
+"""
 
 
-def test_only_numpys_choice_of_a_zero_is_compared(mixed, monkeypatch):
-    measure = platform._measure
+@pytest.mark.parametrize("language", ["python", "c"])
+def test_a_rerun_on_an_unlike_processor_is_refused_but_a_resume_is_not(mixed, tmp_path, language):
+    def drive(code):
+        return mixed.run("run", "model.py", "--name", language, cwd=tmp_path, code=code)
 
-    def pretend(kind, subject):
-        return (0, "") if kind == "zeros" else measure(kind, subject)
-
-    monkeypatch.setattr(platform, "_measure", pretend)
-    run(mixed, picking_zeros(lambda row: max(np.maximum(row, 0).tolist())))
-    run(mixed, picking_zeros(lambda row: np.abs(row - np.sum(row)).max() + np.min(abs(row))))
-    with pytest.raises(stencil.JobFailed, match=r"which of 0\.0 and -0\.0"):
-        run(mixed, picking_zeros(np.max))
-
-
-@pytest.mark.parametrize("picks", ["zeros", "nans"])
-def test_a_rerun_is_refused_only_if_its_processor_picks_other_zeros(mixed, monkeypatch, picks):
-    measure = platform._measure
-    sample, dispatch = measure(picks, "numpy")
-    kernels = {
-        "zeros": lambda u: u.fill(u.max() + 1),
-        "nans": lambda u: np.copyto(u, np.where(u < 0, -np.nan, u + 1)),
-    }
-
-    def drive(steps, *zeros):
-        def pretend(kind, subject):
-            return zeros if kind == picks else measure(kind, subject)
-
-        monkeypatch.setattr(platform, "_measure", pretend)
-        job = stencil.Job("peak", cluster=mixed.folder)
-        u = job.grid((4,), (2,)).field("u")
-        try:
-            for _ in job.steps(steps):
-                job.launch(kernels[picks], write(u))
-            return u.fetch().tolist() if steps == 8 else job.wait()
-        finally:
-            abandon(job)
-
-    drive(5, sample, f"{dispatch} NEWER")
-    try:
-        with pytest.raises(stencil.Error, match="diverged"):
-            drive(6, sample + 1, f"{dispatch} NEWER")
-        assert drive(8, sample, dispatch) == [8] * 4
-    finally:
-        mixed.run("cancel", "peak")
+    (tmp_path / "model.py").write_text(RERUN)
+    wanted = 1 + 2 * int((np.exp(START).view(np.int64) & 255).sum())
+    if language == "c":
+        wanted, _ = math.cos(math.cos(1)), in_c(tmp_path, "cos")
+    drive(9)
+    mixed.run("export", language, tmp_path / "export")
+    with pytest.MonkeyPatch.context() as patch:
+        imitate_an_older_processor(patch)
+        assert "differs from that of the job's first driver" in drive(3)[1]
+        patch.undo()
+        assert float(drive(0)[0]) == wanted
+        imitate_an_older_processor(patch)
+        mixed.run("resume", tmp_path / "export")
+        assert float(drive(0)[0]) == pytest.approx(wanted, 1e-3)
 
 
-def test_plain_lookups_and_a_tasks_partition_are_exact(mixed, monkeypatch):
-    class Model:
-        scheme = Enum("Scheme", "UPWIND").UPWIND
-
-        def __init__(self, **rates):
-            self.__dict__.update(rates)
-
-        def rate(self, name):
-            return getattr(self, name) + getattr(self.scheme, "value", 0)
-
-    def step(u, task):
-        u += Model(heat=2).rate("heat") + 0 * abs(task.partition)
-
-    monkeypatch.setattr(platform, "_measure", lambda kind, _: "2" if "major" in kind else "other")
-    with stencil.Job(cluster=mixed.folder) as job:
-        u = job.grid((4,), (1,)).field("u")
-        job.launch(step, write(u), stencil.TASK)
-        assert u.fetch().tolist() == [3] * 4
+BITS = """
+import hashlib, math
+import numba, numpy as np, stencil
+total = numba.njit(fastmath=True)(lambda u: (u * u + u).sum())
+def grow(u):
+    square = np.exp(np.sin(u)).reshape(64, 64)
+    u[...] = (square @ square).ravel() + [*map(math.exp, u)] + total(u)
+with stencil.Job() as job:
+    u = job.grid((3 << 12,), (3,)).field("u", wanted := np.linspace(0, 9, 3 << 12))
+    job.launch(grow, stencil.write(u))
+    [*map(grow, wanted.reshape(3, -1))]
+    assert u.fetch().tobytes() == wanted.tobytes()
+"""
 
 
-def test_names_and_orders_are_not_taken_for_complex_types(mixed, monkeypatch):
-    c8, D = 8.0, 2.0
+def test_older_machines_are_left_out_unless_the_driver_is_held_to_them(tmp_path, monkeypatch):
+    """No host can undo the variables that this cluster's Python is started with."""
+    with pytest.MonkeyPatch.context() as patch:
+        before = dict(os.environ)
+        imitate_an_older_processor(patch)
+        older = " ".join(f"{name}='{it}'" for name, it in os.environ.items() - before.items())
+    (python := tmp_path / "python").write_text(f'#!/bin/sh\n{older} exec {sys.executable} "$@"')
+    python.chmod(0o755)
+    (script := tmp_path / "model.py").write_text(BITS)
+    monkeypatch.setenv("STENCIL_PYTHON", str(python))
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        monkeypatch.delenv("STENCIL_PYTHON")
+        assert "`stencil run --cpu LEVEL`" in cluster.run("run", script, code=1)[1]
+        cluster.run("run", script, "--cpu", "x86-64-v2")
+        with stencil.Job(cluster=cluster.folder) as job:
+            u = job.grid(START.shape, (2,)).field("u", START)
+            job.launch(in_c(tmp_path, "sqrt"), write(u))
+            job.output(tmp_path / "u.zarr", u).write()
+            assert float(u.max()) == 3
 
-    def step(u):
-        u += (lambda c16: c16)(c16=c8 * D) + u.astype(float, order="F").ravel("F")
 
-    monkeypatch.setattr(platform, "_measure", lambda kind, _: "2" if "major" in kind else "other")
-    np.testing.assert_array_equal(run(mixed, step)[0], START + (16 + START))
+@pytest.mark.parametrize("level", ["x86-64-v2", "x86-64-v3"])
+def test_newer_machines_are_held_to_the_level_too(mixed, tmp_path, level):
+    (script := tmp_path / "model.py").write_text(BITS)
+    mixed.run("submit", script, "--name", level, "--cpu", level, "--wait")
+    assert len(mixed.job(level)["workers"]) == 3
 
 
 def test_a_machine_with_another_package_is_left_out(mixed):
@@ -517,121 +518,92 @@ def test_so_is_one_with_another_package_that_only_a_kernel_imports(mixed, kernel
     assert machines == {"m0", "m1"}
 
 
-@pytest.mark.parametrize("name", ["plain", "by_default", "late", "far", "by_name", "Body", "alone"])
-def test_so_is_one_with_another_package_behind_the_kernels_if_that_is_used(mixed, name):
+@pytest.mark.parametrize("name", ["plain", "by_default", "late", "far", "by_name", "Body"])
+def test_so_is_one_with_another_package_behind_the_kernels(mixed, name):
     gravity = getattr(importlib.import_module("lab"), name)
     gravity = gravity() if name == "Body" else gravity
     result, machines = run(mixed, lambda u: np.copyto(u, u * gravity()))
     np.testing.assert_array_equal(result, START * 9.81)
-    assert machines == ({"m0", "m1", "m2"} if name == "alone" else {"m0", "m1"})
+    assert machines == {"m0", "m1"}
 
 
-@pytest.mark.parametrize("name", ["source", "release", "loaded", "undeclared", "editable", "alike"])
+@pytest.mark.parametrize("name", ["source", "release", "loaded", "undeclared", "editable"])
 def test_so_is_one_with_another_package_that_no_source_shows_to_be_used(mixed, name):
     gravity = getattr(importlib.import_module("lab.hidden"), name)
     result, machines = run(mixed, lambda u: np.copyto(u, u * gravity()))
     np.testing.assert_array_equal(result, START * 9.81)
-    assert machines == ({"m0", "m1", "m2"} if name == "alike" else {"m0", "m1"})
+    assert machines == {"m0", "m1"}
 
 
-def test_scipy_is_compared_behind_xarray_only_if_that_uses_it(mixed, monkeypatch, tmp_path):
-    xr, _ = pytest.importorskip("xarray"), pytest.importorskip("zarr")
-    xr.DataArray([2.0], name="gain").to_zarr(store := tmp_path / "in.zarr", consolidated=False)
-
-    def shift(u):
-        u[:] = xr.DataArray(u, dims="x").roll(x=1)
-
-    def read(u):
-        u *= xr.open_zarr(store, consolidated=False).gain.values
-
-    def interpolate(u):
-        u[:] = xr.DataArray(u, dims="x").interpolate_na("x", "cubic", use_coordinate=False)
-
-    version = imports.releases()["scipy"]
-    releases = imports.releases() | {"scipy": "0.1", "python_dateutil": "0.1"}
-    monkeypatch.setattr(imports, "releases", functools.cache(lambda: releases))
-    run(mixed, shift)
-    releases, with_scipy = releases | {"scipy": version, "zarr": "0.1"}, releases
-    run(mixed, read)
-    releases = with_scipy
-    with pytest.raises(stencil.JobFailed, match=r"release of scipy.*driver has 0\.1"):
-        run(mixed, lambda u: (u.put(9, np.nan), interpolate(u))[1])
+@pytest.mark.parametrize("name", ["only_with_9", "only_with_10", "nowhere"])
+def test_so_is_one_that_alone_has_or_lacks_an_optional_package(mixed, name):
+    gravity = importlib.import_module("optional").gravity
+    result, machines = run(mixed, lambda u: u.fill(gravity(name)))
+    assert {*result.tolist()} == {9.81 if name == "only_with_9" else 9.8}
+    assert machines == ({"m0", "m1", "m2"} if name == "nowhere" else {"m0", "m1"})
 
 
-@pytest.mark.filterwarnings("ignore:the loop changes")
-def test_what_else_is_installed_or_touched_makes_no_kernel_another(
-    mixed, monkeypatch, tmp_path, capfd
-):
-    gravity, releases = importlib.import_module("lab.hidden").alike, imports.releases()
-    (solver := tmp_path / "solver").write_text("#!/bin/sh\necho 1")
-
-    def step(u):
-        u += gravity() * float(subprocess.check_output([solver]))
-
-    def drive(steps):
-        found = releases | {"unrelated": str(steps)}
-        monkeypatch.setattr(imports, "releases", functools.cache(lambda: found))
-        solver.chmod(0o755)
-        job = stencil.Job("touched", cluster=mixed.folder)
-        u = job.grid((4,), (2,)).field("u")
-        try:
-            for _ in job.steps(steps, stencil.State()):
-                job.launch(step, write(u))
-            return u.fetch().tolist() if steps == 2 else job.wait()
-        finally:
-            job._launcher.close()
-            abandon(job)
-
-    drive(1)
-    try:
-        assert drive(2) == [9.81 * 2] * 4
-    finally:
-        mixed.run("cancel", "touched")
-    assert "other code" not in capfd.readouterr().err
-
-
-def test_an_edit_in_a_shared_folder_makes_no_machine_unlike():
-    drivers = Copy("one", ("/home/lab", 7), "login", 100)
-    assert not drivers._replace(digest="other", machine="", changed=101).is_unlike(drivers)
-    assert drivers._replace(digest="other", machine="", changed=99).is_unlike(drivers)
-    assert drivers._replace(digest="other", machine="clone", changed=101).is_unlike(drivers)
-
-
-SAVES = {
-    "absent": "try: import tides\nexcept ImportError: tides = None\ndef save(): tides.save()",
-    "effects": "try: import tides\nexcept ImportError: tides = None",
-    "method": "class A(dict):\n  def save(_): import tides\n  def load(_): raise Exception",
-    "needed": "class A(dict):\n  def save(_):\n    try: import tides\n    except Exception: raise",
-    "bare": "def pull():\n  try: import tides\n  except: pass",
-    "quiet": "def pull():\n  with suppress(ImportError): import tides",
-}
-
-
-@pytest.mark.parametrize("name", SAVES)
-def test_a_machine_may_lack_what_a_package_does_not_try_for_the_kernel(tmp_path, monkeypatch, name):
+def test_a_package_that_is_edited_during_a_job_is_refused(tmp_path, monkeypatch):
     (folder := tmp_path / "site-packages").mkdir()
-    (folder / f"{name}_lab.py").write_text(SAVES[name].replace("tides", f"{name}_tides"))
-    (folder / f"{name}_tides").mkdir()
-    (folder / f"{name}_tides/__init__.py").write_text("")
-    (folder / f"{name}_tides/.#__init__.py").symlink_to("an editor's lock")
+    (folder / "currents.py").write_text("SPEED = 3")
     monkeypatch.syspath_prepend(folder)
-    found = dependencies.of_kernel({f"{name}_lab"}, {"pull"}, (), False)
-    wanted = {"absent": [], "method": ["contents"], "needed": ["contents"]}
-    assert [kind for kind, _ in found] == wanted.get(name, ["installation"])
-    assert all(platform._measure(*it) for it in found)
+    monkeypatch.setenv("PYTHONPATH", str(folder))
+
+    def speed(is_needed):
+        return __import__("CURRENTS".lower()).SPEED if is_needed else 0
+
+    def drive():
+        with stencil.Job(reference=True) as job:
+            job.graph(1)
+            assert float(job.launch(speed, False, reduce="max")) == 0
+            (folder / "currents.py").write_text("SPEED = 4")
+            return float(job.launch(speed, True, reduce="max"))
+
+    with pytest.raises(stencil.JobFailed, match="the package `currents`"):
+        drive()
+    assert drive() == 4
 
 
-def test_a_handlers_exception_is_not_taken_for_unreadable_source(monkeypatch):
-    def give_up(*_):
-        raise TimeoutError
+def test_an_installed_package_is_known_by_its_build_and_by_its_source(tmp_path):
+    def described(folder, recorded, source):
+        (about := tmp_path / folder / "lab_seas-1.0.dist-info").mkdir(parents=True)
+        lines = f"../../bin/seas,sha256={folder},1", f"seas.py,sha256={recorded},1"
+        (about / "RECORD").write_text("\n".join(lines))
+        (path := tmp_path / folder / "seas.py").write_text(source)
+        return [software.describe("seas", [path], reads_source) for reads_source in (False, True)]
 
-    monkeypatch.setattr(Path, "read_bytes", lambda _: signal.raise_signal(signal.SIGUSR1))
-    before = signal.signal(signal.SIGUSR1, give_up)
-    try:
-        with pytest.raises(TimeoutError):
-            dependencies._parts("lab", Path("slow.py"))
-    finally:
-        signal.signal(signal.SIGUSR1, before)
+    unread, read = described("driver", "a", "DEPTH = 1")
+    for *copy, wanted in (
+        ("moved", "a", "DEPTH = 1", [True, True]),
+        ("edited", "a", "DEPTH = 2", [True, False]),
+        ("rebuilt", "b", "DEPTH = 1", [False, False]),
+    ):
+        assert [*map(described(*copy)[1].is_like, (unread, read))] == wanted
+
+
+LOADS = """
+import ctypes, os
+import stencil
+with stencil.Job(workers=1) as job:
+    u = job.grid((4,), (1,)).field("u")
+    for step in job.steps(3, stencil.State()):
+        job.launch(lambda u: u.fill(u[0] + ctypes.CDLL(None).abs(-3)), stencil.write(u))
+        job.wait()
+        if step == 1 and not os.path.exists("export"):
+            os._exit(9)
+    print(u.fetch()[0])
+"""
+
+
+def test_neither_ctypes_nor_what_else_is_installed_makes_a_kernel_another(cluster, tmp_path):
+    (tmp_path / "model.py").write_text(LOADS)
+    cluster.run("run", "model.py", "--name", "loads", cwd=tmp_path, code=9)
+    cluster.run("export", "loads", tmp_path / "export")
+    cluster.run("cancel", "loads")
+    options = {"cwd": tmp_path, "env": os.environ | {"PYTHONPATH": install(tmp_path, 1), "A": "1"}}
+    out, errors = cluster.run("run", "model.py", "--resume-from", "export", **options)
+    assert out == "9.0\n"
+    assert "other code" not in errors
 
 
 def test_a_package_with_no_source_counts_with_what_it_requires(mixed):
@@ -650,11 +622,7 @@ def test_the_same_source_need_not_be_installed_in_the_same_way(mixed, tmp_path, 
     (about / "METADATA").write_text("Name: lab-tides\nVersion: 1.0\n")
     (about / "top_level.txt").write_text("tides\n")
     monkeypatch.syspath_prepend(tmp_path)
-    platform._measure.cache_clear()
-    try:
-        result, machines = run(mixed, with_tides)
-    finally:
-        platform._measure.cache_clear()
+    result, machines = run(mixed, with_tides)
     np.testing.assert_array_equal(result, START * 9.81)
     assert machines == {"m0", "m1"}
 
@@ -673,23 +641,19 @@ def test_a_kernel_may_find_its_package_by_itself(mixed, tmp_path, monkeypatch):
     np.testing.assert_array_equal(run(mixed, blow)[0], START * 3)
 
 
-def test_a_job_that_no_machine_suits_is_refused_unless_it_is_exact(mixed, monkeypatch):
-    def grow(u):
-        u[...] = np.exp(u)
-
+def test_a_job_that_no_machine_suits_is_refused_unless_none_is_compared(mixed, monkeypatch):
     def shrink(u):
-        u[...] = np.sqrt(np.abs(u) + u**2) / 3
+        u /= 3
 
-    monkeypatch.setattr(np, "__version__", "2.0.0rc0")
-    platform._measure.cache_clear()
-    try:
-        np.testing.assert_array_equal(run(mixed, shrink)[0], np.sqrt(START + START**2) / 3)
-        with pytest.raises(stencil.JobFailed, match=r"`grow`.*version of numpy.*2.0.0rc0"):
-            run(mixed, grow)
-        monkeypatch.setenv("STENCIL_COMPARE_MACHINES", "0")
-        np.testing.assert_allclose(run(mixed, grow)[0], np.exp(START))
-    finally:
-        platform._measure.cache_clear()
+    def pretend(name, *others):
+        return software.Package("2.0.0rc0") if name == "numpy" else describe(name, *others)
+
+    describe = software.describe
+    monkeypatch.setattr(software, "describe", pretend)
+    with pytest.raises(stencil.JobFailed, match=r"`shrink`.*package `numpy`.*has 2.0.0rc0"):
+        run(mixed, shrink)
+    monkeypatch.setenv("STENCIL_COMPARE_MACHINES", "0")
+    np.testing.assert_array_equal(run(mixed, shrink)[0], START / 3)
 
 
 def test_a_machine_that_preloads_other_maths_is_left_out(tmp_path):
@@ -703,6 +667,8 @@ def test_a_machine_that_preloads_other_maths_is_left_out(tmp_path):
         with pytest.MonkeyPatch.context() as patch:
             patch.setenv("LD_PRELOAD", f"{other}.so")
             cluster.run("up", "--machines", 3, "--cores", 1)
+        result, machines = run(cluster, lambda u: u.fill(abs(3 + 4j)))
+        assert machines == {"m0", "m1"}
         for kernel in grow, in_c(tmp_path, "exp"):
             result, machines = run(cluster, kernel)
             assert result.tolist() == [*map(math.exp, START)]

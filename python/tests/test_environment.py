@@ -1,0 +1,129 @@
+"""A job keeps its first driver's environment, and logs no secret."""
+
+import os
+
+import pytest
+from support import Cluster, run
+
+import stencil
+
+MODEL = """
+import os, sys
+import stencil
+
+def option(name):
+    return float(os.environ[name])
+
+KERNELS = {
+    "named": lambda u: u.__iadd__(option("RATE")).sum(),
+    "computed": lambda u: u.__iadd__(option("rate".upper())).sum(),
+    "program": lambda u: u.__iadd__(float(os.popen("echo $RATE").read())).sum(),
+    "arguments": lambda u: u.__iadd__(float(getattr(sys, "ARGV".lower())[2])).sum(),
+}
+kernel = KERNELS.get(sys.argv[1]) or stencil.build("force.c").force
+with stencil.Job(workers=1) as job:
+    u = job.grid((4,), (1,)).field("u")
+    for step in job.steps(6, stencil.State()):
+        job.launch(kernel, stencil.write(u), reduce="sum" if sys.argv[1] in KERNELS else None)
+        job.wait()
+        if step == 2 and not os.path.exists("died"):
+            open("died", "w").close()
+            os._exit(9)
+    print(u.fetch()[0])
+"""
+FORCE = """#include <stdlib.h>
+#include "stencil.h"
+int force(stencil_task *task) {
+  *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += atof(getenv("RATE"));
+  return STENCIL_OK;
+}
+"""
+
+
+def is_in(folder, text):
+    return any(text in it.read_bytes() for it in folder.rglob("*") if it.is_file())
+
+
+@pytest.fixture
+def drive(cluster, tmp_path, kernel):
+    (tmp_path / "model.py").write_text(MODEL)
+    (tmp_path / "force.c").write_text(FORCE)
+
+    def drive(code, rate, login):
+        words = "model.py", "--name", f"rate-{kernel}", "--", kernel, rate
+        variables = {"RATE": str(rate), "LOGIN_NUMBER": login, "KRB5CCNAME": login}
+        return cluster.run("run", *words, code=code, cwd=tmp_path, env=os.environ | variables)
+
+    drive(9, 1, "first")
+    cluster.run("export", f"rate-{kernel}", tmp_path / "export")
+    return drive
+
+
+@pytest.mark.parametrize("kernel", ["named", "native"])
+def test_a_rerun_is_refused_for_a_variable_that_a_kernel_names_and_for_no_other(drive):
+    assert "`RATE`, and the job's first driver had '1'" in drive(3, 2, "first")[1]
+    assert drive(0, 1, "second")[0] == "6.0\n"
+
+
+@pytest.mark.parametrize(("kernel", "name"), [("computed", "RATE"), ("arguments", "sys.argv")])
+def test_so_is_a_task_that_reads_one(drive, cluster, kernel, name):
+    assert f"it reads `{name}`, of which this driver has another" in drive(1, 2, "first")[1]
+    cluster.run("retry", f"rate-{kernel}")
+    assert drive(0, 1, "second")[0] == "6.0\n"
+
+
+@pytest.mark.parametrize("kernel", ["program"])
+def test_a_program_keeps_the_first_value_until_the_job_is_resumed(drive, cluster, tmp_path):
+    out, errors = drive(0, 2, "first")
+    assert out == "6.0\n"
+    assert "kernels keep the values that the job began with of RATE" in errors
+    assert not is_in(tmp_path / "export", b"LOGIN_NUMBER")
+    cluster.run("resume", tmp_path / "export")
+    assert drive(0, 2, "first")[0] == "9.0\n"
+
+
+def test_a_secret_is_each_machines_own_and_is_never_logged(tmp_path, monkeypatch):
+    (tmp_path / "force.c").write_text(FORCE.replace("RATE", "SHIFT_KEY"))
+    kernels = stencil.build(tmp_path / "force.c").force, lambda u: u.fill(os.environ["SHIFT_KEY"])
+
+    def answer(kernel):
+        with stencil.Job(cluster=cluster.folder) as job:
+            u = job.grid((2,), (2,)).field("u")
+            job.launch(kernel, stencil.write(u))
+            return {*u.fetch().tolist()}, len(cluster.job(job.name)["workers"])
+
+    monkeypatch.setenv("SHIFT_KEY", "1")
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        monkeypatch.setenv("SHIFT_KEY", "918273645")
+        monkeypatch.setenv("BASIN", "the Weddell Sea")
+        assert answer(lambda u: u.fill(len(dict(os.environ)["BASIN"]))) == ({15}, 1)
+        for kernel in kernels:
+            with pytest.raises(stencil.JobFailed, match=r"`SHIFT_KEY`.*start the nodes with it"):
+                answer(kernel)
+        cluster.run("up", "--machines", 2, "--cores", 1)
+        assert [*map(answer, kernels)] == [({918273645}, 1)] * 2
+    assert is_in(cluster.folder, b"the Weddell Sea")
+    assert not is_in(tmp_path, b"918273645")
+
+
+def test_a_listed_library_may_set_a_variable_as_a_task_imports_it(monkeypatch):
+    def kernel():
+        import netCDF4  # noqa: F401
+
+        return "hdf5_plugin_path".upper() in os.environ
+
+    monkeypatch.delenv("HDF5_PLUGIN_PATH", raising=False)
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        assert [float(job.launch(kernel, reduce="min")) for _ in range(2)] == [1, 1]
+
+
+def test_a_driver_hashes_strings_as_its_hosts_do(tmp_path):
+    (script := tmp_path / "model.py").write_text(
+        "import stencil\n"
+        "with stencil.Job() as job:\n"
+        "    job.graph(1)\n"
+        "    print(int(job.launch(lambda: hash('sea') % 9973, reduce='max')), hash('sea') % 9973)"
+    )
+    in_host, in_driver = run("run", script, "--reference")[0].split()
+    assert in_host == in_driver
