@@ -57,7 +57,7 @@ mod reference;
 mod session;
 
 pub use backend::{Backend, Interrupt};
-pub use cluster::{Cluster, Events, Key, Status, job_spec};
+pub use cluster::{Cluster, Events, Key, Status, job_spec, report_refusal};
 pub use error::{Error, Exit, Misuse, Result};
 pub use handle::{FieldRef, KernelRef, Scope, SubsetRef, TopologyRef, Value, Variable};
 pub use job::{DriverState, History, Job, TilingBasis};

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
 use stencil_client::protocol::client::Claim;
+use stencil_client::protocol::environment::NOTE;
 use stencil_client::{self as client, KernelRef, Monitor, bar};
 use stencil_kernels::debug::DebugLoader;
 use stencil_kernels::{KeptFiles, Loader};
@@ -336,6 +337,13 @@ impl Job {
         Ok(self.driver()?.job.has_shipped(piece))
     }
 
+    /// The pieces that describe the job's first driver.
+    fn notes(&self) -> PyResult<Vec<Vec<u8>>> {
+        let driver = self.driver()?;
+        let code = driver.job.structure().schema().code.values();
+        Ok(code.filter(|it| it.starts_with(NOTE)).map(|it| it.to_vec()).collect())
+    }
+
     fn discard(&self, hashes: Vec<[u8; 32]>) -> PyResult<()> {
         self.call(|job| job.discard(hashes.into_iter().map(CodeHash).collect()))
     }
@@ -346,7 +354,10 @@ impl Job {
             let schema = job.structure().schema();
             let sources = schema.kernels.iter().filter_map(KernelSpec::code).copied();
             let needed: BTreeSet<_> = sources.chain(KeptFiles::pieces(schema)).collect();
-            let large = schema.code.iter().filter(|(_, piece)| piece.len() > MARK_BYTES_MAX);
+            let large = schema
+                .code
+                .iter()
+                .filter(|(_, it)| it.len() > MARK_BYTES_MAX && !it.starts_with(NOTE));
             let gone = large.map(|(&hash, _)| hash).filter(|it| !needed.contains(it)).collect();
             job.discard_inherited(gone)
         })
