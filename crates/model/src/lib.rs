@@ -28,6 +28,7 @@ mod random;
 mod reduction;
 mod scalar;
 mod schema;
+pub mod secrets;
 mod statement;
 mod structure;
 mod terms;

@@ -39,6 +39,11 @@ impl Bundle {
         postcard::to_stdvec(self).expect("a bundle always encodes")
     }
 
+    /// What the bundle in `code` needs of a machine.
+    pub fn platform_of(code: &[u8]) -> Option<Platform> {
+        Self::decode(code).ok()?.platform
+    }
+
     /// Whether any of the files asks for environment variables.
     pub fn reads_environment(&self) -> bool {
         let reads = |name: &String| name.contains("getenv") || name.contains("get_environment");

@@ -3,11 +3,13 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::CString;
+use std::ffi::{CString, OsStr};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use stencil_model::{KernelError, secrets};
 
 use super::files::MISSING_FOLDER;
 use crate::Role;
@@ -25,6 +27,20 @@ pub struct DriverContext {
     pub variables: Vec<(Vec<u8>, Vec<u8>)>,
     /// Where relative paths start, unless the library opens no files.
     pub folder: Option<PathBuf>,
+}
+
+impl DriverContext {
+    /// Replaces the digest of each secret by this process's own value, if that is the driver's.
+    pub(super) fn reveal_secrets(&mut self) -> Result<(), KernelError> {
+        for (name, value) in &mut self.variables {
+            let own = std::env::var_os(OsStr::from_bytes(name));
+            let revealed = secrets::reveal(name, value, own.as_deref().map(OsStr::as_bytes));
+            *value = revealed
+                .ok_or_else(|| KernelError::unlike_machine(secrets::difference(name)))?
+                .to_vec();
+        }
+        Ok(())
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -89,8 +89,10 @@ impl Libraries {
         schema: &Schema,
         role: Role,
     ) -> Result<NativeKernel, KernelError> {
-        let config: NativeConfig =
+        let mut config: NativeConfig =
             postcard::from_bytes(&spec.config).map_err(|_| "its config is damaged")?;
+        let earlier = config.setups.iter_mut().filter_map(|call| call.context.as_mut());
+        earlier.chain([&mut config.context]).try_for_each(DriverContext::reveal_secrets)?;
         let (environment, mut loaded) =
             (Environment::new(config.context.clone(), role), self.0.lock());
         let library = match loaded.get(&hash) {
