@@ -496,7 +496,7 @@ def _variables_in(path: str) -> frozenset[str]:
     """The strings in a compiled module that may name environment variables, if it reads any."""
     code = pathlib.Path(path).read_bytes() if path.endswith(".so") else b""
     found = re.findall(rb"[A-Z][A-Z0-9_]{2,}(?=\0)", code) if b"getenv" in code else ()
-    return frozenset(name for name in map(bytes.decode, found) if settings.is_sent_unasked(name))
+    return frozenset(map(bytes.decode, found))
 
 
 def _loaded(packages: set[str]) -> list[ModuleType]:
