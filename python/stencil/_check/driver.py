@@ -229,7 +229,7 @@ class SerialLauncher(Launcher):
             return
         for call in self._calls:
             if call.known:
-                # Whatever else has changed shows in the fingerprint or the preferences.
+                # Whatever else has changed shows in the fingerprint.
                 call.variables = [
                     it for it in call.variables if it[2] is not introspect.read(*it[:2])
                 ]
@@ -238,8 +238,7 @@ class SerialLauncher(Launcher):
                     call.is_in_driver = False
                     now = self._snapshot(call.known.kernel).snapshot.image
                     then = call.known.snapshot.image
-                    is_alike = now.fingerprint == then.fingerprint
-                    call.is_in_driver = is_alike and now.preferences == then.preferences
+                    call.is_in_driver = now.fingerprint == then.fingerprint
         files.forget_writers(self._job)
         try:
             self._job.wait()

@@ -38,7 +38,7 @@ class _Inspected(Kernels):
         changed += [
             f"the cache of `{it.__name__}`" for it, n in caches if it.cache_info().misses > n
         ]
-        for variable in (*changed, *self.restored):
+        for variable in changed:
             trace.add("changed", variable=variable, kernel=self.place[0], iteration=self.place[2])
         return result
 
