@@ -448,7 +448,6 @@ class Surroundings:
     def remember(self, job: JobCore, declared: list[Any]) -> None:
         """Notes the variables as the loop begins. Restart points save the `declared` objects."""
         self._job, self._declared = job, {id(item) for item in declared}
-        self._libraries = settings.libraries_with_settings()
         self._before = {
             key: (self._hash(name, value, None), self._hash(name, value, set()))
             for key, name, value in (*self._carried(), *self._suspects())
@@ -614,9 +613,7 @@ class Surroundings:
             yield (depth, f"`{name}`"), name, value
         for code in self._code_of_state:
             yield (id(code), f"something that `{code.__name__}` holds or uses"), "", code
-        others = {f"the settings of {name}": read() for name, read in self._libraries.items()}
-        for name in preferences.GROUPS:
-            others[f"a setting of {name.lstrip('_')}"] = preferences.chosen(name)
+        others: dict[str, Any] = {f"a setting of {k}": it for k, it in settings.chosen().items()}
         others["what `builtins` holds"] = preferences.changed_builtins()
         others["the working directory"] = os.getcwd()
         others["the environment"] = dict(os.environ)
