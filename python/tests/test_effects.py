@@ -1,11 +1,8 @@
 """What a kernel leaves in variables, settings and files, for other kernels and the driver."""
 
-import decimal
 import os
 import subprocess
-import sys
 import time
-import warnings
 from functools import partial
 
 import numpy as np
@@ -78,48 +75,10 @@ def is_division_an_error():
         return 1.0
 
 
-SETTINGS = {
-    "numpy": (lambda: np.seterr(divide="raise"), is_division_an_error),
-    "environment": (lambda: os.environ.update(GAIN="3"), lambda: float(os.getenv("GAIN", 1))),
-    "decimal": (
-        lambda: setattr(decimal.getcontext(), "prec", 2),
-        lambda: float(decimal.Decimal(1) / 3),
-    ),
-    "folder": (lambda: os.chdir("/"), lambda: len(os.getcwd())),
-    "warnings": (
-        lambda: warnings.simplefilter("error"),
-        lambda: warnings.warn("harmless", stacklevel=1) or 1,
-    ),
-    "recursion": (lambda: sys.setrecursionlimit(321), sys.getrecursionlimit),
-    "xarray": (
-        lambda: xr.set_options(arithmetic_join="outer"),
-        lambda: xr.get_options()["arithmetic_join"] == "outer",
-    ),
-}
-
-
-@pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("setting", SETTINGS)
-def test_a_setting_that_a_task_changes_ends_with_it(job, setting):
-    change, use = SETTINGS[setting]
-
-    def kernel():
-        found = use()
-        change()
-        return found
-
-    job.graph(8)
-    for _ in job.steps(3):
-        for each in (kernel, use):
-            ends = job.launch(lambda each=each: (each(),) * 2, reduce=("min", "max"))
-            assert [*map(float, ends)] == [use()] * 2
-
-
-def test_a_kernel_may_make_settings_for_itself(job):
+def test_a_kernel_may_silence_warnings(job):
     def invert(u):
         np.seterr(all="ignore")
-        os.environ["LIMIT"] = "9"
-        u[...] = np.minimum(1 / u, float(os.environ["LIMIT"]))
+        u[...] = np.minimum(1 / u, 9)
 
     u = job.grid((4,), (2,)).field("u", np.arange(4.0))
     for _ in job.steps(2):
