@@ -13,7 +13,7 @@ from contextlib import contextmanager, suppress
 from importlib.machinery import ExtensionFileLoader, ModuleSpec
 from typing import Any, NamedTuple
 
-from stencil._capture import fortran, settings
+from stencil._capture import settings
 from stencil._capture.guards import Guards, are_equal
 from stencil._capture.introspect import ABSENT, attributes
 from stencil._capture.restoring import fill_instance
@@ -187,8 +187,6 @@ class PackageVariables:
                     self._assign(owner, name[0], value, homes.get((module, steps)))
                     if at < len(kept):
                         self._guard_entry((module, name[0]), owner, name[0])
-            elif fortran.is_fortran(owner):
-                fortran.assign(owner, name, value)
             # A package may make the owner on demand, and not have done so here.
             elif hasattr(owner, "__dict__") and not issubclass(type(owner), StandIn):
                 self._assign(owner, name, value, homes.get((module, steps)))

@@ -72,7 +72,8 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         let here = std::env::current_dir().map_err(Error::bad_input)?.display().to_string();
         let runner = ["stencil", "run", &file, "--name", &name, "--submitted-from", &here];
         let number = args.number.job_number.map(|number| format!("--job-number={number}"));
-        let options = number.into_iter().chain(args.cpu.word()).chain(["--".into()]);
+        let same = args.number.same_script.then(|| "--same-script".into());
+        let options = number.into_iter().chain(same).chain(args.cpu.word()).chain(["--".into()]);
         driver.command.splice(..0, runner.map(String::from).into_iter().chain(options));
     } else if args.cpu.word().is_some() {
         return Err(Error::bad_input("--cpu is for a script; give it to the command itself"));
