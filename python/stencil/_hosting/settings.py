@@ -28,7 +28,7 @@ def received(sent: Settings, load: Callable[[bytes], Any]) -> Settings:
         return call
 
     def all_of(values: Values) -> Values:
-        return {key: function(key, it) if type(it) is Pickled else it for key, it in values.items()}
+        return {k: function(k, it) if type(it) is Pickled else it for k, it in values.items()}
 
     return {name: all_of(values) for name, values in sent.items()}
 
