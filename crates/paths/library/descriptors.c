@@ -243,17 +243,8 @@ REPLACE(int, fclose, FILE *stream) {
     return ORIGINAL(fclose)(stream);
 }
 
-// The entry of a descriptor that belongs to this thread's owner, and has been opened for writing.
-static struct descriptor *find_held(int file) {
-    struct descriptor *it = find(file);
-    bool is_own = it && it->state != UNWRITTEN && it->owner == current_owner();
-    return is_own && is_current(file, it) ? it : NULL;
-}
-
-// Returns whether the log is new, or has been added to since the last time.
-static bool flush_log(int file, struct descriptor *it) {
-    if (it->stream) fflush(it->stream);
-    if (it->flush_units) it->flush_units(NULL);
+// Whether the log is new, or has been added to since the last time.
+static bool has_news(int file, struct descriptor *it) {
     off_t offset = syscall(SYS_lseek, file, 0L, SEEK_CUR);
     bool is_news = !it->is_reported || offset != it->reported_offset;
     it->is_reported = true;
@@ -265,9 +256,14 @@ static bool flush_log(int file, struct descriptor *it) {
 
 EXPORT void stencil_paths_report_open_files(void) {
     for (int file = 0; file < tracked_end; file++) {
-        struct descriptor *it = find_held(file);
+        struct descriptor *it = find(file);
+        if (!it || it->owner != current_owner() || !is_current(file, it)) continue;
+        if (it->stream) fflush(it->stream);
+        if (it->flush_units) it->flush_units(NULL);
+        // A unit that is unwritten even now is an input. Anything else may hide a buffer.
+        if (it->state == UNWRITTEN && it->flush_units) continue;
         struct path path;
-        if (it && (it->state != LOG || flush_log(file, it)) && path_of_descriptor(file, &path))
+        if ((it->state != LOG || has_news(file, it)) && path_of_descriptor(file, &path))
             tell(it->state == LOG ? HELD_LOG : HELD, path.text);
     }
 }

@@ -1,5 +1,5 @@
-// Makes gfortran's `position="append"` really append. By itself it only seeks to the end, so two
-// processes would overwrite each other's lines.
+// Finds how to flush gfortran's units, and makes its `position="append"` really append. By itself
+// that only seeks to the end, so two processes would overwrite each other's lines.
 #include "internal.h"
 
 #include <dlfcn.h>
@@ -25,7 +25,7 @@ struct open_statement {
 
 enum { HAS_ACCESS = 1 << 10, HAS_FORM = 1 << 11, HAS_POSITION = 1 << 13 };
 
-__thread void (*appending_fortran)(const int *);
+__thread struct fortran_opening fortran_opening;
 
 static bool says(const char *text, size_t length, const char *word) {
     return length >= strlen(word) && !strncasecmp(text, word, strlen(word));
@@ -53,9 +53,9 @@ REPLACE(void, _gfortran_st_open, struct open_statement *statement) {
     void (*original)(struct open_statement *) = dlsym(scope, "_gfortran_st_open");
     if (observer_address()) {
         void *flush = dlvsym(scope, "_gfortran_flush_i4", "GFORTRAN_8");
-        appending_fortran = flush && appends_text(statement) ? flush : NULL;
+        fortran_opening = (struct fortran_opening){flush, flush && appends_text(statement)};
     }
     if (caller) dlclose(caller);
     original(statement);
-    appending_fortran = NULL;
+    fortran_opening = (struct fortran_opening){0};
 }

@@ -130,5 +130,9 @@ int open_noted(int folder, const char *path, int flags, mode_t mode);
 
 // fortran.c
 
-// While this thread is in a Fortran `open` that appends text, the `flush` of that run-time library.
-extern __thread void (*appending_fortran)(const int *);
+// The `open` statement of Fortran that this thread is in.
+extern __thread struct fortran_opening {
+    // That of its run-time library, or null outside such a statement.
+    void (*flush_units)(const int *);
+    bool appends_text;
+} fortran_opening;

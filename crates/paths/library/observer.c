@@ -168,7 +168,7 @@ EXPORT void stencil_paths_observe_thread(const char *address, uint64_t owner) {
     if (!scope && !(scope = calloc(1, sizeof *scope))) abort();
     memcpy(scope->address, address, strnlen(address, ADDRESS_MAX - 1) + 1);
     scope->owner = owner;
-    appending_fortran = NULL;
+    fortran_opening = (struct fortran_opening){0};
 }
 
 EXPORT bool stencil_paths_set_paused(bool is_now_paused) {

@@ -34,7 +34,7 @@ bool note_opening(int folder, const char **path, int flags, struct path *room, e
         return true;
     }
     *path = given;
-    if (kind != EMPTY && mode == O_RDWR && !appending_fortran) {
+    if (kind != EMPTY && mode == O_RDWR && !fortran_opening.appends_text) {
         if (!note(READ, folder, path, room)) return false;
         *path = given;
     }
@@ -44,16 +44,14 @@ bool note_opening(int folder, const char **path, int flags, struct path *room, e
 int open_noted(int folder, const char *path, int flags, mode_t mode) {
     struct path room;
     enum state state;
-    bool is_fortran_log = appending_fortran && (flags & O_ACCMODE) != O_RDONLY &&
+    bool is_fortran_log = fortran_opening.appends_text && (flags & O_ACCMODE) != O_RDONLY &&
                           !(flags & (O_TRUNC | O_EXCL));
     if (is_fortran_log) flags |= O_APPEND;
     if (!note_opening(folder, &path, flags, &room, &state)) return -1;
     int file = ORIGINAL(openat)(folder, path, flags, mode);
     struct descriptor *tracked = track(file, state);
-    if (tracked && is_fortran_log) {
-        tracked->is_fortran_log = tracked->is_unread = true;
-        tracked->flush_units = appending_fortran;
-    }
+    if (tracked) tracked->flush_units = fortran_opening.flush_units;
+    if (tracked && is_fortran_log) tracked->is_fortran_log = tracked->is_unread = true;
     return file;
 }
 

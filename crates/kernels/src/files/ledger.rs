@@ -201,6 +201,10 @@ impl Ledger {
         self.entries.values().any(|it| it.effect >= Effect::Appended)
     }
 
+    pub fn has_used(&self, path: &Path) -> bool {
+        self.entries.contains_key(path)
+    }
+
     /// Whether the task has done more to the path than append.
     pub fn has_rewritten(&self, path: &Path) -> bool {
         self.entries.get(path).is_some_and(|it| it.effect >= Effect::Updated)

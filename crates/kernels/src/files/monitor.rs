@@ -209,10 +209,11 @@ impl Monitor {
         };
         let privately_changed = repeat.and_then(|it| it.changed(path));
         let is_rewritten = ledger.as_ref().is_some_and(|it| it.has_rewritten(path));
+        let is_known = ledger.as_ref().is_some_and(|it| it.has_used(path));
         if is_log && !is_rewritten && privately_changed.is_none() {
             let is_jobs = self.context.is_log(path);
             ledger.filter(|_| is_jobs).into_iter().for_each(|it| it.note_addition(path));
-        } else if is_rewritten || privately_changed.is_some() || self.context.is_log(path) {
+        } else if is_known || privately_changed.is_some() || self.context.is_log(path) {
             self.held.get_or_insert(privately_changed.unwrap_or_else(|| path.into()));
         }
     }
@@ -297,9 +298,9 @@ impl Monitor {
 fn left_open(path: &Path) -> String {
     format!(
         "it leaves `{}` open for writing, but the next task may run in another process, and a lost \
-         process loses what it has buffered; close the file in each task, or use `job.output`. Only \
-         a log may stay open: a file that Python or C opens with mode \"a\", or Fortran text with \
-         position=\"append\", and that the task does not also empty",
+         process loses what it has buffered; close the file in each task, open it only to read, or \
+         use `job.output`. A log may stay open: a file that Python or C opens with mode \"a\", or \
+         Fortran text with position=\"append\", and that the task does not also empty",
         path.display()
     )
 }

@@ -1,0 +1,89 @@
+"""Generated uses of files match plain Python or are refused, and the remedy then makes them match.
+
+`GENERATED_FIRST` and `GENERATED_COUNT` choose the seeds. Programs that follow the guide share a job,
+and may not be refused. A careless one has a job to itself, since a refusal ends that.
+"""
+
+import json
+import os
+import random
+import subprocess
+import sys
+import tempfile
+from contextlib import chdir
+from pathlib import Path
+
+import file_programs as programs
+import pytest
+from support import HERE, PATIENCE_S, Cluster
+
+import stencil
+
+FIRST = int(os.environ.get("GENERATED_FIRST", 0))
+COUNT = int(os.environ.get("GENERATED_COUNT", 60))
+BATCH = 20
+REMEDIES = ("job.wait()", "partition in the file's name", "name of its own", "its own name")
+KILLED = 9
+
+
+@pytest.fixture(scope="module")
+def harmed(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), machines=3, cores=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def fortran():
+    return str(stencil.build(HERE / "file_actions.f90").path)
+
+
+def prepared(parent, batch):
+    folder = Path(tempfile.mkdtemp(prefix="job", dir=parent))
+    for seed in batch:
+        (folder / str(seed)).mkdir()
+        programs.act("python", "write", f"{folder}/{seed}/a0.txt", "", 100)
+        programs.act("netcdf", "write", f"{folder}/{seed}/a0.nc", "", 100 + seed % 2)
+    return chdir(folder)
+
+
+def refusal(batch, faults, command, cluster, library, parent):
+    """Runs the programs as one job, which must match plain Python unless this returns its error."""
+    with prepared(parent, batch):
+        wanted = {
+            seed: (programs.run_plainly(steps, library), programs.files_of(seed))
+            for seed, steps in batch.items()
+        }
+    with prepared(parent, batch):
+        plan = {"programs": [*batch.values()], "faults": [*faults.items()], "library": library}
+        Path("plan.json").write_text(json.dumps(plan, default=vars))
+        line = [sys.executable, *command, HERE / "file_programs.py"]
+        variables = os.environ | {"STENCIL_CLUSTER": str(cluster.folder)}
+        options = {"env": variables, "capture_output": True, "text": True, "timeout": PATIENCE_S}
+        while (done := subprocess.run(line, **options)).returncode == KILLED:
+            pass
+        if done.returncode:
+            return f"{done.stderr[-1500:]}\n{faults} {command}"
+        for seed, sums in zip(batch, json.loads(done.stdout), strict=True):
+            assert (sums, programs.files_of(seed)) == wanted[seed], (batch[seed], faults, command)
+    return None
+
+
+@pytest.mark.parametrize("first", range(FIRST, FIRST + COUNT, BATCH))
+@pytest.mark.parametrize("is_careful", [True, False])
+def test_programs_that_use_files(harmed, fortran, tmp_path, record_property, first, is_careful):
+    draw = random.Random(f"{first} {is_careful}")
+    kinds = ["worker", "workers", "driver"][: 2 + (first // BATCH % 3 == 2)]
+    faults = dict(zip(draw.sample(range(programs.STEPS), len(kinds)), kinds, strict=True))
+    command = draw.choice([[], ["-m", "stencil", "run"]])
+    remedy = programs.name_each_version if "driver" in kinds else programs.follow_guide
+
+    def run(batch):
+        return refusal(batch, faults, command, harmed, fortran, tmp_path)
+
+    if is_careful:
+        seeds = range(first + 1, first + BATCH)
+        assert not (error := run({it: remedy(programs.generate(it)) for it in seeds})), error
+    elif error := run({first: (steps := programs.generate(first))}):
+        record_property("refused", True)
+        assert any(it in error for it in REMEDIES), (error, steps)
+        assert not (error := run({first: remedy(steps)})), error

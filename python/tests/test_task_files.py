@@ -1,0 +1,208 @@
+"""Tasks that write files give plain Python's answer, also when they run again, or are refused."""
+
+import ctypes.util
+import functools
+import os
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import netCDF4
+import numpy as np
+import pytest
+from support import Cluster, wait_for
+
+import stencil
+from stencil import TASK, write
+
+NATIVE = {
+    "k.f90": """
+integer(c_int) function in_fortran(task) bind(C)
+  use stencil
+  type(stencil_task) :: task
+  integer :: last
+  open(10, file="log", position="append")
+  write(10, "(I1)") task%iteration
+  backspace(10)
+  read(10, *) last
+  close(10)
+  in_fortran = STENCIL_OK
+end function
+""",
+    "k.c": """
+#include <stdio.h>
+#include <stencil.h>
+int in_c(stencil_task *task) {
+  FILE *file = fopen("log", "r+");
+  if (!file || fgetc(file) != 'x' || fseek(file, 0, SEEK_END)) return 1;
+  return fprintf(file, "%ld\\n", (long)task->iteration) < 0 || fclose(file) ? 1 : STENCIL_OK;
+}
+int count(stencil_task *task) {
+  int calls = 0;
+  FILE *file = fopen("count", "r");
+  if (file && (fscanf(file, "%d", &calls) != 1 || fclose(file))) return 1;
+  *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += ++calls;
+  file = fopen("draft", "w");
+  fprintf(file, "%d", calls);
+  return fclose(file) || rename("draft", "count") ? 1 : STENCIL_OK;
+}
+int count_twice(stencil_task *task) {
+  static int calls;
+  *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += ++calls;
+  return count(task);
+}
+""",
+}
+STATIC_PROGRAM = """
+#include <stdio.h>
+int main(void) {
+  int number;
+  FILE *file = fopen("sum.txt", "r+");
+  return fscanf(file, "%d", &number) != 1 || fseek(file, 0, 0) || !fprintf(file, "%d", number + 1);
+}
+"""
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+@pytest.fixture(scope="module")
+def native(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("native")
+    for name, source in NATIVE.items():
+        (folder / name).write_text(source)
+    return stencil.build(*(folder / name for name in NATIVE))
+
+
+@pytest.fixture(scope="module")
+def harmed(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), machines=3, cores=1) as cluster:
+        yield cluster
+
+
+def lose_workers(cluster, job):
+    before = len(cluster.events(job.name, "resumed"))
+    for pid in cluster.pids("worker"):
+        os.kill(pid, signal.SIGKILL)
+    wait_for(lambda: len(cluster.events(job.name, "resumed")) > before)
+
+
+def stores():
+    return {it for folder in Path.cwd().parents for it in folder.glob(".stencil-undo-*/*/*/sum.nc")}
+
+
+def test_a_replay_starts_from_the_files_of_its_checkpoint(harmed, native):
+    subprocess.run(
+        ["cc", "-static", "-xc", "-", "-oadd"], input=STATIC_PROGRAM.encode(), check=True
+    )
+    Path("sum.txt").write_text("0")
+    with netCDF4.Dataset("sum.nc", "w") as dataset:
+        dataset.createVariable("sum", "f8")[...] = 0
+
+    def update(u, task):
+        with netCDF4.Dataset("sum.nc", "r+") as dataset:
+            dataset["sum"][...] += 1
+        stencil.uses("sum.txt")
+        subprocess.run("./add", check=True)
+        os.mkdir("next")
+        Path("next/step").write_text(str(task.iteration))
+        os.renames("next", f"steps/{task.iteration}")
+        u += len(os.listdir("steps"))
+
+    others = stores()
+    with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
+        u = job.grid((1,), (1,)).field("u")
+        for step in job.steps(4):
+            job.launch(update, write(u), TASK)
+            job.launch(native.count, write(u))
+            if step in (1, 2):
+                float(u.sum())
+                lose_workers(harmed, job)
+        assert u.fetch().tolist() == [20]
+        assert (copies := stores() - others)
+    with netCDF4.Dataset("sum.nc") as dataset:
+        assert dataset["sum"][...] == 4
+    assert [Path(it).read_text() for it in ("sum.txt", "count", "steps/1/step")] == [*"441"]
+    wait_for(lambda: not any(it.exists() for it in copies))
+
+
+def test_a_static_program_must_be_declared():
+    subprocess.run(
+        ["cc", "-static", "-xc", "-", "-oadd"], input=STATIC_PROGRAM.encode(), check=True
+    )
+    Path("sum.txt").write_text("0")
+    refusal = pytest.raises(stencil.JobFailed, match=r"starts `\./add`.*`stencil\.uses\(paths\)`")
+    with refusal, stencil.Job(reference=True) as job:
+        job.graph(1)
+        job.launch(lambda: os.system("env -i ./add") or None)
+
+
+def solve(name, is_removed, u, task):
+    path = Path(name.format(task.partition))
+    path.write_text(str(task.partition))
+    u += float(subprocess.getoutput(f"cat {path} 2>/dev/null") or 0)
+    if is_removed:
+        path.unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_tiles_need_work_files_of_their_own(venue, is_removed):
+    def run(name):
+        with stencil.Job(**venue) as job:
+            u = job.grid((3,), (3,)).field("u")
+            job.launch(functools.partial(solve, name, is_removed), write(u), TASK)
+            return u.fetch().tolist()
+
+    with pytest.raises(stencil.Error, match=r"in\.txt.*put the partition in the file's name"):
+        run("in.txt")
+    assert run("in_{}.txt") == [0, 1, 2]
+
+
+def test_tiles_may_share_folders_logs_and_the_systems_files(job):
+    def dump(task):
+        if not os.path.isdir("out"):
+            os.makedirs("out", exist_ok=True)
+        np.save(f"out/{task.partition}", task.partition)
+        with tempfile.TemporaryDirectory() as folder, open("log", "a") as log:
+            Path(folder, "work").write_text("")
+            print(ctypes.util.find_library("m"), file=log)
+        Path("absent").unlink(missing_ok=True)
+
+    job.graph(4)
+    job.launch(dump, TASK)
+    job.wait()
+    assert [np.load(f"out/{it}.npy") for it in range(4)] == [0, 1, 2, 3]
+
+
+def test_parts_of_automatic_tiles_write_no_files():
+    def run(tiles):
+        with stencil.Job(reference=True) as job:
+            u = job.grid((64, 64), tiles).field("u")
+            job.launch(lambda u, task: np.save(f"tile_{task.partition}", u), u, TASK)
+
+    with pytest.raises(stencil.JobFailed, match="give the grid fixed tiles"):
+        run("auto")
+    run((2, 1))
+    assert np.load("tile_1.npy").shape == (32, 64)
+
+
+@pytest.mark.parametrize("kernel", ["in_c", "in_fortran"])
+def test_an_audit_does_not_change_a_large_file(native, kernel):
+    Path("log").write_text("x" * (17 << 20) + "\n")
+    with stencil.Job(reference=True) as job:
+        u = job.grid((4,), (1,)).field("u")
+        for _ in job.steps(5):
+            job.launch(getattr(native, kernel), u)
+    assert Path("log").read_text().split()[1:] == [*"01234"]
+    os.remove("log")
+
+
+def test_an_audit_finds_state_in_a_kernel_that_updates_a_file(native):
+    with (
+        pytest.raises(stencil.JobFailed, match="depends on state"),
+        stencil.Job(reference=True) as job,
+    ):
+        job.launch(native.count_twice, write(job.grid((1,), (1,)).field("u")))
