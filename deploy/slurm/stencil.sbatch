@@ -6,8 +6,9 @@
 # Shortly before the time limit the job is exported and the script exits with 75. Submit the same
 # line again, on any number of nodes, and it carries on. Submit from a folder that all nodes share.
 #
-# The job is exported after any failure too. If that is impossible, the nodes keep their stores, and
-# the script says how to start the cluster on them again. A batch job that Slurm requeues does so itself.
+# The job is exported after any failure too, and in the grace period of a preemption. If that is
+# impossible, the nodes keep their stores, and the script says how to start the cluster on them again.
+# A batch job that Slurm requeues goes on from the stores that remain, or else from the newest export.
 #
 #   STENCIL                the stencil command                  [stencil]
 #   STENCIL_RESTART        where exports go and come from       [./JOBNAME.restart]
@@ -20,6 +21,7 @@
 #SBATCH --job-name=stencil
 #SBATCH --ntasks-per-node=1
 #SBATCH --no-kill
+#SBATCH --open-mode=append
 #SBATCH --signal=B:USR1@300
 
 # shellcheck disable=SC2317  # Some functions are called by traps, or on other nodes.
@@ -31,41 +33,51 @@ export STENCIL_JOB=$SLURM_JOB_NAME
 export STENCIL_CLUSTER=$PWD/stencil-${STENCIL_RECOVER:-$SLURM_JOB_ID}
 finished_mark=$PWD/stencil-$SLURM_JOB_ID.finished
 at_home=${HOME:-$PWD}/${STENCIL_CLUSTER##*/}
+command=("$@") requeues=${SLURM_RESTART_COUNT:-0}
 restart=${STENCIL_RESTART:-$PWD/$STENCIL_JOB.restart}
-readonly OUT_OF_TIME=75 JOIN_SECONDS=60 ENDED='finished|failed|cancelled' FINISHED='"state":"finished"'
+readonly OUT_OF_TIME=75 JOIN_SECONDS=60 STRANDED_SECONDS=30
+readonly ENDED='finished|failed|cancelled' FINISHED='"state":"finished"'
 # A checkpoint is not shown as saved while a part of its job's record is out of reach.
-readonly HAS_WORK='"checkpoint":[0-9]|no checkpoint counts as saved'
+readonly RECORD_LOST='no checkpoint counts as saved'
+readonly HAS_WORK="\"checkpoint\":[0-9]|$RECORD_LOST" STRANDED="\"state\":\"waiting\"|$RECORD_LOST"
+readonly NO_COPIES='some copies that the checkpoint needs are out of reach'
 
-# A step that shares the allocation with the others, and goes on when a node or a task is lost.
+# Becomes a step that shares the allocation with the others, and goes on when a node or a task is lost.
 step() {
-    srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none --mpi=none --input=none \
+    exec srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none --mpi=none --input=none \
         --quiet --ntasks-per-node=1 ${SLURM_CPUS_PER_TASK:+--cpus-per-task="$SLURM_CPUS_PER_TASK"} "$@"
 }
 
+on_node() (step --nodes=1 --ntasks=1 --nodelist="$1" "${@:2}")
+
 # Runs on each node: prints the data folder for a role. It is one that an earlier run has used, if that
-# is still there, since $TMPDIR may differ from one batch job to the next.
+# is still there, since $TMPDIR may differ from one batch job to the next. A new one gets a random
+# name, since a requeued batch job may have given up an earlier cluster of the same name.
 data_folder() {
     local name=$SLURMD_NODENAME-$1 folder
     while read -r folder; do
         [[ -d $folder ]] && echo "$folder" && return
     done < <(cat "$STENCIL_CLUSTER/folder-$name" 2>/dev/null)
-    echo "${STENCIL_SCRATCH:-${TMPDIR:-/tmp}}/${STENCIL_CLUSTER##*/}-$name"
+    echo "${STENCIL_SCRATCH:-${TMPDIR:-/tmp}}/${STENCIL_CLUSTER##*/}-$name-$RANDOM$RANDOM"
 }
 
-# Runs on each node: keeps a controller or a node running. At the end it removes its folder, but only
-# if the batch script has said that the cluster holds no work that is not exported.
+# Runs on each node: keeps a controller or a node running. USR2 stops it. It then removes its
+# folder, but only if the batch script has said that the cluster holds no work that is not exported.
 keep_running() {
     local role=$1 child='' code=0 data
     data=$(data_folder "$role")
     echo "$data" >>"$STENCIL_CLUSTER/folder-$SLURMD_NODENAME-$role"
     shift
-    trap 'kill -KILL $child 2>/dev/null; wait; [[ -e $STENCIL_CLUSTER/disposable ]] && rm -rf "$data"; exit 0' TERM
+    # A preemption's grace begins with a TERM to every process of every step. The export needs them.
+    trap '' TERM
+    trap 'kill -KILL $child 2>/dev/null; wait; [[ -e $STENCIL_CLUSTER/disposable ]] && rm -rf "$data"; exit 0' USR2
     # Exit code 2 is a mistake in the set-up, which another try would not fix.
     while [[ $code != 2 ]]; do
         "$STENCIL" "$role" --data "$data" --machine "$SLURMD_NODENAME" --quiet "$@" &
         child=$!
         wait "$child"
         code=$?
+        [[ ${1:-} != --trust-disk ]] || shift
         sleep 1
     done
     while sleep 1; do :; done
@@ -78,18 +90,24 @@ start() {
     step $placement bash -c "$(declare -f data_folder keep_running); keep_running \"\$@\"" "$role" "$role" "$@" &
 }
 
+start_controller() { start controller "--nodes=1 --ntasks=1 --nodelist=$1" "${@:3}" --advertise "$2"; }
+
+# Prints a free address on a node. It is none of the other arguments, since nodes may share a host.
+free_address() {
+    local address port
+    address=$(sinfo --noheader --nodes="$1" --format=%o | head -n 1)
+    while port=$(on_node "$1" "$STENCIL" free-port) || return
+        [[ " ${*:2} " == *" $address:$port "* ]]; do :; done
+    echo "$address:$port"
+}
+
 # Makes the cluster's folder, with a line for each controller in the file `placement`.
 create_cluster() {
-    local hosts host address port addresses=()
-    mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
+    local host addresses=()
     # The last nodes, since the first has the driver.
     local leaders=("${hosts[@]: -$((${#hosts[@]} >= 3 ? 3 : 1))}")
     for host in "${leaders[@]}"; do
-        address=$(sinfo --noheader --nodes="$host" --format=%o | head -n 1)
-        # Nodes that share a host could choose the same port.
-        while port=$(step --nodes=1 --ntasks=1 --nodelist="$host" "$STENCIL" free-port) || exit
-            [[ " ${addresses[*]} " == *" $address:$port "* ]]; do :; done
-        addresses+=("$address:$port")
+        addresses+=("$(free_address "$host" "${addresses[@]}")")
     done
     local init=("$STENCIL" init --controllers "$(IFS=,; echo "${addresses[*]}")")
     # A project's folder cannot hold the cluster's keys if other accounts can write to it.
@@ -111,22 +129,50 @@ refuse() {
     exit 1
 }
 
+has_export() { [[ -n $(ls -A "$restart" 2>/dev/null) ]]; }
+is_allocated() { [[ " ${hosts[*]} " == *" $1 "* ]]; }
+is_preempted() { [[ $(squeue --noheader --jobs="$SLURM_JOB_ID" --Format=State,PreemptTime) =~ ^RUNNING\ +[0-9] ]]; }
+is_stranded() { [[ $("$STENCIL" jobs --json 2>/dev/null) =~ $STRANDED ]]; }
+
+# Ends a recovery for the given reason. A requeued batch job then begins again, from the newest export.
+give_up_stores() {
+    # The checks that found fault with the stores may only have been cut short.
+    ! is_preempted || exit "$OUT_OF_TIME"
+    echo "$earlier_nodes" >"$STENCIL_CLUSTER/nodelist"
+    may_remove=''
+    if ((requeues == 0)) || ! has_export; then
+        refuse "$1. If they are lost, submit the same line without STENCIL_RECOVER, which goes on from the newest export."
+    fi
+    stop_processes
+    local kept=$SLURM_JOB_ID.$requeues
+    mv "$STENCIL_CLUSTER" "${STENCIL_CLUSTER%/*}/stencil-$kept"
+    echo "stencil: $1, so the stores on $earlier_nodes are set aside as stencil-$kept" >&2
+    STENCIL_RECOVER='' exec bash "$0" "${command[@]}"
+}
+
 # Controllers that found no logs would make a new, empty cluster under the old one's keys.
 check_logs() {
-    local host missing=() count=0
+    local host count=0
     while read -r host _; do
         count=$((count + 1))
-        step --nodes=1 --ntasks=1 --nodelist="$host" \
-            bash -c "$(declare -f data_folder); [[ -s \$(data_folder controller)/log/log.redb ]]" || missing+=("$host")
+        is_allocated "$host" && on_node "$host" \
+            bash -c "$(declare -f data_folder); [[ -s \$(data_folder controller)/log/log.redb ]]" || without_log+=("$host")
     done <"$STENCIL_CLUSTER/placement"
-    ((2 * ${#missing[@]} < count)) || refuse "the controllers' logs on ${missing[*]} are out of reach." \
-        "If they are lost, submit the same line without STENCIL_RECOVER, which goes on from the newest export."
+    ((2 * ${#without_log[@]} < count)) || give_up_stores "the controllers' logs on ${without_log[*]} are out of reach"
 }
 
 start_cluster() {
     local host address
+    # A replacement that was cut short may have left an address that never became a controller's.
+    cut -d ' ' -f 2 "$STENCIL_CLUSTER/placement" >"$STENCIL_CLUSTER/controllers"
     while read -r host address; do
-        start controller "--nodes=1 --ntasks=1 --nodelist=$host" --advertise "$address"
+        is_allocated "$host" || continue
+        if [[ $earlier_nodes == "$SLURM_JOB_NODELIST" || " ${without_log[*]} " == *" $host "* ]]; then
+            start_controller "$host" "$address"
+        else
+            # The nodes that could vouch for this log may be gone, but it is in the folder where it was written.
+            start_controller "$host" "$address" --trust-disk
+        fi
     done <"$STENCIL_CLUSTER/placement"
     # shellcheck disable=SC2086  # The options are several words.
     start node "--nodes=$SLURM_JOB_NUM_NODES --ntasks=$SLURM_JOB_NUM_NODES" ${STENCIL_NODE_OPTIONS:-}
@@ -143,6 +189,29 @@ await_nodes() {
     ((joined > 0))
 }
 
+# If a controller's node is gone, another node takes its place, so that the next loss is survived too.
+replace_controller() {
+    local placement=$STENCIL_CLUSTER/placement host address gone='' old new spare
+    while read -r host address; do
+        is_allocated "$host" || gone=$host old=$address
+    done <"$placement"
+    [[ -n $gone ]] || return 0
+    spare=$(printf '%s\n' "${hosts[@]}" | grep -vxFf <(cut -d ' ' -f 1 "$placement") | tail -n 1) || return
+    new=$(free_address "$spare" "$(xargs <"$placement")") || return
+    # The spare may itself have had a controller, which was replaced.
+    on_node "$spare" bash -c "$(declare -f data_folder); rm -rf \"\$(data_folder controller)\"" || return
+    sed -i "s/^$old\$/$new/" "$STENCIL_CLUSTER/controllers"
+    start_controller "$spare" "$new" --join
+    # It is refused until the new controller listens.
+    local deadline=$((SECONDS + JOIN_SECONDS)) answer
+    until answer=$("$STENCIL" replace-controller "$old" "$new" 2>&1); do
+        ((SECONDS < deadline)) || { echo "$answer" >&2; return 1; }
+        sleep 0.5
+    done
+    sed -i "s/^$gone .*/$spare $new/" "$placement"
+    echo "stencil: a controller on $spare has replaced the one on $gone" >&2
+}
+
 # Prints the state of the latest job of this name, or nothing if there is none. Fails without a leader.
 job_state() {
     "$STENCIL" jobs --json | { grep -F "\"name\":\"$STENCIL_JOB\"" || true; } | sed -n '$s/.*"state":"\([^"]*\)".*/\1/p'
@@ -150,7 +219,8 @@ job_state() {
 
 # Makes the job from its newest export, if it has one. Otherwise the driver makes it.
 begin_job() {
-    [[ -n $(ls -A "$restart" 2>/dev/null) ]] || return 0
+    has_export || return 0
+    echo "stencil: going on from the newest export in $restart" >&2
     "$STENCIL" resume "$restart" >&2
     is_rerun=1
 }
@@ -179,9 +249,29 @@ recover_job() {
         begin_job
     else
         [[ $state != failed ]] || "$STENCIL" retry "$STENCIL_JOB" >&2
+        echo "stencil: going on from the stores that were kept on $earlier_nodes" >&2
         is_rerun=1
     fi
     may_remove=1
+}
+
+# Tells the batch script once the stores that remain have proved not to hold all of the checkpoint.
+watch_stores() {
+    local sound_at=$SECONDS
+    while ((SECONDS - sound_at < STRANDED_SECONDS)); do
+        sleep 5
+        is_stranded || sound_at=$SECONDS
+    done
+    kill -USR2 $$
+}
+
+# Slurm tells only the steps that a preemption's grace has begun, so this one passes that on.
+watch_for_preemption() {
+    until is_preempted; do
+        on_node "$SLURMD_NODENAME" bash -c "trap 'exit 0' TERM USR2; $(declare -f is_preempted)
+            is_preempted || { sleep infinity & wait; }" || sleep 1
+    done
+    kill -USR1 $$
 }
 
 export_periodically() {
@@ -199,71 +289,122 @@ export_job() {
     return 1
 }
 
+# An answer without a leader may be out of date.
+current_jobs() { "$STENCIL" status --json | grep '"leader":true' >/dev/null && "$STENCIL" jobs --json; }
+
 # Exports the job unless it has finished or was cancelled. Fails if the stores may still hold work.
 export_work() {
     local jobs ours="\"name\":\"$STENCIL_JOB\""
-    # An answer without a leader may be out of date.
-    "$STENCIL" status --json | grep '"leader":true' >/dev/null && jobs=$("$STENCIL" jobs --json) || return 1
+    jobs=$(current_jobs) || return 1
+    if [[ $(grep -vE '"state":"(finished|cancelled)"' <<<"$jobs") == *"$ours"* ]]; then
+        # An export also fails if the job finishes meanwhile.
+        if export_job; then is_exported=1; else jobs=$(current_jobs) || return 1; fi
+    fi
     [[ $jobs != *"$FINISHED"* ]] || has_finished=1
     jobs=$(grep -vE '"state":"(finished|cancelled)"' <<<"$jobs")
-    if [[ $jobs == *"$ours"* ]] && export_job; then
-        is_exported=1
-        jobs=$(grep -vF "$ours" <<<"$jobs")
-    fi
+    [[ -z $is_exported ]] || jobs=$(grep -vF "$ours" <<<"$jobs")
     [[ ! $jobs =~ $HAS_WORK ]]
 }
+
+# Runs a function in the background, until the clean-up. Bash reports the killing of any job that it owns.
+in_background() {
+    "$@" &
+    watchers+=($!)
+    disown $!
+}
+
+stop_processes() {
+    kill -KILL "${watchers[@]}" ${driver:+"$driver"} 2>/dev/null || true
+    [[ -n $is_terminated ]] || scancel --signal=USR2 "$SLURM_JOB_ID" || true
+    # A step that is only just starting misses that, and Slurm refuses it while it ends the batch job.
+    # shellcheck disable=SC2046  # They are several process ids.
+    while kill -USR2 $(jobs -pr); do
+        sleep 1
+    done
+} 2>/dev/null
 
 clean_up() {
     local code=$? is_exported='' has_finished='' nodelist
     set +e
-    trap '' USR1 TERM
-    kill -KILL "$exporter" 2>/dev/null
-    if [[ -n $may_remove ]] && { [[ -z $may_hold_work ]] || export_work; }; then
-        touch "$STENCIL_CLUSTER/disposable"
+    trap '' USR1 USR2 TERM
+    kill -KILL "${watchers[@]}" 2>/dev/null
+    watchers=()
+    if [[ -n $may_remove ]] && { [[ -z $may_hold_work ]] || { [[ -z $is_terminated ]] && export_work; }; }; then
+        # A driver that still runs was cut short by Slurm, which may go on to requeue this batch job.
+        [[ -z $driver || -z $has_finished || -n $is_exported ]] ||
+            (set -o noclobber; : >"$finished_mark")
+        echo -n "${is_exported:+exported}" >"$STENCIL_CLUSTER/disposable"
     elif [[ -n $may_hold_work ]]; then
         nodelist=$(cat "$STENCIL_CLUSTER/nodelist" 2>/dev/null || echo "$SLURM_JOB_NODELIST")
         echo "stencil: the work is not exported, so the nodes keep their stores. To go on from them," \
             "submit the same line with STENCIL_RECOVER=${STENCIL_CLUSTER##*-} and --nodelist=$nodelist" >&2
     fi
     ((code == OUT_OF_TIME)) && [[ -z $is_exported ]] && code=1
-    kill -KILL "$driver" 2>/dev/null
-    scancel --signal=TERM "$SLURM_JOB_ID"
-    wait 2>/dev/null
-    if [[ -e $STENCIL_CLUSTER/disposable ]]; then
-        rm -rf "$STENCIL_CLUSTER"
-        # A driver that still runs was cut short by Slurm, which may go on to requeue this batch job.
-        [[ -z $driver || -z $has_finished || -n $is_exported ]] ||
-            (set -o noclobber; : >"$finished_mark")
+    stop_processes
+    [[ ! -e $STENCIL_CLUSTER/disposable ]] || rm -rf "$STENCIL_CLUSTER"
+    # Slurm takes a batch job that exits within its grace period for complete, and does not requeue it.
+    trap 'exit "$code"' TERM
+    if [[ -z $has_driver_ended ]] && is_preempted; then
+        echo "stencil: waiting for Slurm to requeue or cancel this batch job" >&2
+        sleep infinity &
+        wait $!
     fi
     exit "$code"
 }
 
-driver='' exporter='' is_rerun='' may_hold_work='' may_remove=''
+on_warning() {
+    trap '' USR1
+    if is_preempted; then echo "stencil: this batch job is being preempted"; else echo "stencil: the time limit is near"; fi >&2
+    exit "$OUT_OF_TIME"
+}
+
+driver='' has_driver_ended='' is_recovery='' is_rerun='' is_terminated='' may_hold_work='' may_remove=''
+earlier_nodes=$SLURM_JOB_NODELIST watchers=() without_log=()
+mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 if ! is_private "$STENCIL_CLUSTER" && is_private "$at_home"; then STENCIL_CLUSTER=$at_home; fi
 # The folder is there already in a recovery, and when Slurm has requeued this batch job under its old id.
 if is_own "$finished_mark"; then
     rm "$finished_mark"
     refuse "$STENCIL_JOB had finished before this batch job was requeued, so its driver is not run again."
+elif ((requeues > 0)) && is_private "$STENCIL_CLUSTER" && [[ -s $STENCIL_CLUSTER/disposable ]]; then
+    # The earlier run had exported its job, and was killed as it cleaned up.
+    rm -rf "$STENCIL_CLUSTER"
 elif [[ -e $STENCIL_CLUSTER/disposable ]]; then
     refuse "an earlier run had nothing left to keep. Delete ${STENCIL_CLUSTER##*/}, and see its output for how it ended."
 elif is_private "$STENCIL_CLUSTER" && [[ -s $STENCIL_CLUSTER/placement ]]; then
-    may_hold_work=1
+    is_recovery=1 may_hold_work=1 earlier_nodes=$(<"$STENCIL_CLUSTER/nodelist")
+elif ((requeues > 0)) && [[ ! -e $STENCIL_CLUSTER ]] && has_export; then
+    # If this was a recovery, its earlier run has exported what the stores held.
+    STENCIL_RECOVER=''
 elif [[ -n ${STENCIL_RECOVER:-} || -e $STENCIL_CLUSTER ]]; then
     refuse "$STENCIL_CLUSTER holds no cluster of yours to go on from. Submit from the folder in which that job ran, or start afresh." \
         "If it is yours, and nobody else has changed it, make it private with chmod 700."
 fi
 trap clean_up EXIT
-trap 'exit 143' TERM
-trap 'echo "stencil: the time limit is near" >&2; exit $OUT_OF_TIME' USR1
+# The batch script itself gets a TERM only when Slurm wants the nodes back at once.
+trap 'is_terminated=1; exit 143' TERM
+trap on_warning USR1
+trap 'give_up_stores "$NO_COPIES"' USR2
 
-if [[ -n $may_hold_work ]]; then check_logs; else create_cluster; fi
-start_cluster
-await_nodes
-if [[ -n $may_hold_work ]]; then recover_job; else begin_job; fi
+((requeues == 0)) || echo "stencil: this batch job was requeued, and now runs on $SLURM_JOB_NODELIST" >&2
+in_background watch_for_preemption
+if [[ -n $is_recovery ]]; then
+    check_logs
+    start_cluster
+    await_nodes || give_up_stores "the controllers elect no leader from their logs"
+    replace_controller || echo "stencil: a lost controller could not be replaced, so the cluster cannot lose another" >&2
+    recover_job
+    echo "$SLURM_JOB_NODELIST" >"$STENCIL_CLUSTER/nodelist"
+    in_background watch_stores
+else
+    create_cluster
+    start_cluster
+    await_nodes
+    begin_job
+fi
 may_hold_work=1
 if [[ -n ${STENCIL_EXPORT_EVERY:-} ]]; then
-    export_periodically "$STENCIL_EXPORT_EVERY" &
-    exporter=$!
+    in_background export_periodically "$STENCIL_EXPORT_EVERY"
 fi
 
 # A driver that is killed carries on when it is run again, unless a job of its has ended. It would then begin
@@ -279,4 +420,6 @@ for _ in 1 2 3 4 5; do
         break
     fi
 done
+if ((code != 0)) && [[ -n $is_recovery ]] && is_stranded; then give_up_stores "$NO_COPIES"; fi
+has_driver_ended=1
 exit "$code"

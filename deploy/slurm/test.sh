@@ -4,7 +4,8 @@
 #     test.sh VENV [TEST...]
 #
 # VENV is a Python environment that has Stencil and xarray.
-# It has four slurmd daemons, so that a job can span nodes and lose one.
+# Each test has a Slurm to itself, with four slurmd daemons, so that a job can span nodes and lose one.
+# The tests mostly wait, so SLURM_TESTS_AT_ONCE of them run side by side: by default 10.
 
 set -euo pipefail
 venv=$(realpath "$1") chosen_tests=("${@:2}")
@@ -15,13 +16,12 @@ if ! command -v slurmctld slurmd munged sbatch | awk 'END { exit NR != 4 }'; the
     DEBIAN_FRONTEND=noninteractive apt-get install -y -qq slurmctld slurmd slurm-client munge
 fi
 
-root=$(mktemp -d)
-export STENCIL STENCIL_PYTHON STENCIL_CONFIG='' STENCIL_SCRATCH=$root/scratch SLURM_CONF=$root/slurm.conf
+export STENCIL STENCIL_PYTHON STENCIL_CONFIG=''
 export STENCIL_NODE_OPTIONS="--cores 2"
 unset STENCIL_CLUSTER STENCIL_JOB STENCIL_RERUN
 # Its tasks only wait, so it takes about 20 s on four nodes of any host.
 readonly JOB=(bench ring --grid 4x4 --steps 500 --task-us 5000 --kernel wait --json)
-daemons=()
+readonly SLOW='preempt|one_other_node|lacks|finds_no_work|killed_driver'
 
 eventually() {
     local deadline=$((SECONDS + 180))
@@ -46,11 +46,17 @@ finish() {
     exit $code
 }
 
+# Starts the Slurm of the test with this number, and enters its working folder.
 start_slurm() {
-    # Nothing holds a port between its choice and its use, so these lie below all that clusters choose.
+    root=$(mktemp -d) daemons=()
+    export STENCIL_SCRATCH=$root/scratch SLURM_CONF=$root/slurm.conf
+    trap finish EXIT
+    # Nothing holds a port between its choice and its use, so these lie below all that clusters choose,
+    # in a range that no other test has.
     local -A chosen=()
+    local span=$((4000 / ${#tests[@]}))
     while ((${#chosen[@]} < 5)); do
-        local port=$((2000 + RANDOM % 4000))
+        local port=$((2000 + $1 * span + RANDOM % span))
         (: <"/dev/tcp/127.0.0.1/$port") 2>/dev/null || chosen[$port]=1
     done
     local ports=("${!chosen[@]}") n
@@ -73,7 +79,10 @@ MpiDefault=none
 MailProg=/bin/true
 SlurmdParameters=config_overrides
 ReturnToService=2
-PartitionName=all Nodes=ALL Default=YES State=UP
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
+PartitionName=all Nodes=ALL Default=YES State=UP GraceTime=60
+PartitionName=urgent Nodes=ALL State=UP PriorityTier=2
 EOF
     for n in 1 2 3 4; do
         echo "NodeName=n$n NodeHostname=$(hostname -s) NodeAddr=127.0.0.1 Port=${ports[n]} CPUs=2"
@@ -150,6 +159,7 @@ test_a_lost_node_is_survived() {
 }
 
 # Its kernel blows up at step 30 if it is given the argument `unstable`. With `stuck`, its first driver stops there.
+# With `unsaved`, no checkpoint is due before the end.
 write_model() {
     cat >model.py <<'EOF'
 import os, sys, time, stencil
@@ -159,7 +169,7 @@ def advance(u, step):
     u += float("nan") if step == 30 and "unstable" in ARGUMENTS else 1
 
 ARGUMENTS = sys.argv[1:]
-with stencil.Job(checkpoint_every=0.2) as job:
+with stencil.Job(checkpoint_every=3600 if "unsaved" in ARGUMENTS else 0.2) as job:
     u = job.grid((8,), (4,)).field("u")
     for step in job.steps(40):
         job.launch(advance, stencil.write(u), step)
@@ -223,12 +233,100 @@ test_stores_are_kept_if_slurm_ends_the_job() {
 is_pending() { [[ $(squeue --noheader --jobs="$id" --format=%T) == PENDING ]]; }
 
 # Slurm holds a requeued job back for two minutes, unless it is told otherwise.
-requeue() {
-    scontrol requeue "$id"
+release() {
     eventually is_pending
     # Slurm does not launch a job in the second in which it revoked that job's last credential.
     sleep 2
     scontrol update JobId="$id" StartTime=now "$@"
+}
+
+requeue() {
+    scontrol requeue "$id"
+    release "$@"
+}
+
+has_logged() { grep -q -- "$1" "slurm-$id.out"; }
+
+# The log has lines that match these patterns, in this order.
+expect_log() {
+    local pattern
+    pattern=$(printf '%s.*' "$@")
+    [[ $(<"slurm-$id.out") =~ $pattern ]] || { echo "the log of job $id does not match $pattern"; return 1; }
+}
+
+# Has a job of a higher priority take this node, and keep it until the preempted job has run again.
+preempt() {
+    local urgent
+    urgent=$(sbatch --parsable --partition=urgent --nodelist="$1" --output=/dev/null --wrap='sleep 600')
+    eventually has_logged "waiting for Slurm"
+    [[ $(squeue --noheader --jobs="$id" --format=%T) == RUNNING ]]
+    compgen -G '*.restart/export-*/stencil.json' >/dev/null
+    release ReqNodeList="$2"
+    eventually has_logged "was requeued"
+    scancel "$urgent"
+}
+
+test_a_preempted_job_is_exported_in_its_grace_and_goes_on_elsewhere() {
+    write_model
+    ON=n1,n2,n3 submit sea 3 run model.py -- stuck unsaved
+    eventually test -e stuck
+    preempt n3 n1,n2,n4
+    expect_end 0
+    expect_log "3 of 3 nodes joined" "being preempted" "was requeued" "from the newest export" \
+        "sea waits at iteration 30" "the total is 320.0"
+}
+
+test_a_preemption_that_begins_with_the_users_signal_is_survived_too() {
+    echo SlurmctldParameters=preempt_send_user_signal >>"$SLURM_CONF"
+    scontrol reconfigure
+    ON=n1,n2,n3 submit warned 3 "${JOB[@]}"
+    eventually has_event warned committed
+    preempt n1 n2,n3,n4
+    expect_end 0
+    expect_log "being preempted" "was requeued" "from the newest export" "warned waits at iteration [1-9]"
+    expect_digest "${JOB[@]}"
+}
+
+# The second move leaves one of the first three controllers, and brings back a node with old folders.
+test_a_job_that_is_requeued_with_one_other_node_goes_on_from_its_stores() {
+    ON=n1,n2,n3 submit moved 3 "${JOB[@]}" --checkpoint-every 1
+    eventually has_event moved checkpoint_saved
+    requeue ReqNodeList=n1,n2,n4
+    eventually has_logged "from the stores"
+    eventually has_event moved resumed
+    requeue ReqNodeList=n1,n3,n4
+    rm -r "$STENCIL_SCRATCH"/*-n2-*
+    expect_end 0
+    expect_log "3 of 3 nodes joined" "was requeued" "n4 has replaced the one on n3" "from the stores" \
+        "was requeued" "n3 has replaced the one on n2" "from the stores"
+    expect_digest "${JOB[@]}"
+}
+
+# Exports a job at step 30, and requeues it with one other node after deleting these data folders.
+expect_fallback_without() {
+    write_model
+    ON=n1,n2,n3 submit sea 3 run model.py -- stuck
+    eventually test -e stuck
+    "$STENCIL" export sea sea.restart --cluster "stencil-$id"
+    scontrol requeue "$id"
+    eventually is_pending
+    # shellcheck disable=SC2086  # It is a pattern.
+    rm -r "${STENCIL_SCRATCH:?}"/$1
+    release ReqNodeList=n1,n2,n4
+    expect_code 0
+    expect_log "3 of 3 nodes joined" "was requeued" "$2" "set aside as stencil-$id.1" "from the newest export" \
+        "sea waits at iteration 30" "the total is 320.0"
+    [[ $(echo stencil-*) == "stencil-$id.1" ]]
+    sort -u "stencil-$id.1"/folder-* | xargs rm -rf "stencil-$id.1"
+    expect_end 0
+}
+
+test_a_requeued_job_that_lacks_most_logs_goes_on_from_its_export() {
+    expect_fallback_without '*-n2-*' "logs on n2 n3 are out of reach"
+}
+
+test_a_requeued_job_that_lacks_its_checkpoint_goes_on_from_its_export() {
+    expect_fallback_without '*-n[12]-node-*' "copies that the checkpoint needs are out of reach"
 }
 
 test_a_requeued_job_goes_on_from_its_stores() {
@@ -412,23 +510,31 @@ test_a_job_that_has_finished_and_cleaned_up_is_not_run_again_by_a_requeue() {
     [[ $(wc -l <opened) == 1 ]]
 }
 
-trap finish EXIT
-start_slurm
-tests=(test_one_node test_a_failed_driver_fails_the_batch_job
-    test_the_time_limit_exports_and_a_smaller_allocation_resumes
-    test_a_job_that_blows_up_is_exported_and_goes_on_when_it_is_fixed
-    test_a_job_that_fails_before_any_checkpoint_leaves_nothing test_stores_are_kept_if_the_export_fails
-    test_stores_are_kept_if_slurm_ends_the_job test_a_requeued_job_goes_on_from_its_stores
-    test_a_job_that_is_requeued_on_other_nodes_keeps_its_stores test_a_recovery_that_finds_no_work_removes_nothing
-    test_a_killed_driver_is_run_again_only_while_its_job_is_live
-    test_a_finished_job_is_run_again_for_a_later_ones_sake_only_if_the_user_asks
-    test_a_job_that_has_finished_and_cleaned_up_is_not_run_again_by_a_requeue
-    test_a_folder_that_another_account_planted_is_not_believed
-    test_a_project_folder_that_others_can_write_does_not_hold_the_keys
-    test_a_job_that_is_requeued_after_it_has_finished_is_not_run_again test_a_lost_node_is_survived)
-((${#chosen_tests[@]} == 0)) || tests=("${chosen_tests[@]}")
-for test in "${tests[@]}"; do
-    echo "slurm: $test"
-    "$test"
+# Runs the test with this number. Its output is shown only if it fails.
+run_test() {
+    local began=$SECONDS
+    # Bash would ignore `set -e` throughout a test that ran as part of a condition.
+    (start_slurm "$1"; "${tests[$1]}") >"$results/$1.log" 2>&1 &
+    if wait $!; then
+        touch "$results/$1.passed"
+        echo "slurm: ${tests[$1]} passed in $((SECONDS - began)) s"
+    else
+        printf '%s\n' "$(<"$results/$1.log")" "slurm: ${tests[$1]} FAILED"
+    fi
+}
+
+tests=("${chosen_tests[@]}")
+if ((${#tests[@]} == 0)); then
+    # Those that wait out a grace period or a requeue take longest, so they begin first.
+    mapfile -t tests < <(compgen -A function test_ | grep -E "$SLOW"; compgen -A function test_ | grep -vE "$SLOW")
+fi
+results=$(mktemp -d)
+trap 'rm -r "$results"' EXIT
+for number in "${!tests[@]}"; do
+    while (($(jobs -pr | wc -l) >= ${SLURM_TESTS_AT_ONCE:-10})); do sleep 0.2; done
+    run_test "$number" &
 done
-echo "slurm: ${#tests[@]} passed, 0 failed"
+wait
+passed=$(find "$results" -name '*.passed' | wc -l)
+echo "slurm: $passed passed, $((${#tests[@]} - passed)) failed"
+((passed == ${#tests[@]}))
