@@ -6,6 +6,7 @@ import itertools
 import os
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from copy import deepcopy
 from dataclasses import dataclass
 from math import prod
 from types import EllipsisType
@@ -18,8 +19,8 @@ from stencil import _native
 from stencil._driver import venue
 from stencil._driver.core import GridCore, JobCore, TopologyCore
 from stencil._driver.notebook import Described
-from stencil._io import input
-from stencil._io.axes import Labels
+from stencil._io import cf, input
+from stencil._io.labels import Labels
 from stencil._io.layout import Layout
 from stencil._lints import stalls
 from stencil._shipping import files
@@ -171,7 +172,7 @@ class TiledField(Field):
         with grid._axes.undone_on_error():
             if labels := Labels.of(values):
                 alignment = grid._axes.align(labels, dims, f"the array for `{self.name}`")
-                values, dims = alignment.take(np.asarray(values)), alignment.dims
+                values, dims = alignment.take(unmasked(values, f"`{self.name}`")), alignment.dims
             array = contents(self.name, self.dtype, values, self.shape)
             self._job._native.upload(self._handle, self._pieces(array))
         self._dims = dims
@@ -202,13 +203,11 @@ class TiledField(Field):
         import xarray
 
         axes = self.grid._axes
-        dims = self._dims_among(axes.dims or axes.default_dims())
-        coords = {
-            dim: (dim, axes.coords[dim], axes.attrs[dim])
-            for dim, length in zip(dims, self.shape, strict=True)
-            if np.shape(axes.coords.get(dim, ())) == (length,)
-        }
-        return xarray.DataArray(self.fetch(), coords, dims, self.name, self.attrs)
+        dims = self._dims_among(axes.default_dims())
+        coords = axes.coordinates(dict(zip(dims, self.shape, strict=True)))
+        attrs = cf.describe_items(self.name, self.attrs, self.dtype, self.dtype)
+        items = self.fetch(cf.no_data(self.dtype, cf.fill_values(attrs)))
+        return xarray.DataArray(items, deepcopy(coords), dims, self.name, attrs)
 
     def _dims_among(self, grid_dims: Sequence[str]) -> list[str]:
         """The names of all its axes, if those of its grid have these."""
@@ -242,7 +241,7 @@ class TiledField(Field):
 
     def _fetch(self, wanted: Sequence[range], land: float | None) -> Array:
         """The items with these ascending indices on each axis."""
-        land = input.no_data(self.dtype) if land is None else land
+        land = cf.no_data(self.dtype) if land is None else land
         shape, grid = [len(items) for items in wanted], self.grid
         has_gaps = len(grid.partitions) < prod(grid.tiles)
         whole = np.full(shape, land, self.dtype) if has_gaps else np.empty(shape, self.dtype)
@@ -275,14 +274,15 @@ class TiledField(Field):
         path: str | os.PathLike[str],
         variable: str | None = None,
         *,
-        at: int | None = None,
+        at: float | None = None,
         align: bool = True,
     ) -> None:
         """Has each worker read its own tiles from a `.npy` file, a Zarr store or a NetCDF file.
 
-        `variable` names the array, and is this field's name by default. With `at`, the array has
-        one more leading axis, such as time, and that record is read. Every machine must see the
-        file under this path.
+        `variable` names the array, as in `"sst"` or `"group/sst"`, and is this field's name by
+        default. With `at`, the array has one more axis, such as time, and that record is read. Any
+        further axes must have length one. Packed and missing items are decoded by xarray. Every
+        machine must see the file under this path.
 
         This waits until the tiles are read, so the script may then replace the file. If a library
         or another program does that, call `job.wait()` first. Otherwise a rollback may read it
@@ -291,6 +291,7 @@ class TiledField(Field):
         Named axes are matched to the grid's, and put in the order of its coordinates. With
         `align=False` they are taken as they are stored.
         """
+        at = None if at is None else input.record_number(at)
         where = (venue.resolve(path), variable or self.name, align)
         axes, job = self.grid._axes, self._job
         if (source := self._sources.get(where)) is None:

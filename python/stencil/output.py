@@ -15,8 +15,6 @@ import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
-from datetime import date
 from functools import cache, partial
 from itertools import accumulate
 from math import prod
@@ -24,38 +22,22 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, DTypeLike
 
 from stencil import values
 from stencil._driver.core import JobCore
-from stencil._io import records, store
-from stencil._io.axes import Labels
+from stencil._io import cf, records, store
+from stencil._io.description import Options, describe
 from stencil._io.manifest import UNNAMED, Export, Manifest, Newcomer
 from stencil._io.stages import Stages
-from stencil._io.variables import Levels, Variable
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField
 from stencil.launches import Uncompared, halo, write
-from stencil.task import WHOLE_TASK, Array
+from stencil.task import WHOLE_TASK
 from stencil.topologies import Gather
 from stencil.values import Value
 
 _PUBLISH_EVERY_S = 0.1
 _BY_ORDER = "the export is from a release that knew outputs by their order"
-
-
-@dataclass(frozen=True)
-class Options:
-    """What `Job.output` was told to write."""
-
-    dims: Sequence[str] | None
-    coords: Mapping[str, ArrayLike]
-    attrs: Mapping[str, Mapping[str, Any]]
-    dtype: DTypeLike | None
-    levels: Levels | Mapping[str, Levels] | None
-    mean_start: float | None
-    """When the first mean begins, or None if records are no means."""
-    is_start_given: bool
 
 
 class Output:
@@ -83,8 +65,9 @@ class Output:
         self.path: str = path
         """The store's folder."""
         self._job, self._fields, self._grid = job, fields, fields[0].grid
-        self._variables, contents = _describe(fields, options)
-        self._start, self._is_start_given = options.mean_start, options.is_start_given
+        self._variables, contents = describe(fields, options)
+        self._start, self._is_start_given = contents.mean_start, options.start is not None
+        self._time_attrs = contents.attrs["time"]
         self._is_mean = self._start is not None
         newcomer = _newcomer(job, overwrite)
         export = newcomer.export
@@ -148,8 +131,10 @@ class Output:
         elif self._weights is not None:
             self._weights.append(weight._peek() if isinstance(weight, values.Variable) else weight)
 
-    def write(self, time: Value | float | None = None) -> None:
+    def write(self, time: Value | cf.Time | None = None) -> None:
         """Adds a record, at `time` or else at the iteration.
+
+        A date or a duration is converted to the units in the output's attributes for `time`.
 
         It holds the fields as they are now, or with `mean=True` the mean of the samples since the
         record before. Neither the driver nor the workers wait for the disk, unless it has not yet
@@ -159,11 +144,8 @@ class Output:
             raise self._trouble
         if self._job._native.is_in_loop():
             raise BadInput("cannot write output inside a repeat loop or a branch; do it afterwards")
-        if isinstance(time, date | np.datetime64):
-            units = 'attrs={"time": {"units": "days since 2000-01-01"}}'
-            raise BadInput(f"`time` is a number; xarray shows dates if the output has {units}")
         time = self._job.iteration if time is None else time
-        time = time if isinstance(time, Value) else float(time)
+        time = time if isinstance(time, Value) else cf.encode_time(time, self._time_attrs, "`time`")
         if self._is_resumed and self._job._native.is_before_restart_point():
             # This is the script's set-up, whose records the exported job has written.
             return
@@ -425,65 +407,3 @@ def _newcomer(job: JobCore, overwrite: bool) -> Newcomer:
         is_repeated,
         native.confirm_driver,
     )
-
-
-def _describe(
-    fields: Sequence[TiledField], options: Options
-) -> tuple[list[Variable], store.Contents]:
-    """How each field is written, and the store's metadata and coordinates."""
-    axes, coords = fields[0].grid._axes, dict(options.coords)
-    dims = options.dims
-    if dims is None and axes.given:
-        dims, coords = axes.given.dims, {**axes.given.coords, **coords}
-    dims = tuple(dims or axes.default_dims())
-    if len(dims) != axes.count:
-        raise BadInput(f"the grid has {axes.count} axes, but dims is {list(dims)}")
-    axes.check_output(Labels(dims, {name: np.asarray(at) for name, at in coords.items()}))
-    if options.dtype is not None and np.dtype(options.dtype).name not in ("float32", "float64"):
-        raise BadInput(f"an output's dtype is float32 or float64, not {np.dtype(options.dtype)}")
-    contents, variables = store.Contents(options.mean_start), []
-    lengths: dict[str, int] = {}
-    chosen: dict[str, Array] = {}
-    kept: dict[str, list[int] | None] = {}
-    for field in fields:
-        names = field._dims_among(dims)
-        unsplit = [
-            dim for dim, kind in zip(names, field._layout.kinds, strict=True) if kind == "whole"
-        ]
-        levels = options.levels
-        if not isinstance(levels, Mapping):
-            levels = {} if levels is None else dict.fromkeys(unsplit[:1], levels)
-        is_float = field.dtype.kind == "f"
-        dtype = field.dtype if is_float or options.mean_start is None else np.dtype("float64")
-        dtype = np.dtype(options.dtype or dtype) if dtype.kind == "f" else dtype
-        variables.append(variable := Variable.of(field, names, levels, dtype))
-        chosen |= {names[axis]: indices for axis, indices in variable.levels.items()}
-        contents.levels[field.name] = cut = {
-            axis: indices.tolist()
-            for axis, indices in variable.levels.items()
-            if not np.array_equal(indices, np.arange(field.shape[axis]))
-        }
-        for axis, (dim, length) in enumerate(zip(names, field.shape, strict=True)):
-            if lengths.setdefault(dim, length) != length:
-                raise BadInput(f"the axis `{dim}` has two lengths in this output; rename one")
-            if kept.setdefault(dim, cut.get(axis)) != cut.get(axis):
-                raise BadInput(
-                    f"`levels` would apply to `{dim}` in only some of the fields that have that "
-                    f'axis; choose axes by name, as in levels={{"{dim}": [0]}}'
-                )
-            if dim not in dims and (known := axes.coords.get(dim, np.empty(0))).size == length:
-                coords.setdefault(dim, known) if known.dtype.kind in "iuf" else None
-        contents.add(field.name, variable.description, names, field.attrs)
-    if options.levels is not None:
-        asked = options.levels if isinstance(options.levels, Mapping) else chosen or ["levels"]
-        if unknown := [dim for dim in asked if dim not in chosen]:
-            raise BadInput(f"no field of this output has an axis of {unknown} that is not split")
-    for dim in (*coords, *chosen.keys() - coords.keys()):
-        values = np.asarray(coords.get(dim, np.arange(lengths.get(dim, 0))))
-        if values.shape != (lengths.get(dim),) or values.dtype.kind not in "iuf":
-            raise BadInput(
-                f"the coordinate `{dim}` must be a number for each item along one of {[*lengths]}"
-            )
-        contents.add_coordinate(dim, values[chosen.get(dim, ...)], axes.attrs.get(dim, {}))
-    contents.annotate(options.attrs)
-    return variables, contents

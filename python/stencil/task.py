@@ -141,16 +141,27 @@ def unmasked(items: ArrayLike, what: str) -> Array:
     """`items` as a plain array. NumPy alone would drop a mask, and show what lies under it."""
     if type(items) is np.ndarray:
         return items
-    array = np.asarray(items)
-    if _is_masked(items, array.ndim):
-        raise BadInput(f"{what} cannot hold masked items; say what they become with filled()")
+    array = _loaded(items)
+    if _is_masked(items if isinstance(items, list | tuple) else array, array.ndim):
+        raise BadInput(
+            f"{what} cannot hold masked items; say what they become with filled(), "
+            "as in variable[:].filled(0)"
+        )
+    return np.asarray(array)
+
+
+def _loaded(items: Any) -> Array:
+    """The array behind a wrapper, with its mask. xarray's and Dask's own conversions drop that."""
+    if isinstance(getattr(items, "dims", None), tuple):
+        items = getattr(items, "data", items)
+    array: Array = np.asanyarray(items.compute() if hasattr(items, "__dask_graph__") else items)
     return array
 
 
 def _is_masked(items: Any, axes: int) -> bool:
     if isinstance(items, list | tuple):
         return axes > 1 and any(_is_masked(row, axes - 1) for row in items)
-    return bool(np.ma.is_masked(items))
+    return bool(np.ma.is_masked(_loaded(items)))
 
 
 def converted(items: ArrayLike, dtype: np.dtype[Any], what: str) -> Array:

@@ -13,7 +13,8 @@ from numpy.typing import ArrayLike, DTypeLike
 from stencil import _native
 from stencil._driver.core import GridCore, JobCore, TopologyCore
 from stencil._driver.notebook import Described
-from stencil._io.axes import Axes, Labels, attrs_of
+from stencil._io.axes import Axes
+from stencil._io.labels import Labels, attrs_of
 from stencil._io.layout import Layout, shifted
 from stencil._io.tiling import Tiling
 from stencil.errors import BadInput
@@ -113,11 +114,11 @@ class Grid(Topology, GridCore):
         no ghost cells, if the grid has those."""
         if mask is None:
             return [True] * prod(self.tiles), None, None
-        if (labels := Labels.of(mask)) and np.size(mask) == prod(self.shape):
-            mask = self._axes.align(labels, (), "the mask").take(np.asarray(mask))
-        elif labels and len(labels.dims) == len(self._axes.dims):
-            mask = self._axes.align_tiles(labels, np.asarray(mask))
         given = unmasked(mask, "a grid's mask")
+        if (labels := Labels.of(mask)) and given.size == prod(self.shape):
+            given = self._axes.align(labels, (), "the mask").take(given)
+        elif labels and len(labels.dims) == len(self._axes.dims):
+            given = self._axes.align_tiles(labels, given)
         if given.dtype.kind == "f" and np.isnan(given).any():
             raise BadInput("the mask holds NaN, which counts as true; give ~np.isnan(...) instead")
         if given.shape not in (self.shape, self.tiles):
@@ -206,18 +207,22 @@ class Grid(Topology, GridCore):
                 those of `initial`.
         """
         attrs, coords = {**attrs_of(initial), **(attrs or {})}, coords or {}
+        self._check_thickness(name)
         with self._axes.undone_on_error():
             split, faces = self._positions(name, tuple(dims)), self._faces(name, staggered)
             has_levels = initial is not None and np.ndim(initial) > len(split)
             names = list(dims or (self._axes.dims if faces and not has_levels else ()))
             for axis in faces if names else ():
                 names[split[axis]] += "_face"
-            if labels := Labels.of(initial):
+            if initial is not None and (labels := Labels.of(initial)):
                 own = tuple(names) or self._axes.staggered_dims(labels, faces)
                 # The array is put in the order of `coords`. Their lengths are checked below.
                 self._axes.add_coords({dim: np.size(it) for dim, it in coords.items()}, coords)
                 alignment = self._axes.align(labels, own, f"the array for `{name}`", coords)
-                initial, names = alignment.take(np.asarray(initial)), list(alignment.dims)
+                initial, names = (
+                    alignment.take(unmasked(initial, f"`{name}`")),
+                    list(alignment.dims),
+                )
             if initial is not None and np.ndim(initial) > 0:
                 initial = unmasked(initial, f"`{name}`")
                 dtype = dtype or initial.dtype
@@ -263,6 +268,23 @@ class Grid(Topology, GridCore):
             field.upload(initial)
         self._job._label_fields() if labels or coords else field._label()
         return field
+
+    def _check_thickness(self, name: str) -> None:
+        """A halo comes from the next tile alone, so no tile may be thinner than it."""
+        for axis, (cells, tiles) in enumerate(zip(self.shape, self.tiles, strict=True)):
+            if cells // tiles >= self.halo:
+                continue
+            which = f"`{self._axes.dims[axis]}`" if self._axes.dims else f"axis {axis}"
+            remedy = f"use at most {cells // self.halo} tiles there"
+            if cells < self.halo:
+                remedy = (
+                    f"give it at least {self.halo} cells, or leave it out of the grid and give it "
+                    f"to the field with extra=({cells},)"
+                )
+            raise BadInput(
+                f"the tiles of `{name}` would be thinner than their halo of {self.halo} along "
+                f"{which}, whose length is {cells}; {remedy}"
+            )
 
     def _positions(self, name: str, dims: tuple[str, ...]) -> list[int]:
         """Where each of its axes is, in a field with `dims`."""

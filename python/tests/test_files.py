@@ -9,6 +9,7 @@ from support import wait_for
 
 import stencil
 from stencil._io import store
+from stencil._io.workspace import STAMP, deposit
 
 FORCING = np.random.default_rng(0).random((3, 11, 13))
 
@@ -175,7 +176,7 @@ def test_a_replaced_driver_cannot_shorten_the_store(tmp_path):
         output = job.output(tmp_path / "out", job.grid((1,), (1,)).field("u"))
         old, output._written, output._settled = output._store, 3, 3
         for record in range(9):
-            store.deposit(tmp_path / "out" / old.workspace, 0, record, store.STAMP, b"[0, 0, []]")
+            deposit(tmp_path / "out" / old.workspace, 0, record, STAMP, b"[0, 0, []]")
         old.publish(3)
         new = store.Store(str(tmp_path / "out"), old._newcomer, old._contents)
         new.take_over()

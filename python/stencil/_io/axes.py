@@ -6,34 +6,26 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from copy import copy
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
+from stencil._io import auxiliary
+from stencil._io.auxiliary import Landmark
+from stencil._io.cf import Attributes
+from stencil._io.coordinates import (
+    as_depths,
+    ascends,
+    geographic_kind,
+    is_text,
+    match,
+    nearest,
+    permutation,
+    runs_down,
+)
+from stencil._io.labels import Coordinate, Labels, attrs_of
 from stencil.errors import BadInput
 from stencil.task import Array
-
-_TOLERANCE = 1e-2
-"""Coordinates match to within this part of their spacing, so that float32 matches float64."""
-
-
-class Labels(NamedTuple):
-    """The names of an array's axes, and the coordinates along some of them."""
-
-    dims: tuple[str, ...]
-    coords: Mapping[str, Array]
-    attrs: Mapping[str, Mapping[str, Any]] = {}
-    """Those of the coordinates."""
-
-    @staticmethod
-    def of(values: Any) -> Labels | None:
-        """Those of an xarray object, or None for anything else."""
-        dims = getattr(values, "dims", None)
-        if not isinstance(dims, tuple) or not dims:
-            return None
-        coords = getattr(values, "coords", {})
-        found = {str(dim): np.asarray(coords[dim]) for dim in dims if dim in coords}
-        return Labels(tuple(map(str, dims)), found, {it: attrs_of(coords[it]) for it in found})
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,11 +40,11 @@ class Alignment:
     """For each of them, the array's index of each item, unless they are in order."""
 
     def take(
-        self, array: Any, box: tuple[slice, ...] = (), record: tuple[int, int] | None = None
+        self, array: Any, box: tuple[slice, ...] = (), fixed: Sequence[tuple[int, int]] = ()
     ) -> Array:
         """Reads the part of `array` that goes to `box` of the field.
 
-        `record` gives one more axis that the array has, and the index to take on it.
+        `fixed` gives each further axis that the array has, and the index to take on it.
         """
         box += (slice(None),) * (len(self.order) - len(box))
         wanted = [
@@ -61,8 +53,8 @@ class Alignment:
         index: list[slice | int] = list(box)
         for axis, span, items in zip(self.order, box, wanted, strict=True):
             index[axis] = span if items is None else slice(int(items.min()), int(items.max()) + 1)
-        if record is not None:
-            index.insert(*record)
+        for axis, at in sorted(fixed):
+            index.insert(axis, at)
         part = np.asarray(array[tuple(index)]).transpose(self.order)
         for axis, items in enumerate(wanted):
             if items is not None:
@@ -79,14 +71,14 @@ class Axes:
     extra_dims: list[str] = field(default_factory=list)
     """The names of its fields' further axes, in order of appearance."""
     coords: dict[str, Array] = field(default_factory=dict)
-    given: Labels | None = None
-    """What the grid was declared with."""
     attrs: dict[str, Mapping[str, Any]] = field(default_factory=dict)
     """Those of the coordinates."""
     seen: dict[tuple[str, str, int], Array | None] = field(default_factory=dict)
     """The coordinates of the first array that was laid along an axis, in the grid's order, by the
     axis's name, the array's name for it, and its length. They may be those of staggered points, so
     they label nothing, but later arrays must agree with them."""
+    landmarks: list[Landmark] = field(default_factory=list)
+    """The first coordinate of each name that was laid along any axes, auxiliary ones included."""
 
     @staticmethod
     def declared(shape: tuple[int, ...], dims: Sequence[str], coords: Mapping[str, Any]) -> Axes:
@@ -95,7 +87,6 @@ class Axes:
             raise BadInput(f"dims needs a different name for each axis of {shape}, not {dims}")
         axes = Axes(len(shape), tuple(dims))
         axes.add_coords(dict(zip(dims, shape, strict=True)), coords)
-        axes.given = Labels(axes.dims, dict(axes.coords))
         return axes
 
     @contextmanager
@@ -117,9 +108,12 @@ class Axes:
             if name not in self.coords and self._is_reordered(name, given):
                 raise BadInput(f"`{name}` is in another order on the grid; give it in that order")
             known = self.coords.setdefault(name, given)
-            if known.shape != given.shape or not _match(known, given):
+            if known.shape != given.shape or not match(known, given):
                 raise BadInput(f"the grid has other coordinates along `{name}`; rename that axis")
-            self.attrs.setdefault(name, attrs_of(values))
+            if name not in self.attrs:
+                self.attrs[name] = attrs_of(values)
+                added = Coordinate.along(name, known, self.attrs[name])
+                self.landmarks.append(Landmark.of(added, {name: name}, self._splits, {}, keep=True))
 
     def align(
         self,
@@ -137,8 +131,13 @@ class Axes:
         dims = own_dims or self._first_dims(labels)
         order = self._order(dims, labels, what)
         pairs = [(dim, labels.dims[axis]) for dim, axis in zip(dims, order, strict=True)]
-        picks = tuple(self._pick(*pair, labels, what, pair[0] in relabelled) for pair in pairs)
+        found = {it[0]: self._pick(*it, labels, what, it[0] in relabelled) for it in pairs}
+        turns = {dim: pick for dim, pick in found.items() if pick is not None}
+        settled = [ours for ours, theirs in pairs if theirs in labels.coords and self._known(ours)]
         self.dims = self.dims or dims[: self.count]
+        names = {theirs: ours for ours, theirs in pairs}
+        auxiliary.orient(self.landmarks, labels.every, names, self._splits, turns, settled, what)
+        picks = tuple(map(turns.get, dims))
         self.add_dims(dims)
         for (ours, theirs), pick in zip(pairs, picks, strict=True):
             if (given := labels.coords.get(theirs)) is None:
@@ -199,13 +198,34 @@ class Axes:
             if theirs != ours and theirs in self.dims:
                 raise BadInput(f"the grid's axes are {self.dims}, so dims cannot be {labels.dims}")
             given = labels.coords.get(theirs)
-            if given is not None and any(_nearest(known, given) for known in self._known(ours)[:1]):
+            known, is_longitude = self._known(ours), self._is_longitude(ours)
+            if given is not None and known and nearest(known[0], given, is_longitude):
                 raise BadInput(f"`{theirs}` is in another order on the grid; give it in that order")
 
     def default_dims(self) -> Sequence[str]:
-        """The usual names for the axes, unless one of them means another axis here."""
-        usual = tuple("uvwzyx"[-self.count :])
-        return self.dims if _are_transposed(self.dims, usual) else usual
+        """The names of the axes, or the usual ones if they have none."""
+        return self.dims or tuple("uvwzyx"[-self.count :])
+
+    def coordinates(
+        self, lengths: Mapping[str, int]
+    ) -> dict[str, tuple[tuple[str, ...], Array, Attributes]]:
+        """By name, the axes, values and attributes of the coordinates that suit a field.
+
+        If an axis has no coordinates of its own name, those of the first array that was laid along
+        it are given under that array's name for them.
+        """
+        found: dict[str, tuple[tuple[str, ...], Array, Attributes]] = {
+            dim: ((dim,), self.coords[dim], self.attrs[dim])
+            for dim, length in lengths.items()
+            if np.shape(self.coords.get(dim, ())) == (length,) and length
+        }
+        labelled = {*found}
+        for it in self.landmarks:
+            fits = it.is_whole and it.shape == tuple(map(lengths.get, it.dims))
+            if fits and it.name not in lengths and (it.is_auxiliary or it.dims[0] not in labelled):
+                found.setdefault(it.name, (it.dims, it.values, it.attrs))
+                labelled.update(() if it.is_auxiliary else it.dims)
+        return found
 
     def order_along(self, dim: str) -> str:
         """How the coordinates along an axis run, in words. Mending their values keeps that."""
@@ -216,12 +236,12 @@ class Axes:
         is_longitude = dim.lower().startswith("lon") and np.all(abs(values) <= 720)
         if is_longitude:
             values = np.unwrap(values, period=360)
-        elif not self._split(dim) and np.all(values <= 0):
+        elif dim not in self._splits and np.all(values <= 0):
             # Depth may be counted in either direction.
             values = -values
         if not values.size or values[0] == values[-1]:
             return ""
-        order = "ascending" if _ascends(values) else "descending"
+        order = "ascending" if ascends(values) else "descending"
         is_global = is_longitude and np.isfinite(known[0][0]) and np.ptp(values) >= 270
         return f"{order} with its seam near {values[0]:.0f} degrees" if is_global else order
 
@@ -234,6 +254,8 @@ class Axes:
             theirs = other._known(names[0] if len(names) == 1 else dim)
             if theirs and self._is_reordered(dim, theirs[0]):
                 return f"have `{dim}` in different orders"
+        if name := auxiliary.disagree(self.landmarks, other.landmarks if other is not self else []):
+            return f"have `{name}` in different orders"
         return None
 
     def _first_dims(self, labels: Labels) -> tuple[str, ...]:
@@ -249,14 +271,23 @@ class Axes:
     def _known(self, dim: str) -> list[Array]:
         """All coordinates that have been laid along an axis, with its own first. The cells and the
         faces of one of the grid's axes count as one."""
-        split = self._split(dim)
+        split = self._splits.get(dim)
         names = (dim,) if split is None else (dim, split, f"{split}_face")
         seen = (it for (ours, *_), it in self.seen.items() if ours in names and it is not None)
         return [*(self.coords[name] for name in names if name in self.coords), *seen]
 
-    def _split(self, dim: str) -> str | None:
-        """The grid's axis whose cells or faces have this name, if any."""
-        return next((it for it in self.dims if dim in (it, f"{it}_face")), None)
+    @property
+    def _splits(self) -> dict[str, str]:
+        """The grid's axes, by the names of their cells and of their faces."""
+        return {f"{it}_face": it for it in self.dims} | {it: it for it in self.dims}
+
+    def _along(self, dim: str) -> list[Landmark]:
+        """The coordinates that were laid along only this axis."""
+        return [it for it in self.landmarks if it.axes == (self._splits.get(dim, dim),)]
+
+    def _is_longitude(self, dim: str) -> bool:
+        kinds = [it.kind for it in self._along(dim) if not it.is_auxiliary]
+        return "longitude" in (geographic_kind(dim, {}), *kinds)
 
     def _is_reordered(self, dim: str, given: Array | None) -> bool:
         """Whether these coordinates are in another order than those known along an axis."""
@@ -264,10 +295,10 @@ class Axes:
             return False
         known = [each for each in self._known(dim) if each.size > 1]
         for each in known:
-            if (picks := _nearest(each, given)) is not None:
+            if (picks := nearest(each, given, self._is_longitude(dim))) is not None:
                 return bool(picks)
         # Levels that share no values may be different measures, such as height and pressure.
-        return bool(known and self._split(dim)) and _ascends(known[0]) != _ascends(given)
+        return bool(known and dim in self._splits) and ascends(known[0]) != ascends(given)
 
     def _find(self, dim: str, labels: Labels) -> int | None:
         """The array's axis with this name. Failing that, its only unknown one that has a name or
@@ -278,11 +309,11 @@ class Axes:
         unknown = [(axis, name) for axis, name in enumerate(labels.dims) if name not in named]
         # Names such as `dim_0` are made up for each array.
         aliases = [it for ours, it, _ in self.seen if ours == dim and "dim_" not in it]
-        same = [axis for axis, name in unknown if name in aliases and self._split(dim)]
+        same = [axis for axis, name in unknown if name in aliases and dim in self._splits]
         alike = [
             axis
             for axis, name in unknown
-            if _permutation(self.coords.get(dim), labels.coords.get(name)) is not None
+            if permutation(self.coords.get(dim), labels.coords.get(name)) is not None
         ]
         return next((axes[0] for axes in (alike, same) if len(axes) == 1), None)
 
@@ -316,37 +347,59 @@ class Axes:
         """The array's index of each item along the axis `ours`, unless they are in order."""
         if (given := labels.coords.get(theirs)) is None:
             return None
-        is_split, own = self._split(ours) is not None, self.coords.get(ours)
+        is_split, own = ours in self._splits, self.coords.get(ours)
         if own is not None and own.shape != given.shape:
             own = None
         # An array of any other length is refused for its shape, or has levels of its own.
         known = [it for it in self._known(ours) if abs(it.size - given.size) <= is_split]
         if not known:
             return None
+        attrs = labels.attrs.get(theirs, {})
+        is_longitude = self._is_longitude(ours)
+        # Levels may be counted upwards or downwards from the surface.
+        measure = np.asarray if is_split else as_depths
         if ours == theirs and own is not None:
-            picks = _permutation(own, given)
+            picks = permutation(own, given, is_longitude)
         else:
-            found = (_permutation(each, given) for each in known)
-            picks = next((it for it in found if it is not None), _nearest(known[0], given))
+            found = (permutation(measure(each), measure(given)) for each in known)
+            picks = next((it for it in found if it is not None), None)
+            if picks is None:
+                picks = nearest(measure(known[0]), measure(given), is_longitude)
         if picks is not None:
             return np.array(picks) if picks else None
         if not is_split and (own is None or (is_relabelled and ours != theirs)):
             # No label comes from these levels, so it is enough that arrays run the same way.
-            earlier = self.seen.get(
-                (ours, theirs, given.size), given if is_relabelled else known[0]
-            )
-            if earlier is None or _ascends(earlier) == _ascends(given):
+            earlier = self.seen.get((ours, theirs, given.size))
+            if self._runs_alike(ours, given, attrs, earlier, given if is_relabelled else known[0]):
                 return None
         raise BadInput(
             f"`{theirs}` of {what} runs from {given[0]} to {given[-1]}, and does not match the "
-            f"grid's `{ours}`, from {known[0][0]} to {known[0][-1]}; interpolate it, or go by "
-            "position with the array's .values or with read(..., align=False)"
+            f"grid's `{ours}`, from {known[0][0]} to {known[0][-1]}"
+            + ", even with turns of 360 degrees"
+            * is_longitude
+            + "; reorder or interpolate it, or go by position with the array's .values or with "
+            "read(..., align=False)"
         )
 
+    def _runs_alike(
+        self, dim: str, given: Array, attrs: Attributes, namesake: Array | None, first: Array
+    ) -> bool:
+        """Whether levels that share no values with the known ones run the same way.
 
-def attrs_of(values: Any) -> Mapping[str, Any]:
-    """The attributes of an xarray object. Anything else has none."""
-    return dict(getattr(values, "attrs", {}))
+        Height and pressure grow in opposite directions, so what they measure outranks their values.
+        """
+        if namesake is None:
+            known = (runs_down(it.values, it.attrs) for it in self._along(dim))
+            ours, theirs = (
+                next((it for it in known if it is not None), None),
+                runs_down(given, attrs),
+            )
+            if ours is not None and theirs is not None:
+                return ours == theirs
+        earlier = first if namesake is None else namesake
+        if is_text(earlier) or is_text(given):
+            return earlier is given
+        return ascends(as_depths(earlier)) == ascends(as_depths(given))
 
 
 def _are_transposed(first: Sequence[str], second: Sequence[str]) -> bool:
@@ -358,65 +411,3 @@ def _is_variant(first: str, second: str) -> bool:
     """Whether two names are like `lat` and `Latitude`, or `x` and `x_u`."""
     short, long = sorted((first.lower(), second.lower()), key=len)
     return long.startswith(short) and (len(short) > 1 or len(long) <= 2 or long[1] == "_")
-
-
-def _ascends(coordinates: Array) -> bool:
-    return bool(coordinates[0] < coordinates[-1])
-
-
-def _nearest(known: Array, given: Array) -> list[int] | None:
-    """Like `_permutation`, for points that may be staggered: each is less than a spacing from its
-    counterpart. Either may be the faces of the other's cells, and so have one more."""
-    if (exact := _permutation(known, given)) is not None:
-        return exact
-    if abs(known.size - given.size) > 1 or not {known.dtype.kind, given.dtype.kind} <= set("iuf"):
-        return None
-    if min(known.size, given.size) < 2:
-        return []
-    known, given, in_order = known.astype(float), given.astype(float), np.arange(given.size)
-    orders = [in_order, in_order[::-1]]
-    if known.size == given.size:
-        orders.append(_by_rank(known, given))
-    best = min(orders, key=lambda order: _distance(known, given[order]))
-    # Cells and their faces may both be numbered from one start.
-    limit = 1 - _TOLERANCE if known.size == given.size else 1 + _TOLERANCE
-    if not _distance(known, given[best]) < limit:
-        return None
-    return [] if best is in_order else best.tolist()
-
-
-def _distance(known: Array, given: Array) -> float:
-    """The greatest distance between counterparts, in spacings of the cells there."""
-    cells, points = sorted((known, given), key=len)
-    # A periodic axis may repeat its first and last columns.
-    distinct, ranks = np.unique(cells, return_inverse=True)
-    gaps = np.pad(np.diff(distinct), 1)
-    spacing = np.maximum(gaps[:-1], gaps[1:])[ranks]
-    apart = np.array([points[: cells.size], points[-cells.size :]]) - cells
-    if max(abs(known).max(), abs(given).max()) <= 720 and np.median(spacing) <= 90:
-        # These may be longitudes, which are the same if they differ by a whole turn.
-        apart = (apart + 180) % 360 - 180
-    with np.errstate(all="ignore"):
-        return float(np.max(np.where(apart == 0, 0, abs(apart) / spacing)))
-
-
-def _by_rank(known: Array, given: Array) -> Array:
-    """Where in `given` the item is that has the rank of each of `known`."""
-    return np.argsort(given, kind="stable")[np.argsort(np.argsort(known, kind="stable"))]
-
-
-def _permutation(known: Array | None, given: Array | None) -> list[int] | None:
-    """Where in `given` each of `known` is: empty if they are in order, None if they differ."""
-    if known is None or given is None or known.shape != given.shape:
-        return None
-    if _match(known, given):
-        return []
-    picks = _by_rank(known, given)
-    return picks.tolist() if _match(known, given[picks]) else None
-
-
-def _match(known: Array, given: Array) -> bool:
-    if known.dtype.kind not in "iuf" or given.dtype.kind not in "iuf" or known.size < 2:
-        return bool(np.array_equal(known, given))
-    spacing = np.diff(np.sort(known.astype(np.float64))).min()
-    return bool(np.allclose(known, given, rtol=0, atol=_TOLERANCE * spacing, equal_nan=True))

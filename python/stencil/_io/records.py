@@ -25,10 +25,10 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 
 from stencil import _native
-from stencil._io import store
-from stencil._io.input import no_data
+from stencil._io.contents import encode
 from stencil._io.tiling import Tiling
 from stencil._io.variables import SHARD_BYTES, Variable
+from stencil._io.workspace import STAMP, deposit, note_name
 from stencil.errors import BadInput
 from stencil.task import Array, List, Outbox, Task
 
@@ -57,7 +57,8 @@ class Plan:
     tiling: Tiling
     variables: list[Variable]
     writers: list[Array]
-    """For each variable, the writer of each shard. One that is all land has none, and no file."""
+    """For each variable, the writer of each shard. One that is all land has none, and no file, if
+    Zarr then shows the right value."""
     first_tile: int
     """It writes each record's stamp."""
 
@@ -73,7 +74,7 @@ class Plan:
     def key(self, record: int, number: int, shard: Sequence[int]) -> str:
         """The path in the store of a shard of the variable with this number."""
         variable = self.variables[number]
-        return f"{variable.name}/{store.ZarrArray(variable.description).key([record, *shard])}"
+        return f"{variable.name}/{_native.ZarrArray(variable.description).key([record, *shard])}"
 
     def keys(self, record: int) -> list[str]:
         """The same for all the shards of a record."""
@@ -103,6 +104,8 @@ def choose_writers(
             if senders := nearby[nearby >= 0].tolist():
                 chosen[at] = writer = senders[(len(senders) // 2 + turn) % len(senders)]
                 edges.update((sender, writer) for sender in senders)
+            elif variable.dtype.kind != "f" and variable.land_value and tiles:
+                chosen[at] = min(tiles)
         writers.append(chosen)
         assigned_bytes += prod(variable.shard) * variable.dtype.itemsize
     return writers, edges
@@ -113,7 +116,10 @@ def sample_output(plan: Plan, _: Task, weight: float, total: Array, *arrays: Arr
     count = len(plan.variables)
     total += weight
     for variable, sums, field in zip(plan.variables, arrays[:count], arrays[count:], strict=True):
-        sums += np.multiply(variable.select(field), weight, dtype=np.float64)
+        items = variable.select(field)
+        sums += np.multiply(items, weight, dtype=np.float64)
+        for fill in variable.fill_values:
+            sums[items == fill] = np.nan
 
 
 def send_mean(plan: Plan, task: Task, outbox: Outbox, total: Array, *sums: Array) -> None:
@@ -135,7 +141,7 @@ def _send(plan: Plan, task: Task, outbox: Outbox, tiles: Iterator[Array]) -> Non
         variable = plan.variables[number]
         with np.errstate(over="ignore"):
             items = tile.astype(variable.dtype)
-        np.copyto(items, no_data(items.dtype), where=variable.land(task), casting="unsafe")
+        np.copyto(items, variable.land_value, where=variable.land(task), casting="unsafe")
         for part in plan.parts(task.partition, number):
             outbox.send(part.writer, items[part.in_tile].ravel().view(np.uint8))
 
@@ -202,7 +208,7 @@ def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
     record, time, iteration = staged[:24].view(np.float64)
     workspace, offset = Path(plan.path, plan.workspace), 8 * int(record)
     checksum = (1 + int(_native.checksum(staged, writer))).to_bytes(8, "little")
-    path = workspace / store.note_name(tenure, writer)
+    path = workspace / note_name(tenure, writer)
     with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "rb") as note:
         if (noted := os.pread(note.fileno(), 8, offset)) == checksum:
             return
@@ -213,12 +219,12 @@ def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
                 f"written, so a kernel that writes {names} is not deterministic"
             )
         for (number, at), items in assemble(plan, writer, staged):
-            array = store.ZarrArray(plan.variables[number].description)
+            array = _native.ZarrArray(plan.variables[number].description)
             key = plan.key(int(record), number, at)
-            store.deposit(workspace, tenure, int(record), key, store.encode(array, items))
+            deposit(workspace, tenure, int(record), key, encode(array, items))
         if writer == plan.first_tile:
             stamp = json.dumps([time, iteration, plan.keys(int(record))])
-            store.deposit(workspace, tenure, int(record), store.STAMP, stamp.encode())
+            deposit(workspace, tenure, int(record), STAMP, stamp.encode())
         os.pwrite(note.fileno(), checksum, offset)
 
 
@@ -228,12 +234,14 @@ def assemble(
     """The items of each of a writer's shards, by the variable's number and the shard's index."""
     count = int(staged[24:32].view(np.float64)[0])
     senders, messages = staged[32 : 32 + 8 * count].view(np.float64), staged[32 + 8 * count :]
-    shards: dict[tuple[int, tuple[int, ...]], Array] = {}
+    shards = {
+        (number, tuple(at)): np.full(variable.shard, variable.land_value, variable.dtype)
+        for number, variable in enumerate(plan.variables)
+        for at in np.argwhere(plan.writers[number] == writer).tolist()
+    }
     for sender, (number, variable) in itertools.product(senders, enumerate(plan.variables)):
         for part in (it for it in plan.parts(int(sender), number) if it.writer == writer):
-            if (key := (number, part.shard)) not in shards:
-                shards[key] = np.full(variable.shard, no_data(variable.dtype), variable.dtype)
-            box = shards[key][part.in_shard]
+            box = shards[number, part.shard][part.in_shard]
             items, messages = messages[: box.nbytes], messages[box.nbytes :]
             box[...] = items.view(variable.dtype).reshape(box.shape)
     yield from shards.items()

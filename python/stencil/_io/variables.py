@@ -9,8 +9,9 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 import numpy as np
 
+from stencil._io.cf import no_data
+from stencil._io.contents import describe_array
 from stencil._io.layout import Layout
-from stencil._io.store import describe_array
 from stencil.errors import BadInput
 from stencil.task import Array, Task
 
@@ -40,6 +41,8 @@ class Variable:
     """If it is staggered and has land, whether each face is. A task knows only its cells."""
     description: str
     """For `ZarrArray`."""
+    fill_values: tuple[Any, ...] = ()
+    """The field's items that stand for missing ones."""
 
     @staticmethod
     def of(
@@ -66,6 +69,11 @@ class Variable:
         for axis, indices in self.levels.items():
             tile = tile.take(indices, axis)
         return tile
+
+    @property
+    def land_value(self) -> Any:
+        """What is written for land."""
+        return no_data(self.dtype, self.fill_values)
 
     def land(self, task: Task) -> Array:
         """Whether each item of the task's tile is land."""

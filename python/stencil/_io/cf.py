@@ -1,0 +1,188 @@
+"""The CF conventions, as xarray's coders apply them (`journal/cf-conventions.md`).
+
+xarray is optional, so it is imported only for data that uses a convention.
+"""
+
+from __future__ import annotations
+
+import warnings
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from datetime import date, datetime, timedelta
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from stencil.errors import BadInput
+from stencil.task import Array
+
+Attributes: TypeAlias = Mapping[str, Any]
+Time: TypeAlias = ArrayLike | date | timedelta
+"""A number, a date or a duration."""
+
+FILL_NAMES = ("_FillValue", "missing_value")
+_TYPE_NAMES = ("_Unsigned", "dtype")
+_NO_PACKING = {"scale_factor": 1, "add_offset": 0}
+
+
+@contextmanager
+def _xarray(task: str) -> Iterator[Any]:
+    """Yields xarray, and turns its errors into refusals. Its warnings would come for each tile."""
+    try:
+        import xarray
+    except ImportError:
+        raise BadInput(f"xarray is needed to {task}; install Stencil's `io` extra") from None
+    try:
+        with warnings.catch_warnings(action="ignore", category=xarray.SerializationWarning):
+            yield xarray
+    except (ArithmeticError, ImportError, LookupError, TypeError, ValueError) as error:
+        raise BadInput(f"xarray cannot {task}: {error}") from None
+
+
+def is_packed(attrs: Attributes) -> bool:
+    """Whether the attributes tell a reader to scale or shift the items."""
+    return any(np.any(attrs.get(name, usual) != usual) for name, usual in _NO_PACKING.items())
+
+
+def decode_type(stored: Array, attrs: Attributes, what: str) -> Array:
+    """The items in the type that they stand for. NetCDF may lack booleans and unsigned integers."""
+    kept = {name: str(attrs[name]).lower() for name in _TYPE_NAMES if name in attrs}
+    return _decode(stored, kept, what) if kept else stored
+
+
+def decode_items(stored: Array, attrs: Attributes, what: str) -> Array:
+    """The items unpacked, with NaN for the missing ones. Times remain numbers."""
+    items = decode_type(stored, attrs, what)
+    kept = {name: attrs[name] for name in (*FILL_NAMES, *_NO_PACKING) if name in attrs}
+    for name in kept.keys() & FILL_NAMES:
+        # CF gives a fill value the type of the items. xarray overlooks one of any other type.
+        fill = np.asarray(kept[name])
+        if fill.dtype.kind in "iuf" and (stored.dtype.kind == "f" or items.dtype != stored.dtype):
+            kept[name] = decode_type(_rounded(fill, stored.dtype), attrs, what)
+    return _decode(items, kept, what) if kept else items
+
+
+def decode_coordinate(stored: Array, attrs: Attributes, what: str) -> tuple[Array, Attributes]:
+    """A coordinate's values and remaining attributes. Times in unknown units remain numbers."""
+    with _xarray(f"decode {what}") as xarray:
+        with suppress(ImportError, OverflowError, ValueError):
+            decoded = _decoded_variable(xarray, stored, attrs, has_times=True)
+            return decoded.values, decoded.attrs
+        decoded = _decoded_variable(xarray, stored, attrs, has_times=False)
+        return decoded.values, decoded.attrs
+
+
+def _decode(stored: Array, attrs: Attributes, what: str) -> Array:
+    with _xarray(f"decode {what}, which has {attrs}") as xarray:
+        return np.asarray(_decoded_variable(xarray, stored, attrs, has_times=False).values)
+
+
+def _decoded_variable(xarray: Any, stored: Array, attrs: Attributes, has_times: bool) -> Any:
+    dims = [f"axis {axis}" for axis in range(stored.ndim)]
+    dataset = xarray.Dataset({"items": (dims, stored, dict(attrs))})
+    return xarray.decode_cf(dataset, decode_times=has_times, decode_coords=False).variables["items"]
+
+
+def decode_zarr_fill_value(value: Any, dtype: np.dtype[Any]) -> Any:
+    """The number that the attribute `_FillValue` stands for. JSON has no NaN, so it may be text."""
+    if not (isinstance(value, str) and dtype.kind == "f"):
+        return value
+    with suppress(ValueError):
+        return float(value)
+    with _xarray(f"decode the _FillValue {value!r}") as xarray:
+        return xarray.backends.zarr.FillValueCoder.decode(value, dtype)
+
+
+def encode_zarr_fill_value(value: Any) -> Any:
+    """The attribute `_FillValue` for a NumPy number."""
+    with _xarray("encode a _FillValue") as xarray:
+        return xarray.backends.zarr.FillValueCoder.encode(value, value.dtype)
+
+
+def describe_items(
+    name: str, attrs: Attributes, held: np.dtype[Any], written: np.dtype[Any]
+) -> dict[str, Any]:
+    """Adapts the attributes of items of the type `held`, to describe the `written` ones."""
+    if held.kind == "f" and is_packed(attrs):
+        raise BadInput(
+            f"`{name}` holds floats, but its scale_factor or add_offset would have readers unpack "
+            "them. If they are unpacked already, as after read(), delete those from its attrs; "
+            "otherwise declare it as integers"
+        )
+    adapted = dict(attrs)
+    if written.kind == "f":
+        adapted.pop("_Unsigned", None)
+    for key in adapted.keys() & FILL_NAMES:
+        try:
+            given = np.asarray(decode_zarr_fill_value(attrs[key], held))
+            given = given if given.dtype.kind in "biuf" else given.astype(float)
+            fill = _rounded(given.reshape(()) if key == "_FillValue" else given, held)
+        except (TypeError, ValueError):
+            fill = None
+        if fill is None or (held.kind != "f" and np.any(fill != given)):
+            raise BadInput(f"`{name}` holds {held}, so its {key} cannot be {attrs[key]}")
+        adapted[key] = _rounded(fill, written)[()]
+    return adapted
+
+
+def _rounded(values: Array, dtype: np.dtype[Any]) -> Array:
+    with np.errstate(all="ignore"):
+        return values.astype(dtype)
+
+
+def fill_values(attrs: Attributes) -> tuple[Any, ...]:
+    """The values that stand for missing items, given what `describe_items` returns."""
+    return tuple(it for name in FILL_NAMES for it in np.ravel(attrs.get(name, ())).tolist())
+
+
+def no_data(dtype: np.dtype[Any], fills: tuple[Any, ...] = ()) -> Any:
+    """What stands for land among items of this type, which have these fill values."""
+    return np.nan if dtype.kind == "f" else (*fills, 0)[0]
+
+
+def is_time(values: Array) -> bool:
+    """Whether these are dates or durations, of NumPy, pandas, cftime or Python."""
+    first = values.flat[0] if values.size else None
+    is_object = isinstance(first, date | timedelta) or hasattr(first, "calendar")
+    return is_object or values.dtype.kind in "mM"
+
+
+def encode_times(values: Array, what: str, **encoding: Any) -> tuple[Array, Attributes]:
+    """Dates or durations as numbers, and the attributes that say what those count."""
+    with _xarray(f"encode {what}") as xarray:
+        variable = xarray.Variable(["time"], values, encoding=encoding)
+        encoded = xarray.conventions.encode_cf_variable(variable)
+        return encoded.values, encoded.attrs
+
+
+def encode_time(time: Any, attrs: Attributes, what: str) -> float:
+    """A number, a date or a duration, as a number on a time axis that has these attributes."""
+    if type(time) is date:
+        time = datetime(time.year, time.month, time.day)
+    values = np.ravel(np.asarray(time))
+    if values.size != 1 or not is_time(values):
+        try:
+            return float(values.item())
+        except (TypeError, ValueError):
+            raise BadInput(f"{what} is one number, date or duration, not {time!r}") from None
+    units, calendar = str(attrs.get("units", "")), attrs.get("calendar", "standard")
+    is_duration = isinstance(values[0], timedelta | np.timedelta64)
+    if not units or not (is_duration or " since " in units):
+        example = 'attrs={"time": {"units": "days since 2000-01-01"}}'
+        raise BadInput(f"{what} is a number, unless the output's time has units, as in {example}")
+    if own := getattr(values[0], "calendar", None):
+        import cftime
+
+        # A calendar may have several names.
+        if own != cftime.datetime(2000, 1, 1, calendar=calendar).calendar:
+            raise BadInput(
+                f"{what} is in the calendar {own}, but the output's time is in {calendar}; "
+                f'add "calendar": "{own}" to its attrs'
+            )
+    encoding = {"units": units, "calendar": calendar}
+    if is_duration:
+        encoding = {"units": units.partition(" since ")[0]}
+    return float(
+        encode_times(values, f"{what} as {units}", dtype=np.dtype(float), **encoding)[0][0]
+    )

@@ -1,0 +1,128 @@
+"""Works out what an output holds, from its fields and the options of `Job.output`."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from stencil._io import cf
+from stencil._io.axes import Axes
+from stencil._io.contents import Contents
+from stencil._io.coordinates import is_text
+from stencil._io.labels import Labels, attrs_of
+from stencil._io.variables import Levels, Variable
+from stencil.errors import BadInput
+from stencil.fields import TiledField
+from stencil.task import Array
+
+
+@dataclass(frozen=True)
+class Options:
+    """What `Job.output` was told to write."""
+
+    dims: Sequence[str] | None
+    coords: Mapping[str, ArrayLike]
+    attrs: Mapping[str, Mapping[str, Any]]
+    dtype: DTypeLike | None
+    levels: Levels | Mapping[str, Levels] | None
+    is_mean: bool
+    start: cf.Time | None
+    """When the first mean begins, if the script says."""
+
+
+def describe(fields: Sequence[TiledField], options: Options) -> tuple[list[Variable], Contents]:
+    """How each field is written, and the store's metadata and coordinates."""
+    axes, coords = fields[0].grid._axes, options.coords
+    dims = tuple(options.dims or axes.default_dims())
+    if len(dims) != axes.count:
+        raise BadInput(f"the grid has {axes.count} axes, but dims is {list(dims)}")
+    axes.check_output(Labels(dims, {name: np.asarray(at) for name, at in coords.items()}))
+    if options.dtype is not None and np.dtype(options.dtype).name not in ("float32", "float64"):
+        raise BadInput(f"an output's dtype is float32 or float64, not {np.dtype(options.dtype)}")
+    start = 0.0 if options.start is None else options.start
+    start = cf.encode_time(start, options.attrs.get("time", {}), "the time `start`")
+    contents, variables = Contents(start if options.is_mean else None, options.attrs), []
+    renamed: dict[str, str] = {}
+    lengths: dict[str, int] = {}
+    chosen: dict[str, Array] = {}
+    kept: dict[str, list[int] | None] = {}
+    for field in fields:
+        names = field._dims_among(dims)
+        renamed |= zip(field._dims_among(axes.default_dims()), names, strict=True)
+        unsplit = [
+            dim for dim, kind in zip(names, field._layout.kinds, strict=True) if kind == "whole"
+        ]
+        levels = options.levels
+        if not isinstance(levels, Mapping):
+            levels = {} if levels is None else dict.fromkeys(unsplit[:1], levels)
+        is_float = field.dtype.kind == "f"
+        dtype = field.dtype if is_float or not options.is_mean else np.dtype("float64")
+        dtype = np.dtype(options.dtype or dtype) if dtype.kind == "f" else dtype
+        variable = Variable.of(field, names, levels, dtype)
+        chosen |= {names[axis]: indices for axis, indices in variable.levels.items()}
+        contents.levels[field.name] = cut = {
+            axis: indices.tolist()
+            for axis, indices in variable.levels.items()
+            if not np.array_equal(indices, np.arange(field.shape[axis]))
+        }
+        for axis, (dim, length) in enumerate(zip(names, field.shape, strict=True)):
+            if lengths.setdefault(dim, length) != length:
+                raise BadInput(f"the axis `{dim}` has two lengths in this output; rename one")
+            if kept.setdefault(dim, cut.get(axis)) != cut.get(axis):
+                raise BadInput(
+                    f"`levels` would apply to `{dim}` in only some of the fields that have that "
+                    f'axis; choose axes by name, as in levels={{"{dim}": [0]}}'
+                )
+        contents.add(field.name, variable.description, names, field.attrs, field.dtype)
+        variables.append(replace(variable, fill_values=contents.fill_values[field.name]))
+    if options.levels is not None:
+        asked = options.levels if isinstance(options.levels, Mapping) else chosen or ["levels"]
+        if unknown := [dim for dim in asked if dim not in chosen]:
+            raise BadInput(f"no field of this output has an axis of {unknown} that is not split")
+    _add_coordinates(contents, axes, renamed, lengths, chosen, coords)
+    if unknown := [name for name in options.attrs if name not in contents.attrs]:
+        raise BadInput(
+            f"there are attrs for `{unknown[0]}`, but the output holds {[*contents.arrays]}"
+        )
+    return variables, contents
+
+
+def _add_coordinates(
+    contents: Contents,
+    axes: Axes,
+    renamed: Mapping[str, str],
+    lengths: Mapping[str, int],
+    levels: Mapping[str, Array],
+    given: Mapping[str, ArrayLike],
+) -> None:
+    """Adds the `given` coordinates, and all others that the grid knows.
+
+    `renamed` has the output's name for each of the fields' axes. The rest go by those names.
+    """
+    found: dict[str, tuple[Sequence[str], Array, cf.Attributes]]
+    found = {dim: ([dim], np.arange(lengths[dim]), {}) for dim in levels}
+    known = axes.coordinates({own: lengths[dim] for own, dim in renamed.items()})
+    for own, (own_dims, values, attrs) in known.items():
+        name, dims = renamed.get(own, own), [renamed[it] for it in own_dims]
+        is_free = contents.can_add(name) and (name not in lengths or dims == [name])
+        if is_free and _is_writable(values):
+            found[name] = dims, values, attrs
+    for dim, each in given.items():
+        values = np.asarray(each)
+        if values.shape != (lengths.get(dim),) or not _is_writable(values):
+            raise BadInput(
+                f"the coordinate `{dim}` must be a name, a time or a number for each item along "
+                f"one of {[*lengths]}"
+            )
+        found[dim] = [dim], values, attrs_of(each) or axes.attrs.get(dim, {})
+    for name, (its_dims, values, attrs) in found.items():
+        index = np.ix_(*(levels.get(dim, np.arange(lengths[dim])) for dim in its_dims))
+        contents.add_coordinate(name, its_dims, values[index], attrs)
+
+
+def _is_writable(values: Array) -> bool:
+    return values.dtype.kind in "iuf" or is_text(values) or cf.is_time(values)

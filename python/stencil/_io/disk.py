@@ -1,0 +1,46 @@
+"""Reads files that may be missing, and writes files that outlive a power cut."""
+
+from __future__ import annotations
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+
+def read_file(path: Path) -> bytes | None:
+    with suppress(FileNotFoundError):
+        return path.read_bytes()
+    return None
+
+
+def listing(folder: Path) -> list[str]:
+    """Unlike `glob`, it takes no error but a missing folder for an empty one."""
+    with suppress(FileNotFoundError, NotADirectoryError):
+        return os.listdir(folder)
+    return []
+
+
+def replace_file(path: Path, content: bytes, draft: Path) -> None:
+    """Writes a file that appears whole or not at all, and outlives a power cut."""
+    draft.write_bytes(content)
+    sync(draft)
+    draft.replace(path)
+    sync(path.parent)
+
+
+def sync_ancestors(folder: Path) -> None:
+    """Any of those on its file system may be new, unless they cannot even be read."""
+    device = folder.stat().st_dev
+    for each in folder.resolve().parents:
+        if each.stat().st_dev != device:
+            return
+        with suppress(PermissionError):
+            sync(each)
+
+
+def sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

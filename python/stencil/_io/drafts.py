@@ -1,0 +1,78 @@
+"""Keeps a driver that has been replaced from changing a store.
+
+Every change goes through a folder of *drafts*, which is one driver's own, and which its successor
+removes.
+"""
+
+from __future__ import annotations
+
+import secrets
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+from stencil._io.disk import listing, replace_file
+from stencil._io.workspace import workspaces
+from stencil.errors import Refused
+
+DRAFTS = "driver-"
+"""How the name of such a folder begins."""
+
+
+class Drafts:
+    """One driver's access to a store."""
+
+    def __init__(self, root: Path, workspace: str) -> None:
+        self._root = root
+        self._renames: list[tuple[Path, Path]] | None = None
+        self.folder = root / workspace / f"{DRAFTS}{secrets.token_hex(8)}"
+        self.folder.mkdir(parents=True)
+
+    def put_off_renames(self) -> list[tuple[Path, Path]]:
+        """From now on changes are only drafted. Their renames are added to the returned list."""
+        self._renames = []
+        return self._renames
+
+    def write(self, key: str, content: bytes) -> None:
+        """Replaces a file of the store, unless another driver has taken over."""
+        try:
+            if self._renames is None:
+                replace_file(self._root / key, content, self.folder / "draft")
+            else:
+                draft = self.folder / f"draft-{len(self._renames)}"
+                replace_file(draft, content, self.folder / "draft")
+                self._renames.append((draft, self._root / key))
+        except FileNotFoundError:
+            raise taken_over(self._root) from None
+
+    def fenced(self, file: Path) -> Path:
+        """A path to a file in the workspace that works only as long as the drafts exist."""
+        return self.folder / ".." / file.name
+
+    def delete(self, path: Path) -> None:
+        """Deletes a file or a folder if it exists, unless another driver has taken over."""
+        deleted = self.folder / f"deleted-{secrets.token_hex(8)}"
+        if self._renames is not None:
+            return self._renames.append((path, deleted))
+        with suppress(FileNotFoundError):
+            if path.rename(deleted).is_dir() and not deleted.is_symlink():
+                shutil.rmtree(deleted, ignore_errors=True)
+            else:
+                deleted.unlink()
+
+
+def all_drafts(root: Path) -> list[Path]:
+    """The folders of all the drivers that can change a store."""
+    found = (it / name for it in workspaces(root) for name in listing(it))
+    return [it for it in found if it.name.startswith(DRAFTS)]
+
+
+def revoke(folder: Path) -> None:
+    """Removes another driver's drafts. The rename ends its access in one step."""
+    with suppress(FileNotFoundError):
+        shutil.rmtree(folder.rename(folder.with_name(f"old-{folder.name}")), ignore_errors=True)
+
+
+def taken_over(root: Path) -> Refused:
+    """The error for a driver that has lost its access."""
+    return Refused(f"{root} was removed, or another driver has taken it over")
