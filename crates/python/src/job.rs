@@ -455,13 +455,13 @@ impl Job {
     }
 
     /// What that export says of its job: its name, its number and the name that its script asked
-    /// for, and whether it may have been any unnamed one.
+    /// for, and whether it is a legacy export.
     fn exported_place(&self) -> PyResult<Option<Place>> {
         let job = &self.driver()?.job;
         Ok(job.origin().map(|origin| {
             let it = &origin.contents.description;
             let asked = it.name_in_script.clone();
-            (it.job.clone(), it.number_in_script, asked, it.is_of_any_unnamed_job())
+            (it.job.clone(), it.number_in_script, asked, it.is_legacy())
         }))
     }
 
@@ -555,17 +555,9 @@ impl Job {
         self.call(client::Job::end_block)
     }
 
-    fn allow_optional_cuts(&self) -> PyResult<()> {
-        self.driver()?.job.allow_optional_cuts();
+    fn note_difference(&self, text: String) -> PyResult<()> {
+        self.driver()?.job.note_difference(text);
         Ok(())
-    }
-
-    fn end_block_if_free(&self) -> PyResult<bool> {
-        self.call(client::Job::end_block_if_free)
-    }
-
-    fn end_block_to_read(&self) -> PyResult<()> {
-        self.call(client::Job::end_block_to_read)
     }
 
     fn wait_for_issued(&self) -> PyResult<()> {

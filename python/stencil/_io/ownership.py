@@ -12,7 +12,7 @@ import numpy as np
 from stencil._io.contents import Contents
 from stencil._io.disk import listing, read_file
 from stencil._io.drafts import taken_over
-from stencil._io.manifest import UNNAMED, Author, Manifest, Newcomer, Rival, digest, layout_digest
+from stencil._io.manifest import UNNAMED, Author, Manifest, Newcomer, digest, layout_digest
 from stencil._io.workspace import CHANGING, PREFIX, STAMP, deposit_name, workspaces
 from stencil.errors import BadInput, Refused
 
@@ -36,7 +36,6 @@ class Claim:
     """How the job begins in the store, if it takes that over from the job of its export."""
     arrays: set[str]
     """Those in the folder that Stencil wrote."""
-    rivals: list[Rival]
 
     def __init__(
         self,
@@ -68,7 +67,7 @@ class Claim:
         is_foreign = found or {it.name for it in folders} - {PREFIX + newcomer.job}
         own = None
         if found:
-            own, self.rivals = newcomer.recognise(found, self._root, self._has_stage)
+            own = newcomer.recognise(found, self._root, self._has_stage)
         if own and self._is_own(own):
             self._check_own(own)
             self.manifest = own

@@ -30,7 +30,6 @@ from stencil._io.manifest import (
     Author,
     Manifest,
     Newcomer,
-    Rival,
     digest,
     layout_digest,
 )
@@ -74,11 +73,6 @@ class Store:
     def workspace(self) -> str:
         """Where workers leave their files. Inside an array, where readers do not look."""
         return f"time/{PREFIX}{self.manifest.maker}"
-
-    @property
-    def rivals(self) -> list[Rival]:
-        """What else it may have been, to the job of an export from before manifests."""
-        return self._claim.rivals
 
     @property
     def is_inherited(self) -> bool:
