@@ -214,7 +214,7 @@ class Grid(Topology, GridCore):
             names = list(dims or (self._axes.dims if faces and not has_levels else ()))
             for axis in faces if names else ():
                 names[split[axis]] += "_face"
-            if initial is not None and (labels := Labels.of(initial)):
+            if (labels := Labels.of(initial)) and initial is not None:
                 own = tuple(names) or self._axes.staggered_dims(labels, faces)
                 # The array is put in the order of `coords`. Their lengths are checked below.
                 self._axes.add_coords({dim: np.size(it) for dim, it in coords.items()}, coords)
