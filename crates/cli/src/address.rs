@@ -58,10 +58,16 @@ pub(crate) fn every_interface(like: IpAddr) -> IpAddr {
 
 /// Checks the form `host:port`.
 pub(crate) fn host_and_port(text: &str) -> std::result::Result<String, String> {
-    port_of(text).map(|_| text.to_owned()).ok_or(format!("`{text}` is not of the form host:port"))
+    port_of(text).map(|_| text.to_owned()).ok_or_else(|| {
+        format!("`{text}` is not of the form host:port; write out each address of a list, as in a:7070,b:7070,c:7070")
+    })
 }
 
 pub(crate) fn port_of(address: &str) -> Option<u16> {
     let (host, port) = address.rsplit_once(':')?;
-    port.parse().ok().filter(|&port| port != 0 && !host.is_empty())
+    let is_name =
+        !host.is_empty() && host.chars().all(|c| c.is_alphanumeric() || "-._".contains(c));
+    let is_host =
+        is_name || host.parse::<IpAddr>().is_ok() || address.parse::<SocketAddr>().is_ok();
+    port.parse().ok().filter(|&port| port != 0 && is_host)
 }

@@ -22,7 +22,7 @@ pub(crate) fn parse(args: Vec<OsString>) -> Result<CommandLine, clap::Error> {
     }
     for (variable, option) in [("STENCIL_CLUSTER", "cluster"), ("STENCIL_JOB", "name")] {
         if let Some(value) = std::env::var_os(variable).filter(|value| !value.is_empty()) {
-            command = default_everywhere(command, option, &[value]);
+            command = default_everywhere(command, option, &[with_home(value)]);
         }
     }
     CommandLine::from_arg_matches(&command.try_get_matches_from(args)?)
@@ -40,7 +40,7 @@ fn config_path(args: &[OsString]) -> Option<PathBuf> {
         }
     }
     if let Some(path) = std::env::var_os("STENCIL_CONFIG") {
-        return (!path.is_empty()).then(|| path.into());
+        return (!path.is_empty()).then(|| with_home(path).into());
     }
     let folder = std::env::var_os("XDG_CONFIG_HOME").map(PathBuf::from);
     let folder = folder.or_else(|| Some(std::env::home_dir()?.join(".config")))?;
@@ -86,9 +86,17 @@ fn options(command: &Command) -> impl Iterator<Item = &str> {
 
 fn words(value: &Value) -> Vec<OsString> {
     match value {
-        Value::String(text) => vec![text.into()],
+        Value::String(text) => vec![with_home(text.into())],
         Value::Array(values) => values.iter().flat_map(words).collect(),
         other => vec![other.to_string().into()],
+    }
+}
+
+/// Replaces a leading `~` by the home folder, as a shell would have if the word had been typed.
+fn with_home(word: OsString) -> OsString {
+    match (Path::new(&word).strip_prefix("~"), std::env::home_dir()) {
+        (Ok(rest), Some(home)) => home.join(rest).into(),
+        _ => word,
     }
 }
 
