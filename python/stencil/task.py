@@ -151,9 +151,7 @@ def unmasked(items: ArrayLike, what: str) -> Array:
 
 
 def _loaded(items: Any) -> Array:
-    """The array behind a wrapper, with its mask. xarray's and Dask's own conversions drop that."""
-    if isinstance(getattr(items, "dims", None), tuple):
-        items = getattr(items, "data", items)
+    """The array behind a wrapper, with its mask. Dask's own conversion drops that."""
     array: Array = np.asanyarray(items.compute() if hasattr(items, "__dask_graph__") else items)
     return array
 

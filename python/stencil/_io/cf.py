@@ -60,6 +60,10 @@ def decode_items(stored: Array, attrs: Attributes, what: str) -> Array:
         fill = np.asarray(kept[name])
         if fill.dtype.kind in "iuf" and (stored.dtype.kind == "f" or items.dtype != stored.dtype):
             kept[name] = decode_type(_rounded(fill, stored.dtype), attrs, what)
+    for name in kept.keys() & _NO_PACKING:
+        # xarray unpacks into the type of these attributes, and integers cannot hold NaN.
+        if np.asarray(kept[name]).dtype.kind in "iu":
+            kept[name] = np.float64(kept[name])
     return _decode(items, kept, what) if kept else items
 
 

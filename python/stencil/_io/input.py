@@ -184,13 +184,16 @@ class Source:
             rest = tuple(n for axis, n in enumerate(stored.shape) if axis not in left_out)
             return has_record and 0 in left_out, rest[has_record:] != self._shape
 
-        return min(combinations(flat, max(surplus, 0)), key=rank, default=())
+        return min(combinations(flat, min(max(surplus, 0), len(flat))), key=rank)
 
     def _check(self, stored: Stored, layout: _Layout, at: int | None) -> None:
         field, what, held = self._field, self._what, np.dtype(self._dtype)
         typed = cf.decode_type(np.zeros(1, stored.dtype), stored.attrs, what)
         check_dtype(field, held, what, typed.dtype)
-        if held.kind != "f" and cf.is_packed(stored.attrs):
+        if held.kind == "f":
+            # Attributes that cannot be decoded are refused before they can fail the job.
+            cf.decode_items(np.zeros(1, stored.dtype), stored.attrs, what)
+        elif cf.is_packed(stored.attrs):
             raise BadInput(f"`{field}` holds {held}, but {what} is packed; declare floats")
 
         def fits(*left_out: int) -> bool:
