@@ -18,6 +18,7 @@ from test_earlier_exports import SAME
 import stencil
 from stencil._io import store
 from stencil._io.manifest import Export, Manifest, Newcomer
+from stencil._io.workspace import STAMP, deposit
 
 SCRIPT, OUTPUTS = HERE / "output_job.py", ("v=v", "u=u", "mean7=mean")
 
@@ -354,7 +355,7 @@ def test_a_job_that_a_recovery_has_set_back_replaces_the_undone_records(tmp_path
         opened.begin_at(first)
         workspace, tenure = tmp_path / "out" / opened.workspace, opened.manifest.tenure
         for record, time in enumerate(times, first):
-            store.deposit(workspace, tenure, record, store.STAMP, b"[%d, 0, []]" % time)
+            deposit(workspace, tenure, record, STAMP, b"[%d, 0, []]" % time)
         opened.publish(first + len(times))
         return opened.manifest.id
 
@@ -507,7 +508,7 @@ def opened(path, job, parent=None, iteration=0, deposits=()):
     found.take_over()
     for record in deposits:
         stamp = b"[0, %d, []]" % record
-        store.deposit(path / found.workspace, found.manifest.tenure, record, store.STAMP, stamp)
+        deposit(path / found.workspace, found.manifest.tenure, record, STAMP, stamp)
     return found
 
 

@@ -13,10 +13,12 @@ from pathlib import Path
 import numpy as np
 
 from stencil._io import records
+from stencil._io.contents import encode
 from stencil._io.manifest import Manifest
-from stencil._io.store import Staged, ZarrArray, encode
+from stencil._io.ownership import Staged
 from stencil._io.tiling import Tiling
 from stencil._io.variables import Variable
+from stencil._native import ZarrArray
 from stencil.errors import BadInput
 from stencil.task import Array
 
