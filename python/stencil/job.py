@@ -19,6 +19,8 @@ from stencil._capture import log_records
 from stencil._driver import naming, notebook, queueing, unfinished, venue
 from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
+from stencil._io.cf import Time
+from stencil._io.description import Options
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
 from stencil._io.variables import Levels
 from stencil._lints import stalls
@@ -27,7 +29,7 @@ from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
 from stencil.launches import Argument, Kernel, Launcher, padded, write
-from stencil.output import Options, Output, take_inheritance
+from stencil.output import Output, take_inheritance
 from stencil.state import State, resumable_steps
 from stencil.topologies import Edges, Graph, Grid, Subset
 from stencil.values import Bins, Value, Variable, Vector
@@ -412,14 +414,14 @@ class Job(JobCore):
         dtype: DTypeLike | None = None,
         levels: Levels | Mapping[str, Levels] | None = None,
         mean: bool = False,
-        start: float | None = None,
+        start: Time | None = None,
         overwrite: bool = False,
     ) -> Output:
         """Starts a Zarr v3 store for `fields` of one grid, in a folder that every machine sees.
 
         Args:
-            dims: The names of the grid's axes; by default those given to `grid`.
-            coords: The coordinates along some of the fields' axes, by name.
+            dims: The names of the grid's axes; by default its own.
+            coords: The coordinates along some of the fields' axes, by name, in place of the grid's.
             attrs: More attributes, for fields, coordinates and `time` by name, or under `/`.
             dtype: "float32" writes floats in single precision.
             levels: The indices to keep, as a list or a slice, of each field's first axis that is
@@ -429,10 +431,7 @@ class Job(JobCore):
                 new store, give the export's time, or else the first lower bound may be unknown.
             overwrite: Whether to replace another job's output. Other files are never replaced.
         """
-        mean_start = float(start or 0) if mean else None
-        options = Options(
-            dims, coords or {}, attrs or {}, dtype, levels, mean_start, start is not None
-        )
+        options = Options(dims, coords or {}, attrs or {}, dtype, levels, mean, start)
         output = Output(self, venue.resolve(path), fields, options, overwrite)
         self._outputs.append(output)
         return output
