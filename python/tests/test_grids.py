@@ -181,7 +181,7 @@ def test_declared_axes_govern_masks_and_output(job, tmp_path):
 
 
 def test_labels_that_cannot_be_matched_are_refused(tmp_path):
-    shifted = WIND.assign_coords(lon=WIND.lon - 180)
+    shifted = WIND.assign_coords(lon=WIND.lon - 135)
     shifted.to_netcdf(tmp_path / "shifted.nc")
     with stencil.Job(reference=True) as job:
         u = job.grid((4, 4), (2, 2)).field("wind", WIND)
