@@ -115,6 +115,19 @@ def test_auxiliary_coordinates_may_be_staggered_renamed_or_blank_on_land(job, gr
         job.launch(print, field, other)
 
 
+def test_other_measures_in_degrees_are_not_taken_for_latitudes(job):
+    lat = LATITUDE[:, 0]
+    coords = {"lat": lat, "cos_lat": ("lat", np.cos(np.radians(lat)))}
+    coords["dlat"] = "lat", np.gradient(lat), {"units": "degrees_north"}
+    field, given = (
+        job.grid((4,), (2,), coords={"lat": lat}).field("t"),
+        xr.DataArray(lat, coords, "lat"),
+    )
+    for step in (-1, 1):
+        field.upload(given[::step])
+        np.testing.assert_array_equal(field.fetch(), lat)
+
+
 def test_numbered_rows_do_not_hide_that_latitudes_run_the_other_way(grid):
     field = grid.field("t", curvilinear(LATITUDE).assign_coords(y=range(4)))
     with pytest.raises(BadInput, match=r"`nav_lat`.*does not match"):

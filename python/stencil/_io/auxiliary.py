@@ -104,6 +104,9 @@ def orient(
             earlier = _counterpart(known, laid)
             if earlier is None or (turns := _turns(earlier, laid)) == {}:
                 continue
+            # Degrees under another name may measure something else, such as the size of a cell.
+            if turns is None and laid.name != earlier.name and {*laid.dims} <= {*settled}:
+                continue
             if turns is None or is_checking or turns.keys() & {*settled, *picks}:
                 raise BadInput(
                     f"the coordinate `{laid.name}` of {what} does not match the grid's "

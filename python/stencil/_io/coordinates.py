@@ -18,7 +18,7 @@ def geographic_kind(name: str, attrs: Attributes) -> str | None:
     """Whether a coordinate is "latitude" or "longitude", by its CF attributes or a usual name."""
     for kind, direction in (("latitude", "n"), ("longitude", "e")):
         # These are names such as lat, Latitude, nav_lat, lat_v, geolat, TLAT and XLONG.
-        usual = rf"(.*_|geo|[tuvx])?({kind[:3]}|{kind[:4]}|{kind})(_.*)?"
+        usual = rf"(nav_|geo|[tuvx])?({kind[:3]}|{kind[:4]}|{kind})(_[a-z]|_rho|_psi|_face)?"
         has_units = re.match(f"degrees?_?{direction}", str(attrs.get("units")).lower())
         standard = attrs.get("standard_name")
         if has_units or standard == kind or (not standard and re.fullmatch(usual, name.lower())):
