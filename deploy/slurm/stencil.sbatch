@@ -35,7 +35,7 @@ finished_mark=$PWD/stencil-$SLURM_JOB_ID.finished
 at_home=${HOME:-$PWD}/${STENCIL_CLUSTER##*/}
 command=("$@") requeues=${SLURM_RESTART_COUNT:-0}
 restart=${STENCIL_RESTART:-$PWD/$STENCIL_JOB.restart}
-readonly OUT_OF_TIME=75 JOIN_SECONDS=60 STRANDED_SECONDS=30
+readonly OUT_OF_TIME=75 JOIN_SECONDS=60 STRANDED_SECONDS=30 WATCH_SECONDS=600
 readonly ENDED='finished|failed|cancelled' FINISHED='"state":"finished"'
 # A checkpoint is not shown as saved while a part of its job's record is out of reach.
 readonly RECORD_LOST='no checkpoint counts as saved'
@@ -257,10 +257,11 @@ recover_job() {
 
 # Tells the batch script once the stores that remain have proved not to hold all of the checkpoint.
 watch_stores() {
-    local sound_at=$SECONDS
+    local sound_at=$SECONDS began=$SECONDS
     while ((SECONDS - sound_at < STRANDED_SECONDS)); do
         sleep 5
         is_stranded || sound_at=$SECONDS
+        ((sound_at - began < WATCH_SECONDS)) || return 0
     done
     kill -USR2 $$
 }
