@@ -56,6 +56,20 @@ def test_scratch_that_is_replaced(job, is_named):
     assert_resets(job, [lambda u: seen.append(u[0]) or seen[0]], reset)
 
 
+def test_an_object_with_a_cached_property_that_is_replaced_by_an_equal_one(job):
+    class Forcing:
+        @functools.cached_property
+        def seen(self):
+            return []
+
+    def reset():
+        nonlocal forcing
+        forcing = Forcing()
+
+    forcing = None
+    assert_resets(job, [lambda u: forcing.seen.append(u[0]) or forcing.seen[0]], reset)
+
+
 def test_a_cache_that_is_left_alone_lasts():
     calls = stencil.scratch({})
     with stencil.Job(reference=True) as job:
@@ -145,14 +159,14 @@ def test_one_with_many_open_datasets_is_said_to_differ_only_if_it_does(
     assert ("other code" in capfd.readouterr().err) == (gain == 2)
 
 
-def test_an_object_keeps_its_cached_property_through_a_rerun(tmp_path, monkeypatch):
+def test_a_rerun_reads_a_cached_property_afresh(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
 
     class Log:
         @functools.cached_property
         def path(self):
-            with open("series", "w") as file:
+            with open("series", "a") as file:
                 file.write("step ")
             return "series"
 
@@ -170,7 +184,7 @@ def test_an_object_keeps_its_cached_property_through_a_rerun(tmp_path, monkeypat
             job.wait()
             job._launcher.close()
             abandon(job)
-    assert (tmp_path / "series").read_text() == "step 012345"
+    assert (tmp_path / "series").read_text() == "step 012step 345"
 
 
 @pytest.mark.filterwarnings("ignore:the loop changes")

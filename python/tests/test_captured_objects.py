@@ -527,3 +527,17 @@ if sys.version_info >= (3, 12):
 def test_the_scripts_own_types_travel(tmp_path, definition, one):
     (tmp_path / "model.py").write_text(ANNOTATED.format(definition, one))
     run("run", "model.py", "--reference", cwd=tmp_path)
+
+
+@pytest.mark.parametrize("make", [float, int, np.float32, complex, str.upper, str.encode, tuple])
+def test_equal_values_are_one_object_only_if_they_are_in_the_driver(make):
+    def same(first, second):
+        return first is second
+
+    kernel = lambda: same(one, other)  # noqa: E731
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        for text, is_shared in ("1000", False), ("1001", True), ("1002", True), ("1003", False):
+            one = make(text)
+            other = one if is_shared else make(text)
+            assert job.launch(kernel, reduce="max") == kernel() == is_shared

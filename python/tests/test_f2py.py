@@ -1,6 +1,7 @@
 """Kernels see the variables of an f2py module as plain Python would."""
 
 import os
+import re
 import subprocess
 import sys
 
@@ -14,7 +15,22 @@ module physics
   real(8), allocatable :: depth(:)
   logical :: ready = .false., doubles = .false.
   real(8), private :: table = 0
+  real(8), allocatable, private :: levels(:)
 contains
+  subroutine stack(x)
+    real(8), intent(in) :: x
+    if (.not. allocated(levels)) allocate(levels(3))
+    levels = x
+  end subroutine
+  real(8) function top()
+    top = levels(3)
+  end function
+  real(8) function remembered(x)
+    real(8), intent(in) :: x
+    real(8), save :: last = 1
+    if (x > 0) last = x
+    remembered = last
+  end function
   real(8) function force()
     if (.not. ready) table = 100
     ready = .true.
@@ -114,6 +130,20 @@ compare(lambda: physics.plain())""",
     "a computed switch": """from loader import load
 load({"DOUBLES".lower(): True})
 compare(lambda: physics.force())""",
+    "a computed switch and tables from the driver": """from loader import load
+load({"DOUBLES".lower(): True})
+physics.force()
+compare(lambda: physics.force())""",
+    "a saved variable that a routine sets": """for value in 0, 5, 7, 1:
+    physics.remembered(value)
+    compare(lambda: physics.remembered(0))""",
+    "a private array that a set-up call allocates": """job.setup(lambda: physics.stack(4))
+compare(lambda: physics.top())""",
+    "one that is scratch": """import compiled
+stencil.scratch(compiled)
+physics.stack(4)
+physics.rate = 3
+compare(lambda: physics.stack(5) or physics.top() * physics.plain())""",
     "a computed switch and tables from a set-up call": """from loader import load
 job.setup(physics.force)
 load({"DOUBLES".lower(): True})
@@ -124,6 +154,22 @@ compare(lambda: physics.force())""",
 @pytest.mark.parametrize("case", SETTINGS)
 def test_a_variable_travels_wherever_it_was_set(script, case):
     script(SETTINGS[case])
+
+
+@pytest.mark.parametrize("before", ["", "job.setup(lambda: physics.stack(1)); compare(kernel)"])
+def test_a_private_array_that_the_driver_allocates_or_changes_is_refused(script, before):
+    lines = f"kernel = lambda: physics.top()\n{before}\nphysics.stack(4)\ncompare(kernel)"
+    assert re.search(r"`physics.levels`.*job.setup.*scratch\(compiled\)", script(lines, code=2))
+
+
+def test_so_is_what_may_be_a_flag_in_a_stripped_module(built, tmp_path):
+    (library,) = built.glob("compiled*.so")
+    subprocess.run(["strip", library, "-o", tmp_path / library.name], check=True)
+    for call, code in ("physics.force()", 2), ("job.setup(physics.force)", 0):
+        lines = f"physics.rate = 3\n{call}\ncompare(lambda: physics.force())"
+        (tmp_path / "model.py").write_text(FRAME.format(lines))
+        errors = run("run", tmp_path / "model.py", "--reference", code=code)[1]
+        assert ("`physics.ready`" in errors) == bool(code)
 
 
 def test_a_name_for_a_fortran_array_is_still_that_array(script):

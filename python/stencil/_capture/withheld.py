@@ -46,6 +46,11 @@ class Withheld:
             raise AttributeError(name)
         self._refuse()
 
+    @property  # type: ignore[misc]
+    def __class__(self) -> Any:
+        """`isinstance` asks for this, as when a package goes over the `vars` of a class."""
+        return type(self) if is_listed(_reader()) else self._refuse()
+
     def __deepcopy__(self, _: object) -> Any:
         return self
 
