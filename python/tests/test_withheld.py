@@ -89,8 +89,10 @@ def test_a_property_that_is_only_assigned_is_sent():
 
 
 @pytest.mark.parametrize("has_lock", [False, True])
-def test_a_packages_object_is_not_computed_again(ocean, has_lock):
-    ocean.GRAVITY = 2.0
+def test_a_packages_object_is_refused_if_unpickling_changes_it(ocean, has_lock):
     column = ocean.Column(3.0, has_lock)
-    ocean.GRAVITY = 5.0
-    assert launch(lambda: ocean.GRAVITY + column.pressure + bool(column.lock)) == 11 + has_lock
+    assert launch(lambda: column.pressure + bool(column.lock)) == 3 + has_lock
+    pressure = column.pressure = 7.0
+    with pytest.raises(stencil.JobFailed, match="`pressure`; capture what the kernel needs"):
+        launch(lambda: column.pressure)
+    assert launch(lambda: pressure) == 7

@@ -42,7 +42,7 @@ class Withheld:
         return self if _reader() in _CARRIERS else self._refuse()
 
     def __getattr__(self, name: str) -> NoReturn:
-        if name in ("__isabstractmethod__", "__set_name__") or _reader() in _CARRIERS:
+        if name in ("__isabstractmethod__", "__set_name__"):
             raise AttributeError(name)
         self._refuse()
 

@@ -66,8 +66,8 @@ def of_variable(variable: Any) -> bytes:
                 _of_unread[id(source)] = source, pool.submit(_read, variable).result()
         except Exception as error:
             interrupts.pass_on(error)
-            # No task can read it either, so none that succeeds depends on it.
-            return b""
+            # No rerun can then be known to read the same.
+            _of_unread[id(source)] = source, os.urandom(16)
     return _of_unread[id(source)][1]
 
 
