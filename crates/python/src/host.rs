@@ -244,8 +244,8 @@ impl Host {
     }
 
     #[staticmethod]
-    fn lack_folder(folder: OsString) {
-        FileRequest::LackFolder(folder).send();
+    fn lack_folder(why: String) {
+        FileRequest::LackFolder(why).send();
     }
 
     #[staticmethod]

@@ -33,9 +33,9 @@ def has_changed_files() -> bool:
     return Host.has_changed_files()
 
 
-def lack_folder(folder: str) -> None:
-    """Says that this machine lacks the driver's working directory."""
-    Host.lack_folder(folder)
+def lack_folder(why: str) -> None:
+    """Says why this process is not in the driver's working directory, and what to do."""
+    Host.lack_folder(why)
 
 
 @contextmanager

@@ -44,7 +44,8 @@ pub struct Monitor {
     /// The address of the job's schema, while a task borrows that.
     schema: Option<usize>,
     caches: Vec<PathBuf>,
-    missing_folder: PathBuf,
+    /// Why the thread or its host is not in the driver's working directory, and the remedy.
+    why_lost: String,
     /// Whether anything has been heard since the last task was judged.
     has_news: bool,
     ledger: Ledger,
@@ -159,7 +160,7 @@ impl Monitor {
                 let new = inside.parent().filter(|it| !self.caches.iter().any(|old| old == it));
                 self.caches.extend(new.map(PathBuf::from));
             }
-            FileRequest::LackFolder(folder) => self.lack_folder(folder.into()),
+            FileRequest::LackFolder(why) => self.lack_folder(why),
             FileRequest::BeginSetUp(key) => self.begin_set_up(key, Occasion::Host),
             FileRequest::EndSetUp => {
                 self.end_set_up(true).into_iter().for_each(|it| self.refuse(it))
@@ -193,12 +194,7 @@ impl Monitor {
         // Python itself looks for source, to quote it in warnings.
         let name = path.to_string_lossy();
         if !(name == "." || name.starts_with('<') || name.ends_with(".py")) {
-            self.refuse(format!(
-                "it uses the relative path `{name}`, but its machine lacks the driver's working \
-                 directory, {}; run the script from a folder that every machine has, or give a full \
-                 path",
-                self.missing_folder.display()
-            ));
+            self.refuse(format!("it uses the relative path `{name}`, but {}", self.why_lost));
         }
     }
 
@@ -222,8 +218,8 @@ impl Monitor {
         self.refusal.get_or_insert(why);
     }
 
-    pub fn lack_folder(&mut self, folder: PathBuf) {
-        self.missing_folder = folder;
+    pub fn lack_folder(&mut self, why: String) {
+        self.why_lost = why;
     }
 
     pub fn begin_set_up(&mut self, key: u64, occasion: Occasion) {

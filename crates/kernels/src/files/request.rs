@@ -16,8 +16,8 @@ pub enum FileRequest {
     },
     /// This folder is a compiler's cache.
     Exempt(OsString),
-    /// The machine lacks this folder, which is the driver's working directory.
-    LackFolder(OsString),
+    /// The host is not in the driver's working directory. The text says why, and what to do.
+    LackFolder(String),
     /// The set-up function with this key begins.
     BeginSetUp(u64),
     /// It has ended.

@@ -125,5 +125,10 @@ pub fn check_muted_set_up() -> Result<(), KernelError> {
 
 /// Notes that this machine lacks the driver's working directory.
 pub fn lack_folder(folder: &Path) {
-    with_monitor(|monitor| monitor.lack_folder(folder.into()));
+    let why = format!(
+        "its machine lacks the driver's working directory, {}; run the script from a folder that \
+         every machine has, or give a full path",
+        folder.display()
+    );
+    with_monitor(|monitor| monitor.lack_folder(why));
 }
