@@ -33,8 +33,11 @@ def harmed(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def fortran():
-    return str(stencil.build(HERE / "file_actions.f90").path)
+def fortran(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("fortran")
+    sources = Path(stencil.include_folder(), "stencil.F90"), HERE / "file_actions.f90"
+    subprocess.run(["gfortran", "-shared", "-fPIC", *sources, "-oact.so"], cwd=folder, check=True)
+    return str(folder / "act.so")
 
 
 def prepared(parent, batch):
