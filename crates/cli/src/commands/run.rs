@@ -68,7 +68,7 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
         wait_for_input_files(folder, name);
     }
     let mut python = Command::new(interpreter());
-    stencil_node::startup::prepare(&mut python);
+    stencil_node::startup::prepare(&mut python).map_err(cannot_start)?;
     args.cpu.apply(&mut python)?;
     match args.check {
         true => {
@@ -98,7 +98,11 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
             python.env_remove("STENCIL_CLUSTER").env("STENCIL_SHAPE", sizes.join(","))
         }
     };
-    Err(Error::failed(format!("cannot start Python: {}", python.exec())))
+    Err(cannot_start(python.exec()))
+}
+
+fn cannot_start(error: std::io::Error) -> Error {
+    Error::failed(format!("cannot start Python: {error}"))
 }
 
 /// The script may write the first contents of its input files before it opens its job, so it must not

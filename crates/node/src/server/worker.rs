@@ -124,7 +124,7 @@ impl Run {
         let Shared { config, launcher, .. } = &*self.shared;
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         let mut command = config.own_command();
-        startup::prepare(command.as_std_mut());
+        startup::prepare(command.as_std_mut())?;
         command.arg("worker").arg(name.to_string()).env("STENCIL_WORKER", name.to_string());
         // A config file that has gone bad since the node started must not keep workers down.
         command.env("STENCIL_CONFIG", "").stdin(OwnedFd::from(theirs)).kill_on_drop(true);
