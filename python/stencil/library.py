@@ -52,15 +52,15 @@ class NativeKernel:
         # Fortran's run-time library reads these. One sets the byte order of files.
         variables = [it for it in os.environb.items() if it[0].startswith(b"GFORTRAN_")]
         if self.reads_environment:
-            values = (
-                FirstDriver(job).environment(self._names, filter(self._names, os.environb)).values
-            )
+            sent = FirstDriver(job).environment(self._names, filter(self._names, os.environb))
             # A machine must have each secret that is sent, so only those that it names are.
             variables = [
                 (name, value)
-                for name, value in values.items()
+                for name, value in sent.values.items()
                 if value is not None and (not is_secret(value) or self._names(name))
             ]
+        if self.opens_files:
+            FirstDriver(job).require_folder()
         return sorted(variables), venue.working_directory() if self.opens_files else None
 
     def _names(self, variable: bytes) -> bool:

@@ -18,20 +18,22 @@ KERNELS = {
     "named": lambda u: u.__iadd__(option("RATE")).sum(),
     "computed": lambda u: u.__iadd__(option("rate".upper())).sum(),
     "program": lambda u: u.__iadd__(float(os.popen("echo $RATE").read())).sum(),
+    "relative": lambda u: u.__iadd__(float(open("rate").read())).sum(),
     "arguments": lambda u: u.__iadd__(float(getattr(sys, "ARGV".lower())[2])).sum(),
 }
-kernel = KERNELS.get(sys.argv[1]) or stencil.build("force.c").force
+kernel = KERNELS.get(sys.argv[1]) or stencil.build(os.path.dirname(__file__) + "/force.c").force
 with stencil.Job(workers=1) as job:
     u = job.grid((4,), (1,)).field("u")
     for step in job.steps(6, stencil.State()):
         job.launch(kernel, stencil.write(u), reduce="sum" if sys.argv[1] in KERNELS else None)
         job.wait()
-        if step == 2 and not os.path.exists("died"):
-            open("died", "w").close()
+        if step == 2 and not os.path.exists(__file__ + ".died"):
+            open(__file__ + ".died", "w").close()
             os._exit(9)
     print(u.fetch()[0])
 """
-FORCE = """#include <stdlib.h>
+FORCE = """#include <stdio.h>
+#include <stdlib.h>
 #include "stencil.h"
 int force(stencil_task *task) {
   *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += atof(getenv("RATE"));
@@ -47,12 +49,14 @@ def is_in(folder, text):
 @pytest.fixture
 def drive(cluster, tmp_path, kernel):
     (tmp_path / "model.py").write_text(MODEL)
-    (tmp_path / "force.c").write_text(FORCE)
+    (tmp_path / "rate").write_text("1")
+    opens = 'fclose(fopen("rate", "r")); return' if kernel == "opening" else "return"
+    (tmp_path / "force.c").write_text(FORCE.replace("return", opens))
 
-    def drive(code, rate, login):
-        words = "model.py", "--name", f"rate-{kernel}", "--", kernel, rate
+    def drive(code, rate, login, folder=tmp_path):
+        words = tmp_path / "model.py", "--name", f"rate-{kernel}", "--", kernel, rate
         variables = {"RATE": str(rate), "LOGIN_NUMBER": login, "KRB5CCNAME": login}
-        return cluster.run("run", *words, code=code, cwd=tmp_path, env=os.environ | variables)
+        return cluster.run("run", *words, code=code, cwd=folder, env=os.environ | variables)
 
     drive(9, 1, "first")
     cluster.run("export", f"rate-{kernel}", tmp_path / "export")
@@ -60,9 +64,9 @@ def drive(cluster, tmp_path, kernel):
 
 
 @pytest.mark.parametrize("kernel", ["named", "native"])
-def test_a_rerun_is_refused_for_a_variable_that_a_kernel_names_and_for_no_other(drive):
+def test_a_rerun_is_refused_for_a_variable_that_a_kernel_names_and_for_no_other(drive, tmp_path):
     assert "`RATE`, and the job's first driver had '1'" in drive(3, 2, "first")[1]
-    assert drive(0, 1, "second")[0] == "6.0\n"
+    assert drive(0, 1, "second", tmp_path.parent)[0] == "6.0\n"
 
 
 @pytest.mark.parametrize(("kernel", "name"), [("computed", "RATE"), ("arguments", "sys.argv")])
@@ -70,6 +74,16 @@ def test_so_is_a_task_that_reads_one(drive, cluster, kernel, name):
     assert f"it reads `{name}`, of which this driver has another" in drive(1, 2, "first")[1]
     cluster.run("retry", f"rate-{kernel}")
     assert drive(0, 1, "second")[0] == "6.0\n"
+
+
+@pytest.mark.parametrize(("kernel", "code"), [("relative", 1), ("opening", 3)])
+def test_so_is_a_relative_path_in_a_rerun_from_elsewhere(drive, cluster, tmp_path, kernel, code):
+    (other := tmp_path / "other").mkdir()
+    (other / "rate").write_text("2")
+    assert f"began in another folder, {tmp_path};" in drive(code, 1, "first", other)[1]
+    if kernel == "relative":
+        cluster.run("retry", f"rate-{kernel}")
+    assert drive(0, 1, "first")[0] == "6.0\n"
 
 
 @pytest.mark.parametrize("kernel", ["program"])

@@ -248,7 +248,7 @@ def releases(tmp_path_factory):
     """Machines with one processor. `m1` finds other releases of libraries and of a program."""
     folder = tmp_path_factory.mktemp("releases")
     for name, gravity in ("new", 9.81), ("old", 10):
-        (own := folder / name).mkdir()
+        (own := folder / name / "site-packages").mkdir(parents=True)
         (own / "own.c").write_text(f"double gravity(void) {{ return {gravity}; }}")
         (folder / "far.c").write_text(
             "double gravity(void);\ndouble pull(void) { return gravity(); }"
@@ -256,7 +256,7 @@ def releases(tmp_path_factory):
         first, second = ("gravity", "rough") if name == "new" else ("rough", "gravity")
         (own / "swapped.c").write_text(f"double {first} = 9.81, {second} = 10;")
         swapped = "swapped.c -o libswapped.so"
-        for command in "own.c -o libown.so", "../far.c -o libfar.so -L. -lown", swapped:
+        for command in "own.c -o libown.so", "../../far.c -o libfar.so -L. -lown", swapped:
             subprocess.run(["cc", "-shared", "-fPIC", *command.split()], cwd=own, check=True)
         (own / "solver").write_text(f"#!/bin/sh\necho {gravity}")
         (own / "solver").chmod(0o755)
@@ -270,8 +270,8 @@ def releases(tmp_path_factory):
 
     def variables(name):
         return {
-            "PATH": f"{folder / name}:{os.environ['PATH']}",
-            "LD_LIBRARY_PATH": f"{folder / name}",
+            "PATH": f"{folder / name}/site-packages:{os.environ['PATH']}",
+            "LD_LIBRARY_PATH": f"{folder / name}/site-packages",
         }
 
     with pytest.MonkeyPatch.context() as patch:

@@ -51,6 +51,8 @@ class Environment(NamedTuple):
     differing: frozenset[bytes]
     """The names of those in which the present driver differs from the job's first."""
     arguments: tuple[str, ...]
+    first_folder: str = ""
+    """Where the job's first driver began, if the kernel's working directory is in doubt."""
 
 
 def is_secret(value: bytes | None) -> bool:

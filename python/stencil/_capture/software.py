@@ -16,7 +16,7 @@ from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from typing import NamedTuple
 
-from stencil._capture.origin import is_listed, is_users_file
+from stencil._capture.origin import PACKAGE_FOLDER, is_listed, is_users_file
 from stencil._capture.platform import Facts
 from stencil._libraries import linking
 
@@ -25,6 +25,7 @@ FILES_MAX = 200
 _RELEASE = re.compile(r"([^-]+)-([^-]+?)(-.*)?\.(dist|egg)-info")
 _RECORDED_FILE = re.compile(r"^((\w+)[./][^,]*,sha256=[^,]*)", re.MULTILINE)
 _LIBRARY = re.compile(r" (/(?!memfd:).*\.so[.\d]*)( \(deleted\))?$")
+_IN_A_PACKAGE = re.compile(r"-packages/(\w+)[^/]*/")
 _BLOCK_BYTES = 1 << 20
 
 
@@ -145,10 +146,17 @@ def _installed_by(release: Path) -> dict[str, str]:
 
 
 def loaded_libraries() -> set[str]:
-    """The paths of this process's libraries, but for runtimes and those in packages."""
+    """The paths of this process's libraries, but for the runtimes of its languages."""
     mapped = (line for line in _read(Path("/proc/self/maps")).splitlines() if " r-xp " in line)
     paths = {it[1] for it in map(_LIBRARY.search, mapped) if it}
-    return {it for it in paths if is_users_file(it) and not linking.is_runtime(Path(it).name)}
+    return {it for it in paths if not linking.is_runtime(Path(it).name)}
+
+
+def package_of(library: str) -> str | None:
+    """The installed package whose folder has it, if any. It is empty for Python's and Stencil's."""
+    if found := _IN_A_PACKAGE.search(library):
+        return found[1]
+    return "" if library.startswith(PACKAGE_FOLDER) or "/lib-dynload/" in library else None
 
 
 def describe_library(path: str) -> tuple[str, str]:

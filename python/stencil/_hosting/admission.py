@@ -108,7 +108,9 @@ class Admission:
         self._loads = loads
         for path in software.loaded_libraries() - self._seen:
             self._seen.add(path)
-            if is_asked or not software.is_systems(path):
+            if (package := software.package_of(path)) is not None:
+                self._tried.update([package] if package else ())
+            elif is_asked or not software.is_systems(path):
                 self._libraries[path] = software.describe_library(path)
                 self._opened.update([path] if are_opened else ())
                 self._has_opened |= are_opened

@@ -14,22 +14,33 @@ _PATH_EVENTS = {"open", "os.listdir", "os.scandir", "os.mkdir", "os.remove", "os
 class WorkingDirectory:
     """Where the machine lacks the driver's directory, a task that uses a relative path fails.
 
+    So does one whose driver has been run again from another folder.
     Merely not finding the file would not do, since a kernel may then fall back on a default.
     """
 
     def __init__(self) -> None:
-        self._wanted = self._entered = _NOWHERE
+        self._wanted, self._entered, self._why = ("", ""), _NOWHERE, ""
         self._is_listening = False
         self._relative_path: str | None = None
 
-    def enter(self, folder: str) -> None:
-        """Makes `folder` the working directory."""
-        if folder == self._wanted:
+    def enter(self, folder: str, first: str) -> None:
+        """Makes `folder` the working directory, unless the job began in another, `first`."""
+        if (folder, first) == self._wanted:
             return
-        self._wanted = folder
+        self._wanted, self._why = (folder, first), ""
         try:
             os.chdir(folder)
         except OSError:
+            self._why = (
+                f"{os.uname().nodename} lacks the driver's working directory, {folder}; run the "
+                "script from a folder that every machine has, or give a full path"
+            )
+        if first:
+            self._why = (
+                f"the job's first driver began in another folder, {first}; run `stencil retry`, "
+                "and then the script from there. To go on from here, export the job and resume it"
+            )
+        if self._why:
             os.chdir(_NOWHERE)
             self._listen()
         self._entered = os.getcwd()
@@ -41,8 +52,8 @@ class WorkingDirectory:
                 return []
         except FileNotFoundError:
             pass
-        folder, self._wanted = self._wanted, ""
-        self.enter(folder)
+        wanted, self._wanted = self._wanted, ("", "")
+        self.enter(*wanted)
         return ["the working directory"]
 
     def check(self, error: BaseException | None) -> None:
@@ -52,11 +63,7 @@ class WorkingDirectory:
         if path is None and isinstance(error, OSError) and self._is_lost(error.filename):
             path = os.fsdecode(error.filename)
         if path is not None:
-            raise BadInput(
-                f"it uses the relative path `{path}`, but {os.uname().nodename} lacks the driver's "
-                f"working directory, {self._wanted}; run the script from a folder that every "
-                "machine has, or give a full path"
-            )
+            raise BadInput(f"it uses the relative path `{path}`, but {self._why}")
 
     def _is_lost(self, path: Any) -> bool:
         if not (self._entered.endswith("/ns") and isinstance(path, str | bytes | os.PathLike)):

@@ -75,7 +75,7 @@ class Process:
 
     def adopt(self, driver: Driver) -> None:
         """Writes only what differs, since a process changes kernels at nearly every task."""
-        self._folder.enter(driver.folder)
+        self._folder.enter(driver.folder, driver.environment.first_folder)
         self._identity = driver.identity
         if self._variables.adopt(driver.environment) | self._settings.adopt(driver.settings):
             self._guard()

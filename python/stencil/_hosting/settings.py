@@ -34,7 +34,7 @@ def received(sent: Settings, load: Callable[[bytes], Any]) -> Settings:
 
 
 class HeldSettings:
-    """Between tasks, each setting is as it was last sent, or else as its module's import left it."""
+    """Between tasks, each setting is as it was last sent, or as its module's import left it."""
 
     def __init__(self) -> None:
         self._sent: Settings = {}

@@ -46,12 +46,6 @@ def is_runtime(name: str) -> bool:
     return bool(_RUNTIMES.fullmatch(Path(name).name))
 
 
-def linked(file: Path) -> list[Path]:
-    """The libraries that a library or a program needs, but for the runtimes."""
-    found = sorted(_resolve(file, ()).items())
-    return [path for name, path in found if not (is_runtime(name) or _FORTRAN_RUNTIMES.match(name))]
-
-
 def _resolve(library: Path, search: Sequence[str]) -> dict[str, Path]:
     """Asks the dynamic linker for everything that `library` needs, directly or not."""
     folders = os.pathsep.join(filter(None, [os.environ.get("LD_LIBRARY_PATH"), *search]))
@@ -68,5 +62,7 @@ def _resolve(library: Path, search: Sequence[str]) -> dict[str, Path]:
                 f"the library of kernels links to {name}, which cannot be found here to be "
                 "shipped; add its folder to LD_LIBRARY_PATH"
             )
-        found[name] = Path(path)
+        # Every program that a driver starts is given the library that notes paths.
+        if not path.startswith("/proc/"):
+            found[name] = Path(path)
     return found

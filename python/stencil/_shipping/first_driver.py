@@ -14,9 +14,11 @@ from typing import NoReturn
 from stencil import _native
 from stencil._capture.platform import BLAS, DISPATCH, PROCESSOR, Facts
 from stencil._capture.settings import ARGUMENTS, Environment, is_secret
+from stencil._driver import venue
 from stencil.errors import Refused
 
 _FACTS = _native.NOTE + b"these facts:"
+_FOLDER_AT_IMPORT = os.getcwd()
 _KEY_BYTES = 16
 _NAMES_SHOWN = 8
 _ANOTHER = "To go on with another, export the job, cancel it, and resume from the export"
@@ -63,7 +65,25 @@ class FirstDriver:
         digest = {"its arguments": hashlib.sha256(ascii(arguments).encode()).hexdigest()}
         if not digest.items() <= self._noted(digest).items():
             differing |= {ARGUMENTS}
-        return Environment({**self._variables[1], **changes}, differing, arguments)
+        return Environment(
+            {**self._variables[1], **changes}, differing, arguments, self._other_folder()
+        )
+
+    def require_folder(self) -> None:
+        """Refuses this driver if relative paths may lead elsewhere than for the job's first."""
+        if first := self._other_folder():
+            self._refuse(
+                f"a library opens files, and the job's first driver began in another folder, "
+                f"{first}; run it from there. {_ANOTHER}"
+            )
+
+    def _other_folder(self) -> str:
+        """Where the first driver began, unless this one began there or is where that has been."""
+        first = self._noted({"its folder": _first_folder()})["its folder"]
+        here = f"a launch in {venue.working_directory()}"
+        if first == _first_folder():
+            self._noted({here: ""})
+        return "" if here in self._facts else first
 
     def changes(self, wanted: Iterable[bytes]) -> dict[bytes, bytes | None]:
         """The variables of which a kernel gets other values than the job's."""
@@ -120,6 +140,11 @@ def _inherited() -> dict[bytes, bytes]:
     with open("/proc/self/environ", "rb") as file:
         pairs = (each.partition(b"=") for each in file.read().split(b"\0"))
         return {name: value for name, _, value in pairs if name}
+
+
+def _first_folder() -> str:
+    given = map(os.environ.get, ("STENCIL_SUBMITTED_FROM", "STENCIL_SCRIPT_HOME"))
+    return next(filter(None, given), _FOLDER_AT_IMPORT)
 
 
 def _is_submitted() -> bool:
