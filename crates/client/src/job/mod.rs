@@ -11,6 +11,7 @@ mod constants;
 mod cuts;
 mod data;
 mod declare;
+mod earlier_release;
 mod fingerprint;
 mod import;
 mod restart;

@@ -423,6 +423,11 @@ impl Session {
         self.replay.iter_mut().for_each(|replay| replay.note_difference(text));
     }
 
+    /// Leaves the fingerprints uncompared that lie before this byte of the record.
+    pub(crate) fn trust_fingerprints_before(&mut self, end: u64) {
+        self.replay.iter_mut().for_each(|replay| replay.trusted = end);
+    }
+
     /// A count of the pages and answers that only this driver has.
     pub fn unstored_answers(&self) -> usize {
         self.withheld.count()

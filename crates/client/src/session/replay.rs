@@ -48,6 +48,8 @@ pub(super) struct Replay {
     /// Where the part that came with an export ends, until the driver has got there.
     imported: Option<u64>,
     end: u64,
+    /// Up to here, the fingerprints are those of an earlier release.
+    pub trusted: u64,
     /// The record may have a gap from here on, until the driver has skipped over it.
     readable: u64,
     /// The offset of the buffer's first byte.
@@ -94,6 +96,7 @@ impl Replay {
         (past.end.record > 0).then(|| Self {
             imported: record.map(|record| record.bytes),
             end: past.end.record,
+            trusted: 0,
             readable: past.first_point.map_or(past.end.record, |first| first.record),
             offset: 0,
             buffer: BytesMut::new(),
@@ -244,6 +247,7 @@ impl Replay {
         }
         let entry = self.take(kind)?;
         let (made, is_same, is_same_code) = match statement {
+            Statement::Block(it) if self.offset <= self.trusted => (it.body.registers, true, true),
             Statement::Block(block) => {
                 let (ours, theirs) = (block.fingerprint, entry.fingerprint());
                 let is_same_code = ours.code == theirs.code || theirs.code == CUT_TO_DISCARD;
@@ -265,8 +269,7 @@ impl Replay {
         } else if !is_same_code && !is_lenient && !self.has_skipped {
             return Err(self.diverged(
                 "its kernels have other code or settings. Another folder is enough if a library \
-                 opens files, and so is another value of an environment variable that a kernel may \
-                 read. One that computes their names may read those of your login",
+                 opens files",
             ));
         }
         if is_lenient && let Statement::Block(block) = statement {
