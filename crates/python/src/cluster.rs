@@ -86,7 +86,9 @@ impl Cluster {
         [spec.checkpoint_every_ms, spec.work_lost_max_ms, spec.driver_grace_ms] =
             seconds.map(|seconds| Some((seconds? * 1e3).round() as u64));
         spec.placement = placement.parse().map_err(pyo3::exceptions::PyValueError::new_err)?;
-        Ok(Job::new(&name, blocking(|| self.cluster.open(spec))?))
+        let mut job = blocking(|| self.cluster.open(spec))?;
+        blocking(|| job.trust_earlier_release())?;
+        Ok(Job::new(&name, job))
     }
 
     fn cancel(&self, name: &str) -> PyResult<()> {
