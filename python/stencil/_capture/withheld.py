@@ -42,9 +42,14 @@ class Withheld:
         return self if _reader() in _CARRIERS else self._refuse()
 
     def __getattr__(self, name: str) -> NoReturn:
-        if name in ("__isabstractmethod__", "__set_name__") or _reader() in _CARRIERS:
+        if name in ("__isabstractmethod__", "__set_name__"):
             raise AttributeError(name)
         self._refuse()
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> Any:
+        """`isinstance` asks for this, as when a package goes over the `vars` of a class."""
+        return type(self) if is_listed(_reader()) else self._refuse()
 
     def __deepcopy__(self, _: object) -> Any:
         return self
