@@ -8,7 +8,7 @@ use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_protocol::Incarnation;
 use stencil_protocol::client::Claim;
 use stencil_protocol::client::Resources;
-use stencil_protocol::client::{DriverNumber, Past};
+use stencil_protocol::client::{DriverNumber, FileNews, Past};
 use stencil_protocol::status::Traffic;
 
 use crate::{Error, Monitor, Result, Session, TilingBasis};
@@ -42,6 +42,11 @@ pub trait Backend: Send {
     /// Waits until `is_done` holds of that session, if there is one.
     fn wait_until(&mut self, _is_done: fn(&mut Session) -> bool) -> Result<()> {
         Ok(())
+    }
+
+    /// What has been learnt of the files that tasks use, since the last call.
+    fn take_file_news(&mut self) -> Vec<FileNews> {
+        self.session().map(|mut session| session.take_file_news()).unwrap_or_default()
     }
 
     /// Fails the job.

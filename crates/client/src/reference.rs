@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use stencil_model::*;
-use stencil_protocol::client::{Bookmark, LoggedPoint, Past};
+use stencil_protocol::client::{Bookmark, FileNews, KernelFiles, LoggedPoint, Past, TaskUses};
 use stencil_reference::{Reference, Saved};
 
 use crate::backend::Interrupter;
@@ -21,6 +21,8 @@ pub struct ReferenceBackend {
     lag: usize,
     /// Where an earlier driver stopped, until this one has skipped there.
     saved: Option<(Saved, RestartPoint)>,
+    /// What kernels and set-up calls have done with files.
+    files: FileNews,
 }
 
 impl ReferenceBackend {
@@ -36,8 +38,8 @@ impl ReferenceBackend {
         lag: usize,
         saved: Option<(Saved, RestartPoint)>,
     ) -> Self {
-        let (monitor, interrupter, held) = Default::default();
-        Self { reference, failure: None, monitor, interrupter, held, lag, saved }
+        let (monitor, interrupter, held, files) = Default::default();
+        Self { reference, failure: None, monitor, interrupter, held, lag, saved, files }
     }
 
     /// Runs held statements until the job is `far_enough`, or has failed.
@@ -84,6 +86,21 @@ impl Backend for ReferenceBackend {
 
     fn wait(&mut self) -> Result<()> {
         self.run_until(|_| false)
+    }
+
+    fn take_file_news(&mut self) -> Vec<FileNews> {
+        let (uses, files) = (self.reference.take_files(), &mut self.files);
+        for used in &uses {
+            let name = &self.reference.structure().schema().kernel(used.kernel).name;
+            files.kernels.entry(name.clone()).or_default().add(KernelFiles::of(used));
+            files.set_ups.extend(used.set_up.map(|_| used.clone()));
+        }
+        if uses.is_empty() {
+            return Vec::new();
+        }
+        let changed = TaskUses { changed: Some(0), ..TaskUses::default() };
+        let paths = uses.into_iter().filter(|it| KernelFiles::of(it).changes);
+        vec![FileNews { paths: paths.map(|it| (it.path, changed)).collect(), ..files.clone() }]
     }
 
     fn fail(&mut self, reason: String) {

@@ -32,6 +32,7 @@ impl Structure {
                 require(holds, || ModelError::Malformed("a restart point names unknown values"))
             }
             Statement::Fetched(Answer::Withheld { selection, .. }) => self.check_fetch(selection),
+            Statement::Files(_) => Ok(()),
             Statement::Fetched(_) | Statement::Import { .. } | Statement::Finish => Ok(()),
         }
     }

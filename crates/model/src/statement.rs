@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::files::Version;
 use crate::{
     Arithmetic, Change, Channel, FieldId, Iteration, KernelId, PartitionId, Reduce, Register,
     Scalar, Selection, SetId, Slice, ValueId,
@@ -32,6 +33,41 @@ pub enum Statement {
         /// How many statements follow before the job has all that the export holds.
         statements: u64,
     },
+    /// Says what the driver has done with files since the last block. It changes no field.
+    Files(Vec<FileNote>),
+}
+
+/// What a driver says about files. Where a note has `known`, the driver had been told of all that
+/// tasks did with files before that place in the job's record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum FileNote {
+    /// No later task may begin until every earlier one has ended, in a replay too.
+    Barrier,
+    /// It does nothing from its launches of these kernels in the next block until those have run.
+    Awaited(Vec<KernelId>),
+    /// It has used this absolute path.
+    Used { path: String, how: DriverUse, known: u64 },
+    /// It may have used any path; and, if that is lasting, may do so at any later time.
+    Unobserved { known: u64, is_lasting: bool },
+    /// The folder at this absolute path holds an output of the job.
+    Output(String),
+}
+
+/// How a driver has used a path. A change has the version that later tasks must find, if it is known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DriverUse {
+    /// It has looked at the file, or listed the folder.
+    Read,
+    /// It has added to the file, or changed the names in the folder.
+    Added(Option<Version>),
+    /// It has changed it in any other way.
+    Written(Option<Version>),
+}
+
+/// The folder that an absolute path is in.
+pub fn folder_of(path: &str) -> &str {
+    path.rfind('/').map_or(path, |end| &path[..end.max(1)])
 }
 
 /// The answer to one fetch, encoded as entries of the job's record.

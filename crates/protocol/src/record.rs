@@ -37,7 +37,7 @@ pub enum Kind {
     Declaration = b'D',
     /// The declaration of code, a kernel or a subset, which drivers make when they first need it. It is
     /// never compared: the fingerprints of the blocks that use it stand for it. Since drivers
-    /// pass over such entries, they also serve as [`padding`].
+    /// pass over such entries, they also stand for notes on files, and serve as [`padding`].
     OnDemand = b'K',
     /// A change of partitions or edges. The word is its digest.
     Edit = b'E',
@@ -73,6 +73,7 @@ impl Kind {
             Statement::RestartPoint(_) => Self::RestartPoint,
             Statement::Import { .. } => Self::Import,
             Statement::Finish => Self::Finish,
+            Statement::Files(_) => Self::OnDemand,
         }
     }
 
@@ -135,6 +136,7 @@ impl Entry {
                 u64::from(block.fingerprint.code) << 32 | u64::from(block.fingerprint.data)
             }
             Statement::Change(change) if change.is_on_demand() => 0,
+            Statement::Files(_) => 0,
             // Exports hold this word, so it is as it was before slices had offsets.
             Statement::Upload(field, slices) => {
                 let pieces = Vec::from_iter(slices.iter().map(|it| (it.partition, &it.bytes)));

@@ -19,6 +19,7 @@ use stencil_model::{
 };
 
 use crate::convert::*;
+use crate::files::{self, unobserved};
 use crate::launch::Launch;
 use crate::process::{Unforked, exit_now, on_exit};
 
@@ -119,12 +120,20 @@ impl Job {
         self.own()?.try_lock().map_err(busy)
     }
 
-    fn call<T: Send>(
+    pub fn call<T: Send>(
         &self,
         call: impl FnOnce(&mut client::Job) -> client::Result<T> + Send,
     ) -> PyResult<T> {
         let job = &mut self.driver()?.job;
-        blocking(|| call(job))
+        unobserved(|| blocking(|| call(job)))
+    }
+
+    /// Makes no call in the middle of another, as from a signal's handler or a kernel that is checked.
+    fn call_if_free(
+        &self,
+        call: impl FnOnce(&mut client::Job) -> client::Result<()> + Send,
+    ) -> PyResult<()> {
+        if self.driver().is_ok() { self.call(call) } else { Ok(()) }
     }
 
     fn field(&self, named: Named, layout: Layout) -> PyResult<Field> {
@@ -363,7 +372,13 @@ impl Job {
         Ok(())
     }
 
-    fn launch(&self, launch: &Launch, params: Vec<Object<'_>>) -> PyResult<Vec<Value>> {
+    /// `is_first` is given for a kernel that can use files, and says whether it is new to this driver.
+    fn launch(
+        &self,
+        launch: &Launch,
+        params: Vec<Object<'_>>,
+        is_first: Option<bool>,
+    ) -> PyResult<Vec<Value>> {
         if launch.has_generator() && self.driver()?.job.structure().schema().auto_tiles().is_some()
         {
             let why = "the draws of stencil.random() depend on the tiles, which this job leaves to \
@@ -371,7 +386,12 @@ impl Job {
             return Err(BadInput::new_err(why));
         }
         let launch = launch.with(&params)?;
-        Ok(self.call(|job| job.launch(&launch))?.into_iter().map(Value).collect())
+        let values = self.call(|job| {
+            let Some(is_first) = is_first else { return job.launch(&launch) };
+            let values = job.launch_with_files(&launch, is_first)?;
+            job.wait_for_writers().map(|()| values)
+        });
+        Ok(values?.into_iter().map(Value).collect())
     }
 
     fn compute(&self, name: &str, a: Object<'_>, b: Object<'_>) -> PyResult<Value> {
@@ -551,10 +571,6 @@ impl Job {
         self.call(client::Job::wait)
     }
 
-    fn end_block(&self) -> PyResult<()> {
-        self.call(client::Job::end_block)
-    }
-
     fn note_difference(&self, text: String) -> PyResult<()> {
         self.driver()?.job.note_difference(text);
         Ok(())
@@ -564,17 +580,34 @@ impl Job {
         self.call(client::Job::wait_for_issued)
     }
 
-    fn note_reader(&self) -> PyResult<()> {
-        self.driver()?.job.note_reader();
+    fn wait_for_writers(&self) -> PyResult<()> {
+        self.call(client::Job::wait_for_writers)
+    }
+
+    fn wait_for_files(&self) -> PyResult<()> {
+        self.call(client::Job::wait_for_files)
+    }
+
+    fn before_file_use(&self, path: &str, access: &str) -> PyResult<()> {
+        let access = files::access(access)?;
+        self.call_if_free(|job| job.before_file_use(path, access))
+    }
+
+    fn before_program(&self, is_observed: bool) -> PyResult<()> {
+        self.call_if_free(|job| job.before_program(is_observed))
+    }
+
+    fn note_output(&self, folder: String) -> PyResult<()> {
+        self.driver()?.job.note_output(folder);
         Ok(())
     }
 
-    fn wait_until_saved(&self) -> PyResult<bool> {
-        self.call(client::Job::wait_until_saved)
+    fn is_changed_by_tasks(&self, path: &str) -> PyResult<bool> {
+        Ok(self.driver()?.job.is_changed_by_tasks(path))
     }
 
-    fn secure_earlier_work(&self) -> PyResult<()> {
-        self.call(client::Job::secure_earlier_work)
+    fn refuse(&self, why: String) -> PyResult<()> {
+        self.call(|job| job.refuse(why))
     }
 
     fn finish(&self) -> PyResult<()> {

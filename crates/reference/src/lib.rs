@@ -10,6 +10,7 @@ mod observe;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use stencil_model::files::FileUse;
 use stencil_model::*;
 
 pub use self::observe::{Observer, Saved, Schedule};
@@ -30,6 +31,7 @@ pub struct Reference {
     schedule: Schedule,
     has_threads: bool,
     observer: Option<Box<dyn Observer>>,
+    files: Vec<FileUse>,
 }
 
 #[derive(Default)]
@@ -54,6 +56,7 @@ impl Reference {
             schedule: Schedule::default(),
             has_threads: *POOL_OWNER.get_or_init(std::process::id) == std::process::id(),
             observer: None,
+            files: Vec::new(),
         }
     }
 
@@ -66,7 +69,8 @@ impl Reference {
             Statement::Upload(field, slices) => self.upload(*field, slices),
             Statement::Block(block) => self.run_block(block)?,
             Statement::Import { iteration, .. } => self.iteration = *iteration,
-            Statement::Fetched(_) | Statement::RestartPoint(_) | Statement::Finish => {}
+            Statement::Fetched(_) | Statement::RestartPoint(_) => {}
+            Statement::Files(_) | Statement::Finish => {}
         }
         self.observer.as_ref().map_or(Ok(()), |observer| observer.on_statement(self, statement))
     }
@@ -103,6 +107,11 @@ impl Reference {
     /// The names of the built-in kernels.
     pub fn builtins(&self) -> Vec<String> {
         self.loader.builtins()
+    }
+
+    /// The files that tasks have used since the last call.
+    pub fn take_files(&mut self) -> Vec<FileUse> {
+        std::mem::take(&mut self.files)
     }
 
     /// How many iterations have ended.

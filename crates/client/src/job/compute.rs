@@ -93,7 +93,9 @@ impl Job {
             self.cut(READ)?;
         }
         self.block.on_awaited(value);
-        self.backend.as_mut().ok_or(Misuse::Closed)?.read(value)
+        let scalar = self.backend.as_mut().ok_or(Misuse::Closed)?.read(value)?;
+        self.learn_of_files();
+        Ok(scalar)
     }
 
     /// Whether reading `value` now would leave the workers idle, because no later block is issued.
@@ -163,6 +165,7 @@ impl Job {
         if self.block.is_full() {
             return self.cut("launch");
         }
+        self.state_uses()?;
         self.follow_record(Cause::NextOp)?;
         Ok(self.block.check_room()?)
     }

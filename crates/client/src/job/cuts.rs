@@ -15,7 +15,11 @@ impl Job {
     pub(super) fn cut(&mut self, action: &'static str) -> Result<()> {
         self.outside_loops(action)?;
         self.follow_record(Cause::Asked)?;
-        if self.block.is_empty() { Ok(()) } else { self.issue_block(false) }
+        if !self.block.is_empty() {
+            self.issue_block(false)?;
+        }
+        self.state_uses()?;
+        self.issue_file_notes()
     }
 
     /// Issues the open block, unless the record has it go on or a loop is open.
@@ -61,6 +65,7 @@ impl Job {
     }
 
     fn issue_block_as(&mut self, ends_iteration: bool, is_to_discard: bool) -> Result<()> {
+        self.issue_file_notes()?;
         self.make_room()?;
         let mut block = self.block.close(ends_iteration);
         block.fingerprint = self.fingerprinter.finish(&block);
@@ -68,14 +73,10 @@ impl Job {
             block.fingerprint.code = CUT_TO_DISCARD;
         }
         self.is_between_iterations = ends_iteration;
-        if self.may_read_files {
-            self.session().iter_mut().for_each(|it| it.announce_reader());
-        }
         self.backend()?.issue(Statement::Block(block))?;
-        if self.may_read_files {
-            self.session().iter_mut().for_each(|it| it.note_readers());
-            // Any other block may have been cut between the note and its launch.
-            self.may_read_files = !ends_iteration;
+        self.on_block_issued();
+        if self.on_cluster.is_some() {
+            self.review_results(false);
         }
         if !self.discarding.is_empty() {
             let hashes = std::mem::take(&mut self.discarding);

@@ -100,6 +100,6 @@ impl Job {
         if !pieces.iter().map(|(id, _)| id).eq(&wanted) {
             return Err(Error::Protocol("a fetch returned other partitions than it named".into()));
         }
-        Ok(pieces)
+        self.on_tasks_done().map(|()| pieces)
     }
 }

@@ -11,6 +11,7 @@ mod constants;
 mod cuts;
 mod data;
 mod declare;
+mod files;
 mod fingerprint;
 mod import;
 mod restart;
@@ -24,11 +25,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 use stencil_model::{CodeHash, Iteration, KernelLoader, PartitionId, Statement, Structure};
-use stencil_protocol::client::{Claim, DriverNumber, InputFiles, Refusal};
+use stencil_protocol::client::{Claim, DriverNumber, Refusal};
 use stencil_protocol::status::Traffic;
 use stencil_protocol::{Incarnation, JobId};
 
 use self::block::OpenBlock;
+use self::files::Files;
+pub use self::files::{FileAccess, FileTools, FileWatch};
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
 pub use self::scopes::History;
@@ -76,8 +79,7 @@ pub struct Job {
     shipped_bytes: usize,
     /// Whether the last block that was issued ended an iteration.
     is_between_iterations: bool,
-    /// Whether the next block may have a launch that can read files.
-    may_read_files: bool,
+    files: Files,
     /// The names of the kernels that earlier drivers declared, until this driver declares them.
     inherited_kernels: BTreeSet<String>,
     /// If the job was resumed from an export.
@@ -110,7 +112,7 @@ impl Job {
             discarding: BTreeSet::new(),
             shipped_bytes: past.on_demand.schema().code.values().map(Bytes::len).sum(),
             is_between_iterations: false,
-            may_read_files: false,
+            files: Files::default(),
             inherited_kernels: kernels.map(|kernel| kernel.name.clone()).collect(),
             import: past.origin.clone().map(Import::new),
             backend: Some(backend),
@@ -199,56 +201,18 @@ impl Job {
         self.issue_block(true)?;
         self.scratch.on_end_of_iteration();
         self.iteration = self.iteration.next();
-        Ok(())
+        self.state_uses()
     }
 
     /// Waits until the workers have done everything so far.
     pub fn wait(&mut self) -> Result<()> {
         self.outside_loops("wait")?;
-        self.cut_if_free(Cause::Asked)?;
-        self.backend()?.wait()
-    }
-
-    /// Issues the launches so far, as [`Job::wait`] does, but does not wait for them.
-    pub fn end_block(&mut self) -> Result<()> {
-        self.cut_if_free(Cause::File)
+        self.wait_for_tasks(Cause::Asked)
     }
 
     /// Like [`Job::wait`], but it leaves out the open block, and so cuts none.
     pub fn wait_for_issued(&mut self) -> Result<()> {
         self.backend()?.wait()
-    }
-
-    /// Call this before each launch that can read files.
-    pub fn note_reader(&mut self) {
-        self.may_read_files = true;
-    }
-
-    /// Waits until a checkpoint holds every such launch that has been issued, so that the driver may
-    /// change the files which they have read. It cuts no block, and says whether it has covered every
-    /// launch. Call [`Job::wait`] first to be sure of that.
-    pub fn wait_until_saved(&mut self) -> Result<bool> {
-        if self.may_read_files {
-            self.session().iter_mut().for_each(|it| it.note_readers());
-        }
-        // What an earlier driver issued is saved already, or waits for this one to catch up.
-        if !self.is_catching_up() || self.backend()?.past().input_files == InputFiles::Unchanged {
-            self.backend()?.wait_until(Session::await_save)?;
-        }
-        self.may_read_files &= !self.block.is_empty();
-        Ok(!self.may_read_files)
-    }
-
-    /// A driver that uses [`Job::wait_until_saved`] calls this as soon as it has opened its job. It
-    /// may then write earlier contents to its input files as it catches up.
-    pub fn secure_earlier_work(&mut self) -> Result<()> {
-        match self.backend()?.past().input_files {
-            InputFiles::Changing => {
-                self.session().iter_mut().for_each(|it| it.note_readers());
-                self.backend()?.wait_until(Session::await_save)
-            }
-            InputFiles::Unchanged | InputFiles::AwaitDriver => Ok(()),
-        }
     }
 
     /// What the current leader has exchanged with the job's workers. Zero in the reference run.
@@ -264,6 +228,7 @@ impl Job {
             self.follow_record(Cause::Landmark)?;
             self.make_room()?;
             self.backend()?.issue(Statement::Finish)?;
+            self.review_results(false);
             self.finishing = true;
         }
         self.backend.as_mut().ok_or(Misuse::Closed)?.wait()
@@ -280,7 +245,7 @@ impl Job {
     /// Leaves the job as if this process had died. It keeps its workers, and waits for the driver
     /// to be run again under the same name.
     pub fn detach(&mut self) {
-        self.backend = None;
+        (self.backend, self.files) = (None, Files::default());
         self.monitor.update(|progress| progress.ended = true);
     }
 
@@ -306,6 +271,7 @@ impl Job {
             && !self.is_catching_up()
             && let Some(earlier) = self.on_cluster.take()
         {
+            self.review_results(false);
             for change in self.structure.on_demand_since(&earlier) {
                 self.backend()?.issue(Statement::Change(change))?;
             }

@@ -68,6 +68,8 @@ impl Job {
         if !(self.is_between_iterations && self.block.is_untouched()) || self.is_catching_up() {
             return Ok(());
         }
+        self.state_uses()?;
+        self.issue_file_notes()?;
         self.make_room()?;
         self.backend()?.issue(statement)
     }
@@ -108,6 +110,7 @@ impl Job {
             }
             None => self.take_exported_graph()?,
         }
+        self.review_results(true);
         self.iteration = at.iteration;
         self.block.skip_to(at.value);
         let param = |(handle, scalar): (&Option<_>, _)| match *handle {

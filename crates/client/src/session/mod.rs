@@ -16,8 +16,10 @@ use stencil_model::{
     Answer, Body, Fingerprint, Iteration, Pieces, Scalar, Selection, Slice, Statement, StatementId,
     ValueId,
 };
+use stencil_protocol::Attempt;
 use stencil_protocol::client::{
-    Fetch, FromDriver, Logged, Outcome, Past, Progress, Refusal, Resources, ToDriver, UNDONE,
+    Fetch, FileNews, FromDriver, Logged, Outcome, Past, Progress, Refusal, Resources, ToDriver,
+    UNDONE,
 };
 use stencil_protocol::record::answer_parts;
 use stencil_protocol::status::Traffic;
@@ -87,6 +89,10 @@ pub struct Session {
     readers: StatementId,
     /// Whether any does, or is about to be issued.
     reads_files: bool,
+    file_news: Vec<FileNews>,
+    /// How many statements the leader has said are committed, those of earlier drivers included.
+    committed: Option<StatementId>,
+    steady_attempt: Option<Attempt>,
     /// The first value that the leader has yet to send.
     next_value: ValueId,
     iterations: Iteration,
@@ -174,6 +180,7 @@ impl Session {
             ToDriver::Resources(resources) => self.resources = Some(resources),
             ToDriver::Refused(refusal) => self.close(End::Refused(refusal)),
             ToDriver::Controllers(_) => {} // They concern whoever makes the connections.
+            ToDriver::Files(news) => self.file_news.push(*news),
             ToDriver::WantPage(number) => self.wanted_page = Some(number),
             ToDriver::Record(offset, bytes) => {
                 self.record.add(offset, &bytes);
@@ -326,9 +333,38 @@ impl Session {
         self.reads_files = true;
     }
 
-    /// Notes that the statements so far may read files.
-    pub fn note_readers(&mut self) {
-        self.readers = self.stream.issued();
+    /// How many statements this driver and those before it have issued.
+    pub fn issued(&self) -> StatementId {
+        self.stream.issued()
+    }
+
+    /// Notes that the first so many statements may use files that are about to change.
+    pub fn require_saved(&mut self, statements: StatementId) {
+        self.readers = self.readers.max(statements);
+    }
+
+    /// Whether it is known that so many statements will never be run again.
+    pub fn is_saved(&self, statements: StatementId) -> bool {
+        self.saved >= statements || self.has_job_finished || self.is_finished()
+    }
+
+    pub(crate) fn take_file_news(&mut self) -> Vec<FileNews> {
+        std::mem::take(&mut self.file_news)
+    }
+
+    /// Whether a leader has said how far the job has come.
+    pub fn has_heard(&self) -> bool {
+        self.committed.is_some()
+    }
+
+    /// Whether no task is running, not even one of an earlier driver.
+    pub fn is_idle(&self) -> bool {
+        self.committed >= Some(self.issued()) && self.steady_attempt.is_some()
+    }
+
+    /// The job's attempt, unless its workers are repeating committed statements.
+    pub fn steady_attempt(&self) -> Option<Attempt> {
+        self.steady_attempt
     }
 
     /// Whether no such statement will be run again, for a driver that blocks until that is so.
@@ -338,7 +374,7 @@ impl Session {
         if self.saved >= self.readers && self.readers > self.passed_wait.unwrap_or_default().0 {
             self.passed_wait = Some((self.readers, self.stream.issued()));
         }
-        self.saved >= self.awaited_save || self.has_job_finished || self.is_finished()
+        self.is_saved(self.awaited_save)
     }
 
     /// How many statements are logged and not committed, so how much work the cluster has in hand.
@@ -395,6 +431,11 @@ impl Session {
     /// Whether an earlier driver issued more than this one has yet.
     pub fn is_catching_up(&self) -> bool {
         self.replay.is_some()
+    }
+
+    /// How far into that driver's record this one has come.
+    pub(crate) fn replayed_place(&self) -> Option<u64> {
+        self.replay.as_ref().map(Replay::place)
     }
 
     /// Whether that driver ended a block after the ops of `body`. Call it when there is room.
@@ -540,6 +581,7 @@ impl Session {
         });
         self.on_pages_stored(progress.withheld_page);
         self.saved = self.saved.max(progress.saved);
+        (self.committed, self.steady_attempt) = (Some(committed), progress.steady_attempt);
         self.iterations = self.iterations.max(iterations);
         (self.cores, self.is_leader_full) = (progress.cores, progress.is_full);
     }

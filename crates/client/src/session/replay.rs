@@ -56,6 +56,8 @@ pub(super) struct Replay {
     is_asked: bool,
     /// What the driver must do next. An answer is whole here.
     next: Option<Entry>,
+    /// Where that begins in the record.
+    next_place: u64,
     /// The chunks so far of an answer.
     answer: Vec<u8>,
     iteration: Iteration,
@@ -99,6 +101,7 @@ impl Replay {
             buffer: BytesMut::new(),
             is_asked: false,
             next: None,
+            next_place: 0,
             answer: Vec::new(),
             iteration: Iteration(0),
             value: ValueId(0),
@@ -191,6 +194,11 @@ impl Replay {
         if !text.is_empty() {
             self.difference = format!(" ({text})");
         }
+    }
+
+    /// How far into the record the driver has come.
+    pub fn place(&self) -> u64 {
+        if self.next.is_some() { self.next_place } else { self.offset }
     }
 
     /// Whether the driver has caught up.
@@ -343,6 +351,7 @@ impl Replay {
         while self.next.is_none() && self.offset < self.imported.unwrap_or(self.end) {
             let before = self.buffer.len();
             let Some(entry) = Entry::take(&mut self.buffer)? else { break };
+            self.next_place = self.offset;
             self.offset += (before - self.buffer.len()) as u64;
             self.next = self.interpret(entry)?;
         }

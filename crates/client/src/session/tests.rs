@@ -319,7 +319,7 @@ fn a_driver_goes_on_only_with_a_log_that_has_all_that_it_was_told() {
     let [one, two, three, four] = [1, 2, 3, 4].map(StatementId);
     let reconnect = |logged| {
         let mut session = opened(2);
-        session.note_readers();
+        session.require_saved(session.issued());
         session.await_save();
         session.fetch(all());
         session.on_message(part(2, vec![piece(0, "a")], true));
@@ -358,7 +358,7 @@ fn a_checkpoint_that_an_older_log_may_have_saved_anew_is_not_trusted() {
     let [two, three, four] = [2, 3, 4].map(StatementId);
     let reconnect = |accepted| {
         let mut session = opened(2);
-        session.note_readers();
+        session.require_saved(session.issued());
         let told = Progress { accepted: two, committed: two, saved: two, ..Progress::default() };
         session.on_message(ToDriver::Progress(told.clone()));
         for _ in 0..2 {

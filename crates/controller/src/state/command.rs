@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Copysets;
+use stencil_model::files::FileUse;
 use stencil_model::{Failure, Iteration, KernelId, Place, Scalar, Statement, StatementId, ValueId};
 use stencil_placement::{Footprint, Rearrangement};
 use stencil_protocol::client::{Fetch, Refusal, Request, RequestDigest, RetryKey};
@@ -167,6 +168,8 @@ pub enum AttemptOp {
     Hung(Iteration, String),
     /// One of its workers was killed, by all signs for lack of memory. The reason says which.
     OutOfMemory { reason: String },
+    /// What the tasks before this place in the record have done with files. Their commit follows.
+    Files(u64, Vec<FileUse>),
 }
 
 /// How far ahead of the committed position blocks are sequenced.

@@ -9,7 +9,7 @@ use stencil_model::{
     Iteration, RestartPoint, Scalar, Selection, Slice, Statement, StatementId, Structure, ValueId,
 };
 
-use super::{Outcome, Refusal};
+use super::{FileNews, Outcome, Refusal, Results};
 use crate::export::Contents;
 use crate::status::Traffic;
 use crate::*;
@@ -121,6 +121,8 @@ pub struct Past {
     pub withheld: Vec<WithheldAnswer>,
     /// What earlier drivers may have done to the files that kernels read.
     pub input_files: InputFiles,
+    /// The files that this driver must leave alone until it has caught up.
+    pub results: Results,
 }
 
 /// What a job knows of the files that its kernels read. Statements that are run again must find
@@ -235,6 +237,8 @@ pub enum ToDriver {
     WantPage(u64),
     /// The addresses of the log's members, on each connection and whenever they change.
     Controllers(Vec<String>),
+    /// What tasks have done with files: all of it on each connection, and then what is new.
+    Files(Box<FileNews>),
 }
 
 /// What a job's automatic tiles are chosen for.
@@ -269,4 +273,6 @@ pub struct Progress {
     pub withheld_page: u64,
     /// Whether the driver should issue nothing, since the controllers hold too much of what it has.
     pub is_full: bool,
+    /// The job's attempt, unless its workers are repeating committed statements. A rollback changes it.
+    pub steady_attempt: Option<Attempt>,
 }

@@ -4,6 +4,7 @@
 //! that job's: the client streams [`FromDriver`] and the leader streams [`ToDriver`].
 
 mod driver;
+mod files;
 mod spec;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ pub use driver::{
     Bookmark, DriverNumber, Fetch, FromDriver, InputFiles, Logged, LoggedPoint, Opened, Origin,
     PAGES_AHEAD_MAX, Past, Progress, RUN_AHEAD_MAX, Resources, ToDriver, UNDONE, WithheldAnswer,
 };
+pub use files::{FileNews, KernelFiles, ResultKind, Results, TaskUses};
 pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, Outcome, PlacementStyle};
 
 /// Makes a request safe to repeat: it is applied once, and a repeat gets the first reply.
@@ -107,6 +109,9 @@ pub enum Request {
     Reconnect(Claim),
     /// End this job, if it is live and still this driver's. Answered by `Accepted`.
     CancelOwn(RetryKey, Claim),
+    /// The files that a new driver of the named job must leave alone: none if the job has ended, unless
+    /// that driver only repeats the job. Answered by `Results`.
+    Results { name: String, is_repeated: bool },
 }
 
 impl Request {
@@ -208,6 +213,8 @@ pub enum Reply {
     /// To a client that follows events, after the first of them: the addresses of the log's members.
     /// It comes again whenever they change.
     Controllers(Vec<String>),
+    /// A job's results.
+    Results(Results),
 }
 
 /// Why a request was refused.

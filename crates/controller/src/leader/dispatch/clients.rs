@@ -91,6 +91,10 @@ impl Leader {
         Ok(match request {
             Request::Status => Some(Reply::Status(Box::new(self.status(state)))),
             Request::Receipt(key) => Some(Reply::Receipt(state.receipt(key))),
+            Request::Results { name, is_repeated } => {
+                let job = state.named(&name).filter(|job| is_repeated || job.outcome().is_none());
+                Some(Reply::Results(job.map(|job| job.results()).unwrap_or_default()))
+            }
             Request::Why(name) => {
                 let job = named(name)?;
                 let led = self.jobs.touch(job.id);

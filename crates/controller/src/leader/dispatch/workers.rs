@@ -76,6 +76,7 @@ impl Leader {
                     led.ledger.on_report(&report, worker.cores);
                     led.balancer.on_report(&report, job.run.committed);
                     led.committer.on_values(job, report.values);
+                    led.committer.on_files(report.files);
                 }
             }
             FromWorker::Fetched { position, slices, is_last, .. } => {

@@ -1,7 +1,8 @@
 //! Logs how far all of a job's ranks have come, with the values that they made on the way.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use stencil_model::files::{FileChange, FileUse};
 use stencil_model::{Scalar, ValueId};
 use stencil_protocol::Position;
 
@@ -19,6 +20,8 @@ const COMMITS_IN_FLIGHT_MAX: usize = 8;
 pub struct Committer {
     /// The values that have been reported, and not yet proposed.
     values: BTreeMap<ValueId, Scalar>,
+    /// The same for the files that tasks have used.
+    files: Vec<FileUse>,
     proposed: Position,
     /// Every value below this is logged or proposed.
     values_proposed: ValueId,
@@ -55,6 +58,27 @@ impl Committer {
         self.values.extend(values.into_iter().filter(|(id, _)| awaited.contains(id)));
     }
 
+    pub fn on_files(&mut self, uses: Vec<FileUse>) {
+        self.files.extend(uses);
+    }
+
+    /// Logs the uses of files before this place in the record.
+    fn log_files(&mut self, job: &Job, until: u64, out: &mut Output) {
+        // Two partitions that did the same stand for any number, as when all add to one log.
+        let mut seen = BTreeMap::<_, BTreeSet<_>>::new();
+        let is_new = |it: &FileUse| {
+            let is_plain = matches!(it.change, None | Some(FileChange::Appended { .. }));
+            let key = (it.serial, it.path.clone(), it.found, it.change.is_some(), it.set_up);
+            let partitions = seen.entry(key).or_default();
+            !is_plain || partitions.len() < 2 && partitions.insert(it.partition)
+        };
+        let finished = self.files.extract_if(.., |it| it.serial.block < until);
+        let uses = Vec::from_iter(finished.filter(is_new));
+        if !uses.is_empty() {
+            out.propose_for_attempt(job, AttemptOp::Files(until, uses));
+        }
+    }
+
     /// Times the commits that have been applied since the last call.
     pub fn count_logged(&mut self, now: Clock, out: &Output) {
         while let Some((_, at_us)) = self.in_flight.pop_front_if(|it| out.is_applied(it.0)) {
@@ -81,7 +105,7 @@ impl Committer {
         let is_awaited = awaited.is_some_and(|value| self.values.contains_key(&value));
         if self.in_flight.len() < COMMITS_IN_FLIGHT_MAX
             && (is_awaited || !self.pacer.can_wait(job, now.us, position))
-            && let Some(advance) = self.advance_to(job, ranks, position, expects_patch, now)
+            && let Some(advance) = self.advance_to(job, ranks, position, expects_patch, now, out)
         {
             let commit = AttemptOp::Commit(position, advance);
             self.in_flight.push_back((out.propose_for_attempt(job, commit), now.us));
@@ -96,6 +120,7 @@ impl Committer {
         until: Position,
         expects_patch: bool,
         now: Clock,
+        out: &mut Output,
     ) -> Option<Advance> {
         let batches = job.run.batches_after(self.proposed.max(job.run.committed));
         let reached = batches.take_while(|batch| batch.until <= until).last()?.mark;
@@ -104,6 +129,7 @@ impl Committer {
             ranks.raise("a block was finished without its values".into());
             return None;
         }
+        self.log_files(job, reached.record, out);
         let later = self.values.split_off(&reached.value);
         let values = std::mem::replace(&mut self.values, later).into_iter().collect();
         (self.proposed, self.values_proposed) = (until, reached.value);

@@ -57,6 +57,8 @@ struct Session {
     told_ms: u64,
     told_resources: bool,
     told_end: bool,
+    /// The place before which it has been told of the files that tasks have used.
+    told_files: Option<u64>,
     /// Whether the controllers hold too much of what it has issued.
     is_full: bool,
     throttled: bool,
@@ -80,7 +82,7 @@ impl Driver {
     /// is gone may be run again at any moment, and may write those before it opens the job.
     pub fn wants_checkpoint_for_files(&self, job: &Job, now: Clock) -> bool {
         let goal = self.present(now).map_or(job.history.head.statement, |it| it.awaited_save);
-        job.input_files == InputFiles::Changing
+        job.files.inputs() == InputFiles::Changing
             && job.history.base.statement < goal
             && goal <= job.run.sequenced.statement
     }
@@ -89,7 +91,7 @@ impl Driver {
     pub fn is_saving_for_successor(&self, job: &Job, now: Clock) -> bool {
         let needs_driver =
             !job.history.record.withheld().is_empty() || job.checkpoints.lost_pages.is_some();
-        job.input_files == InputFiles::Changing
+        job.files.inputs() == InputFiles::Changing
             && job.is_running()
             && job.history.base.statement < job.history.head.statement
             && self.present(now).is_none()
@@ -128,7 +130,7 @@ impl Driver {
         if let Some(earlier) = self.session.replace(Session { conn, key, ..Session::default() }) {
             out.close(earlier.conn);
         }
-        if job.input_files == InputFiles::AwaitDriver && !job.is_driver_catching_up() {
+        if job.files.inputs() == InputFiles::AwaitDriver && !job.is_driver_catching_up() {
             out.propose_for_job(job, JobOp::DriverReturned(key));
         }
         let record = &job.history.record;
@@ -184,7 +186,7 @@ impl Driver {
             FromDriver::Await { value } => session.awaited = Some(value),
             FromDriver::AwaitSave(statements) => {
                 session.awaited_save = statements;
-                if job.input_files != InputFiles::Changing {
+                if job.files.inputs() != InputFiles::Changing {
                     out.propose_for_job(job, JobOp::InputFilesChange);
                 }
             }
@@ -333,10 +335,18 @@ impl Driver {
             let resources = registry.resources(job.allocation.staying().map(|(_, worker)| worker));
             out.tell_driver(session.conn, ToDriver::Resources(resources));
         }
+        if let Some(news) = job.files.ledger().news(session.told_files) {
+            session.told_files = Some(news.until);
+            out.tell_driver(session.conn, ToDriver::Files(news.into()));
+        }
+        session.told_files.get_or_insert(0);
+        let is_repeating =
+            job.run.blocks_ahead() > 0 && job.run.committed_mark.blocks < job.committed.blocks;
         let news = Progress {
+            steady_attempt: (!is_repeating).then_some(job.attempt),
             accepted: job.history.head.statement,
             committed: job.committed.statement,
-            saved: match job.input_files {
+            saved: match job.files.inputs() {
                 InputFiles::Changing => job.history.base.statement,
                 InputFiles::Unchanged | InputFiles::AwaitDriver => StatementId(0),
             },

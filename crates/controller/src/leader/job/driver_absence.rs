@@ -108,7 +108,7 @@ impl DriverAbsence {
         may_release: bool,
     ) -> Option<String> {
         let iteration = job.history.base.iteration;
-        if !job.is_running() || !job.run.placed || job.input_files == InputFiles::AwaitDriver {
+        if !job.is_running() || !job.run.placed || job.files.inputs() == InputFiles::AwaitDriver {
             return Some("it had nothing on workers".into());
         }
         if !may_release {

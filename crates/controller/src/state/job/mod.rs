@@ -27,6 +27,7 @@ use super::parts::checkpoints::Checkpoints;
 use super::parts::drivers::Drivers;
 use super::parts::events::Events;
 use super::parts::exports::Exports;
+use super::parts::files::Files;
 use super::parts::history::{History, Mark};
 use super::parts::record::Record;
 use super::{Applying, AttemptOp, JobOp, Rollback, TaskTimes};
@@ -75,7 +76,7 @@ pub(crate) struct Job {
     /// As of the saved checkpoint.
     pub task_times: Arc<TaskTimes>,
     pub exports: Exports,
-    pub input_files: InputFiles,
+    pub files: Files,
     /// Whether a driver has said that some of its kernels can read files.
     pub reads_files: bool,
     /// It needs one of these to resume.
@@ -264,7 +265,7 @@ impl Job {
             }
             JobOp::Exported(exported) => self.end_export(exported, cx),
             JobOp::ExportDue => self.exports.want_periodic(self.committed.statement, cx.time_ms),
-            JobOp::InputFilesChange => self.input_files = InputFiles::Changing,
+            JobOp::InputFilesChange => self.files.set_inputs(InputFiles::Changing),
             JobOp::ReadsFiles => self.reads_files = true,
             JobOp::DriverReturned(key) if self.is_driven_by(key) => self.on_driver_caught_up(),
             JobOp::DriverReturned(_) => {}
@@ -282,6 +283,12 @@ impl Job {
     pub(super) fn apply_to_attempt(&mut self, op: AttemptOp, cx: &mut Applying) {
         match op {
             AttemptOp::Commit(until, advance) => self.commit(until, advance, cx),
+            AttemptOp::Files(until, uses) => {
+                let (base, head_structure) = (self.history.base, &self.history.head_structure);
+                let ledger = self.files.ledger_mut();
+                let judged = ledger.on_tasks(uses, (base.record, until), head_structure.schema());
+                judged.unwrap_or_else(|why| self.fail(Failure::Files(why), cx));
+            }
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
             AttemptOp::Patch(patch) => drop(self.apply_patch(*patch, cx)),
             AttemptOp::StartAgain(patch) => self.start_again(*patch, cx),
@@ -386,11 +393,12 @@ impl Job {
             task_times: self.task_times.clone(),
             exports: self.exports.clone(),
             reads_files: self.reads_files,
+            files: self.files.clone(),
             ..Self::new(self.id, self.spec.clone(), cx)
         };
-        job.history.truncate(self.committed);
+        job.drop_uncommitted();
         job.rewind();
-        job.input_files = job.input_files_for_retry(self.input_files);
+        job.files.set_inputs(job.input_files_for_retry(self.files.inputs()));
         job.begin_run(cx);
         job
     }
@@ -404,6 +412,11 @@ impl Job {
         let has_script = has_finished && self.drivers.script == Some(ScriptState::Running);
         let is_record_whole =
             self.history.record.withheld().is_empty() && self.checkpoints.lost_pages.is_none();
+        let files = if has_finished && self.has_epilogue_ahead() {
+            self.files.clone()
+        } else {
+            Files::default()
+        };
         let (drivers, history, exports) =
             if has_finished && self.has_epilogue_ahead() && is_record_whole {
                 (
@@ -426,6 +439,7 @@ impl Job {
             allocation,
             checkpoints: self.checkpoints.retire(),
             exports,
+            files,
             traffic: self.traffic,
             last_status,
             ..Self::new(self.id, self.spec, cx)
@@ -437,6 +451,7 @@ impl Job {
         self.drivers = std::mem::take(&mut self.drivers).retire(false);
         self.history = std::mem::take(&mut self.history).retire(false);
         self.exports = self.exports.retired();
+        self.files = Files::default();
     }
 }
 

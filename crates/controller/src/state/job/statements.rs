@@ -2,7 +2,7 @@
 
 use stencil_model::{Failure, ModelError, Statement, StatementId, Structure};
 use stencil_protocol::MachineName;
-use stencil_protocol::client::{Fetch, InputFiles, JobSpec, Past, Refusal, RetryKey};
+use stencil_protocol::client::{Fetch, InputFiles, JobSpec, Past, Refusal, Results, RetryKey};
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::ScriptState;
 
@@ -62,8 +62,20 @@ impl Job {
             newest_point: history.newest_point(),
             origin: self.exports.origin.clone(),
             withheld: history.record.withheld().clone().into(),
-            input_files: self.input_files,
+            input_files: self.files.inputs(),
+            results: self.results(),
         }
+    }
+
+    /// The files that a new driver would not make again.
+    pub fn results(&self) -> Results {
+        self.files.ledger().results(self.history.newest_point().map(|it| it.at.record))
+    }
+
+    /// Drops the statements that are not committed, as if they had never been issued.
+    pub(super) fn drop_uncommitted(&mut self) {
+        self.history.truncate(self.committed);
+        self.files.ledger_mut().truncate(self.committed.record);
     }
 
     /// A retried job must repeat its unsaved statements, by which time its new driver may have
@@ -91,14 +103,14 @@ impl Job {
             && !(history.finished || lacks_values)
             && self.input_files_for_retry(InputFiles::Changing) == InputFiles::AwaitDriver
         {
-            self.input_files = InputFiles::AwaitDriver;
+            self.files.set_inputs(InputFiles::AwaitDriver);
         }
     }
 
     /// Notes that the driver has asked for something new, or had done so before a recovery.
     pub(super) fn on_driver_caught_up(&mut self) {
-        if self.input_files == InputFiles::AwaitDriver {
-            self.input_files = InputFiles::Changing;
+        if self.files.inputs() == InputFiles::AwaitDriver {
+            self.files.set_inputs(InputFiles::Changing);
         }
     }
 
@@ -154,11 +166,12 @@ impl Job {
                 self.roll_back(Rollback { lost: [].into(), new_workers: Vec::new(), reason }, cx);
             }
         }
-        if self.input_files == InputFiles::AwaitDriver {
+        if self.files.inputs() == InputFiles::AwaitDriver {
             // Nothing runs until this driver has caught up, so it must not wait for a commit.
-            self.history.truncate(self.committed);
+            self.drop_uncommitted();
             self.sequenced_max = self.committed;
         }
+        self.files.ledger_mut().on_new_driver();
         self.drivers.open(key, self.history.head.statement, is_submitted);
         self.run.set_fetch(None);
     }
@@ -183,14 +196,24 @@ impl Job {
             self.on_driver_caught_up();
             self.run.set_fetch(None);
             let is_answer = matches!(statement, Statement::Fetched(_));
-            if let Err(error) = self.history.append(statement) {
-                return self.fail(Failure::Invalid(error.to_string()), cx);
+            if let Err(failure) = self.append(statement) {
+                return self.fail(failure, cx);
             }
             // An answer changes nothing, and follows statements that are all committed.
             if is_answer {
                 self.committed = self.history.head;
             }
         }
+    }
+
+    fn append(&mut self, statement: Statement) -> Result<(), Failure> {
+        let notes =
+            if let Statement::Files(notes) = &statement { Some(notes.clone()) } else { None };
+        self.history.append(statement).map_err(|error| Failure::Invalid(error.to_string()))?;
+        let Some(notes) = notes else { return Ok(()) };
+        let places = (self.history.base.record, self.history.head.record);
+        let is_in_loop = self.history.first_point().is_some();
+        self.files.ledger_mut().on_driver(notes, places, is_in_loop).map_err(Failure::Files)
     }
 
     /// The sequencer orders the fetch once it is there.

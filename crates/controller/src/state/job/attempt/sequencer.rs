@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use stencil_checkpoint::binding_cap_ms;
 use stencil_model::{
-    Arg, Block, Change, Declaration, FieldId, PartitionId, Selection, Slice, Statement, ValueId,
+    Arg, Block, Change, Declaration, FieldId, FileNote, PartitionId, Selection, Slice, Statement,
+    ValueId,
 };
 use stencil_protocol::RankId;
 use stencil_protocol::client::InputFiles;
@@ -71,7 +72,7 @@ impl Job {
 
     fn is_paused(&self) -> bool {
         self.is_paused_for_export()
-            || self.input_files == InputFiles::AwaitDriver
+            || self.files.inputs() == InputFiles::AwaitDriver
             || self.lost_fetch() == Some(self.run.sequenced.statement)
     }
 
@@ -116,7 +117,13 @@ impl Job {
                 Statement::Block(block) => self.order_block(block, &mut batch),
                 Statement::Upload(field, pieces) => self.order_upload(field, pieces, &mut batch),
                 Statement::Change(change) => self.order_change(change, &mut batch, cx),
-                Statement::Fetched(_) | Statement::RestartPoint(_) => {}
+                Statement::Files(notes) if notes.contains(&FileNote::Barrier) => {
+                    if self.run.blocks_ahead() > 0 {
+                        break;
+                    }
+                    self.files.ledger_mut().on_barrier(next.record);
+                }
+                Statement::Fetched(_) | Statement::RestartPoint(_) | Statement::Files(_) => {}
                 Statement::Import { .. } | Statement::Finish => {}
             }
             let is_untimed = self.run.untimed_from == Some(self.run.sequenced.blocks);

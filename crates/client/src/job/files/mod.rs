@@ -1,0 +1,417 @@
+//! Keeps the driver's uses of files in order with those of its job's tasks.
+//!
+//! The driver waits where it knows that it must, and where it knows nothing yet: for the first launch
+//! of a kernel, for each launch of one that has changed a file, and before it uses a path that is new
+//! to it or that tasks use. Elsewhere it runs ahead, and states what it has used. The controllers
+//! fail the job if that turns out to have been a race, so no wait is needed for safety.
+
+mod known;
+mod watch;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use stencil_model::files::{FileUse, Version};
+use stencil_model::{DriverUse, FileNote, KernelId, Schema, Statement, StatementId, folder_of};
+use stencil_protocol::Attempt;
+use stencil_protocol::client::{InputFiles, KernelFiles, Refusal, TaskUses};
+
+use self::known::Known;
+pub use self::watch::{FileAccess, FileWatch};
+use self::watch::{Stamp, changes_names};
+use crate::session::{Cause, Session};
+use crate::{Error, Job, Launch, Result, Value};
+
+/// While no task has used a file, the driver waits before it uses only this many new paths.
+const FRUITLESS_WAITS_MAX: usize = 16;
+
+/// What a job needs from the crates that know about files.
+#[derive(Clone, Copy)]
+pub struct FileTools {
+    /// The version that a task which read this path would report. `None` for a folder.
+    pub version: fn(&str) -> Option<Version>,
+    /// The pieces to ship so that set-up calls can be repeated with the files that they have used.
+    pub keep: fn(&[FileUse], &Schema) -> Vec<Vec<u8>>,
+}
+
+impl Default for FileTools {
+    fn default() -> Self {
+        Self { version: |_| None, keep: |_, _| Vec::new() }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Files {
+    watch: Arc<FileWatch>,
+    tools: FileTools,
+    known: Known,
+    /// What the driver knew before it made the uses that are in `watch`.
+    before_uses: Knowledge,
+    /// What to state before the next block.
+    notes: Vec<FileNote>,
+    /// What was known when the last barrier was noted.
+    ordered_until: u64,
+    /// The kernels of the open block that the driver is to wait for.
+    awaited: Vec<KernelId>,
+    /// What the kernels of the open block are known to do.
+    in_block: KernelFiles,
+    /// No later statement is known to read files, or to write any.
+    readers: StatementId,
+    writers: StatementId,
+    /// Whether a kernel that can use files has been launched: at all, and since the last wait.
+    has_launched: bool,
+    may_be_running: bool,
+    /// The paths that the driver has waited for, each with whether it was to change it.
+    waited: BTreeSet<(String, bool)>,
+    /// Whether the script has been free to change its inputs since the last launch.
+    is_released: bool,
+    /// Whether it has code that uses files unobserved.
+    is_unobserved: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Knowledge {
+    until: u64,
+    attempt: Option<Attempt>,
+}
+
+impl Job {
+    /// Begins to follow the driver's files, and returns the watch to tell of them. Call it as soon as
+    /// the job is open, with the paths that the process has changed, each with whether it has
+    /// destroyed a file there. It may then write earlier contents to its inputs as it catches up.
+    pub fn watch_files(
+        &mut self,
+        tools: FileTools,
+        changed: &[(String, bool)],
+    ) -> Result<Arc<FileWatch>> {
+        let (past, watch) = (self.backend()?.past(), self.files.watch.clone());
+        self.files.tools = tools;
+        watch.protect(past.results.clone());
+        if let Some((path, _)) = changed.iter().find(|(it, is_lost)| *is_lost && watch.protects(it))
+        {
+            return self.refuse(format!(
+                "the script has removed or emptied `{path}`, which holds results of this job that a \
+                 rerun does not write again. Clear results before the first run, and not in the \
+                 script; `stencil run --name` protects them. Restore the file if you can, and run \
+                 the mended script again"
+            ));
+        }
+        if self.is_catching_up() {
+            self.backend()?.wait_until(|session| session.has_heard())?;
+        } else {
+            changed.iter().for_each(|(path, _)| watch.note(path, FileAccess::Replace));
+        }
+        if past.input_files == InputFiles::Changing {
+            self.session().iter_mut().for_each(|it| it.require_saved(past.logged));
+            self.backend()?.wait_until(Session::await_save)?;
+        }
+        self.learn_of_files();
+        Ok(watch)
+    }
+
+    /// Like [`Job::launch`], for a kernel that can use files. Call [`Job::wait_for_writers`] next.
+    /// `is_first` says that this driver has not launched the kernel's code before.
+    pub fn launch_with_files(&mut self, launch: &Launch, is_first: bool) -> Result<Vec<Value>> {
+        self.state_uses()?;
+        self.learn_of_files();
+        let kernel = launch.kernel.id_in(self.owner)?;
+        let does = self.files.known.kernel(&self.structure.schema().kernel(kernel).name);
+        let is_awaited = is_first || does.changes;
+        if is_awaited && self.files.known.has_uses() {
+            self.cut_if_free(Cause::Unasked)?;
+            self.note(FileNote::Barrier);
+        }
+        if std::mem::take(&mut self.files.is_released) {
+            self.follow_record(Cause::NextOp)?;
+            self.state_changed_inputs();
+        }
+        self.session().iter_mut().for_each(|it| it.announce_reader());
+        let values = self.launch(launch)?;
+        let files = &mut self.files;
+        (files.has_launched, files.may_be_running) = (true, true);
+        files.in_block.add(does);
+        files.awaited.extend(is_awaited.then_some(kernel));
+        Ok(values)
+    }
+
+    /// Waits for the launches that may write files, unless a loop is open. The reference run runs
+    /// every launch here. If the job has failed, the next call says so.
+    pub fn wait_for_writers(&mut self) -> Result<()> {
+        let outcome = if self.block.is_in_loop() {
+            Ok(())
+        } else if !self.files.awaited.is_empty() {
+            self.wait_for_tasks(Cause::Unasked)
+        } else if self.id().is_none() {
+            self.cut_if_free(Cause::Unasked)
+        } else {
+            Ok(())
+        };
+        if let Err(Error::Failed(_)) = outcome { Ok(()) } else { outcome }
+    }
+
+    /// Call it on the driver's thread before the script uses an absolute path, and before the watch
+    /// is told of that. It waits if tasks may use the path too.
+    pub fn before_file_use(&mut self, path: &str, access: FileAccess) -> Result<()> {
+        let is_free = self.backend().is_ok() && !self.block.is_in_loop();
+        if !is_free || self.files.watch.is_in_output(path) {
+            return Ok(());
+        }
+        let (changes, renames) = (access >= FileAccess::Add, changes_names(path, access));
+        let uses = |files: &Files| {
+            let is_listed = renames && files.known.path(folder_of(path)).is_read;
+            let TaskUses { is_read, is_written, changed, .. } = files.known.path(path);
+            (is_read || is_listed, is_written, changed.is_some())
+        };
+        self.learn_of_files();
+        let (files, key) = (&self.files, (path.to_owned(), changes));
+        let (is_read, _, is_changed) = uses(files);
+        let is_new = !files.waited.contains(&key)
+            && (files.known.has_uses() || files.waited.len() < FRUITLESS_WAITS_MAX);
+        if files.may_be_running && (is_new || is_changed || is_read && access >= FileAccess::Update)
+        {
+            self.wait_for_tasks(Cause::File)?;
+            self.files.waited.insert(key);
+        } else {
+            self.follow_record(Cause::File)?;
+        }
+        // A rollback would have tasks read the path again, or put it back and write it again.
+        let (is_read, is_written, _) = uses(&self.files);
+        self.save(is_read && changes, is_written)
+    }
+
+    /// Call it before the script starts a program, which may use any file.
+    pub fn before_program(&mut self, is_observed: bool) -> Result<()> {
+        if self.backend().is_err() {
+            return Ok(());
+        }
+        self.learn_of_files();
+        if self.files.known.has_uses() && !self.block.is_in_loop() {
+            self.wait_for_tasks(Cause::File)?;
+            self.save(true, true)?;
+        } else if !is_observed && self.files.may_be_running {
+            self.cut_if_free(Cause::File)?;
+            self.note(FileNote::Unobserved { known: self.files.known.until, is_lasting: false });
+        }
+        self.release_inputs();
+        Ok(())
+    }
+
+    /// Notes that this driver is about to write an output in the folder at this absolute path.
+    pub fn note_output(&mut self, folder: String) {
+        self.files.watch.add_output(folder.clone());
+        self.files.notes.push(FileNote::Output(folder));
+    }
+
+    /// Whether a task is known to have changed what is at this absolute path.
+    pub fn is_changed_by_tasks(&mut self, path: &str) -> bool {
+        self.learn_of_files();
+        self.files.known.path(path).changed.is_some()
+    }
+
+    /// Like [`Job::wait`], after which the script may change input files by any means. So it also
+    /// waits for a checkpoint, if a kernel that has read a file has run since the last.
+    pub fn wait_for_files(&mut self) -> Result<()> {
+        self.outside_loops("wait")?;
+        self.wait_for_tasks(Cause::Asked)?;
+        self.save(true, self.files.is_unobserved)?;
+        self.release_inputs();
+        Ok(())
+    }
+
+    pub(super) fn wait_for_tasks(&mut self, cause: Cause) -> Result<()> {
+        self.state_uses()?;
+        self.cut_if_free(cause)?;
+        self.backend()?.wait()?;
+        if self.files.known.has_uses() {
+            // The tasks of an earlier driver may still be using them.
+            self.backend()?.wait_until(|session| session.is_idle())?;
+        }
+        self.files.awaited.clear();
+        self.on_tasks_done()
+    }
+
+    /// Notes that every task so far has run.
+    pub(super) fn on_tasks_done(&mut self) -> Result<()> {
+        self.state_uses()?;
+        self.learn_of_files();
+        let files = &mut self.files;
+        files.may_be_running = false;
+        if std::mem::replace(&mut files.ordered_until, files.known.until) < files.known.until {
+            self.note(FileNote::Barrier);
+        }
+        if !self.is_catching_up()
+            && let Some(uses) = self.files.known.take_set_ups()
+        {
+            for piece in (self.files.tools.keep)(uses, self.structure.schema()) {
+                self.ship(piece.into())?;
+                self.note_issued(KernelFiles { reads: true, ..KernelFiles::default() });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn learn_of_files(&mut self) {
+        for news in self.backend.as_mut().map(|it| it.take_file_news()).unwrap_or_default() {
+            let new = self.files.known.add(news, !self.files.has_launched);
+            self.files.in_block.add(if self.block.is_empty() { Default::default() } else { new });
+            self.note_issued(new);
+        }
+        if self.files.watch.is_empty() {
+            let attempt = self.session().and_then(|it| it.steady_attempt());
+            self.files.before_uses = Knowledge { until: self.files.known.until, attempt };
+        }
+    }
+
+    /// Takes the uses that the watch has been told of. They come after all that has been launched.
+    pub(super) fn state_uses(&mut self) -> Result<()> {
+        if self.files.watch.is_empty() || self.block.is_in_loop() {
+            return Ok(());
+        }
+        self.cut_if_free(Cause::Unasked)?;
+        if self.files.watch.take_unobserved_code() {
+            self.files.is_unobserved = true;
+            self.note(FileNote::Unobserved {
+                known: self.files.before_uses.until,
+                is_lasting: true,
+            });
+        }
+        let (mut has_changed_input, mut read_result) = (false, None);
+        let place = self.session().and_then(|it| it.replayed_place());
+        for ((path, access), before) in self.files.watch.take() {
+            let uses = self.files.known.path(&path);
+            let is_change = access > FileAccess::Update
+                || access == FileAccess::Update && Stamp::of(&path) != before;
+            // A script may well look for old results as it starts.
+            let is_compared = access > FileAccess::Look || self.files.has_launched;
+            if access <= FileAccess::Update
+                && is_compared
+                && place.is_some()
+                && uses.changed >= place
+            {
+                return self.refuse(format!(
+                    "this driver is catching up with an earlier one, and looks at `{path}`, which \
+                     later launches have changed since. Give each version of a file a name of its \
+                     own, or return what the script needs as a value. To go on with this job, look \
+                     at it only `if not job.is_catching_up`"
+                ));
+            }
+            if is_change && place.is_none() && self.id().is_some() {
+                // To hash a log each time would cost ever more.
+                let is_stated = access != FileAccess::Add || uses.is_read;
+                let version = is_stated.then(|| {
+                    self.files.known.on_stated(&path);
+                    (self.files.tools.version)(&path)
+                });
+                let how =
+                    if access == FileAccess::Add { DriverUse::Added } else { DriverUse::Written };
+                has_changed_input |= uses.is_read || uses.is_written;
+                self.state_use(path, how(version.flatten()));
+            } else if !is_change {
+                read_result = read_result.or(uses.is_written.then(|| path.clone()));
+                if self.files.may_be_running || self.session().is_some_and(|it| !it.is_idle()) {
+                    self.state_use(path, DriverUse::Read);
+                }
+            }
+        }
+        read_result.map_or(Ok(()), |path| self.check_no_replay(&path))?;
+        self.save(has_changed_input, has_changed_input)
+    }
+
+    /// Refuses to go on if tasks may have been writing `path` again while the script read it.
+    fn check_no_replay(&mut self, path: &str) -> Result<()> {
+        if self.session().is_none_or(|it| it.is_saved(self.files.writers)) {
+            return Ok(());
+        }
+        self.confirm_driver()?;
+        let attempt = self.session().and_then(|it| it.steady_attempt());
+        if attempt.is_some() && attempt == self.files.before_uses.attempt {
+            return Ok(());
+        }
+        self.refuse(format!(
+            "the job was rolled back while the script read `{path}`, so tasks may have been writing \
+             that again. The job is kept; run the script again under the same name"
+        ))
+    }
+
+    fn state_use(&mut self, path: String, how: DriverUse) {
+        self.note(FileNote::Used { path, how, known: self.files.before_uses.until });
+    }
+
+    fn note(&mut self, note: FileNote) {
+        // A driver that is catching up issues nothing, so its notes add up.
+        if !(self.on_cluster.is_some() && self.files.notes.contains(&note)) {
+            self.files.notes.push(note);
+        }
+    }
+
+    fn release_inputs(&mut self) {
+        self.files.known.look_at_inputs();
+        self.files.is_released = true;
+    }
+
+    fn state_changed_inputs(&mut self) {
+        if self.id().is_some() && !self.is_catching_up() {
+            for (path, version) in self.files.known.changed_inputs(self.files.tools.version) {
+                self.state_use(path, DriverUse::Written(version));
+            }
+        }
+    }
+
+    /// Issues the notes that must precede the next block or other statement.
+    pub(super) fn issue_file_notes(&mut self) -> Result<()> {
+        if self.files.notes.is_empty() && self.files.awaited.is_empty() {
+            return Ok(());
+        }
+        self.make_room()?;
+        let awaited = std::mem::take(&mut self.files.awaited);
+        if self.is_catching_up() {
+            return Ok(());
+        }
+        let mut notes = std::mem::take(&mut self.files.notes);
+        notes.extend((!awaited.is_empty()).then_some(FileNote::Awaited(awaited)));
+        // The reference run has no races.
+        if self.id().is_none() { Ok(()) } else { self.backend()?.issue(Statement::Files(notes)) }
+    }
+
+    pub(super) fn on_block_issued(&mut self) {
+        let does = std::mem::take(&mut self.files.in_block);
+        self.note_issued(does);
+    }
+
+    /// Notes that the statements so far may do this with files.
+    fn note_issued(&mut self, does: KernelFiles) {
+        if does.reads || does.writes {
+            let issued = self.session().map(|it| it.issued()).unwrap_or_default();
+            let files = &mut self.files;
+            files.readers = if does.reads { issued } else { files.readers };
+            files.writers = if does.writes { issued } else { files.writers };
+        }
+    }
+
+    /// Lets the script change the files that it has now caught up with.
+    pub(super) fn review_results(&mut self, has_skipped: bool) {
+        if !self.is_catching_up() {
+            self.files.watch.protect(Default::default());
+        } else if has_skipped {
+            self.files.watch.on_skipped();
+        }
+    }
+
+    /// Waits until no launch that has read files, or that has written any, can be run again.
+    fn save(&mut self, readers: bool, writers: bool) -> Result<()> {
+        let ends = [(readers, self.files.readers), (writers, self.files.writers)];
+        let Some((_, end)) = ends.into_iter().filter(|it| it.0).max() else { return Ok(()) };
+        // What an earlier driver issued is saved already, or waits for this one to catch up.
+        if self.is_catching_up() && self.backend()?.past().input_files != InputFiles::Unchanged {
+            return Ok(());
+        }
+        self.session().iter_mut().for_each(|it| it.require_saved(end));
+        self.backend()?.wait_until(Session::await_save)
+    }
+
+    /// Leaves the job as it is, for a driver that has been mended.
+    pub fn refuse<T>(&mut self, why: String) -> Result<T> {
+        self.detach();
+        Err(Refusal::Invalid(why).into())
+    }
+}

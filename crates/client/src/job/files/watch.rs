@@ -1,0 +1,131 @@
+//! The way by which any thread tells a job of the files that its driver's process uses.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use stencil_model::folder_of;
+use stencil_protocol::client::{ResultKind, Results};
+
+/// File systems keep times to no better than this, so a file that is younger may change unseen.
+const TIME_STEP_S: i64 = 2;
+
+/// How the driver's process is about to use a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FileAccess {
+    /// It asks whether a file exists or how large it is, or lists a folder.
+    Look,
+    /// It opens a file to read it.
+    Read,
+    /// It opens a file in such a way that it may read or change it.
+    Update,
+    /// It adds to a file, or changes the names in a folder.
+    Add,
+    /// It makes, empties or replaces a file.
+    Replace,
+    /// It removes a file or a folder, or gives it another name.
+    Remove,
+}
+
+/// What any change to a file changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Stamp(Option<(u64, u64, i64, i64)>);
+
+impl Stamp {
+    pub fn of(path: &str) -> Self {
+        Self(
+            std::fs::metadata(path)
+                .ok()
+                .map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec())),
+        )
+    }
+
+    /// Whether a further change could leave it as it is.
+    pub fn is_recent(self) -> bool {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64;
+        self.0.is_some_and(|(_, _, seconds, _)| (now - seconds).abs() <= TIME_STEP_S)
+    }
+}
+
+/// The uses that a job has yet to take, and the files that it protects.
+#[derive(Debug, Default)]
+pub struct FileWatch {
+    /// Each update has the file's stamp from before it.
+    uses: Mutex<BTreeMap<(String, FileAccess), Stamp>>,
+    results: Mutex<Results>,
+    outputs: Mutex<Vec<String>>,
+    has_new_unobserved_code: AtomicBool,
+}
+
+impl FileWatch {
+    /// Notes a use of an absolute path. Call it before the use is made.
+    pub fn note(&self, path: &str, access: FileAccess) {
+        if self.is_in_output(path) {
+            return;
+        }
+        let stamp = if access == FileAccess::Update { Stamp::of(path) } else { Stamp::default() };
+        let folder = changes_names(path, access).then(|| (folder_of(path).into(), FileAccess::Add));
+        let mut uses = self.uses.lock();
+        for used in folder.into_iter().chain([(path.into(), access)]) {
+            uses.entry(used).or_insert(stamp);
+        }
+    }
+
+    /// Notes that the process has code whose uses of files nothing tells this watch of.
+    pub fn note_unobserved_code(&self) {
+        self.has_new_unobserved_code.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) fn take_unobserved_code(&self) -> bool {
+        self.has_new_unobserved_code.swap(false, Ordering::Relaxed)
+    }
+
+    /// Protects these in place of any others.
+    pub fn protect(&self, results: Results) {
+        *self.results.lock() = results;
+    }
+
+    /// Whether to remove or empty what is at `path` would destroy a result of the job.
+    pub fn protects(&self, path: &str) -> bool {
+        let results = self.results.lock();
+        if results.is_empty() || self.is_in_output(path) {
+            return false;
+        }
+        let mut above = path.match_indices('/').map(|(end, _)| results.get(&path[..end]));
+        let inside = format!("{path}/");
+        let mut below = results.range::<str, _>((Bound::Included(&*inside), Bound::Unbounded));
+        results.contains_key(path)
+            || above.any(|kind| kind == Some(&ResultKind::Tree))
+            || below.next().is_some_and(|(next, _)| next.starts_with(&inside))
+    }
+
+    pub(super) fn on_skipped(&self) {
+        self.results.lock().retain(|_, kind| *kind != ResultKind::OfSkippedStep);
+    }
+
+    /// From now on, the folder is Stencil's own business.
+    pub(super) fn add_output(&self, folder: String) {
+        self.outputs.lock().push(folder);
+    }
+
+    pub(super) fn is_in_output(&self, path: &str) -> bool {
+        self.outputs.lock().iter().any(|folder| std::path::Path::new(path).starts_with(folder))
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.uses.lock().is_empty() && !self.has_new_unobserved_code.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn take(&self) -> BTreeMap<(String, FileAccess), Stamp> {
+        std::mem::take(&mut self.uses.lock())
+    }
+}
+
+/// Whether that use, which has yet to be made, may change the names in the path's folder.
+pub(super) fn changes_names(path: &str, access: FileAccess) -> bool {
+    access >= FileAccess::Update
+        && std::fs::symlink_metadata(path).is_ok() == (access == FileAccess::Remove)
+}

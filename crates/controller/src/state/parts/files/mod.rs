@@ -1,0 +1,293 @@
+//! What a job knows of the files that its tasks and its drivers use.
+//!
+//! Tasks run later than their launches, in no fixed order, and again after a rollback. So workers
+//! report what each task found and changed, and the driver states what it did meanwhile. The ledger
+//! compares those facts before the tasks are committed, and fails the job if they could differ from
+//! what plain, serial execution gives. Places are offsets in the job's record.
+
+mod path;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use serde::{Deserialize, Serialize};
+use stencil_model::files::{FileChange, FileUse, Version, conflict};
+use stencil_model::{DriverUse, FileNote, KernelId, Schema, folder_of};
+use stencil_protocol::client::{FileNews, InputFiles, KernelFiles, Results};
+
+use self::path::{Deed, PathHistory};
+
+/// Beyond this many paths, the oldest of those that no rollback needs are forgotten.
+const PATHS_MAX: usize = 1 << 15;
+
+const GO_ON: &str = "To go on, use `stencil retry` and run the script again";
+const START_AGAIN: &str = "Then start the job again, or resume it from an earlier export";
+
+/// A job's [`InputFiles`] and its [`Ledger`]. Earlier releases logged only the first three variants.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) enum Files {
+    #[default]
+    Unchanged,
+    Changing,
+    AwaitDriver,
+    Noted(InputFiles, Arc<Ledger>),
+}
+
+impl Files {
+    pub fn inputs(&self) -> InputFiles {
+        match *self {
+            Self::Unchanged => InputFiles::Unchanged,
+            Self::Changing => InputFiles::Changing,
+            Self::AwaitDriver => InputFiles::AwaitDriver,
+            Self::Noted(inputs, _) => inputs,
+        }
+    }
+
+    pub fn set_inputs(&mut self, new: InputFiles) {
+        *self.parts_mut().0 = new;
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        static EMPTY: LazyLock<Ledger> = LazyLock::new(Ledger::default);
+        if let Self::Noted(_, ledger) = self { ledger } else { &EMPTY }
+    }
+
+    pub fn ledger_mut(&mut self) -> &mut Ledger {
+        Arc::make_mut(self.parts_mut().1)
+    }
+
+    fn parts_mut(&mut self) -> (&mut InputFiles, &mut Arc<Ledger>) {
+        match self {
+            Self::Noted(inputs, ledger) => (inputs, ledger),
+            _ => {
+                *self = Self::Noted(self.inputs(), Arc::default());
+                self.parts_mut()
+            }
+        }
+    }
+}
+
+/// The uses of each path, as far as later ones can conflict with them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    paths: BTreeMap<String, PathHistory>,
+    kernels: BTreeMap<String, KernelFiles>,
+    set_ups: Vec<FileUse>,
+    /// A use before this place has been noted already, and is only repeated.
+    until: u64,
+    /// The last barrier that has been passed. Tasks before it precede all later ones.
+    barrier: u64,
+    /// The newest block for which the driver has waited at once, and the kernels that it did so for.
+    awaited: (u64, Vec<KernelId>),
+    /// Up to this place, the driver may have used files unobserved.
+    unobserved_until: u64,
+    /// The last change that the driver did not wait for: its place, kernel and path.
+    late_change: Option<(u64, String, String)>,
+    /// The saved place at which paths were last forgotten.
+    pruned_at: u64,
+}
+
+impl Ledger {
+    /// Notes what the tasks before `until` have done, or says why the job must fail. No block before
+    /// `saved` is ever run again.
+    pub fn on_tasks(
+        &mut self,
+        mut uses: Vec<FileUse>,
+        (saved, until): (u64, u64),
+        schema: &Schema,
+    ) -> Result<(), String> {
+        let name = |it: &FileUse| schema.kernels.get(it.kernel.index()).map_or("", |it| &*it.name);
+        // A failed job remembers its writers, so that the driver of a retry waits for them.
+        for used in &uses {
+            self.kernels.entry(name(used).into()).or_default().add(KernelFiles::of(used));
+        }
+        if let Some(conflict) = conflict(&uses) {
+            return Err(format!("in kernel `{}`, {conflict}", name(conflict.writer)));
+        }
+        uses.sort_by_key(|it| (it.serial, it.change.is_none()));
+        let is_lasting = |it: &&FileUse| it.change != Some(FileChange::Temporary);
+        uses.iter().filter(is_lasting).try_for_each(|it| self.on_task(it, name(it), saved))?;
+        self.until = self.until.max(until);
+        self.prune(saved);
+        Ok(())
+    }
+
+    fn on_task(&mut self, used: &FileUse, kernel: &str, saved: u64) -> Result<(), String> {
+        let FileUse { path, serial, found, change, .. } = used;
+        let (history, does) = (self.paths.entry(path.clone()).or_default(), KernelFiles::of(used));
+        history.forget_versions_before(saved);
+        let is_repeated = serial.block < self.until;
+        // What a repeated task changes has been put back for it, but not with its old time.
+        let is_compared = change.is_none() || does.changes && !is_repeated;
+        if let Some(found) = found.filter(|_| is_compared) {
+            history.compare(*serial, found).map_err(|it| other_version(kernel, path, it, found))?;
+        }
+        if is_repeated {
+            return Ok(());
+        }
+        let changes_names = history.on_task(*serial, *change);
+        let is_listed = |it: &FileUse| (it.set_up, &it.path) == (used.set_up, path);
+        if used.set_up.is_some() && !self.set_ups.iter().any(is_listed) {
+            self.set_ups.push(used.clone());
+        }
+        if does.reads {
+            self.order(path, Deed::Read, used, kernel)?;
+        }
+        if does.changes {
+            self.order(path, if does.writes { Deed::Write } else { Deed::Add }, used, kernel)?;
+            if self.awaited.0 != serial.block || !self.awaited.1.contains(&used.kernel) {
+                self.late_change = Some((serial.block, kernel.into(), path.clone()));
+                self.check_late_change(serial.block)?;
+            }
+        }
+        if changes_names {
+            let folder = folder_of(path);
+            self.paths.entry(folder.into()).or_default().on_other_names(*serial);
+            self.order(folder, Deed::Add, used, kernel)?;
+        }
+        Ok(())
+    }
+
+    /// Notes a task's deed, unless it conflicts with one that may have come before or after it.
+    fn order(&mut self, path: &str, deed: Deed, by: &FileUse, kernel: &str) -> Result<(), String> {
+        let history = self.paths.get_mut(path).expect("it has just been added");
+        if let Some(other) = history.later_deed_of_driver(deed, by.serial.block) {
+            return Err(race(&format!("kernel `{kernel}`"), deed, path, other, GO_ON));
+        }
+        history.add_deed_of_task(deed, by, self.barrier).map_err(|other| {
+            format!(
+                "kernel `{kernel}` {deed} `{path}`, which an earlier launch {other} in another \
+                 partition, but partitions do not wait for each other; call job.wait() between \
+                 those launches, outside any job.repeat or job.when. {GO_ON}"
+            )
+        })
+    }
+
+    /// Notes a statement that ends at `place`, or says why the job must fail.
+    pub fn on_driver(
+        &mut self,
+        notes: Vec<FileNote>,
+        (saved, place): (u64, u64),
+        is_in_loop: bool,
+    ) -> Result<(), String> {
+        for note in notes {
+            match note {
+                FileNote::Barrier => {}
+                FileNote::Awaited(kernels) => self.awaited = (place, kernels),
+                FileNote::Output(path) => self.paths.entry(path).or_default().is_tree = true,
+                FileNote::Unobserved { known, is_lasting } => {
+                    let until = if is_lasting { u64::MAX } else { place };
+                    self.unobserved_until = self.unobserved_until.max(until);
+                    self.check_late_change(known)?;
+                }
+                FileNote::Used { path, how, known } => {
+                    let deed = match how {
+                        DriverUse::Read => Deed::Read,
+                        DriverUse::Added(_) => Deed::Add,
+                        DriverUse::Written(_) => Deed::Write,
+                    };
+                    let history = self.paths.entry(path.clone()).or_default();
+                    if let Some(other) = history.deed_of_task_since(deed, known) {
+                        // That task is committed, with whatever it found.
+                        let remedy = if other == Deed::Read { START_AGAIN } else { GO_ON };
+                        return Err(race("a kernel", other, &path, deed, remedy));
+                    }
+                    history.forget_versions_before(saved);
+                    history.on_driver(deed, how, place, is_in_loop);
+                }
+            }
+        }
+        self.prune(saved);
+        Ok(())
+    }
+
+    fn check_late_change(&self, from: u64) -> Result<(), String> {
+        match &self.late_change {
+            Some((place, kernel, path)) if (from..self.unobserved_until).contains(place) => {
+                Err(format!(
+                    "kernel `{kernel}` writes `{path}`, but wrote no file at its first launch, so \
+                     the script has not waited for it. Under plain `python`, Stencil cannot see \
+                     whether compiled code or a program has used that file too early. Start the \
+                     script with `stencil run`, or write in a kernel of its own that is launched \
+                     only when it is due. {GO_ON}, which then waits for this kernel"
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn on_barrier(&mut self, place: u64) {
+        self.barrier = self.barrier.max(place);
+    }
+
+    /// A new driver says for itself whether it is observed.
+    pub fn on_new_driver(&mut self) {
+        self.unobserved_until = 0;
+    }
+
+    /// Forgets what was noted beyond `place`, since those statements are dropped.
+    pub fn truncate(&mut self, place: u64) {
+        self.paths.values_mut().for_each(|history| history.truncate(place));
+        (self.until, self.barrier) = (self.until.min(place), self.barrier.min(place));
+        (self.awaited, self.late_change) = Default::default();
+    }
+
+    fn prune(&mut self, saved: u64) {
+        if self.paths.len() <= PATHS_MAX || std::mem::replace(&mut self.pruned_at, saved) == saved {
+            return;
+        }
+        let mut places = Vec::from_iter(self.paths.values().map(PathHistory::last_used));
+        let oldest = *places.select_nth_unstable(self.paths.len() - PATHS_MAX * 3 / 4).1;
+        let is_old =
+            |_: &_, it: &mut PathHistory| it.last_used() < oldest.min(saved) && !it.is_tree;
+        for (path, history) in Vec::from_iter(self.paths.extract_if(.., is_old)) {
+            if history.is_file_result() {
+                self.paths.entry(folder_of(&path).into()).or_default().is_tree = true;
+            }
+        }
+    }
+
+    /// What to tell a driver that has heard of the uses before `heard`, or else of none.
+    pub fn news(&self, heard: Option<u64>) -> Option<FileNews> {
+        if heard.map_or(self.paths.is_empty() && self.kernels.is_empty(), |it| it >= self.until) {
+            return None;
+        }
+        let new = self.paths.iter().filter(|(_, it)| it.last_task >= heard);
+        Some(FileNews {
+            until: self.until,
+            kernels: self.kernels.clone(),
+            paths: new.map(|(path, history)| (path.clone(), history.task_uses())).collect(),
+            set_ups: self.set_ups.clone(),
+        })
+    }
+
+    /// The job's results, for a driver that will skip to the restart point at `point`.
+    pub fn results(&self, point: Option<u64>) -> Results {
+        let result = |(path, it): (&String, &PathHistory)| Some((path.clone(), it.result(point)?));
+        self.paths.iter().filter_map(result).collect()
+    }
+}
+
+fn race(kernel: &str, deed: Deed, path: &str, scripts: Deed, remedy: &str) -> String {
+    format!(
+        "{kernel} {deed} `{path}`, and the script {scripts} that after the launch, when its tasks \
+         may not have run yet; call job.wait() before the script does so. {remedy}"
+    )
+}
+
+fn other_version(kernel: &str, path: &str, expected: Version, found: Version) -> String {
+    let how = match (expected, found) {
+        (Version::Absent, _) => "was absent at that point of the script",
+        (_, Version::Absent) => "has been removed since that point of the script",
+        (_, Version::Names { .. }) => "held other names at that point of the script",
+        _ => "had other contents at that point of the script",
+    };
+    format!(
+        "kernel `{kernel}` reads `{path}`, which {how}. Tasks run after their launch and may run \
+         again, so an input must be the same on every machine, and may change only in the script, \
+         inside its job, after job.wait(). Put it back as it was, unless the script does so. \
+         {GO_ON}. To keep the new version instead, export the job and resume it"
+    )
+}

@@ -1,0 +1,209 @@
+//! The history of one path.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use stencil_model::files::{FileChange, FileUse, Version};
+use stencil_model::{DriverUse, PartitionId, Serial};
+use stencil_protocol::client::{ResultKind, TaskUses};
+
+/// A way of using a path. A folder is read by a listing, and added to when its names change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Deed {
+    Read,
+    Add,
+    Write,
+}
+
+impl Deed {
+    /// The deeds whose order with this one matters. The lines of a log may come in any order.
+    fn conflicting(self) -> impl Iterator<Item = Self> {
+        [Self::Read, Self::Add, Self::Write]
+            .into_iter()
+            .filter(move |&it| it != self || it == Self::Write)
+    }
+}
+
+impl fmt::Display for Deed {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(["looks at", "adds to", "writes"][*self as usize])
+    }
+}
+
+/// What tasks must find at a path.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Expected {
+    /// Whatever the first of them finds.
+    Unknown,
+    Known(Version),
+    /// Anything, since tasks have made it. A repeated task may give it other bytes, such as a time.
+    OfTasks {
+        exists: bool,
+    },
+}
+
+/// The last launch that did some deed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct LastDeed {
+    serial: Serial,
+    /// The partition that did it, if no other has since the barrier before.
+    partition: Option<PartitionId>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct PathHistory {
+    /// Whether it is a folder whose whole contents are results.
+    pub is_tree: bool,
+    /// The place of the last task that used it in any way.
+    pub last_task: Option<u64>,
+    /// What is expected from each of these launches on, in ascending order.
+    versions: Vec<(Serial, Expected)>,
+    /// By [`Deed`].
+    by_tasks: [Option<LastDeed>; 3],
+    /// By [`Deed`], the place of the first block after the driver last did it, or zero.
+    by_driver: [u64; 3],
+    /// That place for the oldest change in the resumable loop that no later one has replaced.
+    changed_in_loop: Option<u64>,
+}
+
+impl PathHistory {
+    /// Notes what a task has found, or gives the version that it should have.
+    pub fn compare(&mut self, serial: Serial, found: Version) -> Result<(), Version> {
+        if self.versions.first().is_none_or(|(from, _)| *from > serial) {
+            self.versions.insert(0, (Serial::default(), Expected::Unknown));
+        }
+        let index = self.versions.partition_point(|(from, _)| *from <= serial) - 1;
+        let expected = &mut self.versions[index].1;
+        match *expected {
+            Expected::Known(it) if !it.agrees_with(found) => return Err(it),
+            Expected::Unknown | Expected::Known(Version::File { .. } | Version::Folder) => {
+                *expected = Expected::Known(found);
+            }
+            Expected::Known(_) | Expected::OfTasks { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// Notes a task's use, and says whether it may have changed the names in the path's folder.
+    pub fn on_task(&mut self, serial: Serial, change: Option<FileChange>) -> bool {
+        self.last_task = Some(serial.block);
+        let exists = change != Some(FileChange::Removed);
+        change.is_some() && self.expect(serial, Expected::OfTasks { exists })
+    }
+
+    /// Notes that a task may have changed the names in this folder, before or after listing it.
+    pub fn on_other_names(&mut self, serial: Serial) {
+        self.last_task = Some(serial.block);
+        // Tasks that make a folder find it or not, as chance has it.
+        if !self.versions.contains(&(serial, Expected::OfTasks { exists: true })) {
+            self.expect(serial, Expected::Unknown);
+        }
+        self.expect(
+            Serial { launch: serial.launch.saturating_add(1), ..serial },
+            Expected::Unknown,
+        );
+    }
+
+    /// Says whether that is news. The driver may have stated later versions already.
+    fn expect(&mut self, from: Serial, expected: Expected) -> bool {
+        let index = self.versions.partition_point(|(other, _)| *other <= from);
+        let before = index.checked_sub(1).map(|it| self.versions[it]);
+        let is_news = before
+            .is_none_or(|it| it.1 != expected || expected == Expected::Unknown && it.0 != from);
+        if is_news {
+            self.versions.insert(index, (from, expected));
+        }
+        is_news
+    }
+
+    pub fn forget_versions_before(&mut self, place: u64) {
+        let begun = self.versions.partition_point(|(from, _)| from.block < place);
+        self.versions.drain(..begun.saturating_sub(1));
+    }
+
+    /// A conflicting deed that the driver did after it had issued the block at `place`.
+    pub fn later_deed_of_driver(&self, deed: Deed, place: u64) -> Option<Deed> {
+        deed.conflicting().find(|&it| self.by_driver[it as usize] > place)
+    }
+
+    /// A conflicting deed of a task at `place` or beyond it.
+    pub fn deed_of_task_since(&self, deed: Deed, place: u64) -> Option<Deed> {
+        deed.conflicting().find(|&it| self.place_of(it) >= Some(place))
+    }
+
+    /// Notes a task's deed, or gives a conflicting one of another partition since `barrier`.
+    pub fn add_deed_of_task(&mut self, deed: Deed, by: &FileUse, barrier: u64) -> Result<(), Deed> {
+        let elsewhere = |deed: Deed| {
+            let last = self.by_tasks[deed as usize];
+            last.filter(|it| it.serial.block >= barrier && it.partition != Some(by.partition))
+        };
+        let is_unordered = |it: &Deed| elsewhere(*it).is_some_and(|it| it.serial != by.serial);
+        if let Some(other) = deed.conflicting().find(is_unordered) {
+            return Err(other);
+        }
+        let partition = elsewhere(deed).is_none().then_some(by.partition);
+        self.by_tasks[deed as usize] = Some(LastDeed { serial: by.serial, partition });
+        Ok(())
+    }
+
+    pub fn on_driver(&mut self, deed: Deed, how: DriverUse, place: u64, is_in_loop: bool) {
+        self.by_driver[deed as usize] = place;
+        let (DriverUse::Added(version) | DriverUse::Written(version)) = how else { return };
+        let from = Serial { block: place, launch: 0 };
+        self.expect(from, version.map_or(Expected::Unknown, Expected::Known));
+        self.changed_in_loop.take_if(|_| deed == Deed::Write);
+        if is_in_loop && version != Some(Version::Absent) {
+            self.changed_in_loop.get_or_insert(place);
+        }
+    }
+
+    pub fn truncate(&mut self, place: u64) {
+        let (end, before) = (Serial { block: place, launch: 0 }, place.saturating_sub(1));
+        let is_stated = self.by_driver.contains(&place);
+        self.versions.retain(|(from, _)| *from < end || *from == end && is_stated);
+        self.by_driver = self.by_driver.map(|it| it.min(place));
+        self.changed_in_loop.take_if(|it| *it > place);
+        for last in self.by_tasks.iter_mut().flatten() {
+            last.serial.block = last.serial.block.min(before);
+        }
+    }
+
+    pub fn last_used(&self) -> u64 {
+        self.by_driver.into_iter().chain(self.last_task).max().unwrap_or(0)
+    }
+
+    pub fn task_uses(&self) -> TaskUses {
+        let version = match self.versions.last() {
+            Some(&(_, Expected::Known(version))) => Some(version),
+            _ => None,
+        };
+        let [is_read, is_written] = [Deed::Read, Deed::Write].map(|it| self.place_of(it).is_some());
+        TaskUses { is_read, is_written, changed: self.changed_by_task(), version }
+    }
+
+    /// Why a driver that will skip to the restart point at `point` may not destroy it.
+    pub fn result(&self, point: Option<u64>) -> Option<ResultKind> {
+        if self.is_tree {
+            Some(ResultKind::Tree)
+        } else if self.changed_by_task() >= Some(self.by_driver[Deed::Write as usize]) {
+            Some(ResultKind::OfTask)
+        } else {
+            self.changed_in_loop.filter(|&it| Some(it) <= point).map(|_| ResultKind::OfSkippedStep)
+        }
+    }
+
+    /// Whether it is a file that is a result, or may become one.
+    pub fn is_file_result(&self) -> bool {
+        let is_file =
+            self.place_of(Deed::Write).is_some() || self.by_driver[Deed::Write as usize] > 0;
+        is_file && self.result(Some(u64::MAX)).is_some()
+    }
+
+    fn changed_by_task(&self) -> Option<u64> {
+        self.place_of(Deed::Add).max(self.place_of(Deed::Write))
+    }
+
+    fn place_of(&self, deed: Deed) -> Option<u64> {
+        self.by_tasks[deed as usize].map(|it| it.serial.block)
+    }
+}
