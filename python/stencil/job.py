@@ -90,7 +90,8 @@ class Job(JobCore):
         """What the cluster calls it."""
         self._takes_idle_workers = workers is None
         self._log_records = log_records.receiver()
-        self._cluster = venue.cluster(cluster, reference)
+        with files.unobserved():
+            self._cluster = venue.cluster(cluster, reference)
         self._recorder = venue.recorder(self) if venue.recorder else None
         if self._recorder:
             self._native = self._recorder.native
@@ -117,9 +118,7 @@ class Job(JobCore):
         stalls.begin_job()
         try:
             self._native.discard_snapshots()
-            self._native.secure_earlier_work()
-            if self._cluster is not None:
-                files.begin_job(self._native)
+            files.follow(self._native, self.name)
         except BaseException as error:
             self._leave(error)
             raise
@@ -433,6 +432,7 @@ class Job(JobCore):
         options = Options(
             dims, coords or {}, attrs or {}, dtype, levels, mean_start, start is not None
         )
+        files.note_output(self._native, venue.resolve(path))
         output = Output(self, venue.resolve(path), fields, options, overwrite)
         self._outputs.append(output)
         return output

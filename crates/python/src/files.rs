@@ -149,6 +149,12 @@ impl Files {
         self.observer.get().is_some()
     }
 
+    /// Has this process report to no driver that has started it.
+    #[staticmethod]
+    fn stop_reporting() {
+        stencil_paths::stop_reporting();
+    }
+
     /// Hides or shows this thread's uses, and returns whether they were hidden.
     #[staticmethod]
     fn pause(is_paused: bool) -> bool {

@@ -6,7 +6,6 @@ import sys
 from collections.abc import Iterator
 
 from stencil._capture.origin import PACKAGE_FOLDER, is_users_file
-from stencil._shipping import silent_looks
 
 Vocabulary = frozenset[bytes] | bytes
 """The parts of the strings of a Python kernel, or a library's code."""
@@ -16,7 +15,7 @@ _LISTING_CODE = re.compile(r"<frozen os>|.*/python3[.\d]+/(os|glob|shutil|pathli
 _ADDED_EXTENSIONS = (".npy", ".npz")
 _LETTERS_MIN = 4
 """Any library has most shorter names somewhere in its code."""
-_HOOK = (__file__, os.path.join(os.path.dirname(__file__), "files.py"), silent_looks.__file__)
+_HOOK = (__file__, os.path.join(os.path.dirname(__file__), "files.py"))
 
 
 def _parts(name: str) -> list[bytes]:
@@ -25,7 +24,7 @@ def _parts(name: str) -> list[bytes]:
 
 def vocabulary(strings: frozenset[str], words: set[str]) -> frozenset[bytes]:
     """That of a Python kernel whose code has these `words`."""
-    stores = [silent_looks.ZARR] if words & {"zarr", "to_zarr"} else []
+    stores = [".zarr"] if words & {"zarr", "to_zarr"} else []
     names = [it for it in strings if len(it) < 4096 and it.isprintable() and it[-3:] != ".py"]
     added = _ADDED_EXTENSIONS if words & {"save", "savez", "savez_compressed"} else ()
     return frozenset(part for name in (*names, *added, *stores) for part in _parts(name))

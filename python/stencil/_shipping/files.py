@@ -194,3 +194,11 @@ def _note_unheard_code() -> None:
     global _has_unheard_code
     _has_unheard_code = True
     _files.note_unheard_code()
+
+
+# Snapshots and restart points are about to stop calling these.
+unheard = unobserved
+replaced_inputs = in_use = lambda *_: []
+cuts_early = lambda *_: [()]  # noqa: E731
+readers = save_prepared = forget = restore_prepared = note = cut_early = lambda *_: None
+note_reader = before_loop = begin_loop = obstacle = lambda *_: None
