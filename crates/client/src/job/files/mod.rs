@@ -243,7 +243,7 @@ impl Job {
             && let Some(uses) = self.files.known.take_set_ups()
         {
             for piece in (self.files.tools.keep)(uses, self.structure.schema()) {
-                self.ship(piece.into())?;
+                self.ship(piece)?;
                 self.note_issued(KernelFiles { reads: true, ..KernelFiles::default() });
             }
         }
