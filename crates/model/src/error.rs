@@ -122,6 +122,8 @@ pub enum Failure {
          STENCIL_COMPARE_MACHINES=0 for the driver to accept differences in the last bits"
     )]
     UnlikeMachines { place: Place, difference: String },
+    #[error("{0}")]
+    Files(String),
 }
 
 /// Why a kernel could not be loaded, or why its task failed.

@@ -19,7 +19,8 @@ use stencil_model::Failure;
 use stencil_net::{Access, Role};
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{
-    Claim, Exporting, JobSpec, Moves, Origin, Outcome, Receipt, Refusal, Reply, Request, RetryKey,
+    Claim, Exporting, JobSpec, Moves, Origin, Outcome, Receipt, Refusal, Reply, Request, Results,
+    RetryKey,
 };
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::{Event, EventKind, JobState, Printed};
@@ -111,6 +112,14 @@ impl Cluster {
         let job = Job::over(Box::new(remote));
         job.monitor().expect(expected);
         Ok(job)
+    }
+
+    /// The files that a new driver of the job `name` must leave alone. See [`Request::Results`].
+    pub fn results(&self, name: &str, is_repeated: bool) -> Result<Results> {
+        match self.ask_first(Request::Results { name: name.to_owned(), is_repeated })?.0 {
+            Reply::Results(results) => Ok(results),
+            reply => Err(unexpected(&reply)),
+        }
     }
 
     /// Starts a job whose driver the cluster runs, and runs again if it dies.
