@@ -185,7 +185,7 @@ impl Leader {
             Ok(Some(safety)) => {
                 let expects_patch = job.spec.balance && led.balancer.expects_patch();
                 let advance =
-                    led.committer.advance_to(job, ranks, pending.until, expects_patch, now);
+                    led.committer.advance_to(job, ranks, pending.until, expects_patch, now, out);
                 if advance.is_some() || pending.until <= job.run.committed {
                     let task_times = led.recovery.task_times();
                     checkpoints.acknowledge(job, safety, advance, task_times, now.ms, out);
