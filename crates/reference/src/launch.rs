@@ -65,14 +65,21 @@ impl Reference {
             let hasher = BuildHasherDefault::<DefaultHasher>::default();
             tasks.sort_by_key(|((id, _), _)| hasher.hash_one((**id, iteration, launch.kernel)));
         }
-        let run = |((&id, partition), halos)| (id, run_task(&shared, id, partition, halos));
+        let run = |((&id, partition), halos)| {
+            (id, (run_task(&shared, id, partition, halos), kernel.take_files()))
+        };
         let outcomes: BTreeMap<_, _> = tasks.into_par_iter().with_min_len(grain).map(run).collect();
 
         let (mut totals, mut by_task) = (accumulators(launch), Vec::new());
-        for (id, outcome) in outcomes {
+        let earlier_uses = self.files.len();
+        for (id, (outcome, uses)) in outcomes {
+            self.files.extend(uses);
             let terms = outcome.map_err(|error| failure(spec, Some(id), iteration, error))?;
             totals.iter_mut().zip(&terms).for_each(|(total, terms)| total.merge(terms));
             by_task.push((id, terms));
+        }
+        if let Some(conflict) = files::conflict(&self.files[earlier_uses..]) {
+            return Err(Failure::Files(format!("in kernel `{}`, {conflict}", spec.name)));
         }
         if let Some(observer) = &self.observer {
             observer.on_launch(self, launch, &by_task, &totals)?;
