@@ -48,3 +48,6 @@ def __dir__():
 
 
 _compilers.watch()
+# A script may write its inputs before it opens a job. Stencil's own processes need not listen.
+if not any(word.partition(".")[0] == "stencil" for word in sys.orig_argv[2:4]):
+    importlib.import_module("stencil._shipping.files").listen()
