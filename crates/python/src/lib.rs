@@ -6,6 +6,7 @@ mod cluster;
 mod command;
 mod convert;
 mod export;
+mod files;
 mod guards;
 mod host;
 mod job;
@@ -32,6 +33,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<memory::Memory>()?;
     module.add_class::<host::Host>()?;
     module.add_class::<job::Job>()?;
+    module.add_class::<files::Files>()?;
     module.add_class::<launch::Launch>()?;
     module.add_class::<launch::Setup>()?;
     module.add_class::<cluster::Cluster>()?;

@@ -9,7 +9,8 @@ import threading
 import traceback
 
 from stencil._capture.origin import PACKAGE_FOLDER
-from stencil._driver import finished_files, naming, unfinished
+from stencil._driver import naming, unfinished
+from stencil._shipping import files
 from stencil.errors import Error, Refused
 
 INTERRUPTED = 130
@@ -26,12 +27,11 @@ def main() -> int:
     sys.path.insert(0, os.path.dirname(script))
     if os.environ.get("STENCIL_REFERENCE"):
         exit_if_deaf_to_interrupt()
-    if os.environ.pop("STENCIL_FINISHED", None):
-        finished_files.protect(os.environ["STENCIL_JOB"])
     # It must be called after the script's own handlers, which wait for its children.
     succeeded_in: list[int] = []
     atexit.register(refuse_unused_export, succeeded_in)
     try:
+        files.observe()
         run(script)
         succeeded_in.append(os.getpid())
     except SystemExit as error:
