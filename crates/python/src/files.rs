@@ -18,7 +18,9 @@ const CHANGES_MAX: usize = 1024;
 static VERSIONS: LazyLock<Versions> = LazyLock::new(Versions::default);
 
 const TOOLS: FileTools = FileTools {
-    version: |path| Some(VERSIONS.of(path.as_ref(), Access::Read)).filter(|&it| it != Version::Folder),
+    version: |path| {
+        Some(VERSIONS.of(path.as_ref(), Access::Read)).filter(|&it| it != Version::Folder)
+    },
     keep: |_, _| Vec::new(),
 };
 
@@ -53,7 +55,8 @@ struct Uses {
 
 impl Uses {
     fn is_denied(&self, path: &str, access: FileAccess) -> bool {
-        let mut watches = self.jobs.iter().filter_map(Weak::upgrade).chain([self.before_job.clone()]);
+        let mut watches =
+            self.jobs.iter().filter_map(Weak::upgrade).chain([self.before_job.clone()]);
         matches!(access, FileAccess::Update | FileAccess::Replace | FileAccess::Remove)
             && watches.any(|watch| watch.protects(path))
             && exists(path)

@@ -25,6 +25,7 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
         Status | Events { .. } | Why(_) | Logs(..) | StatusSnapshot(..) | Trace { .. } => {
             return Ok(());
         }
+        Results { name, .. } => (name, ""),
         ReplaceController(..) | CannotReach { .. } | Receipt(_) => return Ok(()),
     };
     if first.len().max(second.len()) > NAME_BYTES_MAX {

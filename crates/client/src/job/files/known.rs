@@ -91,18 +91,22 @@ impl Known {
 
     /// The inputs that may have changed since then, with their versions. There is none for a file
     /// that this driver has never seen as the tasks did, since its machine may have another.
+    /// It also says whether one has certainly changed.
     pub fn changed_inputs(
         &mut self,
         version: impl Fn(&str) -> Option<Version>,
-    ) -> Vec<(String, Option<Version>)> {
+    ) -> (Vec<(String, Option<Version>)>, bool) {
+        let mut is_certain = false;
         let changed = |(path, input): (&String, &mut Input)| {
             let before = std::mem::replace(input, Input::as_it_is(path));
+            is_certain |= before.stamp != input.stamp;
             if before.stamp != input.stamp || before.is_doubtful {
                 return Some((path.clone(), version(path)));
             }
             let is_same = |it: Version| version(path).is_some_and(|now| now.agrees_with(it));
             before.inherited.filter(|&it| !is_same(it)).map(|_| (path.clone(), None))
         };
-        self.inputs.iter_mut().filter(|(_, it)| it.stamp.is_some()).filter_map(changed).collect()
+        let seen = self.inputs.iter_mut().filter(|(_, it)| it.stamp.is_some());
+        (seen.filter_map(changed).collect(), is_certain)
     }
 }

@@ -65,6 +65,8 @@ pub(super) struct Files {
     waited: BTreeSet<(String, bool)>,
     /// Whether the script has been free to change its inputs since the last launch.
     is_released: bool,
+    /// Whether it has changed an input by other means than those that the driver is told of first.
+    changes_unannounced: bool,
     /// Whether it has code that uses files unobserved.
     is_unobserved: bool,
 }
@@ -123,7 +125,7 @@ impl Job {
         }
         if std::mem::take(&mut self.files.is_released) {
             self.follow_record(Cause::NextOp)?;
-            self.state_changed_inputs();
+            self.state_changed_inputs()?;
         }
         self.session().iter_mut().for_each(|it| it.announce_reader());
         let values = self.launch(launch)?;
@@ -187,7 +189,7 @@ impl Job {
         self.learn_of_files();
         if self.files.known.has_uses() && !self.block.is_in_loop() {
             self.wait_for_tasks(Cause::File)?;
-            self.save(true, true)?;
+            self.save(self.files.changes_unannounced, !is_observed)?;
         } else if !is_observed && self.files.may_be_running {
             self.cut_if_free(Cause::File)?;
             self.note(FileNote::Unobserved { known: self.files.known.until, is_lasting: false });
@@ -314,7 +316,7 @@ impl Job {
             }
         }
         read_result.map_or(Ok(()), |path| self.check_no_replay(&path))?;
-        self.save(has_changed_input, has_changed_input)
+        self.save_after_change(has_changed_input)
     }
 
     /// Refuses to go on if tasks may have been writing `path` again while the script read it.
@@ -349,12 +351,25 @@ impl Job {
         self.files.is_released = true;
     }
 
-    fn state_changed_inputs(&mut self) {
-        if self.id().is_some() && !self.is_catching_up() {
-            for (path, version) in self.files.known.changed_inputs(self.files.tools.version) {
-                self.state_use(path, DriverUse::Written(version));
-            }
+    fn state_changed_inputs(&mut self) -> Result<()> {
+        if self.id().is_none() || self.is_catching_up() {
+            return Ok(());
         }
+        let (changed, is_certain) = self.files.known.changed_inputs(self.files.tools.version);
+        let is_read = changed.iter().any(|(path, _)| self.files.known.path(path).is_read);
+        for (path, version) in changed {
+            self.state_use(path, DriverUse::Written(version));
+        }
+        self.save_after_change(is_certain && is_read)
+    }
+
+    /// Saves at once if the script has changed a file that a rollback would have tasks use again.
+    /// Until then, such a rollback fails the job.
+    fn save_after_change(&mut self, has_changed: bool) -> Result<()> {
+        let is_late =
+            has_changed && self.session().is_some_and(|it| !it.is_saved(self.files.readers));
+        self.files.changes_unannounced |= is_late;
+        self.save(has_changed, has_changed)
     }
 
     /// Issues the notes that must precede the next block or other statement.

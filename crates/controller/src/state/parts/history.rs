@@ -164,6 +164,7 @@ impl History {
             Statement::Change(change) => Arc::make_mut(&mut self.head_structure).apply(&change),
             Statement::Finish => self.finished = true,
             Statement::Upload(..) | Statement::Block(_) | Statement::Fetched(_) => {}
+            Statement::Files(_) => {}
         }
         Ok(())
     }
