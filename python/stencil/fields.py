@@ -22,7 +22,6 @@ from stencil._io import input
 from stencil._io.axes import Labels
 from stencil._io.layout import Layout
 from stencil._lints import stalls
-from stencil._shipping import files
 from stencil.errors import BadInput
 from stencil.task import WHOLE_TASK, Array, List, converted, unmasked
 from stencil.values import Value
@@ -302,7 +301,6 @@ class TiledField(Field):
             job._label_fields()
         self._sources[where] = source
         record = -1 if at is None else at
-        files.note_reader(job._native, {os.path.basename(where[0])}, {os.path.dirname(where[0])})
         checksum, _ = job.launch(
             source, Use(self, True, None), WHOLE_TASK, record, reduce=("sum", "sum")
         )
