@@ -26,7 +26,6 @@ from stencil._driver import run, venue
 from stencil._driver.core import JobCore
 from stencil._hosting import host
 from stencil._io.tiling import Tiling
-from stencil._shipping import files
 from stencil.errors import BadInput
 from stencil.fields import Adapted, TiledField
 from stencil.launches import Kernel, Launcher, _kind, _users_function, name_of
@@ -240,7 +239,6 @@ class SerialLauncher(Launcher):
                     then = call.known.snapshot.image
                     is_alike = now.fingerprint == then.fingerprint
                     call.is_in_driver = is_alike and now.preferences == then.preferences
-        files.forget_writers(self._job)
         try:
             self._job.wait()
         finally:
