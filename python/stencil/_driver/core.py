@@ -16,7 +16,6 @@ from stencil._io.axes import Axes
 from stencil._io.manifest import digest
 from stencil._io.tiling import Tiling
 from stencil._native import Cluster, Job
-from stencil._shipping import files
 from stencil.errors import BadInput
 from stencil.task import Array
 
@@ -72,11 +71,10 @@ class JobCore(Described):
     def wait(self) -> None:
         """Waits until the workers have done everything so far. Input files may then change.
 
-        If a kernel that can read files has been launched since the last call, this also waits for
-        a checkpoint, so that no rollback has that kernel read them again.
+        If a kernel that has read a file has run since the last checkpoint, this also waits for a
+        new one, so that no rollback has that kernel read the file again.
         """
-        files.wait(self._native)
-        files.release(self._native)
+        self._native.wait_for_files()
 
     def end_iteration(self) -> None:
         """Ends an iteration, in a loop that does not use `steps`. Progress counts these."""
