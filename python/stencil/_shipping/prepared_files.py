@@ -84,7 +84,7 @@ class PreparedFiles:
 
     @files.unobserved()
     def check(self, lengths: dict[str, int]) -> None:
-        """Refuses a driver that has skipped to a point with these lengths, and has emptied a log."""
+        """Refuses a driver that skips to a point with these lengths, if it has emptied a log."""
         self._logs.update(lengths)
         for path, length in lengths.items():
             if self._changes.get(path) and _size(path) < length:
