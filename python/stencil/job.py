@@ -92,7 +92,8 @@ class Job(JobCore):
         """What the cluster calls it."""
         self._takes_idle_workers = workers is None
         self._log_records = log_records.receiver()
-        self._cluster = venue.cluster(cluster, reference)
+        with files.unobserved():
+            self._cluster = venue.cluster(cluster, reference)
         self._recorder = venue.recorder(self) if venue.recorder else None
         if self._recorder:
             self._native = self._recorder.native
@@ -119,9 +120,7 @@ class Job(JobCore):
         stalls.begin_job()
         try:
             self._native.discard_snapshots()
-            self._native.secure_earlier_work()
-            if self._cluster is not None:
-                files.begin_job(self._native)
+            files.follow(self._native, self.name)
         except BaseException as error:
             self._leave(error)
             raise
@@ -432,6 +431,7 @@ class Job(JobCore):
             overwrite: Whether to replace another job's output. Other files are never replaced.
         """
         options = Options(dims, coords or {}, attrs or {}, dtype, levels, mean, start)
+        files.note_output(self._native, venue.resolve(path))
         output = Output(self, venue.resolve(path), fields, options, overwrite)
         self._outputs.append(output)
         return output

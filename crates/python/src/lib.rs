@@ -6,6 +6,7 @@ mod cluster;
 mod command;
 mod convert;
 mod export;
+mod files;
 mod guards;
 mod host;
 mod job;
@@ -33,6 +34,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<memory::Memory>()?;
     module.add_class::<host::Host>()?;
     module.add_class::<job::Job>()?;
+    module.add_class::<files::Files>()?;
     module.add_class::<launch::Launch>()?;
     module.add_class::<launch::Setup>()?;
     module.add_class::<cluster::Cluster>()?;
@@ -42,7 +44,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(export::check_export, module)?)?;
     module.add_function(wrap_pyfunction!(platform::pack_library, module)?)?;
     module.add_function(wrap_pyfunction!(platform::library_facts, module)?)?;
-    module.add_function(wrap_pyfunction!(platform::list_kept_files, module)?)?;
     module.add_function(wrap_pyfunction!(platform::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(platform::sample_maths, module)?)?;
     module.add_function(wrap_pyfunction!(platform::libraries_loaded, module)?)?;

@@ -9,9 +9,9 @@ use pyo3::prelude::*;
 use stencil_client::protocol::environment::{self, Environment, Variables};
 use stencil_client::protocol::node::DriverRefusal;
 use stencil_client::protocol::record::DIVERGED;
-use stencil_kernels::{Bundle, KeptFiles, Platform, float_modes};
+use stencil_kernels::{Bundle, Platform, float_modes};
 use stencil_model::secrets::{self, Key};
-use stencil_model::{CodeHash, PartitionId};
+use stencil_model::{PartitionId};
 
 use crate::convert::BadInput;
 use crate::memory::bytes_of;
@@ -37,17 +37,6 @@ pub fn library_facts(code: &[u8]) -> BTreeMap<String, String> {
         .of_processor()
         .map(|(name, value)| (format!("{name}, for a library"), format!("{value:x}")))
         .collect()
-}
-
-/// The piece that lists the files which the first `calls` set-up calls of `library` may have read.
-#[pyfunction]
-pub fn list_kept_files(
-    library: &[u8],
-    calls: usize,
-    files: Vec<(PathBuf, Option<[u8; 32]>)>,
-) -> Vec<u8> {
-    let files = files.into_iter().map(|(path, contents)| (path, contents.map(CodeHash)));
-    KeptFiles::encode(library, calls, files.collect())
 }
 
 /// A hash that can be added to many others in a float.

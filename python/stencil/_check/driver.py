@@ -26,7 +26,6 @@ from stencil._driver import run, venue
 from stencil._driver.core import JobCore
 from stencil._hosting import host
 from stencil._io.tiling import Tiling
-from stencil._shipping import files
 from stencil.errors import BadInput
 from stencil.fields import Adapted, TiledField
 from stencil.launches import Kernel, Launcher, _kind, _users_function, name_of
@@ -239,7 +238,6 @@ class SerialLauncher(Launcher):
                     now = self._snapshot(call.known.kernel).snapshot.image
                     then = call.known.snapshot.image
                     call.is_in_driver = now.fingerprint == then.fingerprint
-        files.forget_writers(self._job)
         try:
             self._job.wait()
         finally:
