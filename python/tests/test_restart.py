@@ -31,8 +31,8 @@ from test_earlier_exports import SAME
 
 import stencil
 from stencil import write
-from stencil._driver import saved_code
-from stencil._lints.carried import Surroundings
+from stencil._state import saved_code
+from stencil._state.carried import Surroundings
 from stencil.state import _Pacer
 
 SCRIPT, STEPS, HOLD = HERE / "restartable_job.py", 1000, 120
@@ -380,13 +380,6 @@ def imports_a_module(job):
         import restartable_job  # noqa: F401
 
 
-def keeps_views(job):
-    state = stencil.State()
-    for _ in job.steps(3, state):
-        state.levels = np.zeros(3)
-        state.surface = state.levels[:1]
-
-
 def caches_a_reading(job):
     u = job.grid((4,), (2,)).field("u")
     first = functools.cache(lambda: float(u.sum()))
@@ -457,37 +450,36 @@ def enumerates(job):
         (reuses_the_name_in_a_comprehension, "`t`"),
         (reuses_a_global_name_in_a_comprehension, "`clock`"),
         (assigns_now_and_then, "`first`"),
-        (mutates, "`model`"),
-        (mutates_a_class, "`Model`"),
-        (mutates_an_array_through_a_closure, "`note`"),
+        (mutates, "`model.history`"),
+        (mutates_a_class, "`Model.count`"),
+        (mutates_an_array_through_a_closure, "`note.<variable seen>`"),
         (mutates_its_callers, "`notes`"),
-        (draws, "`rng`"),
+        (draws, "`rng"),
         (ticks_in_a_declared_model, "`clock`"),
-        (ticks_in_a_decorated_method, "`Decorated`"),
-        (counts_in_the_class_of_a_component, "`Sea`"),
-        (ticks_in_a_declared_function, "`tick`"),
+        (ticks_in_a_decorated_method, "`clock`"),
+        (counts_in_the_class_of_a_component, "`Sea.*steps`"),
+        (ticks_in_a_declared_function, "`clock`"),
         (sets_a_variable, "`time`"),
-        (consumes, "`forcing`"),
+        (consumes, "`forcing"),
         (changes_a_setting, "the settings of numpy"),
         (imports_a_module, "`restartable_job`"),
-        (keeps_views, "views of one array"),
         (caches_a_reading, "`first`"),
-        (ticks_through_a_dispatcher, "`advance`"),
+        (ticks_through_a_dispatcher, "`clock`"),
         (suppresses, "`rate`"),
         (assigns_under(Forgiving), "`rate`"),
         (assigns_under(forgiving), "`rate`"),
-        (advances(lambda: csv.reader(["1"] * 9)), "`thing`"),
-        (advances(lambda: csv.DictReader(["1"] * 9)), "`thing`"),
-        (advances(lambda: itertools.pairwise([0.0] * 9)), "`thing`"),
-        (advances(lambda: np.nditer(np.zeros(9))), "`thing`"),
-        (advances(lambda: np.ndindex(3, 3)), "`thing`"),
-        (advances(lambda: np.zeros(9).flat), "`thing`"),
-        (advances(lambda: np.random.default_rng(0).normal, lambda it: it()), "`thing`"),
-        (advances(hashlib.sha256, lambda it: it.update(b"1")), "`thing`"),
-        (advances(hashlib.shake_128, lambda it: it.update(b"1")), "`thing`"),
-        (advances(zlib.compressobj, lambda it: it.compress(b"1")), "`thing`"),
-        (advances(zlib.decompressobj, lambda it: it.decompress(b"")), "`thing`"),
-        (advances(lzma.LZMACompressor, lambda it: it.compress(b"1")), "`thing`"),
+        (advances(lambda: csv.reader(["1"] * 9)), "`thing"),
+        (advances(lambda: csv.DictReader(["1"] * 9)), "`thing"),
+        (advances(lambda: itertools.pairwise([0.0] * 9)), "`thing"),
+        (advances(lambda: np.nditer(np.zeros(9))), "`thing"),
+        (advances(lambda: np.ndindex(3, 3)), "`thing"),
+        (advances(lambda: np.zeros(9).flat), "`thing"),
+        (advances(lambda: np.random.default_rng(0).normal, lambda it: it()), "`thing"),
+        (advances(hashlib.sha256, lambda it: it.update(b"1")), "`thing"),
+        (advances(hashlib.shake_128, lambda it: it.update(b"1")), "`thing"),
+        (advances(zlib.compressobj, lambda it: it.compress(b"1")), "`thing"),
+        (advances(zlib.decompressobj, lambda it: it.decompress(b"")), "`thing"),
+        (advances(lzma.LZMACompressor, lambda it: it.compress(b"1")), "`thing"),
         (enumerates, "another iterator"),
     ],
 )
@@ -692,6 +684,7 @@ FORMS = {
     "trimmed": lambda step: np.convolve(TABLE[step], [0.2, 0.5, 0.3])[1:-1],
     "real": lambda step: np.fft.fft(TABLE[step]).real,
     "broadcast": lambda step: np.broadcast_to(TABLE[step], (3, 4)),
+    "large base": lambda step: (np.arange(400_000.0) + step)[:150_000],
     "masked": lambda step: np.ma.array(TABLE[step].copy(), mask=[0, 1, 0, 0]),
 }
 
@@ -718,31 +711,6 @@ def test_a_kernel_may_capture_any_form_of_array_in_the_state(cluster, monkeypatc
         assert drive(job) == expected
 
 
-def test_a_view_is_not_tied_to_an_equal_array_through_a_closure(cluster, every_step_is_saved):
-    def closed_over(table):
-        return lambda: table
-
-    def loop(job, steps):
-        class Tables:
-            heat, salt = np.ones((2, 2)), np.ones((2, 2))
-            heat.flags.writeable = salt.flags.writeable = False
-
-        # A set may give either first.
-        first = closed_over(Tables.salt if steps == 40 else Tables.heat)
-        state = stencil.State(row=None)
-        for step in job.steps(steps, state):
-            assert first().size
-            if not step:
-                state.row = Tables.heat[0]
-            if step == 35:
-                Tables.salt.setflags(write=True)
-                Tables.salt[0] = 7
-        return state.row[0]
-
-    with warnings.catch_warnings(action="ignore"):
-        assert run_twice(cluster, "equal closure", loop) == 1
-
-
 def test_a_view_of_a_locked_array_stays_writable(cluster, every_step_is_saved):
     def loop(job, steps):
         state = stencil.State(row=None)
@@ -755,24 +723,6 @@ def test_a_view_of_a_locked_array_stays_writable(cluster, every_step_is_saved):
         return state.row.tolist()
 
     assert run_twice(cluster, "locked base", loop) == [40] * 4
-
-
-def test_a_view_that_is_saved_by_name_does_not_pay_for_its_base(cluster, monkeypatch):
-    def drive(job):
-        u = job.grid((4,), (2,)).field("u")
-        # Either base would fit in the allowance, but not both.
-        state = stencil.State(declared=np.zeros(1 << 17)[:1], profile=None)
-        for step in job.steps(6, state):
-            if not step:
-                state.profile = np.arange(8.0)[1:3]
-            job.launch(lambda u, profile=state.profile: add(u, profile.sum()), write(u))
-        return u.fetch()[0]
-
-    monkeypatch.setattr(_Pacer, "is_due", lambda _, step: step == 3)
-    drive(job := stencil.Job("view by name", cluster=cluster.folder))
-    abandon(job)
-    with stencil.Job("view by name", cluster=cluster.folder) as job:
-        assert drive(job) == 18
 
 
 @pytest.mark.parametrize(
@@ -796,90 +746,6 @@ def test_a_view_stays_tied_to_the_scripts_array(cluster, every_step_is_saved, re
         assert run_twice(cluster, f"tied {request.node.callspec.id}", loop) == wanted
 
 
-@pytest.mark.parametrize("edit", ["items", "shape", "kind"])
-def test_but_keeps_its_items_if_that_array_differs(cluster, every_step_is_saved, edit, capsys):
-    def loop(job, steps):
-        table = np.ones((2, 4))
-        if steps == 40:
-            table = {"items": table * 2, "shape": table[:1].copy(), "kind": [[1]]}[edit]
-        state = stencil.State(row=None)
-        for step in job.steps(steps, state):
-            if not step:
-                state.row = table[1]
-        return state.row.tolist(), table[0][0]
-
-    stencil.scratch(capsys)
-    assert run_twice(cluster, f"untied {edit}", loop) == ([1] * 4, 1 + (edit == "items"))
-    assert "no longer reaches the other" in capsys.readouterr().err
-
-
-@pytest.mark.parametrize("index", [None, 0], ids=["whole", "view"])
-@pytest.mark.parametrize("form", ["list", "shapes", "numbers", "aliases", "reversed", "names"])
-def test_arrays_that_change_places_are_not_mistaken(cluster, every_step_is_saved, form, index):
-    def loop(job, steps):
-        # A set may give them in either order.
-        names = ["heat", "salt"][:: -1 if steps == 40 and form != "reversed" else 1]
-        tables = [np.zeros((2 + (form == "shapes" and it == "salt"), 4)) for it in names]
-        keys = {name: name if form in ("aliases", "names") else n for n, name in enumerate(names)}
-        first = tables[0] if form in ("aliases", "reversed") else None
-        if form in ("numbers", "aliases", "names"):
-            tables = dict(zip(keys.values(), tables, strict=True))
-        state = stencil.State(held=None, driver=steps)
-        for step in job.steps(steps, state):
-            if not step:
-                state.held = tables[keys["heat"]] if index is None else tables[keys["heat"]][index]
-                if form == "reversed":
-                    tables.reverse()
-                state.driver = steps
-            if step == 35:
-                tables[keys["salt"]] += 1
-        return state.held.max(), state.driver == 30, first
-
-    with warnings.catch_warnings(action="ignore"):
-        held, has_skipped, _ = run_twice(cluster, f"exchanged {form} {index}", loop)
-    assert (held, has_skipped) == (form == "reversed", form in ("names", "shapes"))
-
-
-@pytest.mark.parametrize("case", ["shifts", "in_a_list", "unequal"])
-@pytest.mark.parametrize(
-    "form", ["class", "default", "closure", "cache", "partial", "module", "array"]
-)
-def test_nor_is_one_that_code_holds(cluster, every_step_is_saved, form, case):
-    def holder():
-        tables = {"heat": np.ones((2, 2)), "salt": np.ones((2, 2)) + (case == "unequal")}
-        if form == "class":
-            return functools.partial(getattr, type("Tables", (), tables))
-        if form == "module":
-            vars(module := type(sys)("tables")).update(tables, __file__=__file__)
-            return functools.partial(getattr, module)
-        if form == "cache":
-            cached = functools.cache(tables.pop)
-            cached("heat"), cached("salt")
-            return cached
-        objects = np.array(tables)
-        return {
-            "default": lambda name, held=tables: held[name],
-            "closure": lambda name: tables[name],
-            "partial": functools.partial(dict.get, tables),
-            "array": lambda name, held=objects: held.item()[name],
-        }[form]
-
-    def loop(job, steps):
-        table = holder()
-        first = table("salt" if steps == 40 and case != "unequal" else "heat")
-        first = [first] if case == "in_a_list" else first
-        state = stencil.State(row=None, driver=steps)
-        for step in job.steps(steps, state):
-            if not step:
-                state.row, state.driver = table("heat")[0], steps
-            if step == 35:
-                table("salt")[0] = 7
-        return state.row[0], state.driver == 30, len(first)
-
-    with warnings.catch_warnings(action="ignore"):
-        assert run_twice(cluster, f"shifting {form} {case}", loop)[:2] == (1, case == "unequal")
-
-
 def test_a_closure_over_the_loops_variable_is_no_second_name(cluster, every_step_is_saved):
     def loop(job, steps):
         heat, salt = np.ones((2, 2)), np.ones((2, 2))
@@ -899,51 +765,6 @@ def test_a_closure_over_the_loops_variable_is_no_second_name(cluster, every_step
         assert run_twice(cluster, "own closure", loop) == (2, 30)
 
 
-def test_more_modules_make_no_more_walks(cluster, every_step_is_saved, monkeypatch):
-    walks, explore = stencil.scratch([]), Surroundings.explore
-    monkeypatch.setattr(Surroundings, "explore", lambda *args: walks.append(0) or explore(*args))
-
-    def count_walks(count):
-        modules = [type(sys)(f"part{index}") for index in range(count)]
-        for module in modules:
-            module.__file__ = __file__
-
-        def loop(job, steps):
-            table, state = np.arange(4.0), stencil.State(row=None, driver=steps)
-            for step in job.steps(steps, state):
-                if not step:
-                    state.row, state.driver = table[bool(modules) :], steps
-            return state.driver
-
-        walks.clear()
-        assert run_twice(cluster, f"{count} modules", loop) == 30
-        return len(walks)
-
-    assert count_walks(1) == count_walks(3)
-
-
-def test_a_declared_list_in_another_order_is_refused(cluster, every_step_is_saved, capsys):
-    def drive(steps, names, probed=0):
-        with stencil.Job("another order", cluster=cluster.folder) as job:
-            job.grid((4,), (2,)).field("u")
-            budgets = {name: np.zeros(2) for name in names}
-            state = stencil.State(budgets=[*budgets.values()], first=steps)
-            probe = state.budgets[probed]
-            for _ in job.steps(steps, state):
-                budgets["heat"] += 1
-            if steps == 6:
-                job.wait()
-                abandon(job)
-        return budgets["heat"][0], probe[0], state.first
-
-    stencil.scratch(capsys)
-    drive(6, ["heat", "salt"])
-    with pytest.raises(stencil.BadInput, match="each other's contents"):
-        drive(8, ["salt", "heat"])
-    assert drive(8, ["heat", "salt"], probed=1) == (8, 0, 6)
-    assert "`probe` is `state.budgets[1]`, and was" in capsys.readouterr().err
-
-
 def test_nor_are_steps_skipped_that_exchanged_equal_arrays(cluster, every_step_is_saved):
     def loop(job, steps):
         tables = [heat := np.zeros(4), np.zeros(4)]
@@ -956,374 +777,8 @@ def test_nor_are_steps_skipped_that_exchanged_equal_arrays(cluster, every_step_i
                 tables[0] += 1
         return np.any(state.view)
 
-    with pytest.warns(UserWarning, match="which of `heat`, .* are one object"):
+    with pytest.warns(UserWarning, match=r"changes `tables\[0\]`"):
         assert not run_twice(cluster, "reversed", loop)
-
-
-HIDDEN = {
-    "function": ("def get(): return table", "get()[0]", "get()"),
-    "closure": ("get = (lambda it: lambda: it)(table)", "get()[0]", "get()"),
-    "whole": ("def get(): return table", "get()", "get()"),
-    "list": ("rows = [table[0, 0]]\ndef get(): return rows", "get()", "get()[0]"),
-    "xarray": ("data = xarray.DataArray(table)", "data[0]", "data.values"),
-    "masked": ("", "np.ma.array(table[0])", "table"),
-    "buffer": ("raw = bytearray(table)", "np.frombuffer(raw)", "np.frombuffer(raw)"),
-    "scratch": ("stencil.scratch(table)", "table[0]; table[...] = 2", "table"),
-    "locked": ("state.table = table", "np.broadcast_to(table[0], 4)", "state.table"),
-    "locked early": (
-        "state.table, state.held = table, np.broadcast_to(table[0], 4)",
-        "state.held",
-        "state.table",
-    ),
-    "late": ("state.many = [[] for _ in range(2000)]", "[[table[0]]]", "table"),
-}
-
-
-@pytest.mark.parametrize("form", HIDDEN)
-def test_nothing_comes_back_apart_from_what_it_shares(cluster, every_step_is_saved, form):
-    before, held, written = HIDDEN[form]
-    written += "" if form == "list" else "[...]"
-    script = f"""table, state = np.ones((2, 4)), stencil.State(held=None, first=None)\n{before}
-for step in job.steps(steps, state):
-    if not step:
-        state.first = steps
-        state.held = {held}
-    if step == 35:
-        {written} += 1
-got.append((np.max(np.asarray(state.held)), state.first == 30))"""
-
-    def loop(job, steps):
-        names = {"np": np, "xarray": xarray, "stencil": stencil, "job": job, "got": got}
-        exec(compile(script, __file__, "exec"), {"__name__": "model", "steps": steps, **names})
-
-    got = []
-    with warnings.catch_warnings(action="ignore"):
-        run_twice(cluster, f"hidden {form}", loop)
-    assert got[1] == (2 + (form == "scratch"), form == "function")
-
-
-MASKED = "np.ma.array(np.ones((2, 2)), mask=np.eye(2), fill_value=1e20)"
-LABELLED = """xarray.Dataset(
-    {"sst": (("day", "x"), np.ones((2, 2)), {"range": np.zeros(2)})},
-    {"depth": 5.0, "lat": ("x", [1.0, 2.0]), "name": ("x", np.array(["1", "2"], object)),
-     "noon": ("day", np.array([0, 1], "M8[s]")), "x": ("x", [0, 1], {"range": np.zeros(2)})})"""
-WINDS = "{it: np.full(2, len(it)) for it in ['n', 'sw'][:: -1 if steps == 40 else 1]}"
-CLOSED = "(lambda it: lambda: it)(%s)"
-SHARED = {
-    "fill": (MASKED, "state.held + data[1] * step", "data.fill_value = 7", "held.fill_value"),
-    "fills": (
-        f"dict(a=(it := {MASKED}), b=it * 2, c={MASKED})",
-        "state.held + data['b']",
-        "data['a'].fill_value = 7",
-        "held.fill_value",
-    ),
-    "mask": (MASKED, "-data", "data[0, 1] = np.ma.masked", "held.count() + 6"),
-    "scalar": (LABELLED, "state.held + data.sst[1]", "data.depth.data[...] = 7", "held.depth"),
-    "coordinate": (LABELLED, "state.held + data", "data.lat.data[1] = 7", "held.lat[1]"),
-    "name": (LABELLED, "data.sst[0, 1:] * 2", "data.name.data[1] = '7'", "held['name'][0]"),
-    "part": (LABELLED, "data.sst[0, 1:] * 2", "data.lat.data[1] = 7", "held.lat[0]"),
-    "locked": (
-        "np.ones((2, 2)); data.setflags(write=False); state.held = data[:1]",
-        "state.held",
-        "data.setflags(write=True); data[0] = 7",
-        "held[0, 0]",
-    ),
-    "depth": (
-        "np.ones((2, 2)); state.held = {0.5: data[0]}",
-        "state.held",
-        "data[0] = 7",
-        "held[0.5][0]",
-    ),
-    "beside a set": (
-        "np.ones((2, 2)); state.seen = {(it,) for it in range(1001)}",
-        "[[data[0]]]",
-        "data[0] = 7",
-        "held[0][0][0]",
-    ),
-    "library": ("[array.array('d', [1]), 0][0]", "data", "data[0] = 7", "held[0]"),
-    "library twins": (
-        "dict(a=array.array('d', [1]), b=array.array('d', [1]))",
-        "data['b']",
-        "data['b'][0] = 7",
-        "held[0]",
-    ),
-    "argument": (CLOSED % "[1] * 23", "partial(max, data())", "data()[0] = 7", "held()"),
-    "scheme": (
-        "[partial(abs, 6), partial(abs, 7)]",
-        "data[1]",
-        "pass",
-        "held()",
-    ),
-    "attribute": (
-        "xarray.DataArray([1.0], attrs={'levels': [1, 2]})",
-        "data.copy(False, [2.0])",
-        "data.levels[0] = 7",
-        "held.levels[0]",
-    ),
-    "locked in a closure": (
-        CLOSED % "np.ones((2, 2))" + "; data().setflags(write=False)",
-        "data()[1]",
-        "data().setflags(write=True); data()[1] = 7",
-        "held[0]",
-    ),
-    "locked in a list": (
-        f"[it.setflags(write=False) or it for it in {WINDS}.values()]",
-        "max(data, key=sum)",
-        "max(data, key=sum).setflags(write=True); max(data, key=sum)[0] = 7",
-        "held[0]",
-    ),
-    "locked beside a twin": (
-        "[np.ones(2), np.ones(2)]; data[1].setflags(write=False)",
-        "data[1]",
-        "data[1].setflags(write=True); data[1][0] = 7",
-        "held[0]",
-    ),
-    "missing": ("[np.ma.masked, 7]", "data[0]", "pass", "held is data[0] and data[1]"),
-    "equal attributes": (
-        f"[xarray.DataArray(it, attrs=dict(levels=[1])) for it in {WINDS}.values()]",
-        "max(data, key=sum).copy(False, [2, 2])",
-        "max(data, key=sum).levels[0] = 7",
-        "held.levels[0]",
-    ),
-    "item": (f"[*{WINDS}.values()]", "max(data, key=sum)", "max(data, key=sum)[0] = 7", "held[0]"),
-    "view": (
-        f"[*{WINDS}.values()]",
-        "max(data, key=sum)[1:]",
-        "max(data, key=sum)[1] = 7",
-        "held[0]",
-    ),
-}
-
-
-@pytest.mark.parametrize("form", SHARED)
-def test_steps_are_skipped_and_what_is_shared_stays_so(cluster, every_step_is_saved, form, capfd):
-    data, held, write, answer = SHARED[form]
-    script = f"""import array; from functools import partial
-state = stencil.State(held=0, first=None)
-data = {data}
-for step in job.steps(steps, state):
-    state.first = state.first or steps
-    if step < 5:
-        state.held = {held}
-    if step == 39:
-        {write}
-got.append((float(state.{answer}), state.first))"""
-
-    def loop(job, steps):
-        names = {"np": np, "xarray": xarray, "stencil": stencil, "job": job, "got": got}
-        exec(compile(script, __file__, "exec"), {"__name__": "model", "steps": steps, **names})
-
-    got = []
-    stencil.scratch(capfd)
-    with warnings.catch_warnings(action="error", category=UserWarning):
-        run_twice(cluster, f"shared {form}", loop)
-    assert got[1] == (7, 30)
-    assert "the state held" not in capfd.readouterr().err
-
-
-@pytest.mark.parametrize("form", ["fill", "coordinate", "alias", "locked"])
-def test_nor_is_it_tied_to_an_equal_part_of_other_data(cluster, every_step_is_saved, form):
-    def make():
-        if form == "fill":
-            return np.ma.array([1.0], fill_value=5)
-        if form == "locked":
-            (made := np.full(1, 5.0)).setflags(write=False)
-            return made
-        return xarray.DataArray([1.0], {"depth": 5.0}, "x")
-
-    def loop(job, steps):
-        # A set may give them in either order.
-        names = ["heat", "salt"][:: -1 if steps == 40 else 1]
-        data = {it: make() for it in names} if form == "alias" else [make() for _ in names]
-        heat, salt = ("heat", "salt") if form == "alias" else map(names.index, ("heat", "salt"))
-        first = data[names[0]] if form == "alias" else None
-        state = stencil.State(held=None)
-        for step in job.steps(steps, state):
-            if not step:
-                state.held = data[heat] if form == "locked" else data[heat] * 2
-            if step == 35 and form == "fill":
-                data[salt].fill_value = 7
-            elif step == 35 and form == "locked":
-                data[salt].setflags(write=True)
-                data[salt][0] = 7
-            elif step == 35:
-                data[salt].depth.data[...] = 7
-        return state.held, first
-
-    with warnings.catch_warnings(action="ignore"):
-        held, _ = run_twice(cluster, f"equal part {form}", loop)
-    assert (held.fill_value if form == "fill" else held if form == "locked" else held.depth) == 5
-
-
-@pytest.mark.parametrize("make", ["array.array('d', [1])", "np.ones(1)"])
-def test_equal_objects_that_may_change_later_are_not_copied(cluster, every_step_is_saved, make):
-    script = f"""import array
-def lock(it, is_locked): return type(it) is np.ndarray and it.setflags(write=not is_locked) or it
-data, state = [lock({make}, True) for _ in range(2)], stencil.State(held=None)
-for step in job.steps(steps, state):
-    state.held = state.held if step else data[1]
-    if step == 39:
-        lock(data[1], False)[0] = 7
-got.append(state.held[0])"""
-    with pytest.warns(UserWarning, match="would be restored apart"):
-        assert run_text(cluster, f"equal {make[:2]}", script) == 7
-
-
-@pytest.mark.parametrize("form", ["slot", "edit"])
-def test_nor_is_an_item_of_a_list_taken_for_another(cluster, every_step_is_saved, form):
-    def loop(job, steps):
-        # A set may give them in either order.
-        names = ["heat", "salt"][:: -1 if steps == 40 and form == "slot" else 1]
-        items = [{"name": name, "slot": at} for at, name in enumerate(names)]
-        if form == "edit":
-            items = [{"dt": dt * (1 + (steps == 40))} for dt in (2, 1)]
-        state = stencil.State(held=None)
-        for step in job.steps(steps, state):
-            if not step:
-                state.held = items[names.index("heat")]
-        return names[items.index(state.held)]
-
-    with warnings.catch_warnings(action="ignore"):
-        assert run_twice(cluster, f"another item {form}", loop) == "heat"
-
-
-SHIFTED = {
-    "library": ("array.array('d', [it])", "data[0]", "[0]"),
-    "fill": ("np.ma.array([it], fill_value=1)", "data[0] * 2", ".fill_value"),
-    "locked": ("lock(np.full(1, it))", "data[0]", "[0]"),
-    "callable": ("functools.partial(dict, dt=it)", "data[0]", ".keywords['dt']"),
-    "attribute": (
-        "xarray.DataArray([it], attrs={'at': [1]})",
-        "data[0].copy(False, [2])",
-        ".at[0]",
-    ),
-}
-
-
-@pytest.mark.parametrize("form", SHIFTED)
-def test_nor_is_one_that_has_anothers_old_contents(cluster, every_step_is_saved, form):
-    make, held, part = SHIFTED[form]
-    script = f"""import array, functools, xarray
-def lock(it): return it.setflags(write=False) or it
-data = [{make} for it in ((1, 2) if steps == 30 else (0, 1))]
-state = stencil.State(held=None)
-for step in job.steps(steps, state):
-    state.held = state.held if step else {held}
-    if step == 39:
-        {"data[1].setflags(write=True)" * (form == "locked")}
-        data[1]{part} = 7
-got.append(state.held{part})"""
-    with warnings.catch_warnings(action="ignore"):
-        assert run_text(cluster, f"old contents {form}", script) != 7
-
-
-@pytest.mark.parametrize("form", ["other items", "equal items", "masked", "scratch"])
-def test_nor_is_a_selection_taken_from_another_row(cluster, every_step_is_saved, form):
-    rows = "[[0.0], [0.0]]" if form == "equal items" else "[[float(it == 'salt')] for it in names]"
-    make, held = "xarray.DataArray(rows, {'name': names}, ('name', 'x'))", "data.sel(name='heat')"
-    if form == "masked":
-        make, held = "np.ma.array(rows)", "data[names.index('heat')]"
-    if form == "scratch":
-        make, held = "xarray.DataArray(rows[0]); stencil.scratch(rows)", "data; rows[0] = 0"
-    script = f"""import xarray
-names = ['heat', 'salt'][:: -1 if steps == 40 else 1]  # A set may give them in either order.
-rows, state = np.array({rows}), stencil.State(held=None)
-data = {make}
-for step in job.steps(steps, state):
-    if not step:
-        state.held = {held}
-    if step == 39 and {form != "scratch"}:
-        rows[names.index('salt')] = 7
-got.append(float(state.held[0]))"""
-    with warnings.catch_warnings(action="ignore"):
-        assert run_text(cluster, f"another row {form}", script) == 0
-
-
-FIRST = {
-    "key": ("np.ones((2, 2))", "{0.5: data()[0]}", "data()[0] = 7", "held[0.5][0]"),
-    "list": ("[1]", "{0.5: [data()]}", "data()[0] = 7", "held[0.5][0][0]"),
-    "set": ("Slotted()", "{data(), 'a', 'b'}", "data().count = 7", "held.pop().count"),
-}
-
-
-@pytest.mark.parametrize("form", FIRST)
-def test_nor_is_what_the_first_state_shares(cluster, form):
-    data, held, write, answer = FIRST[form]
-    script = f"""data = {CLOSED % data}
-state = stencil.State(held={held})
-for step in job.steps(steps, state):
-    if step == 39:
-        {write}
-        {"state.held -= {'a', 'b'}" * (form == "set")}
-got.append(state.{answer})"""
-    with warnings.catch_warnings(action="ignore"):
-        assert run_text(cluster, f"first {form}", script) == 7
-
-
-@pytest.mark.parametrize("form", ["closure", "name", "library"])
-def test_nor_is_an_object_taken_for_its_twin_in_a_cache(cluster, every_step_is_saved, form):
-    make, _, part = SHIFTED[form if form in SHIFTED else "locked"]
-    script = f"""import array, functools
-def lock(it): return it.setflags(write=False) or it
-table = functools.lru_cache({8 if form == "name" else None})(lambda name, it=1: [{make}])
-first = table("heat" if steps == 30 else "salt")[0]
-first = {"first" if form == "name" else CLOSED % "first"}
-state = stencil.State(held=None)
-for step in job.steps(steps, state):
-    state.held = state.held if step else table("heat")[0]{"[:1]" * (form == "closure")}
-    assert first is not None
-    if step == 39:
-        {"table('salt')[0].setflags(write=True)" * (form not in SHIFTED)}
-        table("salt")[0]{part} = 7
-got.append(state.held{part})"""
-    with warnings.catch_warnings(action="ignore"):
-        assert run_text(cluster, f"cached twin {form}", script) == 1
-
-
-def test_nor_are_equal_members_of_its_set_exchanged(cluster):
-    script = """pair = [*{Slotted(), Slotted()}]
-data = (lambda it: lambda: it)(pair)
-state = stencil.State(held={*pair}, one=pair[steps == 40])
-for step in job.steps(steps, state):
-    assert data()
-got.append((len(state.held), state.one is pair[steps == 40]))"""
-    with warnings.catch_warnings(action="ignore"):
-        assert run_text(cluster, "equal members", script) == (2, True)
-
-
-def run_text(cluster, name, script):
-    """Like `run_twice`, for a script that gives its answer to `got.append`."""
-
-    def loop(job, steps):
-        got = []
-        stencil.scratch(got)
-        names = {"np": np, "stencil": stencil, "Slotted": Slotted, "job": job, "got": got}
-        exec(compile(script, __file__, "exec"), {"__name__": "model", "steps": steps, **names})
-        return got[0]
-
-    return run_twice(cluster, name, loop)
-
-
-class Slotted:
-    __slots__ = ("count",)
-
-    def __init__(self):
-        self.count = 0
-
-
-@pytest.mark.parametrize("form", ["slots", "set", "depth", "bytes", "iterator"])
-def test_nor_does_an_object_to_which_no_path_leads(cluster, every_step_is_saved, form):
-    def loop(job, steps):
-        makers = {"depth": list, "bytes": bytearray, "iterator": range(9).__iter__}
-        get = (lambda it: lambda: it)(makers.get(form, Slotted)())
-        state = stencil.State(held=None)
-        for step in job.steps(steps, state):
-            if not step:
-                state.held = {get()} if form == "set" else {0.5 if form == "depth" else 0: get()}
-        return next(iter(state.held if form == "set" else state.held.values())) is get()
-
-    with pytest.warns(UserWarning, match="would be restored apart"):
-        assert run_twice(cluster, f"pathless {form}", loop)
 
 
 def test_but_a_state_may_share_labels_and_what_cannot_change(every_step_is_saved):

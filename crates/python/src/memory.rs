@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
+use pyo3::gc::{PyTraverseError, PyVisit};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -20,6 +21,8 @@ pub struct Memory {
     /// Declared first, so that tracking ends before the array can be freed.
     pages: Option<TrackedPages>,
     live: PyBuffer<u8>,
+    /// The object that lends `live`.
+    lender: Py<PyAny>,
     /// The array that owns the bytes, and its extent. Resizing it frees them, despite `live`.
     owner: Option<(Py<PyAny>, Extent)>,
     /// The bytes as they were.
@@ -32,7 +35,9 @@ pub struct Memory {
 impl Memory {
     /// `owner` is the NumPy array that allocated the bytes, which no other process then writes to.
     #[new]
-    fn new(py: Python<'_>, live: PyBuffer<u8>, owner: Option<Bound<'_, PyAny>>) -> PyResult<Self> {
+    fn new(lender: Bound<'_, PyAny>, owner: Option<Bound<'_, PyAny>>) -> PyResult<Self> {
+        let (py, live) = (lender.py(), PyBuffer::<u8>::get(&lender)?);
+        let lender = live.obj(py).map_or_else(|| py.None(), |it| it.clone().unbind());
         let bytes = bytes_of(&live)?;
         if let Some(owner) = &owner
             && !owner.get_type().is_subclass(&py.import("numpy")?.getattr("ndarray")?)?
@@ -43,7 +48,14 @@ impl Memory {
         let is_tracked = owner.is_some() && bytes.len() >= TRACKED_BYTES_MIN;
         let pages = is_tracked.then(|| TrackedPages::within(bytes)).flatten();
         let copy = PyBytes::new(py, bytes).unbind();
-        Ok(Self { pages, live, owner, copy, has_changed: AtomicBool::new(false) })
+        Ok(Self { pages, live, lender, owner, copy, has_changed: AtomicBool::new(false) })
+    }
+
+    /// Shows each reference, so that a restart point can account for all those to an array.
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        // `live` has a reference of its own to the lender.
+        let held = [Some(&self.lender), Some(&self.lender), self.owner.as_ref().map(|it| &it.0)];
+        held.into_iter().try_for_each(|it| visit.call(it))
     }
 
     /// Whether Linux reports the pages that are written, so that only those are compared.

@@ -13,8 +13,8 @@ from typing import Any
 
 import numpy as np
 
-from stencil._capture.origin import is_users_file
-from stencil._lints.carried import globals_read
+from stencil._capture import code_names
+from stencil._capture.origin import is_users_class, is_users_file
 from stencil._shipping.fingerprints import without_lines
 
 _ITEMS_MAX = 2000
@@ -85,7 +85,7 @@ def _digest(data: bytes) -> str:
 def _members(path: str, item: Any) -> Iterator[tuple[str, Any]]:
     if isinstance(item, types.FunctionType):
         if is_users_file(item.__code__.co_filename):
-            names = sorted(globals_read(item.__code__) & item.__globals__.keys())
+            names = sorted(item.__globals__.keys() & code_names.names(item.__code__).globals)
             yield from ((name, item.__globals__[name]) for name in names)
     elif isinstance(item, dict | list | tuple):
         if len(item) <= _ITEMS_MAX // 10:
@@ -96,3 +96,4 @@ def _members(path: str, item: Any) -> Iterator[tuple[str, Any]]:
     elif str(type(item).__module__).partition(".")[0] != "stencil":
         members = getattr(item, "__dict__", {}).items()
         yield from ((f"{path}.{name}", it) for name, it in members if name[:1] != "_")
+        yield from ((it.__name__, it) for it in type(item).__mro__ if is_users_class(it))

@@ -1,0 +1,1 @@
+"""Saves and restores a `stencil.State`, and checks that its loop carries nothing else."""

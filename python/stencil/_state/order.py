@@ -1,0 +1,63 @@
+"""Notices a driver that has its names in another order, since items are restored by position."""
+
+import re
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+from stencil._capture.descriptions import ATTRIBUTE, ITEM
+from stencil._capture.table import Table, show
+from stencil.errors import Refused
+
+_NAMES_MAX = 10_000
+
+
+def names(table: Table, positioned: Iterable[Any]) -> dict[str, list[Any]]:
+    """By path, each of the script's collections of names that is as long as one of `positioned`."""
+    lengths: set[int] = set()
+    for it in positioned:
+        is_sequence = isinstance(it, list | tuple)
+        lengths.update(it.shape if isinstance(it, np.ndarray) else [len(it)] if is_sequence else ())
+    return {
+        show(table.path(row)): [*it]
+        for row, it in enumerate(table.things)
+        if row and isinstance(it, list | tuple | set | frozenset | dict)
+        if len(it) in lengths and 1 < len(it) <= _NAMES_MAX
+        # Declared objects and scratch do not show their lengths or their keys.
+        if isinstance(table.rows[row].own, int | list) and all(type(k) in (str, int) for k in it)
+    }
+
+
+def check_names(then: dict[str, list[Any]], table: Table) -> None:
+    """Refuses a script in which one of its `names` has the same members in another order."""
+    for path, now in names(table, then.values()).items():
+        if path in then and now != then[path] and {*now} == {*then[path]}:
+            raise Refused(
+                f"`{path}` had the order {then[path]} when the state was saved, so items of the "
+                "state could get each other's contents. Make it a list in that order, or rename it "
+                "if no position in the state depends on it"
+            )
+
+
+def aliases(table: Table, declared: dict[int, str]) -> dict[str, str]:
+    """By the script's names for them, the paths of `declared` objects that lie at a position."""
+    listed = {key: path for key, path in declared.items() if re.search(r"\[[^'\"]", path)}
+    found, holders = {}, table.holders() if listed else []
+    for key in listed.keys() & table.numbers.keys():
+        for holder, step in holders[table.numbers[key]]:
+            path = *table.path(holder), step
+            if all(kind in (ATTRIBUTE, ITEM) and type(name) is str for kind, name in path):
+                found[show(path)] = listed[key]
+    return found
+
+
+def check_aliases(then: dict[str, str], now: dict[str, str]) -> None:
+    """Refuses a script whose `aliases` have changed places. One may go to another item."""
+    moved = [name for name in then if now.get(name, then[name]) != then[name]]
+    if moved and {then[it] for it in moved} == {now[it] for it in moved}:
+        raise Refused(
+            f"`{moved[0]}` is `state.{now[moved[0]]}`, and was `state.{then[moved[0]]}` when the "
+            "state was saved, so items would get each other's contents; declare them in that "
+            "order, and not in that of a set"
+        )

@@ -1,0 +1,139 @@
+"""Pickles a state, with references in place of all that a new driver has by itself."""
+
+import io
+import pickle
+from typing import Any
+
+import numpy as np
+
+from stencil._capture.descriptions import ATOMS
+from stencil._capture.introspect import root
+from stencil._capture.table import Table, show
+from stencil._driver.core import JobCore
+from stencil._state import legacy, saved_code
+from stencil._state.arrays import Arrays
+from stencil._state.declared import Declared
+from stencil._state.describing import is_scratch, is_sealed, may_change
+from stencil._state.ties import Pathless
+from stencil.errors import BadInput
+from stencil.fields import Field
+from stencil.values import Value, Variable
+
+PROTOCOL = 5
+"""Exports hold these pickles, so the protocol must not follow Python's default."""
+
+
+class Pickler(pickle.Pickler):
+    """`table` has the script's objects, and `cached` the ids of those that only caches hold."""
+
+    def __init__(
+        self, declared: Declared, code: saved_code.ScriptsCode, table: Table, cached: dict[int, str]
+    ) -> None:
+        self.file = io.BytesIO()
+        super().__init__(self.file, PROTOCOL)
+        self._code, self._table, self._cached = code, table, cached
+        self._paths = {id(it): path for path, it in declared.in_place.items()}
+        held = (it for it in declared.in_place.items() if isinstance(it[1], np.ndarray | bytearray))
+        self._memory = {
+            id(root(it) if isinstance(it, np.ndarray) else it): (f"state.{path}", it)
+            for path, it in held
+        }
+        self.arrays = Arrays()
+        self.scalars: list[Any] = []
+        self.tied: set[int] = set()
+        """The rows of the script's objects that it has referred to."""
+        self.copied: dict[int, Any] = {}
+        """By id, what may change and will come back as a new object."""
+
+    def persistent_id(self, thing: Any) -> tuple[Any, ...] | None:
+        """The reference that stands for `thing`, if any does."""
+        if type(thing) in ATOMS or type(thing) is tuple:
+            return None
+        if id(thing) in self._paths:
+            return "declared", self._paths[id(thing)], type(thing).__name__
+        if isinstance(thing, Variable):
+            return "variable", id(thing), thing._peek()
+        if isinstance(thing, Value):
+            self.scalars.append(thing._operand())
+            return "value", len(self.scalars) - 1
+        if isinstance(thing, Field):
+            return "field", thing.name
+        if not may_change(thing) or id(thing) in self._memory:
+            return self._code.reference(thing)
+        if row := self._row(thing):
+            self.tied.add(row)
+            return "tie", row
+        self.copied[id(thing)] = thing
+        return None
+
+    def reducer_override(self, thing: Any) -> Any:
+        """How to save an object that has no reference."""
+        if isinstance(thing, np.ndarray):
+            return self.arrays.reduce(thing, self._in_memory_of)
+        if is_sealed(thing) and not isinstance(thing, type):
+            return pickle.loads, (pickle.dumps(thing, PROTOCOL),)
+        return NotImplemented
+
+    def _row(self, thing: Any) -> int | None:
+        row = self._table.numbers.get(id(thing))
+        if row and is_scratch(thing):
+            raise Pathless(f"`{show(self._table.path(row))}`, which is scratch")
+        if not row and id(thing) in self._cached:
+            raise Pathless(f"{self._cached[id(thing)]} with the cache of that")
+        return row
+
+    def _in_memory_of(self, owner: Any) -> tuple[str, Any] | None:
+        if id(owner) in self._memory:
+            return self._memory[id(owner)]
+        return (show(self._table.path(row)), owner) if (row := self._row(owner)) else None
+
+
+class Unpickler(pickle.Unpickler):
+    """`tied` has this driver's objects by their rows, or reads the ties of an earlier version."""
+
+    def __init__(
+        self,
+        data: bytes,
+        scalars: list[Any],
+        job: JobCore,
+        declared: Declared,
+        code: saved_code.ScriptsCode,
+        tied: dict[int, Any] | legacy.Reader,
+    ) -> None:
+        super().__init__(io.BytesIO(data))
+        self._scalars, self._job, self._declared = scalars, job, declared
+        self._code, self._tied = code, tied
+        self._variables: dict[int, Variable] = {}
+        self.has_code = False
+        """Whether the pickle holds compiled code."""
+
+    def find_class(self, module: str, name: str) -> Any:
+        """The class or function that a pickle names."""
+        self.has_code |= module in saved_code.MODULES
+        if module == "stencil.state" and isinstance(self._tied, legacy.Reader):
+            return self._tied.function(name) or super().find_class(module, name)
+        return super().find_class(module, name)
+
+    def persistent_load(self, reference: Any) -> Any:
+        """This driver's object for a reference."""
+        kind, key, *more = reference
+        native = self._job._native
+        match kind:
+            case "value" | "power":
+                # Exports from before workers had booleans mark them here.
+                is_marked, scalar = kind == "value" and any(more), self._scalars[key]
+                return Value._from_saved(native, bool(scalar) if is_marked else scalar)
+            case "variable":
+                if key not in self._variables:
+                    self._variables[key] = Variable(native, more[0])
+                return self._variables[key]
+            case "code":
+                return self._code.resolve(key, *more)
+            case "field" if key in self._job._fields:
+                return self._job._fields[key]
+            case "declared" if type(self._declared.restorable.get(key)).__name__ == more[0]:
+                return self._declared.restorable[key]
+            case "field" | "declared":
+                what = f"the field `{key}`" if kind == "field" else f"`{key}`, a {more[0]}"
+                raise BadInput(f"the saved state holds {what}; declare that before the loop")
+        return self._tied[key] if isinstance(self._tied, dict) else self._tied.resolve(*reference)

@@ -1,0 +1,195 @@
+"""Turns a state into the data of a restart point, and back."""
+
+import gc
+import pickle
+import random
+import sys
+from typing import Any
+
+import numpy as np
+
+from stencil._capture.table import Table, show
+from stencil._driver.core import JobCore
+from stencil._state import edits, legacy, order, references, saved_code, ties
+from stencil._state.carried import Surroundings
+from stencil._state.declared import Declared
+from stencil._state.describing import is_ours, is_scratch, may_change
+from stencil._state.pickling import PROTOCOL, Pickler, Unpickler
+from stencil.errors import BadInput, Refused
+from stencil.values import Withdrawn
+
+Point = tuple[bytes, list[Any]]
+"""Its data, and the scalars to which that refers."""
+
+_MARK = b"stencil state 2\n"
+"""It comes before a pickle of the ties, and of the state's own pickle. Earlier points lack it."""
+_SIMPLE = (type(None), int, float, complex, str, np.number, np.bool_)
+
+
+class HeldElsewhere(Exception):
+    """Something that no table shows refers to a part of the state."""
+
+    def __str__(self) -> str:
+        return (
+            f"a library or compiled code also holds {self.args[0]}, and would not have the "
+            "restored one; give it a `copy.deepcopy`, or keep one in the stencil.State"
+        )
+
+
+class Codec:
+    """Saves and restores the state of one loop. Make it as that begins."""
+
+    def __init__(self, job: JobCore, state: Any, around: Surroundings) -> None:
+        self._job, self._state, self._around = job, state, around
+        around.explore()
+        self._declared, describer = Declared(state), around.describer
+        describer.declared = {id(state): "state"} | self._declared.paths()
+        self._first = inside = around.inside()
+        suspects = [it for it in inside.things[2:] if may_change(it)]
+        shared = set(map(id, self._held_elsewhere(suspects)))
+        shared |= Table(around.roots(), describer.outlined).numbers.keys()
+        self._shared = {
+            show(inside.path(inside.numbers[id(it)])): it for it in suspects if id(it) in shared
+        }
+        """By path, what the first state shares with anything else."""
+        self._declared.choose(shared)
+        describer.declared |= self._declared.paths()
+        named = [(f"state.{name}", it) for name, it in vars(state).items()]
+        named += sorted(around.variables.live().items())
+        loop = "the code around the loop", around.variables.caller.f_code
+        self._inputs, self._code = edits.describe([loop, *named]), saved_code.ScriptsCode(named)
+        self._loose, self._generators = around.variables.loose(), _global_generators()
+        self._digests: dict[int, bytes] = {}
+        self.is_lenient = False
+        """Whether the job began under a version that withheld a point where this one refuses."""
+
+    def encode(self, step: int, table: Table, more: dict[str, Any]) -> Point:
+        """The script's objects are as in `table`. The entries of `more` are saved too.
+
+        Raises `Pathless` or `HeldElsewhere` if the state would come back with other sharing.
+        """
+        point, copied = self._encode(step, table, more)
+        if held := self._held_elsewhere(copied):
+            inside = self._around.inside()
+            rows = [inside.numbers[id(it)] for it in held if id(it) in inside.numbers]
+            raise HeldElsewhere(f"`{show(inside.path(min(rows, default=1)))}`")
+        return point
+
+    def without_state(self, more: dict[str, Any]) -> Point:
+        """A first point from which a new driver goes on with its own first state."""
+        saved = {"step": 0, "variables": {}, "contents": {}, "generators": None, **more}
+        parts: Any = ([], {}), {}, pickle.dumps(saved, PROTOCOL)
+        return _MARK + pickle.dumps(parts, PROTOCOL), []
+
+    def restore(self, data: bytes, scalars: list[Any]) -> dict[str, Any]:
+        """Puts the saved variables back, and returns all that the point holds."""
+        around, table = self._around, self._around.table()
+        variables = dict(around.variables.others()) | around.roots()
+        tied: dict[int, Any] | legacy.Reader
+        if data.startswith(_MARK):
+            shared, names, data = pickle.loads(data[len(_MARK) :])
+            order.check_names(names, table)
+            tied = ties.resolve(shared, variables, around.describer, self._first.numbers)
+        else:
+            things = {id(it): it for it in table.things + self._first.things}.values()
+            tied = legacy.Reader(variables, [*things], self._declared, self._first.numbers)
+        unpickler = Unpickler(data, scalars, self._job, self._declared, self._code, tied)
+        saved: dict[str, Any] = unpickler.load()
+        self.is_lenient = isinstance(tied, legacy.Reader) or saved.get("is lenient", False)
+        aliases = order.aliases(table, around.describer.declared)
+        order.check_aliases(saved.get("other names", {}), aliases)
+        for name in vars(self._state).keys() - saved["variables"].keys() if saved["step"] else ():
+            print(f"`state.{name}` was not saved, and keeps its first value", file=sys.stderr)
+        for change in edits.changes(saved.get("inputs", {}), self._inputs, saved["step"]):
+            print(change, file=sys.stderr)
+        self._declared.restore(saved)
+        vars(self._state).update(saved["variables"])
+        self._check_new_names(saved.get("shared", self._shared))
+        self._restore_loose(saved.get("loose", {}))
+        named = [(f"state.{name}", it) for name, it in vars(self._state).items()]
+        if unpickler.has_code and (saved_code.MARK in saved or not self._code.renew(named)):
+            print(saved_code.NOTICE, file=sys.stderr)
+        if saved["generators"] is not None:
+            python, numpy = pickle.loads(saved["generators"])
+            random.setstate(python)
+            np.random.set_state(numpy)
+        return saved
+
+    def _encode(self, step: int, table: Table, more: dict[str, Any]) -> tuple[Point, list[Any]]:
+        """Also returns what will come back as a copy."""
+        describer, generators = self._around.describer, _global_generators()
+        saved = {
+            "step": step,
+            "inputs": self._inputs,
+            "variables": {**vars(self._state)},
+            saved_code.MARK: True,
+            "is lenient": self.is_lenient,
+            "shared": [*self._shared],
+            "other names": order.aliases(table, describer.declared),
+            "loose": self._save_loose(),
+            "generators": None if generators == self._generators else generators,
+        }
+        pickler = Pickler(self._declared, self._code, table, self._around.cached())
+        try:
+            pickler.dump(saved | self._declared.save() | more)
+        except (pickle.PicklingError, TypeError, AttributeError) as error:
+            raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
+        pickler.arrays.check_lenders(pickler.copied.values())
+        edges = ties.edges_to(pickler.tied, table) if pickler.tied else []
+        for row in pickler.tied - self._digests.keys():
+            self._digests[row] = ties.digest(table.things[row], describer.portable)
+        shared = {
+            row: (show(table.path(row)), table.rows[row].kind, self._digests[row])
+            for row in pickler.tied
+        }
+        positioned = self._first.things + [table.things[row] for *_, row in edges]
+        parts = (edges, shared), order.names(table, positioned), pickler.file.getvalue()
+        point = _MARK + pickle.dumps(parts, PROTOCOL), pickler.scalars
+        return point, [*(pickler.copied | pickler.arrays.owners).values()]
+
+    def _held_elsewhere(self, suspects: list[Any]) -> list[Any]:
+        """Temporaries, scratch and what Stencil keeps of kernels may hold them."""
+
+        def is_harmless(it: Any) -> bool:
+            return id(it) in self._around.describer.declared or is_ours(it) or is_scratch(it)
+
+        def find(*owners: Any) -> list[Any]:
+            others = self._around.variables.others() if len(owners) > 1 else []
+            return references.held_elsewhere(suspects, [*owners], others, is_harmless)
+
+        # Each of these searches costs more than the one before, and clears more suspects.
+        if not (find(self._state) and find(self, self._job)):
+            return []
+        gc.collect()
+        return find(self, self._job)
+
+    def _check_new_names(self, known: Any) -> None:
+        """Refuses a new name for a part of the state that was saved as a copy."""
+        if new := self._shared.keys() - {*known}:
+            now = self._around.inside().numbers
+            if lost := [path for path in new if id(self._shared[path]) not in now]:
+                raise Refused(
+                    f"the script now shares `{min(lost)}` before its loop, and did not when the "
+                    "state was saved, so it would miss the saved contents. Reach it through the "
+                    "state, or give the state a `copy.deepcopy`"
+                )
+
+    def _save_loose(self) -> dict[str, tuple[Any, ...]]:
+        """A notebook's variables that have been assigned, with the values that are simple."""
+        space, first = self._loose
+        changed = {name: space.get(name) for name in first if space.get(name) is not first[name]}
+        return {name: (it,) if _is_simple(it) else () for name, it in changed.items()}
+
+    def _restore_loose(self, saved: dict[str, tuple[Any, ...]]) -> None:
+        space, first = self._loose
+        for name in saved.keys() & first.keys():
+            why = f"`{name}` was assigned in steps that were skipped; keep it in the stencil.State"
+            space[name] = next(iter(saved[name]), Withdrawn(self._job._native, why))
+
+
+def _is_simple(thing: Any) -> bool:
+    return type(thing).__module__ in ("builtins", "numpy") and isinstance(thing, _SIMPLE)
+
+
+def _global_generators() -> bytes:
+    return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)), PROTOCOL)

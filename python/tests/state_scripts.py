@@ -1,0 +1,55 @@
+"""Runs the text of a script that has a `State`: in plain Python, or as a driver that is stopped."""
+
+import itertools
+import sys
+import types
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from support import Cluster
+
+import stencil
+
+_numbers = itertools.count()
+
+
+class Runner:
+    """A script has the variables `job`, `State` and `steps`, and must assign `answer`."""
+
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        self._cluster, self._folder, self._name = cluster, folder, f"script {next(_numbers)}"
+
+    def plain(self, text: str, steps: int) -> Any:
+        """Its answer with no job."""
+        job = types.SimpleNamespace(steps=lambda count, _: range(count))
+        return self._run(text, job=job, State=types.SimpleNamespace, steps=steps)
+
+    def drive(self, text: str, steps: int, stops: bool = False) -> Any:
+        """Its answer as the next driver of this runner's job, which it leaves if it `stops`."""
+        with stencil.Job(self._name, cluster=self._cluster.folder, workers=1) as job:
+            job.grid((1,), (1,)).field("u")
+            answer = self._run(text, job=job, State=stencil.State, steps=steps)
+            if stops:
+                job.wait()
+                job._is_open = False
+                job._native.leave(None)
+        return answer
+
+    def cancel(self) -> None:
+        """Ends the job, if a test has failed before that did."""
+        if self._cluster.job(self._name).get("state") in ("queued", "running", "suspended"):
+            self._cluster.run("cancel", self._name)
+
+    def _run(self, text: str, **names: Any) -> Any:
+        path = self._folder / f"script{next(_numbers)}.py"
+        path.write_text(text)
+        sys.modules["state_script"] = module = types.ModuleType("state_script")
+        vars(module).update(names, __file__=str(path))
+        try:
+            # In a thread of its own, the variables of the test do not count as the script's.
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(exec, compile(text, path, "exec"), vars(module)).result()
+        finally:
+            del sys.modules["state_script"]
+        return module.answer

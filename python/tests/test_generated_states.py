@@ -1,0 +1,103 @@
+"""Generated graphs in and around a `State`, across a driver that is stopped and run again.
+
+Each must give the answer of plain Python, or be refused with a remedy that then gives it.
+`GENERATED_FIRST` and `GENERATED_COUNT` choose the seeds.
+"""
+
+import os
+import random
+import warnings
+from collections import Counter
+from pathlib import Path
+
+import pytest
+from object_graphs import PRELUDE, Graph
+from state_scripts import Runner
+from support import Cluster
+
+import stencil
+from stencil.state import _Pacer
+
+FIRST, COUNT = int(os.getenv("GENERATED_FIRST", "0")), int(os.getenv("GENERATED_COUNT", "50"))
+BATCH, STOP, STEPS = 50, 6, 10
+KEEPERS = """
+import copy, pickle
+
+def as_it_is(thing):
+    return thing
+
+def if_plain(thing):
+    try:
+        pickle.dumps(thing)
+    except Exception:
+        return None
+    return thing
+
+def copied(thing):
+    return copy.deepcopy(if_plain(thing))
+"""
+REMEDIES = {"keep plain data": "if_plain", "`copy.deepcopy`": "copied"}
+
+
+def script(seed: int, keep: str | None = None) -> str:
+    """All that it puts in its state passes through the function `keep`."""
+    graph, chance = Graph(seed), random.Random(-seed)
+    first = "as_it_is" if chance.random() < 0.1 else "if_plain"
+    keep, early = keep or first, chance.choice([0, 0.3, 0.8])
+    before = [graph.change() for _ in range(chance.randint(0, 2))]
+    declared = [it for it in graph.roots if chance.random() < early]
+    declared += [graph.alias() for _ in range(chance.randint(0, 1))]
+    forms = "{}", "[{}]", "Box(0, {})", "{{0.5: {}}}"
+    values = [chance.choice(forms).format(f"{keep}({it})") for it in declared]
+    lines = [PRELUDE, KEEPERS, graph.source, *before]
+    lines += [
+        f"state = State(held=[], ran=[], {', '.join(f'v{n}={it}' for n, it in enumerate(values))})",
+        "for step in job.steps(steps, state):",
+        "    state.ran.append(steps)",
+    ]
+    for step in range(STEPS):
+        if chance.random() < 0.5:
+            lines.append(f"    if step == {step}: state.held.append({keep}({graph.alias()}))")
+        if step >= STOP or chance.random() < early:
+            lines.append(f"    if step == {step}: {graph.change()}")
+    reading = graph.reading("", "state.held", *(f"state.v{n}" for n in range(len(values))))
+    return "\n".join([*lines, f"answer = {reading}, state.ran[0]\n"])
+
+
+def outcome(runner: Runner, seed: int) -> str:
+    keep, has_stopped = None, False
+    while True:
+        text = script(seed, keep)
+        try:
+            if not has_stopped:
+                runner.drive(text, STOP, stops=True)
+            has_stopped = True
+            answer, first_driver = runner.drive(text, STEPS)
+            break
+        except (stencil.Refused, stencil.BadInput) as error:
+            (remedy,) = (it for words, it in REMEDIES.items() if words in str(error))
+            assert keep not in (remedy, "copied"), f"the remedy of seed {seed} was refused"
+            keep = remedy
+    if keep == "copied":
+        # The steps before the refusal kept what they shared, so only a new job can be compared.
+        runner.drive(text, STOP, stops=True)
+        answer, first_driver = runner.drive(text, STEPS)
+    if answer != runner.plain(text, STEPS)[0]:
+        return f"seed {seed} is wrong"
+    return "mended" if keep else "skipped" if first_driver == STOP else "repeated"
+
+
+@pytest.mark.parametrize("first", range(FIRST, FIRST + COUNT, BATCH))
+def test_a_generated_state_is_right_or_refused(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, first: int
+) -> None:
+    monkeypatch.setattr(_Pacer, "is_due", lambda *_: True)
+    seeds, runner = range(first, min(first + BATCH, FIRST + COUNT)), Runner(cluster, tmp_path)
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            outcomes = Counter(outcome(runner, seed) for seed in seeds)
+    finally:
+        runner.cancel()
+    print(dict(outcomes))
+    assert outcomes.keys() <= {"skipped", "repeated", "mended"}
+    assert outcomes["skipped"] >= len(seeds) // 3
