@@ -7,6 +7,7 @@ use std::ptr::null_mut;
 
 use pyo3::exceptions::{PyAttributeError, PyKeyboardInterrupt};
 use pyo3::ffi;
+use pyo3::gc::{PyTraverseError, PyVisit};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyList, PyString};
@@ -38,6 +39,37 @@ impl Guards {
     #[new]
     fn new() -> Self {
         Self::default()
+    }
+
+    /// Shows each reference, so that a restart point can account for all those to an object.
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        let all = |held: &[Held]| held.iter().try_for_each(|it| visit.call(it));
+        self.guards.iter().try_for_each(|(subject, guard)| {
+            visit.call(subject)?;
+            match guard {
+                Guard::Entry { scope, key, value } => {
+                    visit.call(scope)?;
+                    visit.call(key)?;
+                    visit.call(value)
+                }
+                Guard::Dict { dict, keys, values } => {
+                    visit.call(dict)?;
+                    all(keys)?;
+                    all(values.as_deref().unwrap_or_default())
+                }
+                Guard::Items { container, items } => {
+                    visit.call(container).and_then(|()| all(items))
+                }
+                Guard::Attribute { owner, value, .. } => {
+                    visit.call(owner).and_then(|()| visit.call(value))
+                }
+                Guard::Returns { function, value } => {
+                    visit.call(function).and_then(|()| visit.call(value))
+                }
+                Guard::Memory { memory } => visit.call(memory),
+                Guard::Struct { object, .. } => visit.call(object),
+            }
+        })
     }
 
     /// Whether every guard holds.
