@@ -142,7 +142,12 @@ SHARED = {
         "state.table[0] = 7",
         "held[2, 0]",
     ),
-    "own views": ("0", "[(it := np.ones(4))[1:], it]", "state.held[1][1] = 7", "held[0][0]"),
+    "own views": (
+        "0",
+        "(lambda it: [it[1:], it])(np.ones(4))",
+        "state.held[1][1] = 7",
+        "held[0][0]",
+    ),
     "declared column": (
         "0; state.column = np.ones((3, 3))[:, 1]",
         "state.column[1:]",

@@ -43,6 +43,8 @@ class Arrays:
         `find` takes an object that owns memory. If a new driver has that too, it gives an object in
         that memory which the point can refer to, after its path.
         """
+        if array is np.ma.masked:
+            return NotImplemented
         if type(array).__reduce__ is _REDUCE_MASKED:
             # NumPy would copy the items, the mask and the fill value.
             return masked, (type(array), np.ndarray.view(array, np.ndarray), {**vars(array)})

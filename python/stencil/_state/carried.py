@@ -12,6 +12,7 @@ that is declared for its buffers may hold the model's clock too.
 import os
 import sys
 from collections.abc import Iterator
+from itertools import takewhile
 from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
@@ -37,7 +38,7 @@ class Surroundings:
     def __init__(self, caller: FrameType, state: Any) -> None:
         self.variables, self.describer, self._state = Variables(caller), Describer(), state
         self._code_of_state: dict[str, Any] = {}
-        self._unsteady: list[Any] = []
+        self._unsteady: dict[str, Any] = {}
         """The cached functions whose results depend on when they were first called."""
         self._results: dict[int, Table] = {}
         """By id, each result that a cache has gained in the loop, as it was first seen."""
@@ -60,20 +61,21 @@ class Surroundings:
         rows = {table.numbers.get(id(it)) for it in changing if type(it) is not tuple}
         for function in _cached_functions(table):
             if rows & table.reached_from([table.numbers[id(function.__wrapped__)]]):
-                self._unsteady.append(function)
+                self._unsteady[show(table.path(table.numbers[id(function)]))] = function
 
     def roots(self) -> dict[str, Any]:
         """By label, the live variables, and the classes and functions that the state holds."""
         return self.variables.live() | self._code_of_state
 
-    def inside(self) -> Table:
-        """The data that the state holds."""
+    def inside(self, declared: dict[str, Any] | None = None) -> Table:
+        """The data that the state holds, or that some objects which it has `declared` hold."""
 
         def describe(thing: Any) -> Description:
             return Description(None) if isinstance(thing, CODE) else describer.outlined(thing)
 
         describer = Describer()
-        return Table({"state": self._state}, describe)
+        more = {f"state.{path}": it for path, it in (declared or {}).items()}
+        return Table({"state": self._state} | more, describe)
 
     def table(self) -> Table:
         """All that the script can reach now, without going through what is declared."""
@@ -87,7 +89,8 @@ class Surroundings:
 
     def obstacle(self, table: Table) -> str | None:
         """Why a driver could not skip to where the script is as in `table`, and the remedy."""
-        changed = [f"`{show(it)}`" for it in differences(self._before, table.rows)]
+        paths = differences(self._before, table.rows)
+        changed = [f"`{show((*takewhile(lambda step: step[0] != PART, it),))}`" for it in paths]
         for key, roots in self._scratch(table):
             if key in scratch.captured and self._rows(roots) != self._scratch_before.get(key):
                 changed += (f"`{it}`" for it in roots)
@@ -160,8 +163,8 @@ class Surroundings:
         roots["the environment"] = sorted(os.environ.items())
         roots["the set of the job's fields"] = len(self._job._fields)
         roots["a library's set-up"] = self._job._launcher.setup_count
-        for it in self._unsteady:
-            roots.setdefault(f"what `{it.__name__}` has cached", []).append(it.cache_info().misses)
+        for name, function in self._unsteady.items():
+            roots[f"what `{name}` has cached"] = function.cache_info().misses
         return Table(roots, self.describer.compared).rows
 
 

@@ -43,7 +43,13 @@ def describe(thing: Any) -> Description:
             reduced = thing.__reduce_ex__(4)
             if isinstance(reduced, str):
                 return made_of(reduced, [getattr(thing, "__wrapped__", None)])
-            return made_of(None, [*reduced[1:3], *([*(it or ())] for it in reduced[3:5])])
+            held = [*reduced[1:3]]
+            if type(state := held[-1]) is dict:
+                # Some classes add their own constants to what each instance pickles.
+                held[-1] = {
+                    k: it for k, it in state.items() if it is not getattr(kind, str(k), ...)
+                }
+            return made_of(None, [*held, *([*(it or ())] for it in reduced[3:5])])
     if kind.__name__ in _WRAPPERS:
         return made_of(None, gc.get_referents(thing))
     held = [] if is_listed(kind.__module__) else attributes(namespace(thing))

@@ -1,6 +1,7 @@
 """Notices a driver that has its names in another order, since items are restored by position."""
 
 import re
+from collections import Counter
 from collections.abc import Iterable
 from typing import Any
 
@@ -10,7 +11,7 @@ from stencil._capture.descriptions import ATTRIBUTE, ITEM
 from stencil._capture.table import Table, show
 from stencil.errors import Refused
 
-_NAMES_MAX = 10_000
+_NAMES_MAX = 1000
 
 
 def names(table: Table, positioned: Iterable[Any]) -> dict[str, list[Any]]:
@@ -19,20 +20,23 @@ def names(table: Table, positioned: Iterable[Any]) -> dict[str, list[Any]]:
     for it in positioned:
         is_sequence = isinstance(it, list | tuple)
         lengths.update(it.shape if isinstance(it, np.ndarray) else [len(it)] if is_sequence else ())
-    return {
-        show(table.path(row)): [*it]
-        for row, it in enumerate(table.things)
-        if row and isinstance(it, list | tuple | set | frozenset | dict)
-        if len(it) in lengths and 1 < len(it) <= _NAMES_MAX
-        # Declared objects and scratch do not show their lengths or their keys.
-        if isinstance(table.rows[row].own, int | list) and all(type(k) in (str, int) for k in it)
-    }
+    found = {}
+    for row, it in enumerate(table.things):
+        is_labels = isinstance(it, np.ndarray) and it.ndim == 1 and it.dtype.kind in "iOU"
+        # Declared objects and scratch show only a path, or nothing.
+        is_shown = not isinstance(table.rows[row].own, str | None)
+        is_collection = is_labels or isinstance(it, list | tuple | set | frozenset | dict)
+        if is_shown and is_collection and len(it) in lengths and 1 < len(it) <= _NAMES_MAX:
+            members = it.tolist() if is_labels else [*it]
+            if all(type(member) in (str, int) for member in members):
+                found[show(table.path(row))] = members
+    return found
 
 
 def check_names(then: dict[str, list[Any]], table: Table) -> None:
     """Refuses a script in which one of its `names` has the same members in another order."""
     for path, now in names(table, then.values()).items():
-        if path in then and now != then[path] and {*now} == {*then[path]}:
+        if path in then and now != then[path] and Counter(now) == Counter({*then[path]}):
             raise Refused(
                 f"`{path}` had the order {then[path]} when the state was saved, so items of the "
                 "state could get each other's contents. Make it a list in that order, or rename it "

@@ -13,7 +13,7 @@ from stencil._driver.core import JobCore
 from stencil._state import edits, legacy, order, references, saved_code, ties
 from stencil._state.carried import Surroundings
 from stencil._state.declared import Declared
-from stencil._state.describing import is_ours, is_scratch, may_change
+from stencil._state.describing import Describer, is_ours, is_scratch, may_change
 from stencil._state.pickling import PROTOCOL, Pickler, Unpickler
 from stencil.errors import BadInput, Refused
 from stencil.values import Withdrawn
@@ -22,7 +22,7 @@ Point = tuple[bytes, list[Any]]
 """Its data, and the scalars to which that refers."""
 
 _MARK = b"stencil state 2\n"
-"""It comes before a pickle of the ties, and of the state's own pickle. Earlier points lack it."""
+"""A point without this has a single pickle, which holds the state with the other entries."""
 _SIMPLE = (type(None), int, float, complex, str, np.number, np.bool_)
 
 
@@ -70,31 +70,37 @@ class Codec:
         """
         point, copied = self._encode(step, table, more)
         if held := self._held_elsewhere(copied):
-            inside = self._around.inside()
-            rows = [inside.numbers[id(it)] for it in held if id(it) in inside.numbers]
-            raise HeldElsewhere(f"`{show(inside.path(min(rows, default=1)))}`")
+            # What this table leaves out is a library's own bookkeeping.
+            inside = self._around.inside(self._declared.in_place)
+            if rows := [inside.numbers[id(it)] for it in held if id(it) in inside.numbers]:
+                raise HeldElsewhere(f"`{show(inside.path(min(rows)))}`")
         return point
 
     def without_state(self, more: dict[str, Any]) -> Point:
         """A first point from which a new driver goes on with its own first state."""
-        saved = {"step": 0, "variables": {}, "contents": {}, "generators": None, **more}
-        parts: Any = ([], {}), {}, pickle.dumps(saved, PROTOCOL)
-        return _MARK + pickle.dumps(parts, PROTOCOL), []
+        saved = {"step": 0, "generators": None, "ties": ([], {}), "names": {}}
+        return _packed(saved | more, pickle.dumps({"variables": {}, "contents": {}}, PROTOCOL)), []
 
     def restore(self, data: bytes, scalars: list[Any]) -> dict[str, Any]:
         """Puts the saved variables back, and returns all that the point holds."""
         around, table = self._around, self._around.table()
         variables = dict(around.variables.others()) | around.roots()
         tied: dict[int, Any] | legacy.Reader
+        saved: dict[str, Any] = {}
         if data.startswith(_MARK):
-            shared, names, data = pickle.loads(data[len(_MARK) :])
-            order.check_names(names, table)
-            tied = ties.resolve(shared, variables, around.describer, self._first.numbers)
+            saved, data = pickle.loads(data[len(_MARK) :])
+            order.check_names(saved["names"], table)
+            # Paths may lead through what only this script declares.
+            describer, ends = Describer(), {*saved["declared"]}
+            describer.declared = {
+                k: at for k, at in around.describer.declared.items() if at in ends
+            }
+            tied = ties.resolve(saved["ties"], variables, describer, self._first.numbers)
         else:
             things = {id(it): it for it in table.things + self._first.things}.values()
             tied = legacy.Reader(variables, [*things], self._declared, self._first.numbers)
         unpickler = Unpickler(data, scalars, self._job, self._declared, self._code, tied)
-        saved: dict[str, Any] = unpickler.load()
+        saved |= unpickler.load()
         self.is_lenient = isinstance(tied, legacy.Reader) or saved.get("is lenient", False)
         aliases = order.aliases(table, around.describer.declared)
         order.check_aliases(saved.get("other names", {}), aliases)
@@ -121,9 +127,9 @@ class Codec:
         saved = {
             "step": step,
             "inputs": self._inputs,
-            "variables": {**vars(self._state)},
             saved_code.MARK: True,
             "is lenient": self.is_lenient,
+            "declared": [*describer.declared.values()],
             "shared": [*self._shared],
             "other names": order.aliases(table, describer.declared),
             "loose": self._save_loose(),
@@ -131,20 +137,21 @@ class Codec:
         }
         pickler = Pickler(self._declared, self._code, table, self._around.cached())
         try:
-            pickler.dump(saved | self._declared.save() | more)
+            pickler.dump({"variables": {**vars(self._state)}} | self._declared.save())
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
         pickler.arrays.check_lenders(pickler.copied.values())
         edges = ties.edges_to(pickler.tied, table) if pickler.tied else []
-        for row in pickler.tied - self._digests.keys():
+        # An item at a position may have changed places with another, so all of it is compared.
+        rows = pickler.tied | {row for _, step, row in edges if ties.is_position(step)}
+        for row in rows - self._digests.keys():
             self._digests[row] = ties.digest(table.things[row], describer.portable)
         shared = {
-            row: (show(table.path(row)), table.rows[row].kind, self._digests[row])
-            for row in pickler.tied
+            row: (show(table.path(row)), table.rows[row].kind, self._digests[row]) for row in rows
         }
         positioned = self._first.things + [table.things[row] for *_, row in edges]
-        parts = (edges, shared), order.names(table, positioned), pickler.file.getvalue()
-        point = _MARK + pickle.dumps(parts, PROTOCOL), pickler.scalars
+        saved |= {"ties": (edges, shared), "names": order.names(table, positioned)}
+        point = _packed(saved | more, pickler.file.getvalue()), pickler.scalars
         return point, [*(pickler.copied | pickler.arrays.owners).values()]
 
     def _held_elsewhere(self, suspects: list[Any]) -> list[Any]:
@@ -185,6 +192,10 @@ class Codec:
         for name in saved.keys() & first.keys():
             why = f"`{name}` was assigned in steps that were skipped; keep it in the stencil.State"
             space[name] = next(iter(saved[name]), Withdrawn(self._job._native, why))
+
+
+def _packed(entries: dict[str, Any], state: bytes) -> bytes:
+    return _MARK + pickle.dumps((entries, state), PROTOCOL)
 
 
 def _is_simple(thing: Any) -> bool:

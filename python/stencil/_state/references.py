@@ -28,7 +28,7 @@ def held_elsewhere(
     References from `owners`, and from all that they reach, are accounted for. So are those from
     some `variables`, which are given with their values. The caller must have no others.
     """
-    known, counts = _walk([*owners, *(it for _, it in variables)])
+    known, counts = _walk([*suspects, *owners, *(it for _, it in variables)])
     # Each variable refers to its value, and so does its entry in the list.
     counts.update(id(it) for _, it in variables * 2)
     counts.update(map(id, suspects))

@@ -68,6 +68,11 @@ def edges_to(rows: Iterable[int], table: Table) -> list[Edge]:
     return edges
 
 
+def is_position(step: Step) -> bool:
+    """Whether a step is an index, or a key that is no string."""
+    return step[0] in (ITEM, VALUE) and type(step[1]) is not str
+
+
 def digest(thing: Any, describe: Describe) -> bytes:
     """That of the data that `thing` reaches, and of how that is shared."""
     text = repr(Table({"": thing}, describe).rows)
