@@ -822,7 +822,8 @@ def test_a_later_cell_finds_what_skipped_steps_assigned(cluster, every_step_is_s
         space = {"job": job, "stencil": stencil, "day": None, "row": [], "other": []}
         stencil.scratch(space)
         text = f"for n in job.steps({steps}, stencil.State()):\n if n == 3: day, row = n, [n]"
-        linecache.cache[cell := f"<cell {steps}>"] = 0, None, text.splitlines(True), cell
+        cell = f"<cell {steps}>"
+        linecache.cache[cell] = 0, None, text.splitlines(True), cell
         exec(compile(text, cell, "exec"), space)
         return space
 
