@@ -60,7 +60,7 @@ pub use backend::{Backend, Interrupt};
 pub use cluster::{Cluster, Events, Key, Status, job_spec};
 pub use error::{Error, Exit, Misuse, Result};
 pub use handle::{FieldRef, KernelRef, Scope, SubsetRef, TopologyRef, Value, Variable};
-pub use job::{DriverState, History, Job, TilingBasis};
+pub use job::{Bookmark, DriverState, History, Job, TilingBasis};
 pub use launch::{Captured, Launch, Param};
 pub use monitor::{Monitor, Progress};
 pub use reference::ReferenceBackend;

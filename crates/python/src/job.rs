@@ -47,6 +47,9 @@ pub struct Job {
     claim: Option<Claim>,
 }
 
+#[pyclass(frozen)]
+struct Bookmark(client::Bookmark);
+
 struct Driver {
     job: client::Job,
     checksum: Option<KernelRef>,
@@ -479,6 +482,24 @@ impl Job {
 
     fn begin_repeat(&self) -> PyResult<u64> {
         Ok(self.call(client::Job::begin_repeat)?.0)
+    }
+
+    fn bookmark(&self, scope: u64) -> PyResult<Bookmark> {
+        Ok(Bookmark(self.driver()?.job.bookmark(client::Scope(scope))))
+    }
+
+    fn rewind(&self, bookmark: &Bookmark) -> PyResult<()> {
+        self.call(|job| job.rewind(&bookmark.0))
+    }
+
+    fn block_fingerprint(&self) -> PyResult<(u32, u32)> {
+        let fingerprint = self.driver()?.job.block_fingerprint();
+        Ok((fingerprint.code, fingerprint.data))
+    }
+
+    #[staticmethod]
+    fn pow_fingerprint() -> u64 {
+        stencil_model::Arithmetic::pow_fingerprint()
     }
 
     fn skippable_scope(&self) -> PyResult<u64> {

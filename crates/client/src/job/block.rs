@@ -21,6 +21,7 @@ const REGISTERS_MAX: u32 = 16 * 1024;
 /// The variable that counts the random streams used in this iteration.
 const STREAMS: usize = 0;
 
+#[derive(Clone)]
 pub(super) struct OpenBlock {
     body: Body,
     args: Vec<Arg>,
@@ -39,6 +40,7 @@ pub(super) struct OpenBlock {
     carried: BTreeMap<usize, Register>,
 }
 
+#[derive(Clone)]
 struct OpenScope {
     id: Scope,
     /// Whether a break from it has been issued.

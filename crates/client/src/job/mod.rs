@@ -31,7 +31,7 @@ use stencil_protocol::{Incarnation, JobId};
 use self::block::{OpenBlock, Place};
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
-pub use self::scopes::History;
+pub use self::scopes::{Bookmark, History};
 use self::scratch::ScratchFields;
 pub use self::tiling::TilingBasis;
 use crate::handle::Owner;
