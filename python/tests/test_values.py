@@ -86,13 +86,13 @@ def test_the_rest_of_arithmetic_and_numpys_functions(job):
         assert float(compute(total)) == compute(18)
 
 
-def test_a_power_that_the_driver_reads_has_pythons_bits(job):
+def test_a_power_that_the_workers_compute_has_pythons_bits(job):
     job.graph(1)
     numbers = np.random.default_rng(0).random(20_000).tolist()
     hard = [x for x in numbers if x**0.5 != math.sqrt(x) or x**2 != x * x]
     for number, exponent in itertools.product([*hard[:20], 0.0, 3, math.inf], (0.5, 2)):
         with job.repeat(1) as loop:
-            power = (variable := job.variable(number)) ** exponent
+            power = (variable := job.variable(number)) ** exponent * 1
             variable += 1
             loop.until(job.variable(True))
         assert str(power) == str(number**exponent)

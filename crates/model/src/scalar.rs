@@ -1,9 +1,12 @@
 //! Parameters, reduced values, and the arithmetic that workers do on them.
 
 use std::cmp::Ordering;
+use std::hint::black_box;
+use std::sync::LazyLock;
 
 use derive_more::FromStr;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A 64-bit float, an integer from -2^63 to 2^64 - 1, or a boolean. As in NumPy, the type goes with
 /// the value: reductions and arithmetic give an exact integer when all their inputs are integers,
@@ -132,7 +135,7 @@ impl From<i128> for Scalar {
     }
 }
 
-/// An operation on two scalars, `a` and `b`. Only those that IEEE 754 defines to the last bit.
+/// An operation on two scalars, `a` and `b`. IEEE 754 defines all but the powers to the last bit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, FromStr)]
 #[from_str(rename_all = "snake_case")]
 pub enum Arithmetic {
@@ -175,9 +178,36 @@ pub enum Arithmetic {
     Floor,
     /// A float `a` rounded up. Any other is unchanged.
     Ceil,
+    /// `a ** 2` as in Python, which for a float calls the C library's `pow`. `b` is the driver's
+    /// [`Arithmetic::pow_fingerprint`], or the integer 0 if any machine will do.
+    PowerTwo,
+    /// `a ** 0.5`, in the same way.
+    PowerHalf,
+}
+
+/// The C library's `pow`. The compiler would turn a constant exponent into exact operations.
+fn pow(base: f64, exponent: f64) -> f64 {
+    base.powf(black_box(exponent))
 }
 
 impl Arithmetic {
+    /// A hash of what this machine gives for many powers. Two versions of `pow` differ for about
+    /// one argument in a thousand.
+    pub fn pow_fingerprint() -> u64 {
+        static FINGERPRINT: LazyLock<u64> = LazyLock::new(|| {
+            let bases = (0..50_000_u64).map(|n| xxh3_64(&n.to_le_bytes()) as f64 / 1e18);
+            let powers = bases.flat_map(|base| [pow(base, 2.0), pow(base, 0.5)]);
+            powers.fold(0, |hash, power| xxh3_64_with_seed(&power.to_le_bytes(), hash))
+        });
+        *FINGERPRINT
+    }
+
+    /// Whether this machine could give other bits than the driver that has issued it with `b`.
+    pub fn differs_from_driver(self, b: Scalar) -> bool {
+        matches!(self, Self::PowerTwo | Self::PowerHalf)
+            && ![0, Self::pow_fingerprint()].contains(&b.u64())
+    }
+
     /// The result.
     pub fn apply(self, a: Scalar, b: Scalar) -> Scalar {
         let (x, y) = (a.f64(), b.f64());
@@ -218,6 +248,9 @@ impl Arithmetic {
                 None => Scalar { kind: a.kind, ..Scalar::canonical(x.abs()) },
             },
             Self::Sqrt => Scalar::canonical(x.sqrt()),
+            Self::PowerTwo if a.is_float() => Scalar::canonical(pow(x, 2.0)),
+            Self::PowerTwo => Self::Multiply.apply(a, a),
+            Self::PowerHalf => Scalar::canonical(pow(x, 0.5)),
             Self::Less => test(Ordering::is_lt),
             Self::LessOrEqual => test(Ordering::is_le),
             Self::Equal => test(Ordering::is_eq),
