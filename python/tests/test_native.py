@@ -111,19 +111,13 @@ int teams(stencil_task *task) {
 BY_HAND = """#include <omp.h>
 #include "stencil.h"
 int by_hand(stencil_task *task) {
-  int items = 0, parts[4] = {-9, -9, -9, -9};
+  int items = 0, in_clause = stencil_integer(task, 0);
+  omp_set_num_threads(stencil_integer(task, 1));
+  #pragma omp parallel num_threads(in_clause) reduction(+:items)
+  for (int i = omp_get_thread_num(); i < 8; i += in_clause) items++;
   #pragma omp parallel reduction(+:items)
-  items += 100;
-  #pragma omp parallel num_threads(4) reduction(+:items)
-  for (int i = omp_get_thread_num(); i < 8; i += 4) items++;
-  omp_set_num_threads(4);
-  #pragma omp parallel
-  {
-    parts[omp_get_thread_num()] = 0;
-    #pragma omp for
-    for (int i = 0; i < 8; i++) parts[omp_get_thread_num()]++;
-  }
-  stencil_contribute(task, 0, items + parts[0] + parts[1] + parts[2] + parts[3]);
+  for (int i = omp_get_thread_num(); i < 100; i += omp_get_num_threads()) items++;
+  stencil_contribute(task, 0, items);
   return STENCIL_OK;
 }"""
 
@@ -136,9 +130,14 @@ def test_openmp_has_one_thread_whatever_a_kernel_asks_for(venue, tmp_path):
         assert float(job.launch(library.teams, reduce="max")) == 210
 
 
-def test_but_one_that_numbers_its_threads_gets_those_that_it_asks_for(venue, tmp_path):
+def test_but_one_that_numbers_its_threads_may_ask_for_no_team(venue, tmp_path):
     (tmp_path / "hand.c").write_text(BY_HAND)
     library = stencil.build(tmp_path / "hand.c", flags=["-fopenmp"])
     with stencil.Job(**venue) as job:
         job.graph(2)
-        assert float(job.launch(library.by_hand, reduce="max")) == 116
+        assert float(job.launch(library.by_hand, 1, 1, reduce="max")) == 108
+    refusal = "asks OpenMP for 4 threads.*Remove `num_threads`"
+    for threads in (4, 1), (1, 4):
+        with pytest.raises(stencil.JobFailed, match=refusal), stencil.Job(**venue) as job:
+            job.graph(2)
+            job.launch(library.by_hand, *threads, reduce="max")

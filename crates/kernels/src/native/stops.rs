@@ -61,13 +61,19 @@ pub fn note_output(bytes: &[u8]) {
 
 /// Replaces `exit`. In a thread or a process that the kernel has started, it does exit.
 pub extern "C" fn exit(status: c_int) -> ! {
-    if LANDING.get().is_null() || PROCESS.with(|id| *id != std::process::id()) {
-        // SAFETY: this is the call that the user's code made.
-        unsafe { libc::exit(status) };
+    fail_task(|| reason(status));
+    // SAFETY: this is the call that the user's code made.
+    unsafe { libc::exit(status) }
+}
+
+/// Makes [`catch`] fail at once, from a function that the user's code has called. It returns only
+/// if this thread is not inside `catch`.
+pub fn fail_task(reason: impl FnOnce() -> String) {
+    if !LANDING.get().is_null() && PROCESS.with(|id| *id == std::process::id()) {
+        REASON.set(reason());
+        // SAFETY: `catch` is still running, and the frames in between have nothing to drop.
+        unsafe { longjmp(LANDING.get(), 1) }
     }
-    REASON.set(reason(status));
-    // SAFETY: `catch` is still running, and the frames in between have nothing to drop.
-    unsafe { longjmp(LANDING.get(), 1) }
 }
 
 fn reason(status: c_int) -> String {
