@@ -95,7 +95,8 @@ impl Chooser<'_> {
         }
     }
 
-    /// Lower is better: few cells on cuts, about the wanted count, and no core short of a tile.
+    /// Lower is better: few cells on cuts, about the wanted count, no core short of a tile, and no
+    /// square tile on a coast.
     fn penalty(&self, tiles: &[u32], wanted: f64) -> f64 {
         let count: f64 = tiles.iter().map(|&tiles| f64::from(tiles)).product();
         let cut = |(&tiles, &cells): (&u32, &u64)| f64::from(tiles) / cells as f64;
@@ -103,7 +104,16 @@ impl Chooser<'_> {
         // With land, the number of tiles at sea is not known here.
         let per_core = count / f64::from(self.resources.cores.max(1));
         let uneven = if self.sea_share < 1.0 { 0.0 } else { (per_core.ceil() / per_core).ln() };
-        surface.ln() + (count / wanted).ln().abs() + 4.0 * uneven
+        let square = if self.sea_share < 1.0 && self.may_be_square(tiles) { 0.2 } else { 0.0 };
+        surface.ln() + (count / wanted).ln().abs() + 4.0 * uneven + square
+    }
+
+    /// Whether a tile may have as many cells or faces on two of its axes. On a coast, a kernel
+    /// with unlabelled terms would then run twice.
+    fn may_be_square(&self, tiles: &[u32]) -> bool {
+        let fewest = |axis: usize| self.shape[axis] / u64::from(tiles[axis]);
+        let most = |axis: usize| self.shape[axis].div_ceil(tiles[axis].into()) + 1;
+        (0..tiles.len()).any(|a| (0..a).any(|b| fewest(a) <= most(b) && fewest(b) <= most(a)))
     }
 }
 
@@ -132,6 +142,18 @@ mod tests {
     fn a_slow_network_gets_finer_tiles() {
         assert_eq!(tiles(&[2048, 3072], 1, [4, 32, 40]), [8, 12]);
         assert_eq!(tiles(&[2048, 4096], 1, [4, 32, 2000]), [12, 24]);
+    }
+
+    #[test]
+    fn a_grid_with_land_gets_no_square_tiles() {
+        for (shape, cores) in [([1024, 1024], 4), ([1080, 1440], 48), ([180, 360], 16)] {
+            for workers in 1..20 {
+                let resources = Resources { workers, cores: cores + workers, round_trip_us: 50 };
+                let tuning = GrainTuning::DEFAULT;
+                let it = Chooser { shape: &shape, width: 1, sea_share: 0.7, resources, tuning };
+                assert!(!it.may_be_square(&it.choose()), "{shape:?} on {resources:?}");
+            }
+        }
     }
 
     #[test]
