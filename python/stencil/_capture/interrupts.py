@@ -4,7 +4,6 @@ Python ignores an exception in the callback of a weak reference. The dictionarie
 callbacks that are written in Python. Those of the dictionaries here are not, so run no handlers.
 """
 
-import dis
 import inspect
 import signal
 import sys
@@ -12,14 +11,13 @@ import traceback
 import weakref
 from collections.abc import Iterator, MutableMapping
 from contextlib import AbstractContextManager
-from functools import cache, lru_cache, partial, wraps
+from functools import cache, partial, wraps
 from types import CodeType, FrameType, FunctionType, MethodType, TracebackType
 from typing import Any, Generic, TypeVar
 
 Key = TypeVar("Key")
 Value = TypeVar("Value")
 
-_REBINDS = ("STORE_FAST", "STORE_DEREF", "DELETE_FAST", "DELETE_DEREF")
 _handlers: set[CodeType] = set()
 
 
@@ -61,19 +59,10 @@ def _is_handling(frame: FrameType) -> bool:
     given += more if rest and type(more := values.get(rest)) is tuple else ()
     if frame.f_back and any(it is frame.f_back for it in given):
         return True
-    if not _rebinds_a_parameter(frame.f_code):
-        return False
+    # It may have assigned to that parameter, or deleted it.
     for number in signal.valid_signals():
         _note(signal.getsignal(number))
     return frame.f_code in _handlers
-
-
-@lru_cache(maxsize=1024)
-def _rebinds_a_parameter(code: CodeType) -> bool:
-    names, rest, _ = inspect.getargs(code)
-    targets = (it.argval for it in dis.get_instructions(code) if it.opname.startswith(_REBINDS))
-    # From Python 3.13, one instruction may name two variables.
-    return any({*names, rest} & set(it if type(it) is tuple else [it]) for it in targets)
 
 
 def pass_on(error: Exception) -> None:

@@ -1,14 +1,13 @@
 """Ends the jobs that a script leaves open, as the end of a `with` block would."""
 
 import atexit
-import dis
 import os
 import sys
 import threading
 import traceback
 from contextlib import AbstractContextManager
 from types import FrameType
-from typing import Any, NoReturn
+from typing import Any, NoReturn, cast
 
 from stencil.errors import Error
 
@@ -16,23 +15,19 @@ Job = AbstractContextManager[Any]
 
 _opened_by: dict[Job, int] = {}
 """The id of the process that opened each job, since a forked child must not end it."""
-_script: FrameType | None = None
-"""The main thread's outermost frame, which shows afterwards whether the script ran to its end."""
 _plain_exit = sys.exit
 _last_exit: tuple[Any, list[tuple[FrameType, int]]] | None = None
 """What `sys.exit` was last given, and the frames that led to it, each with its instruction."""
 
 
 class UnknownExit(BaseException):
-    """Stands for a `SystemExit` whose code is not known yet. Python tells exit handlers none."""
+    """Stands for the end of a script whose exit code is not known yet. Python does not tell exit
+    handlers whether it ran to its last line or raised `SystemExit`."""
 
 
 def add(job: Job) -> None:
     """Notes that `job` is open."""
-    global _script
     _opened_by[job] = os.getpid()
-    frames = _stack(sys._current_frames().get(threading.main_thread().ident or 0))
-    _script = frames[-1] if frames else None
     if sys.exit is _plain_exit:
         sys.exit = _noted_exit
 
@@ -78,11 +73,9 @@ def end_all(error: BaseException | None) -> None:
             raise
 
 
-def _what_ended_the_script() -> BaseException | None:
-    if (raised := getattr(sys, "last_value", None)) is not None or _script is None:
-        return raised
-    if dis.opname[_script.f_code.co_code[_script.f_lasti]].startswith("RETURN_"):
-        return None
+def _what_ended_the_script() -> BaseException:
+    if (raised := getattr(sys, "last_value", None)) is not None:
+        return cast(BaseException, raised)
     # If a frame has moved on since, it may have caught that exit and raised another.
     if _last_exit and all(frame.f_lasti == at for frame, at in _last_exit[1]):
         return SystemExit(_last_exit[0])
