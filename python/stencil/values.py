@@ -14,14 +14,17 @@ import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 
 from stencil import _native
+from stencil._capture.platform import compares_machines
 from stencil._driver.notebook import Described
-from stencil._lints import stalls
-from stencil._lints.rebinding import alias
+from stencil._lints import aliases, stalls
 from stencil.errors import BadInput, Error
 from stencil.task import Array
 
 ITEMS_MAX = 10_000
 """The most bins of a reduction, or items of an array in a launch. Each goes through the log."""
+
+made_in_loops: dict[_native.Job, list[Value]] = {}
+"""For each job that is in a `for` loop over `Job.repeat`, the values that were made there."""
 
 
 class Value(Described):
@@ -37,13 +40,23 @@ class Value(Described):
     `|`, `+` and `*` are logical, and so is `~`; with an integer, a boolean counts as 0 or 1.
     """
 
-    __slots__ = ("_handle", "_job", "_seen", "_uses")
+    __slots__ = ("_handle", "_job", "_place", "_refusal", "_seen")
     __hash__ = None  # type: ignore[assignment]
 
     def __init__(self, job: _native.Job, handle: _native.Value) -> None:
-        self._job, self._handle = job, handle
-        self._uses = 0
+        self._handle = handle
+        self._begin(job)
+
+    def _begin(self, job: _native.Job) -> None:
+        self._job = job
         self._seen: float | None = None
+        self._refusal: str | None = None
+        """If it may not be used, the reason."""
+        self._place = -1
+        """Its index in `made_in_loops`, while it is there."""
+        if (made := made_in_loops.get(job)) is not None:
+            self._place = len(made)
+            made.append(self)
 
     @staticmethod
     def _from_saved(job: _native.Job, saved: _native.Value | float) -> Value:
@@ -52,7 +65,8 @@ class Value(Described):
         return Value(job, handle)
 
     def _operand(self) -> _native.Value:
-        self._uses += 1
+        if self._refusal:
+            raise BadInput(self._refusal)
         return self._handle
 
     def _compute(self, arithmetic: str, first: Value | float, second: Value | float) -> Value:
@@ -155,9 +169,9 @@ class Value(Described):
 
     def __pow__(self, other: Value | float) -> Any:
         if (type(other) is int and other == 2) or (type(other) is float and other == 0.5):
-            base = self._operand()
-            made = self._job.compute("multiply" if other == 2 else "sqrt", base, self._operand())
-            return Power(Value(self._job, made), Value(self._job, base), other)
+            # A worker whose C library gives other powers than the driver's is left out of the job.
+            library = self._job.pow_fingerprint() if compares_machines() else 0
+            return self._compute("power_two" if other == 2 else "power_half", self, library)
         return self._number() ** _awaited(other)
 
     def __rpow__(self, other: float) -> Any:
@@ -278,11 +292,12 @@ class Variable(Value):
     __slots__ = ("_variable", "_was_set")
 
     def __init__(self, job: _native.Job, initial: Value | float) -> None:
-        self._job, self._variable = job, job.variable(operand(initial))
-        self._uses, self._was_set, self._seen = 0, False, None
+        self._variable, self._was_set = job.variable(operand(initial)), False
+        self._begin(job)
 
     def _operand(self) -> _native.Value:
-        self._uses += 1
+        if self._refusal:
+            raise BadInput(self._refusal)
         return self._job.get(self._variable)
 
     def _peek(self) -> Value | float:
@@ -296,7 +311,7 @@ class Variable(Value):
 
     def set(self, value: Value | float) -> None:
         """Makes it hold `value` from here on."""
-        if mistake := alias(self, self._was_set):
+        if mistake := self._refusal or aliases.mistake(self, self._was_set):
             raise BadInput(mistake)
         self._job.assign(self._variable, operand(value))
         self._was_set, self._seen = True, None
@@ -342,22 +357,19 @@ class Power(Value):
 class Withdrawn(Value):
     """Takes the place of a notebook's variable whose value is not known, and refuses every use."""
 
-    __slots__ = ("_why",)
+    __slots__ = ()
 
     def __init__(self, job: _native.Job, why: str) -> None:
-        self._job, self._why, self._uses = job, why, 0
-
-    def _operand(self) -> NoReturn:
-        raise BadInput(self._why)
+        self._job, self._refusal = job, why
 
     def __reduce__(self) -> NoReturn:
-        self._operand()
+        raise BadInput(self._refusal)
 
     def __getattr__(self, name: str) -> NoReturn:
-        raise AttributeError(name) if name[0] == "_" else BadInput(self._why)
+        raise AttributeError(name) if name[0] == "_" else BadInput(self._refusal)
 
     def _facts(self) -> dict[str, object]:
-        return {"why": self._why}
+        return {"why": self._refusal}
 
 
 @dataclass(frozen=True)

@@ -106,7 +106,8 @@ pub enum Misuse {
     #[error("no kernel called `{name}` is built in; use one of [{}], or ship its code", known.join(", "))]
     UnknownKernel { name: String, known: Vec<String> },
     #[error(
-        "cannot {0} inside a repeat loop or a branch, which the workers run without the driver; do it afterwards"
+        "cannot {0} inside a repeat loop or a branch, which the workers run without the driver; do it afterwards. \
+         A loop ends with `until` or `break_if`, and stays open if Python's `break` leaves it"
     )]
     InsideLoop(&'static str),
     #[error(

@@ -1,7 +1,7 @@
 """Reads the variables of running code without changing anything that it can see.
 
-Before Python 3.13, `frame.f_locals` refreshes the dictionary that `locals()` gave, and has the next
-trace write that back into the variables. So there they are read from the frame's memory, whose
+Before Python 3.13, `frame.f_locals` refreshes the dictionary that `locals()` gave, and has a
+debugger write that back into the variables. So there they are read from the frame's memory, whose
 layout is fixed in each of those two versions. A probe confirms it first.
 """
 
@@ -20,7 +20,6 @@ _IS_FUNCTION = 1
 _WORD = ctypes.sizeof(ctypes.c_void_p)
 # These are offsets in CPython's `PyFrameObject`, and then in its `_PyInterpreterFrame`.
 _DATA = object.__basicsize__ + _WORD
-_WRITES_BACK = _DATA + 2 * _WORD + 6
 _MAPPING = (3 if sys.version_info < (3, 12) else 5) * _WORD
 _SLOTS = 8 * _WORD + 8
 
@@ -42,10 +41,8 @@ def _has_known_layout() -> bool:
 
     frame = (running := probe(object, probe)).gi_frame  # type: ignore[attr-defined]
     try:
-        data, before = _peek(id(frame) + _DATA), _peek(id(frame) + _WRITES_BACK, 1)
-        wanted = [0, id(frame.f_locals), 1, id(object), id(probe)]
-        flag, slots = _peek(id(frame) + _WRITES_BACK, 1), (_SLOTS, _SLOTS + _WORD)
-        return wanted == [before, _peek(data + _MAPPING), flag, *(_peek(data + it) for it in slots)]
+        data, wanted = _peek(id(frame) + _DATA), [id(frame.f_locals), id(object), id(probe)]
+        return wanted == [_peek(data + it) for it in (_MAPPING, _SLOTS, _SLOTS + _WORD)]
     except OSError:
         return False
     finally:
@@ -55,8 +52,6 @@ def _has_known_layout() -> bool:
 _READS_MEMORY = (
     sys.implementation.name == "cpython" and sys.version_info < (3, 13) and _has_known_layout()
 )
-CAN_BE_TRACED = _READS_MEMORY or sys.version_info >= (3, 13)
-"""Whether a trace may use this module."""
 
 
 def variable(frame: FrameType, name: str) -> Any:
@@ -78,12 +73,6 @@ def local_variables(frame: FrameType) -> Any:
 def is_global(frame: FrameType) -> bool:
     """Whether its variables are those of its module."""
     return (_mapping(frame) if _READS_MEMORY else frame.f_locals) is frame.f_globals
-
-
-def forbid_writing_back(frame: FrameType) -> None:
-    """Keeps a trace from doing so for the sake of other code that has read `f_locals`."""
-    if _READS_MEMORY:
-        ctypes.c_bool.from_address(id(frame) + _WRITES_BACK).value = False
 
 
 def _local(frame: FrameType, name: str) -> Any:

@@ -4,8 +4,9 @@
 //! from it may never be made, so it counts only until that scope ends. Values, variables and
 //! the contents of scratch fields all follow this rule.
 
-use stencil_model::{Arithmetic, Record, Scalar};
+use stencil_model::{Arithmetic, Fingerprint, Record, Scalar};
 
+use super::block::OpenBlock;
 use crate::{Job, Misuse, Param, Result, Scope, Value};
 
 /// What one call to [`Job::record`] was given, each time that the workers came to it.
@@ -16,6 +17,9 @@ pub struct History {
     /// The first values that it was given. Slots beyond `count` hold zero.
     pub slots: Vec<Value>,
 }
+
+/// A place inside a loop, to which a driver can [go back](Job::rewind).
+pub struct Bookmark(OpenBlock, Scope);
 
 impl Job {
     /// Has the workers repeat what `body` issues until the value that it returns is not zero, or until
@@ -112,6 +116,29 @@ impl Job {
         let scope = self.block.end_scope(done, max_rounds)?;
         self.scratch.on_end_of_scope(scope);
         Ok(())
+    }
+
+    /// The present place, which must be inside `scope`.
+    pub fn bookmark(&self, scope: Scope) -> Bookmark {
+        Bookmark(self.block.clone(), scope)
+    }
+
+    /// Takes back all that has been issued since `bookmark`. The driver must not use the values and
+    /// variables that it has made meanwhile. It can then run a loop's body again, and see from
+    /// [`Job::block_fingerprint`] whether that issues the same.
+    pub fn rewind(&mut self, Bookmark(block, scope): &Bookmark) -> Result<()> {
+        if !(block.is_open(*scope) && self.block.is_open(*scope)) {
+            return Err(Misuse::ScopeHasEnded.into());
+        }
+        self.block = block.clone();
+        self.fingerprinter.split_off(self.block.contents().0);
+        Ok(())
+    }
+
+    /// A digest of what has been issued since the last cut.
+    pub fn block_fingerprint(&self) -> Fingerprint {
+        let (body, args) = self.block.contents();
+        self.fingerprinter.so_far(body, args)
     }
 
     /// Whether a loop or a branch has begun and not ended.

@@ -1,0 +1,144 @@
+"""Tables of all the Python state that a loop or a branch can reach."""
+
+import dataclasses
+import io
+import os
+import pickle
+import random
+import sys
+from collections.abc import Callable, Mapping
+from types import FunctionType, ModuleType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+from stencil import _native
+from stencil._capture import code_names, descriptions, fortran, introspect, scratch
+from stencil._capture.descriptions import ATOMS, ATTRIBUTE, CELL, Description
+from stencil._capture.guards import copy_of
+from stencil._capture.interrupts import WeakKeys
+from stencil._capture.origin import is_listed, is_users
+from stencil._capture.table import Table
+from stencil.values import Vector
+
+GLOBAL = "global"
+"""The kind of step from a function to a global variable that it names."""
+OUTER = (GLOBAL, CELL)
+
+_LARGE_BYTES = 1 << 16
+_LONG_ITEMS = 64
+_LEFT_OUT = Description(None)
+_checksums: WeakKeys[_native.Memory, Any] = WeakKeys()
+
+
+class Reach:
+    """Makes tables that can be compared with each other.
+
+    They follow functions to the global variables that those name. Of an installed module, they
+    have the variables whose names occur in any code that the first table has reached.
+    """
+
+    def __init__(self, words: frozenset[str], identify: Callable[[Any], Any]) -> None:
+        """`words` are the block's own. `identify` describes an object of Stencil's."""
+        self._words, self._identify = {*words}, identify
+        self._imports: list[str] | None = None
+        self._has_met_a_module = False
+        self.copies: list[_native.Memory] = []
+        """While these live, the next table need not read the same large arrays again."""
+
+    def table(self, variables: Mapping[str, Any]) -> Table:
+        """That of these variables, and of the state that any code can reach."""
+        while True:
+            count = len(self._words)
+            imports = self._named_modules() if self._imports is None else self._imports
+            roots = {f"sys.modules[{it!r}]": sys.modules.get(it) for it in imports}
+            table = Table({**variables, **roots, **_surroundings()}, self._describe)
+            is_whole = count == len(self._words) or not self._has_met_a_module
+            if self._imports is not None or (is_whole and imports == self._named_modules()):
+                self._imports = imports
+                return table
+
+    def _named_modules(self) -> list[str]:
+        """Those that a function or the block may import for itself."""
+        named = (it for it in self._words if it in sys.modules and it != "__main__")
+        return sorted(it for it in named if not is_listed(it))
+
+    def _describe(self, thing: Any) -> Description:
+        if scratch.is_declared(thing) and type(thing) is not FunctionType:
+            return _LEFT_OUT
+        kind = type(thing)
+        if kind is FunctionType:
+            return self._function(thing)
+        if kind is list and len(thing) > _LONG_ITEMS and ATOMS.issuperset(map(type, thing)):
+            return Description(_pickled_by_value(thing))
+        if kind is np.ndarray and thing.nbytes > _LARGE_BYTES and thing.base is None:
+            return self._large_array(thing)
+        if issubclass(kind, ModuleType):
+            return self._module(thing)
+        if is_handle(kind):
+            return Description(self._identify(thing))
+        if thing is sys.stdout or thing is sys.stderr:
+            return _LEFT_OUT
+        if fortran.is_fortran(thing):
+            found = fortran.variables(thing).items()
+            return Description(None, [((ATTRIBUTE, name), fortran.bits(it)) for name, it in found])
+        if introspect.is_compiled(thing):
+            return Description(None, [((ATTRIBUTE, "py_func"), introspect.body_of_compiled(thing))])
+        return descriptions.describe(thing)
+
+    def _function(self, function: FunctionType) -> Description:
+        space = function.__globals__
+        own, children = descriptions.describe(function)
+        if not is_listed(module := space.get("__name__")):
+            names = code_names.names(function.__code__)
+            self._words.update(names.words if self._imports is None else ())
+            named = (((GLOBAL, it), space[it]) for it in names.globals if it in space)
+            children = [*children, *named]
+        declared = {(it, name) for at, name in scratch.variables if at == module for it in OUTER}
+        return Description(own, [it for it in children if it[0] not in declared])
+
+    def _module(self, module: ModuleType) -> Description:
+        space = descriptions.namespace(module)
+        name = space.get("__name__")
+        if not is_users(module):
+            self._has_met_a_module = True
+            space = {it: space[it] for it in self._words & space.keys()}
+        if is_listed(name):
+            kinds = (*ATOMS, ModuleType)
+            space = {key: it for key, it in space.items() if type(it) in kinds}
+        kept = {key: it for key, it in space.items() if (name, key) not in scratch.variables}
+        return Description(name, descriptions.attributes(kept))
+
+    def _large_array(self, array: Any) -> Description:
+        if not introspect.is_flat(array):
+            return descriptions.describe(array)
+        self.copies.append(memory := copy_of(array))
+        if memory not in _checksums:
+            _checksums[memory] = _native.checksum(memory.copy, 0)
+        return Description((array.shape, array.strides, array.dtype, _checksums[memory]))
+
+
+def is_handle(kind: type) -> bool:
+    """Whether it is one of Stencil's classes whose objects stand for a part of a job."""
+    if not str(kind.__module__).startswith("stencil."):
+        return False
+    compares_by_value = dataclasses.is_dataclass(kind) and "__eq__" in vars(kind)
+    holds_data = issubclass(kind, tuple | SimpleNamespace | Vector)
+    return kind.__name__ == "NativeKernel" or not (holds_data or compares_by_value)
+
+
+def _pickled_by_value(atoms: list[Any]) -> bytes:
+    pickler = pickle.Pickler(file := io.BytesIO())
+    pickler.fast = True
+    pickler.dump(atoms)
+    return file.getvalue()
+
+
+def _surroundings() -> dict[str, Any]:
+    """Libraries draw from the global generators too, as SciPy's distributions do."""
+    return {
+        "random": hash(random.getstate()),
+        "np.random": pickle.dumps(np.random.get_state(legacy=False)),
+        "os.environ": hash(frozenset(vars(os.environ)["_data"].items())),
+        "os.getcwd()": os.readlink("/proc/self/cwd"),
+    }
