@@ -71,6 +71,8 @@ int digest(stencil_task *task) {
     memcpy(&bits, &COLUMN(field)[k], sizeof bits);
     terms[i * sea.shape[1] + j] += scramble(bits ^ item_key(sea, i, j, k)) >> 44;
   }
+  stencil_shape_terms(task, sea.shape, 2);
+  stencil_grid_axes(task, (int[]){0, 1}, 2);
   stencil_contribute_all(task, 0, terms, sea.shape[0] * sea.shape[1]);
   free(terms);
   return STENCIL_OK;

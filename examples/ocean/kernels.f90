@@ -59,6 +59,7 @@ contains
     type(stencil_task) :: task
     real(dp), pointer, contiguous :: rise(:, :, :)
     call stencil_read(task, 1, rise)
+    call stencil_subtotal(task)  ! Nothing changes on land, so land is never the maximum.
     call stencil_contribute(task, 1, last_change(size(rise, 1) - 2 * wide, size(rise, 2) - 2 * wide, rise))
     change = STENCIL_OK
   end function
@@ -94,9 +95,9 @@ contains
     call stencil_read(task, 3, cells); call stencil_read(task, 4, dz)
     do k = 1, size(dz)
       volume = wet(k, cells(:, :, LEVELS)) * (dz(k) + merge(eta, 0.0_dp, k == 1)) / cells(:, :, PER_AREA)
-      call stencil_contribute(task, 1, volume, bin=k)
-      call stencil_contribute(task, 2, volume * t(:, :, k, TEMPERATURE), bin=k)
-      call stencil_contribute(task, 3, volume * t(:, :, k, SALT), bin=k)
+      call stencil_grid_axes(task, [1, 2]); call stencil_contribute(task, 1, volume, bin=k)
+      call stencil_grid_axes(task, [1, 2]); call stencil_contribute(task, 2, volume * t(:, :, k, TEMPERATURE), bin=k)
+      call stencil_grid_axes(task, [1, 2]); call stencil_contribute(task, 3, volume * t(:, :, k, SALT), bin=k)
     end do
     inventory = STENCIL_OK
   end function

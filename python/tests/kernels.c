@@ -119,9 +119,12 @@ int c_by_band(stencil_task *task) {
       terms[n] = STENCIL_AT1(double, weights, level) * STENCIL_AT3(double, u, j, i, level);
       bins[n] = STENCIL_AT2(int32_t, band, j, i), ones[n] = 1;
     }
+    stencil_shape_terms(task, band.shape, 2);
     stencil_contribute_binned(task, 0, terms, cells, &level, 1);
+    stencil_shape_terms(task, band.shape, 2);
     stencil_contribute_binned(task, 1, terms, cells, bins, cells);
   }
+  stencil_shape_terms(task, band.shape, 2);
   stencil_contribute_binned_i64(task, 2, ones, cells, bins, cells);
   return STENCIL_OK;
 }

@@ -113,8 +113,12 @@ def test_a_kernel_that_depends_on_its_rectangle_fails_the_job(venue, kernel):
     [
         # Even where every subtotal happens to be exact.
         (lambda sea, distance, _: (sea * 0.0).sum(), "sum", "one by one"),
-        (lambda sea, distance, _: sea[0, 0] * 1.0 + sea.size, "max", "another value"),
-        (lambda sea, distance, _: distance.min(), "min", "land must not count"),
+        (
+            lambda sea, distance, _: stencil.subtotal(sea[0, 0] * 1.0 + sea.size),
+            "max",
+            "another value",
+        ),
+        (lambda sea, distance, _: stencil.subtotal(distance.min()), "min", "land must not count"),
     ],
 )
 def test_a_reduction_that_depends_on_the_tiles_fails_the_job(venue, kernel, reduce, phrase):

@@ -3,14 +3,11 @@
 The fields have as many levels as some of these tiles have rows, columns or cells.
 """
 
-import ctypes
 import re
-import sys
-import threading
-from contextlib import suppress
 
 import numpy as np
 import pytest
+from support import run
 
 import stencil
 from stencil import TASK, Bins, subtotal, terms
@@ -273,7 +270,7 @@ def test_native_terms_by_level_and_histograms(kernels, language, tiles):
         cases += [("levels", at_sea(DATA[it], (1, 2), sea).sum(), it, tiles, sea) for it in "tuv"]
     for name, wanted, *how in cases:
         assert reduced(getattr(kernels, f"{language}_{name}_labelled"), *how) == wanted
-        if how[0] == "t":
+        if (how[0], language) == ("t", "f"):
             assert reduced(getattr(kernels, f"{language}_{name}"), *how) == wanted
         else:
             check_right_or_refused(wanted, getattr(kernels, f"{language}_{name}"), *how)
@@ -295,132 +292,143 @@ def test_labels_and_refusals_reach_the_workers(cluster):
     np.testing.assert_array_equal(by_level, DATA["u"].sum(axis=(1, 2)))
 
 
+def for_fortran(array):
+    return array.T.copy()
+
+
 @pytest.mark.parametrize(
-    ("kernel", "names", "wanted"),
+    ("kernel", "names", "axes"),
     [
-        (lambda h: (2 * h).T, "h", 2 * DATA["h"][SEA].sum()),
-        (lambda h, task: (h * task.sea).T, "h TASK", DATA["h"][SEA].sum()),
-        (lambda t: np.moveaxis(t, 0, -1), "t", DATA["t"][:, SEA].sum()),
-        (lambda t: t.T * DZ, "t", (DATA["t"][:, SEA].T * DZ).sum()),
-        (lambda u, v: u.swapaxes(1, 2), "u v", at_sea(DATA["u"], (1, 2), SEA).sum()),
-        (lambda h: (2 * h).T.copy(), "h", 2 * DATA["h"][SEA].sum()),
-        (lambda h: (h * np.ones((8, 8))).T, "h", DATA["h"][SEA].sum()),
-        # These are only laid out in another order.
-        (lambda h: h.ravel("F").reshape(h.shape[::-1], order="F"), "h", DATA["h"][SEA].sum()),
-        (lambda h: h.T.copy().T, "h", DATA["h"][SEA].sum()),
-        (lambda h: np.asfortranarray(h), "h", DATA["h"][SEA].sum()),
-        (lambda h: h[:, np.arange(h.shape[1])], "h", DATA["h"][SEA].sum()),
-        (lambda last: last[..., np.arange(LEVELS)], "last", DATA["last"][SEA].sum()),
+        (lambda h: (2 * h).T, "h", (1, 0)),
+        (lambda h: for_fortran(2 * h), "h", (1, 0)),
+        (lambda t: np.moveaxis(t, 0, -1), "t", (0, 1)),
+        (lambda t: t.T * DZ, "t", (1, 0)),
+        (lambda u, v: u.swapaxes(1, 2), "u v", (2, 1)),
+        (lambda h: h.ravel("F").reshape(h.shape[::-1]), "h", (1, 0)),
+        # These are sound, but only on tiles of one shape.
+        (lambda h: h.reshape(-1, 64).reshape(h.shape), "h", (0, 1)),
+        (lambda h: h @ np.eye(len(h), dtype=int), "h", (0, 1)),
     ],
 )
-def test_axes_that_were_moved_on_a_square_tile_are_followed(kernel, names, wanted):
-    assert reduced(kernel, names, (2, 2), SEA) == wanted
-
-
-def is_a_true_tile(h):
-    return any(np.array_equal(h, DATA["h"][j : j + 8, i : i + 8]) for j in (0, 8) for i in (0, 8))
-
-
-def waits_on_other_tiles(h):
-    if not is_a_true_tile(h):
-        threading.Event().wait()
-    return np.asfortranarray(h)
-
-
-def spins_on_other_tiles(h):
-    while not is_a_true_tile(h):
-        pass
-    return np.asfortranarray(h)
+def test_terms_that_do_not_follow_a_square_tile_need_a_label(kernel, names, axes):
+    with pytest.raises(stencil.JobFailed, match=r"one row of cells less.*stencil\.terms"):
+        reduced(kernel, names, (2, 2), SEA)
+    wanted = at_sea(kernel(*map(DATA.get, names.split())), axes, SEA).sum()
+    assert reduced(lambda *it: terms(kernel(*it), axes), names, (2, 2), SEA) == wanted
 
 
 @pytest.mark.parametrize(
     "kernel",
-    [
-        lambda h: np.asfortranarray(h * np.ones((8, 8))),
-        lambda h: np.asfortranarray(h * len(np.fromfile(sys.executable, np.uint8, 1))),
-        lambda h: np.linalg.solve(np.eye(8), h.T).T,
-        waits_on_other_tiles,
-        spins_on_other_tiles,
-    ],
+    [lambda h: h.T.copy().T, np.asfortranarray, lambda h: h[:, np.arange(h.shape[1])]],
 )
-def test_terms_in_fortrans_order_count_as_usual_if_the_kernel_cannot_be_tried(kernel):
+def test_but_not_those_that_are_only_laid_out_in_another_order(kernel):
     assert reduced(kernel, "h", (2, 2), SEA) == DATA["h"][SEA].sum()
 
 
-def test_one_kernels_moved_axes_say_nothing_of_its_other_calls(job):
-    def either(values, moves):
-        return values.T if moves else np.asfortranarray(values)
+def test_every_task_is_tried(venue):
+    def late(task, h):
+        return for_fortran(h) if (task.iteration, task.partition) == (2, 3) else h.copy()
 
-    grid = job.grid(SEA.shape, (2, 2), mask=SEA, dims=("y", "x"))
-    for name, moves in (("t", 1), ("t", 0), ("last", 0)):
-        field = grid.field(f"{name}{moves}", DATA[name], dims=FIELDS[name][0])
-        wanted = DATA[name][(..., SEA) if name == "t" else SEA].sum()
-        assert float(job.launch(either, field, moves, reduce="sum")) == wanted
-
-
-def test_nor_does_a_call_whose_flag_left_them_in_place(job):
-    def either(h, moves):
-        return h.T.copy() if moves else h.copy()
-
-    h = job.grid(SEA.shape, (2, 2), mask=SEA).field("h", DATA["h"])
-    for moves in False, True, False, np.True_:
-        assert float(job.launch(either, h, moves, reduce="sum")) == DATA["h"][SEA].sum()
-
-
-def test_a_new_flag_does_not_forget_that_a_number_has_moved_them():
-    def either(h, flag, moves):
-        return h.T.copy() if moves else h.copy()
-
-    # Each process has its own memory of that, and here one runs all the tasks.
-    with stencil.Job(reference=True) as job:
-        h = job.grid(SEA.shape, (2, 2), mask=SEA).field("h", DATA["h"])
-        for flag, moves in (True, 1), (False, 0), (False, 1):
-            assert float(job.launch(either, h, flag, moves, reduce="sum")) == DATA["h"][SEA].sum()
-
-
-def test_a_kernel_may_move_its_axes_in_some_steps_or_tiles():
-    def by_step(task, h):
-        return h.copy() if task.iteration % 2 else h.T.copy()
-
-    def by_tile(task, h):
-        return h.copy() if task.partition % 2 else h.T.copy()
-
-    # A process sees this only if its first call is one that moves them.
-    with stencil.Job(reference=True) as job:
+    refusal = r"partition 3 at iteration 2.*stencil\.terms"
+    with pytest.raises(stencil.JobFailed, match=refusal), stencil.Job(**venue) as job:
         h = job.grid(SEA.shape, (2, 2), mask=SEA).field("h", DATA["h"])
         for _ in job.steps(3):
-            for kernel in by_step, by_tile:
-                assert float(job.launch(kernel, TASK, h, reduce="sum")) == DATA["h"][SEA].sum()
+            assert float(job.launch(late, TASK, h, reduce="sum")) == DATA["h"][SEA].sum()
 
 
-def test_the_trial_of_moved_axes_cannot_act_through_compiled_code(job, tmp_path):
-    def marks(h):
-        ctypes.CDLL(None).mkdir(bytes(tmp_path / str(is_a_true_tile(h))), 0o700)
-        return h.T
+TRIED = """
+#include <stdio.h>
+#include <stencil.h>
+static int contribute(stencil_task *task, int is_transposed, int has_shape, int is_labelled) {
+  stencil_array h = stencil_write(task, 0, STENCIL_I64, 2);
+  int64_t terms[16 * 16], shape[] = {h.shape[is_transposed], h.shape[!is_transposed]};
+  for (int64_t j = 0; j < h.shape[0]; j++)
+    for (int64_t i = 0; i < h.shape[1]; i++)
+      terms[is_transposed ? i * shape[1] + j : j * shape[1] + i] = ++STENCIL_AT2(int64_t, h, j, i);
+  if (has_shape) stencil_shape_terms(task, shape, 2);
+  if (is_labelled) stencil_grid_axes(task, (int[]){is_transposed, !is_transposed}, 2);
+  stencil_contribute_i64(task, 0, terms, shape[0] * shape[1]);
+  return STENCIL_OK;
+}
+int sound(stencil_task *task) { return puts("ran"), contribute(task, 0, 1, 0); }
+int flat(stencil_task *task) { return contribute(task, 1, 0, 0); }
+int transposed(stencil_task *task) { return contribute(task, 1, 1, 0); }
+int labelled(stencil_task *task) { return contribute(task, 1, 1, 1); }
 
-    h = job.grid(SEA.shape, (2, 2), mask=SEA).field("h", DATA["h"])
-    assert float(job.launch(marks, h, reduce="sum")) == DATA["h"][SEA].sum()
-    assert (tmp_path / "True").exists() and not (tmp_path / "False").exists()
+int coldest(stencil_task *task) {
+  stencil_array h = stencil_read(task, 0, STENCIL_I64, 2);
+  for (int64_t j = 0; j < h.shape[0]; j++)
+    for (int64_t i = 0; i < h.shape[1]; i++) {
+      if (stencil_integer(task, 1)) {
+        if (!STENCIL_AT2(int64_t, h, j, i)) continue;
+        stencil_subtotal(task);
+      }
+      stencil_contribute(task, 0, STENCIL_AT2(int64_t, h, j, i));
+    }
+  return STENCIL_OK;
+}
+"""
+LEAVES_NO_TRACE = """
+import logging, numpy as np, stencil
+sea, work = np.random.default_rng(0).random((16, 16)) < 0.7, stencil.scratch(np.zeros(64))
+
+def sound(h):
+    h += 1
+    print("ran")
+    logging.warning("logged")
+    return np.add(h, 0, out=work[: h.size].reshape(h.shape))
+
+with stencil.Job() as job:
+    h = job.grid(sea.shape, (2, 2), mask=sea).field("h", dtype=np.int64)
+    for count, kernel in enumerate([sound, stencil.build("tried.c").sound], 1):
+        assert job.launch(kernel, stencil.write(h), reduce="sum") == h.sum() == count * sea.sum()
+"""
 
 
-def test_the_trial_of_moved_axes_leaves_no_trace(job, tmp_path):
-    log = tmp_path / "log"
+def test_a_trial_leaves_no_trace(tmp_path):
+    (tmp_path / "tried.c").write_text(TRIED)
+    (tmp_path / "model.py").write_text(LEAVES_NO_TRACE)
+    shown = "".join(run("run", "model.py", "--reference", cwd=tmp_path))
+    assert (shown.count("ran\n"), shown.count("logged")) == (8, 4)
 
-    def logs(h):
-        h += 1
-        with suppress(OSError), open(log, "a") as file:
-            file.write(".")
-        return np.asfortranarray(h)
 
-    def counts(h):
-        h += 1
-        return h.T, (h.T, np.zeros(h.T.shape, int))
+@pytest.fixture(scope="module")
+def tried(tmp_path_factory):
+    (source := tmp_path_factory.mktemp("tried") / "tried.c").write_text(TRIED)
+    return stencil.build(source)
 
-    h = job.grid(SEA.shape, (2, 2), mask=SEA).field("h", DATA["h"])
-    assert float(job.launch(logs, stencil.write(h), reduce="sum")) == (DATA["h"] + 1)[SEA].sum()
-    total, binned = job.launch(counts, stencil.write(h), reduce=("sum", Bins(1)))
-    assert float(total) == binned.fetch()[0] == float(h.sum()) == (DATA["h"] + 2)[SEA].sum()
-    assert log.read_text() == "...."
+
+def on_coast(venue, tiles, kernel, use, *numbers, reduce="sum"):
+    with stencil.Job(**venue) as job:
+        h = job.grid(SEA.shape, tiles, mask=SEA).field("h", DATA["h"] * SEA)
+        return float(job.launch(kernel, use(h), *numbers, reduce=reduce))
+
+
+def test_native_terms_that_are_transposed_or_flat_need_a_label(venue, tried):
+    for kernel, tiles, why in (tried.transposed, (2, 2), "row"), (tried.flat, (2, 4), "flattened"):
+        with pytest.raises(stencil.JobFailed, match=f"{why}.*stencil_grid_axes"):
+            on_coast(venue, tiles, kernel, stencil.write)
+        assert on_coast(venue, tiles, tried.labelled, stencil.write) == (DATA["h"] + 1)[SEA].sum()
+
+
+def test_flattened_terms_must_keep_their_axes_only_on_a_coast():
+    with pytest.raises(stencil.JobFailed, match=r"flattened.*Return them with their axes"):
+        reduced(lambda h: (h + 1).ravel("F"), "h", (2, 4), SEA)
+    assert reduced(lambda h: h + 1, "h", (2, 4), SEA) == (DATA["h"] + 1)[SEA].sum()
+    assert reduced(lambda h: (h + 1).ravel("F"), "h", (2, 4), OPEN) == (DATA["h"] + 1).sum()
+
+
+def test_a_kernel_that_takes_its_own_extreme_must_show_that_it_skips_land(tried):
+    def coldest(kernel, *more):
+        return on_coast({"reference": True}, (2, 2), kernel, stencil.halo, *more, reduce="min")
+
+    with pytest.raises(stencil.JobFailed, match=r"may include land.*stencil_subtotal"):
+        coldest(tried.coldest, 0)
+    with pytest.raises(stencil.JobFailed, match=r"may include land.*task\.sea.*stencil\.subtotal"):
+        coldest(lambda h, _: h[1:-1, 1:-1].min(), TASK)
+    assert coldest(tried.coldest, 1) == 1 == DATA["h"][SEA].min()
+    assert coldest(lambda h, task: h[1:-1, 1:-1][task.sea].min(), TASK) == 1
+    assert coldest(lambda h, _: subtotal(h[h > 0].min()), TASK) == 1
 
 
 @pytest.mark.parametrize("options", [{}, {"star": True}, {"halo": 0}])

@@ -17,29 +17,6 @@ pub fn arm() -> io::Result<()> {
     install(filter())
 }
 
-/// Leaves the calling thread, which must be its process's only one, no way to wait, and none to act
-/// but through the descriptors and shared memory that it has. A wait for a lock or for another
-/// thread ends the process with no core file, and other calls fail.
-pub fn seal() -> io::Result<()> {
-    use libc::*;
-    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
-    let memory = [SYS_brk, SYS_mmap, SYS_mremap, SYS_munmap, SYS_mprotect, SYS_madvise];
-    let queries = [SYS_getpid, SYS_gettid, SYS_clock_gettime, SYS_getrandom];
-    let others = [SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_write, SYS_writev, SYS_exit_group];
-    let allowed = memory.into_iter().chain(queries).chain(others);
-    let mut filter = vec![load(0)];
-    filter.extend(allowed.flat_map(|call| [require(call as u32, 1), answer(SECCOMP_RET_ALLOW)]));
-    filter.extend([
-        require(SYS_futex as u32, 4),
-        argument(1),
-        require((FUTEX_WAKE | FUTEX_PRIVATE_FLAG) as u32, 1),
-        answer(SECCOMP_RET_ALLOW),
-        answer(SECCOMP_RET_KILL_PROCESS),
-        answer(SECCOMP_RET_ERRNO | EPERM as u32),
-    ]);
-    install(filter)
-}
-
 #[allow(unsafe_code)]
 fn install(mut filter: Vec<sock_filter>) -> io::Result<()> {
     let program = sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };

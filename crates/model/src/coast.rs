@@ -192,7 +192,8 @@ impl Coast {
     ///
     /// The array may have the shape of one of the task's fields; or else differ from that on
     /// unsplit axes, or be such a field's items in one row; or else have the grid's axes first.
-    /// A native kernel may also have joined only some of a field's axes.
+    /// A native kernel may also have joined only some of a field's axes. Joined axes are recognised
+    /// only so that they can be refused, and are not taken for a subtotal.
     pub(crate) fn usual(
         &self,
         shape: &[usize],
@@ -278,18 +279,33 @@ impl Coast {
         found
     }
 
-    /// Where a Python kernel's array of `shape` is usually taken to have the grid's axes, if they
-    /// would also fit in other places or in another order.
-    pub fn doubtful_axes(&self, shape: &[usize]) -> Option<Vec<usize>> {
-        let usual = self.usual(shape, false).ok()??;
-        let splits = self.extent().iter().fold(vec![Vec::new()], |splits, &cells| {
-            let places = || (0..shape.len()).filter(|&at| shape[at].wrapping_sub(cells) <= 1);
-            let longer =
-                |split: &Vec<usize>| Vec::from_iter(places().map(|at| [split, &[at][..]].concat()));
-            splits.iter().flat_map(longer).collect()
-        });
-        let is_rival = |it: &Vec<usize>| *it != usual.split && self.labelled(shape, it).is_ok();
-        splits.iter().any(is_rival).then_some(usual.split)
+    /// The grid's axes whose places an unlabelled array of `shape` does not show, because some other
+    /// axis is as long. Each comes with its usual place. Of two that could only be taken for each
+    /// other, as on a square tile, just the first is given.
+    pub fn doubtful_axes(&self, shape: &[usize]) -> Vec<(usize, usize)> {
+        let usual = self.usual(shape, false).ok().flatten().filter(|it| it.shape == shape);
+        let Some((usual, points)) = usual.as_ref().and_then(|it| Some((it, self.points_of(it)?)))
+        else {
+            return Vec::new();
+        };
+        let leaves_any_out = self.has_land() || points.own != points.extent;
+        let is_like_levels = |axis: usize| {
+            let has_it = |it: &Reading| it.unsplit().any(|at| it.shape[at] == points.extent[axis]);
+            leaves_any_out && self.layouts.iter().chain([usual]).any(has_it)
+        };
+        let could_swap = |a: usize, b: usize| {
+            let [mut extent, mut own] = [&points.extent, &points.own].map(Vec::clone);
+            extent.swap(a, b);
+            own.swap(a, b);
+            let would_matter = |it: &Points| self.has_land() || it.own != own;
+            self.points.iter().any(|it| it.extent == extent && would_matter(it))
+        };
+        let axes = usual.split.len();
+        let is_doubtful = |&axis: &usize| {
+            points.extent[axis] > 1
+                && (is_like_levels(axis) || (axis + 1..axes).any(|later| could_swap(axis, later)))
+        };
+        (0..axes).filter(is_doubtful).map(|axis| (axis, usual.split[axis])).collect()
     }
 
     fn sea_count(&self) -> usize {
@@ -375,6 +391,12 @@ impl Points {
 impl Reading {
     fn unsplit(&self) -> impl Iterator<Item = usize> {
         (0..self.shape.len()).filter(|at| !self.split.contains(at))
+    }
+
+    /// Whether an array of `shape` has joined some of its axes, and so has lost their order.
+    pub(crate) fn is_flattened_in(&self, shape: &[usize]) -> bool {
+        let axes = |shape: &[usize]| shape.iter().filter(|&&len| len > 1).count();
+        axes(shape) < axes(&self.shape)
     }
 
     /// The items that lie on `points`, if the grid's axes are out of order.

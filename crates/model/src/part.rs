@@ -88,6 +88,44 @@ impl Part {
     }
 }
 
+impl Task<'_> {
+    /// Gives `trial` a copy of this task that lacks the last cell along one of the grid's axes,
+    /// unless it has no other. The copies of its fields keep their full size, in case a kernel
+    /// counts on that.
+    pub fn with_shorter_copy<T>(
+        &self,
+        axis: usize,
+        trial: impl FnOnce(&mut Task<'_>) -> T,
+    ) -> Option<T> {
+        let whole = self.cells().filter(|cells| cells.extent[axis] > 1)?;
+        let mut cells = whole.clone();
+        cells.extent[axis] -= 1;
+        let copy = |(&field, stored): (&FieldId, &Buffer)| {
+            let Some(tile) = self.tile(field) else { return Some(stored.clone()) };
+            (tile.cells() == whole).then(|| {
+                let stored = &stored[self.window(field, stored.len())];
+                let mut copy = Buffer::reserved(stored.len());
+                tile.read(&tile.around(&cells, tile.width), stored, &mut copy);
+                copy.resize(stored.len());
+                copy
+            })
+        };
+        let Launch { reads, writes, .. } = self.launch;
+        let copies = reads.iter().chain(writes).zip(self.stored()).map(copy);
+        let mut writes = copies.collect::<Option<Vec<_>>>()?;
+        let reads = Vec::from_iter(writes.drain(..reads.len()).map(Arc::new));
+        let mut reductions = Vec::from_iter(self.reductions.iter().map(Accumulator::emptied));
+        Some(trial(&mut Task {
+            part: Some(&cells),
+            is_in_place: false,
+            reads: &reads,
+            writes: &mut writes,
+            reductions: &mut reductions,
+            ..*self
+        }))
+    }
+}
+
 fn part_of(whole: &Task<'_>, field: FieldId, cells: &Rectangle) -> Tile {
     whole.schema.part(field, cells).expect("only launches on tiled fields have parts")
 }

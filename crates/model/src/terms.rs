@@ -2,7 +2,8 @@
 //!
 //! Terms may say what they are, with a [`Label`]. Otherwise their shape has one usual meaning, but
 //! may have others, for example where a tile has as many rows as there are levels. Such terms are
-//! refused unless every meaning gives the same total.
+//! refused unless every meaning gives the same total. So are terms for each cell that have been
+//! flattened, since nothing shows their order.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -79,6 +80,15 @@ impl<T: Copy + Default + PartialEq, Bin: Copy + Into<i64>> Terms<'_, T, Bin> {
         if self.label.is_none() {
             let rivals = self.rivals(coast, usual.as_ref(), totals);
             self.check_rivals(counted, &rivals, totals, &add)?;
+            match &usual {
+                Some(it) if it.is_flattened_in(self.shape) && !Self::are_all(counted, &all) => {
+                    return Err(self.flattened());
+                }
+                None if coast.has_land() && !totals[0].is_sum() && !self.has_used_sea() => {
+                    return Err(self.extreme_may_be_land());
+                }
+                _ => {}
+            }
         }
         self.add_runs(counted, totals, &add)
     }
@@ -100,6 +110,14 @@ impl<T: Copy + Default + PartialEq, Bin: Copy + Into<i64>> Terms<'_, T, Bin> {
             }
         }
         Ok(())
+    }
+
+    fn are_all(runs: &[Range<usize>], all: &Range<usize>) -> bool {
+        runs.iter().map(Range::len).sum::<usize>() == all.len()
+    }
+
+    fn has_used_sea(&self) -> bool {
+        matches!(self.contributor, Contributor::Python { has_used_sea: true, .. })
     }
 
     fn can_leave_land_out(&self, coast: &Coast) -> bool {
@@ -219,6 +237,41 @@ impl<T: Copy + Default + PartialEq, Bin: Copy + Into<i64>> Terms<'_, T, Bin> {
             self.label_names()[0]
         )
         .into()
+    }
+
+    /// Land that holds zero does no harm to a sum, but may well be a minimum or a maximum.
+    fn extreme_may_be_land(&self) -> KernelError {
+        let remedy = match self.contributor {
+            Contributor::Native => {
+                "skip the cells on land, and call stencil_subtotal before each contribution to say so"
+            }
+            Contributor::Python { .. } => {
+                "select `tile[task.sea]`. If it leaves land out in another way, say so by returning \
+                 stencil.subtotal(result)"
+            }
+        };
+        format!(
+            "what it gives to a minimum or a maximum may include land; give one array with a term \
+             for each cell, from which Stencil leaves land out, or {remedy}. If these terms of shape \
+             {:?} are such an array, say which of their axes are the grid's, with {}",
+            self.shape,
+            self.label_names()[0]
+        )
+        .into()
+    }
+
+    fn flattened(&self) -> KernelError {
+        let keep = match self.contributor {
+            Contributor::Native => "Keep their axes, which in C takes stencil_shape_terms",
+            Contributor::Python { .. } => "Return them with their axes",
+        };
+        KernelError::ambiguous(format!(
+            "its terms of shape {:?} look like those of a tile that has been flattened, and nothing \
+             shows in which order, so it is not known which of them lie on land or on a face that \
+             another tile counts. {keep}. {}",
+            self.shape,
+            self.how_to_label()
+        ))
     }
 
     fn how_to_label(&self) -> String {

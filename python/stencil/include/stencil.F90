@@ -277,7 +277,8 @@ contains
   end subroutine
 
   !> Says that all of the next terms count, even if there are as many as the tile has cells. Call it
-  !> for a histogram, or for the packed items of the cells at sea.
+  !> for a histogram, for the packed items of the cells at sea, and for a minimum or a maximum from
+  !> which the kernel has left land out itself.
   subroutine stencil_subtotal(task)
     type(stencil_task) :: task
     call stencil_grid_axes(task, [integer ::])

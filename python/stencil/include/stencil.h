@@ -113,27 +113,29 @@ static inline int64_t stencil_integer(stencil_task *t, int arg) {
 }
 
 /* Adds terms to one of the launch's reductions. A sum of them is exact. On a grid with a mask by
- * cell, give a whole tile's terms in one call, in row-major order, and land is left out. */
+ * cell, give a whole tile's terms in one call, after stencil_shape_terms, and land is left out. */
 static inline void stencil_contribute_all(stencil_task *t, int reduction, const double *terms,
                                           int64_t count) {
   t->calls.contribute(t, reduction, terms, count);
 }
 
-/* Gives the shape of the next terms that are contributed, such as a field's `shape`. Call it if their
- * count alone would not tell which of the launch's fields they are laid out like. */
+/* Gives the shape of the next terms that are contributed, such as a field's `shape`. They are in
+ * row-major order. Terms for each cell need this on a grid with land or with staggered fields. */
 static inline void stencil_shape_terms(stencil_task *t, const int64_t *shape, int axes) {
   t->calls.shape_terms(t, shape, axes);
 }
 
 /* Says which axes of that shape are the grid's, in order. The next terms then have one for each of
  * the tile's cells or faces along those: land is left out, and a shared face counts once. The shape
- * of the cells or of a field needs no such call, but one level of a staggered field does. */
+ * of the cells or of a field needs no such call, but one level of a staggered field does. Without
+ * it, a task on a square coastal tile is run twice. */
 static inline void stencil_grid_axes(stencil_task *t, const int *axes, int count) {
   t->calls.label_terms(t, axes, count);
 }
 
 /* Says that all of the next terms count, even if there are as many as the tile has cells. Call it
- * for a histogram, or for the packed items of the cells at sea. */
+ * for a histogram, for the packed items of the cells at sea, and for a minimum or a maximum from
+ * which the kernel has left land out itself. */
 static inline void stencil_subtotal(stencil_task *t) { t->calls.label_terms(t, 0, 0); }
 
 static inline void stencil_contribute(stencil_task *t, int reduction, double term) {

@@ -13,7 +13,7 @@ use stencil_model::{
     RandomStream, Task, Terms, TopologyId, messages,
 };
 
-use super::stops;
+use super::{stops, trial};
 use crate::signature::AXES_MAX;
 use crate::signature::{Argument, Signature, readers};
 use crate::view::View;
@@ -49,6 +49,7 @@ pub struct Call<'a, 'b> {
     shape_of_terms: ([usize; TERM_AXES_MAX], usize),
     /// What those terms are, if it has said. Axes are numbered as the kernel does.
     label: Option<Label>,
+    is_trial: bool,
 }
 
 /// `stencil_array`.
@@ -108,6 +109,7 @@ const TABLE: Table = Table {
 pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<(), KernelError> {
     let (partition, iteration) = (task.partition.0.into(), task.iteration.0 as i64);
     let coast = if task.reductions.is_empty() { None } else { Coast::of(task) };
+    trial::forget_shapes();
     let (generators, made) = Default::default();
     let mut call = Call {
         partition,
@@ -121,6 +123,7 @@ pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<
         coast,
         shape_of_terms: Default::default(),
         label: None,
+        is_trial: trial::is_running(),
     };
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
     // On Linux, `catch_unwind` keeps no state that a jump over it would lose.
@@ -214,6 +217,12 @@ impl Call<'_, '_> {
         let mut label = self.label.take();
         if let (Some(Label::GridAxes(split)), 1) = (&mut label, self.first) {
             *split = split.iter().rev().map(|&axis| shape.len().wrapping_sub(axis)).collect();
+        }
+        if label.is_none() && shape.len() > 1 && (self.coast.is_some() || self.is_trial) {
+            trial::note_shape(shape);
+        }
+        if self.is_trial {
+            return;
         }
         let cells = label.as_ref().and_then(|_| self.task.cells());
         let start: usize = counts[..index].iter().map(|count| count.unwrap_or(1)).sum();
