@@ -150,9 +150,7 @@ impl Host {
             let totals = unused.split_off_mut(..count.unwrap_or(1)).expect("each bin has a total");
             match result.add_to(totals, (self.coast.as_ref(), self.cells.as_ref()), contributor)? {
                 Ok(()) => {}
-                Err(why) if why.is_ambiguous => {
-                    return self.mailbox.post(&Reply::Ambiguous(&why.message)).map_err(broken);
-                }
+                Err(why) if why.is_ambiguous => return self.ambiguous(&why.message),
                 Err(why) => return self.failed(&why.message),
             }
         }
@@ -180,8 +178,8 @@ impl Host {
     }
 
     /// [`Coast::doubtful_axes`].
-    fn doubtful_axes(&self, shape: Vec<usize>) -> Option<Vec<usize>> {
-        self.coast.as_ref()?.doubtful_axes(&shape)
+    fn doubtful_axes(&self, shape: Vec<usize>) -> Vec<(usize, usize)> {
+        self.coast.as_ref().map_or(Vec::new(), |coast| coast.doubtful_axes(&shape))
     }
 
     /// For each argument of the current task, a bit for each of its axes that is a grid's.
@@ -198,6 +196,10 @@ impl Host {
 
     fn failed(&mut self, why: &str) -> PyResult<()> {
         self.mailbox.post(&Reply::Failed(why)).map_err(broken)
+    }
+
+    fn ambiguous(&mut self, why: &str) -> PyResult<()> {
+        self.mailbox.post(&Reply::Ambiguous(why)).map_err(broken)
     }
 
     fn unlike(&mut self, difference: &str, variables: Vec<(String, String)>) -> PyResult<()> {

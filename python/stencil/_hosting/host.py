@@ -7,7 +7,6 @@ import mmap
 import os
 import signal
 import sys
-import time
 import traceback
 from bdb import BdbQuit
 from collections.abc import Callable
@@ -20,7 +19,7 @@ from stencil import _native
 from stencil._capture.log_records import Sender
 from stencil._capture.origin import PACKAGE_FOLDER
 from stencil._capture.platform import UnlikeMachine
-from stencil._hosting import debugger, moved_axes, open_files
+from stencil._hosting import debugger, open_files, trial
 from stencil._hosting.loading import Kernels, Loaded
 from stencil._hosting.process import Outdated
 from stencil.errors import BadInput
@@ -66,7 +65,6 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
         open_files.catch_up()
         try:
             loaded, own = kernels.load(key, arguments)
-            began = time.monotonic()
             result = kernels.run(loaded, own)
         finally:
             _native.reset_float_modes()
@@ -78,11 +76,10 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
             [each._has_shown_sea for each in arguments if type(each) is Task] if bins else []
         )
         returned = terms(result, bins)
-        kernel: Any = loaded.function if isinstance(loaded, Loaded) else loaded
-        if bins and (signs := moved_axes.signs(code := getattr(kernel, "__code__", None), result)):
-            facts = arguments, own, began, code.co_names if code else ()
-            call = moved_axes.Call(lambda *it: terms(kernel(*it), bins), *facts)
-            moved_axes.label(returned, call, host, (key, printer.place[0], code, signs))
+        if bins and (doubts := trial.doubts(host, returned, result, own)):
+            kernel: Any = loaded.function if isinstance(loaded, Loaded) else loaded
+            given = arguments, own
+            trial.check(host, lambda *it: terms(kernel(*it), bins), given, returned, doubts)
         host.done(returned, any(uses_of_sea) if uses_of_sea else None, outputs)
     except UnlikeMachine as unlike:
         host.unlike(unlike.difference, unlike.variables)
@@ -90,6 +87,8 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
         host.outdated()
     except BdbQuit:
         host.failed("its debugger was quit, or has no input")
+    except trial.AmbiguousTerms as doubt:
+        host.ambiguous(str(doubt))
     except BadInput as mistake:
         host.failed(str(mistake))
     except BaseException as error:

@@ -103,7 +103,7 @@ impl Image {
     }
 
     /// Code that numbers its threads might do only a part of its work with fewer than it asks for.
-    fn allows_teams(&self) -> bool {
+    fn numbers_threads(&self) -> bool {
         self.user_files().any(|(_, elf)| elf.numbers_threads)
     }
 
@@ -148,7 +148,7 @@ impl Image {
             let of_streams = |name: &str| (!ships_cpp).then(|| streams::address_of(name)).flatten();
             let address_of = |name: &str| {
                 redirect::address_of(name)
-                    .or_else(|| openmp::address_of(name, self.allows_teams()))
+                    .or_else(|| openmp::address_of(name, self.numbers_threads()))
                     .or_else(|| of_voice(name))
                     .or_else(|| of_streams(name))
             };
@@ -285,7 +285,7 @@ impl Instance {
             variables,
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
-            threads: Threads::of(&library, image.allows_teams()),
+            threads: Threads::of(&library),
             thread_locals: thread_locals.collect(),
             has_output: false,
             has_streams: image.imports.iter().any(|it| it.starts_with("fopen") || it == "fdopen"),

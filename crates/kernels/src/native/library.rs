@@ -17,6 +17,7 @@ use super::context::Environment;
 use super::instance::{Function, Image, Instance, Voice};
 use super::setup::{Progress, Setups};
 use super::statics::Statics;
+use super::trial::Trials;
 use super::{Callable, NativeConfig};
 use crate::Role;
 
@@ -67,6 +68,7 @@ pub struct Library {
     /// The other instances. One is added whenever none of these can run a task.
     idle: Mutex<Vec<Pooled>>,
     auditors: Auditors,
+    trials: Trials,
 }
 
 impl Library {
@@ -77,9 +79,9 @@ impl Library {
         role: Role,
     ) -> Result<Self, KernelError> {
         let bundle = Bundle::decode(code)?;
-        let (kept, idle, auditors) = Default::default();
+        let (kept, idle, auditors, trials) = Default::default();
         let image = Image::new(&bundle, role == Role::Serial)?;
-        let library = Self { image, role, kept, idle, auditors };
+        let library = Self { image, role, kept, idle, auditors, trials };
         let first = library.another(environment)?;
         if let Some(drivers) = &bundle.platform {
             library.image.platform().check_against(drivers)?;
@@ -132,7 +134,7 @@ impl Library {
             pooled = Pooled::new(&self.image, fresh);
         }
         *self.kept.get_or_default().lock() = Some(pooled);
-        Ok(())
+        self.trials.check(&self.image, kernel, task)
     }
 
     /// The variables that have changed in the instances that are not running a task.

@@ -21,6 +21,7 @@ mod setup;
 mod statics;
 mod stops;
 mod streams;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stencil_model::{Arg, Failure, Iteration, Launch, Operand, Scalar, Serial, Until, ValueId};
+use stencil_model::{
+    Arg, Failure, Iteration, Launch, Operand, Place, Scalar, Serial, Until, ValueId,
+};
 use stencil_placement::Branch;
 use stencil_protocol::worker::{Entry, Grant, Instance, Order, Plan, WorkerFault};
 use stencil_protocol::{Position, Tick};
@@ -266,6 +268,14 @@ impl Run {
             Step::Launch(launch) => self.push_launch(launch),
             Step::Compute(compute) => {
                 let inputs = compute.operands.map(|operand| frame.cell(operand));
+                if inputs[1].get().is_some_and(|it| compute.arithmetic.differs_from_driver(it)) {
+                    let iteration = self.unroller.iteration;
+                    let place = Place { kernel: "**".into(), partition: None, iteration };
+                    let difference = "the results of `pow`".into();
+                    self.outbox
+                        .halt(WorkerFault::Failed(Failure::UnlikeMachines { place, difference }));
+                    return None;
+                }
                 frame.registers[compute.out.index()] =
                     self.values.compute(compute.arithmetic, inputs);
             }
