@@ -46,7 +46,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(platform::is_sent_unasked, module)?)?;
     module.add_function(wrap_pyfunction!(platform::list_variables, module)?)?;
     module.add_function(wrap_pyfunction!(platform::reset_float_modes, module)?)?;
-    module.add_function(wrap_pyfunction!(platform::seal, module)?)?;
     module.add_function(wrap_pyfunction!(command::private_folder, module)?)?;
     module.add_function(wrap_pyfunction!(command::main, module)?)
 }

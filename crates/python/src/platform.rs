@@ -66,9 +66,3 @@ pub fn list_variables(
 pub fn reset_float_modes() {
     float_modes::reset();
 }
-
-/// [`stencil_forensics::tripwire::seal`].
-#[pyfunction]
-pub fn seal() -> std::io::Result<()> {
-    stencil_forensics::tripwire::seal()
-}
