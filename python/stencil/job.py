@@ -21,7 +21,7 @@ from stencil._driver.core import JobCore
 from stencil._io.axes import Axes
 from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
 from stencil._io.variables import Levels
-from stencil._lints import stalls
+from stencil._lints import stalls, syntax
 from stencil._shipping import files
 from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
@@ -115,6 +115,7 @@ class Job(JobCore):
         self._state, self._follower = "running", notebook.follower(self)
         unfinished.add(self)
         stalls.begin_job()
+        syntax.remember_sources()
         try:
             self._native.discard_snapshots()
             self._native.secure_earlier_work()
@@ -348,10 +349,13 @@ class Job(JobCore):
                 loop.until(change < 1e-9)
 
         The block runs once here, to record it, so it cannot wait for a value. Use a `variable` to
-        carry one from round to round, and `swap` to exchange fields. A block that changes Python
-        variables or objects which it also reads is refused, and so is `break`: write
+        carry one from round to round, and `swap` to exchange fields. `break` is refused: write
         `loop.break_if(condition)`. Loops and branches nest. The job fails if `max_rounds` are not
         enough. If the block raises, what it launched before that runs once.
+
+        In Python, the block may change only names that it assigns before it reads them. To change
+        anything else, write `for loop in job.repeat(500):`. That runs the body twice, and the
+        second run must issue the same launches and leave the same state as the first.
         """
         return Loop(self._launcher, max_rounds, self._loop_copies)
 
