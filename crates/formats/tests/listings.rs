@@ -126,7 +126,11 @@ fn listing(all: &[Definition], is_root: impl Fn(&Definition) -> bool) -> String 
     while let Some(definition) = next.pop() {
         if found.insert(definition) {
             for word in words(&definition.text) {
-                let named = all.iter().filter(|each| each.name == word);
+                // The replicated log knows nothing of the protocol, which has several of its names.
+                let is_known = |each: &&Definition| {
+                    definition.krate != "consensus" || each.krate != "protocol"
+                };
+                let named = all.iter().filter(|each| each.name == word).filter(is_known);
                 let is_local = named.clone().any(|each| each.file == definition.file);
                 next.extend(named.filter(|each| !is_local || each.file == definition.file));
             }
@@ -175,4 +179,29 @@ fn a_listing_changes_with_a_nested_type_and_not_with_a_comment() {
     let source = "#[derive(Serialize)] struct Outer(Ids); type Ids = Vec<Id>; id_type! { Id(u32) }";
     assert_ne!(list(source), list(&source.replace("u32", "u64")));
     assert_eq!(list(source), list(&format!("/// Words.\n{source} id_type! {{ Other(u8) }}")));
+}
+
+/// Whether all that `old` encoded is read as `new`, with the same meaning.
+fn extends(new: &str, old: &str) -> bool {
+    let variants = old.strip_suffix("}").filter(|_| old.contains("\nenum "));
+    new == old || variants.is_some_and(|variants| new.starts_with(variants))
+}
+
+#[test]
+fn the_types_of_the_earlier_log_have_only_gained_variants() {
+    let definitions = |listing: &'static str| listing.split("\n\n").map(str::trim);
+    // Its crate and its name. A type that is logged no longer shows in the one that held it.
+    let heading = |definition: &'static str| {
+        let is_keyword = |word: &str| ["struct", "enum", "type", "const", "for"].contains(&word);
+        (definition.lines().next(), words(definition).skip_while(|it| !is_keyword(it)).nth(1))
+    };
+    let new = definitions(include_str!("../listings/log.txt"));
+    let changed = definitions(include_str!("../listings/log-2c8e4fa.txt"))
+        .filter(|old| new.clone().any(|new| heading(new) == heading(old)))
+        .filter(|old| !new.clone().any(|new| extends(new, old)));
+    let changed = Vec::from_iter(changed).join("\n\n");
+    assert!(
+        changed.is_empty(),
+        "stored logs need a migration, since these have changed:\n{changed}"
+    );
 }

@@ -144,6 +144,7 @@ impl Run {
             serial,
             remaining,
             busy: Duration::ZERO,
+            files: Vec::new(),
             work,
         });
     }
