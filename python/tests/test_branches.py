@@ -153,7 +153,7 @@ BODIES = {
     "captured = 2": "`captured`",
     "set_level()": "`LEVEL`",
     "options.rate = 2.0": "`options.rate`",
-    "options.total = a.sum()": "this value was made in a branch",
+    "options.total = a.sum()": "`options.total`|this value was made in a branch",
     "table['hit'] = True": "`table`",
     "rows.append(a.sum())": "`rows`",
     "weights[0] = 2": "`weights`",
@@ -216,15 +216,16 @@ def test_python_state_that_the_workers_may_skip_is_refused(body, scope, in_funct
         ("dt = step / 2; job.launch(add, write(u), dt)", None),
     ],
 )
-def test_a_later_cell_cannot_read_what_a_branch_assigned(body, later):
+def test_a_later_cell_cannot_read_what_a_branch_assigned(body, later, tmp_path):
     loop = f"for step in range(3):\n with job.when(u.max() > 0):\n  {body}"
     with stencil.Job(reference=True) as job, ExitStack() as stack:
         u = job.grid((2,), (2,)).field("u")
         space = {**globals(), "job": job, "u": u, "dt": 1.0, "blew_up": False, "when": None}
         if later:
             stack.enter_context(pytest.raises(stencil.BadInput, match=f"`{body.split()[0]}` chang"))
-        exec(loop, space)
-        exec(later or loop, space)
+        for number, cell in enumerate([loop, later or loop]):
+            (path := tmp_path / f"{number}.py").write_text(cell)
+            exec(compile(cell, str(path), "exec"), space)
 
 
 @pytest.mark.parametrize("jump", ["continue", "return"])

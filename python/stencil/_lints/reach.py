@@ -1,7 +1,9 @@
 """Tables of all the Python state that a loop or a branch can reach."""
 
+import ctypes
 import dataclasses
 import io
+import logging
 import os
 import pickle
 import random
@@ -84,7 +86,13 @@ class Reach:
             return Description(None, [((ATTRIBUTE, name), fortran.bits(it)) for name, it in found])
         if introspect.is_compiled(thing):
             return Description(None, [((ATTRIBUTE, "py_func"), introspect.body_of_compiled(thing))])
-        return descriptions.describe(thing)
+        if issubclass(kind, logging.Logger):
+            return Description((thing.name, thing.level, thing.disabled))
+        own, children = descriptions.describe(thing)
+        if kind.__module__ == "itertools" or (kind is io.TextIOWrapper and own is None):
+            # Only its own memory shows how far such an iterator has come.
+            own = ctypes.string_at(id(thing), kind.__basicsize__)[object.__basicsize__ :]
+        return Description(own, children)
 
     def _function(self, function: FunctionType) -> Description:
         space = function.__globals__

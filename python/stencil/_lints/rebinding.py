@@ -23,7 +23,7 @@ from stencil._capture.introspect import ABSENT
 from stencil._capture.table import Path, Table, differences, show
 from stencil._lints import frames, syntax
 from stencil._lints.block_syntax import Block
-from stencil._lints.reach import OUTER, Reach
+from stencil._lints.reach import OUTER, Reach, is_handle
 
 _IMMUTABLE = (tuple, frozenset, slice, np.generic, np.dtype, MethodType, BuiltinMethodType)
 
@@ -102,7 +102,9 @@ def changes(old: Table, new: Table, first: Table) -> Iterator[Change]:
         if not _is_filled_by_reading(holders, path, children[0]):
             pairs = zip((old, new), children, strict=True)
             before, now = (table.things[it] if isinstance(it, int) else None for table, it in pairs)
-            yield Change(_label(path), before, now, len(path) == 1 and children[0] is None)
+            # A handle that is still in its place differs only in that another place has lost it.
+            if not (before is now and is_handle(type(now)) and id(now) in first.numbers):
+                yield Change(_label(path), before, now, len(path) == 1 and children[0] is None)
 
 
 def _exchanged(old: Table, new: Table, first: Table) -> Iterator[Path]:
