@@ -45,10 +45,12 @@ def steps(kernel, count, *arguments, **options):
 def check(tmp_path):
     """Checks a script, and returns the events that are printed."""
 
-    def check(script, *arguments, code):
+    def check(script, *arguments, code, error=""):
         (tmp_path / "script.py").write_text(HEADER + textwrap.dedent(script))
         words = ("run", "script.py", "--check", "--json", "--", *arguments)
-        return [*map(json.loads, run(*words, code=code, cwd=tmp_path)[0].splitlines())]
+        events, errors = run(*words, code=code, cwd=tmp_path)
+        assert error in errors
+        return [*map(json.loads, events.splitlines())]
 
     return check
 
@@ -195,7 +197,7 @@ def test_scratch_that_two_kernels_share_within_a_repeat_loop(breach):
 
         with stencil.Job() as job:
             u = field(job)
-            with job.repeat(1) as loop:
+            for loop in job.repeat(1):
                 share = 1.0
                 job.launch(find, stencil.TASK, u)
                 share = 0.0
@@ -205,9 +207,10 @@ def test_scratch_that_two_kernels_share_within_a_repeat_loop(breach):
     breach(script, run="isolated", kernel="advance", partition=0, variables=["`flux`"])
 
 
-@pytest.mark.parametrize("held", ["[1.0]", "{0: 1.0}", "np.ones(1)"])
+@pytest.mark.parametrize("held", ["[1.0]", "{0: 1.0}", "np.ones(1)", "array.array('d', [1])"])
 def test_even_if_the_block_then_changes_an_object_that_one_has_captured(breach, held):
     script = f"""
+        import array
         from types import SimpleNamespace
         flux = stencil.scratch({{}})
 
@@ -219,7 +222,7 @@ def test_even_if_the_block_then_changes_an_object_that_one_has_captured(breach, 
 
         with stencil.Job() as job:
             u = field(job)
-            with job.repeat(1) as loop:
+            for loop in job.repeat(1):
                 stage = SimpleNamespace(shares={held}, weight=1.0)
                 job.launch(find, stencil.TASK, u)
                 stage.shares[0] = stage.weight = stage.added = 0.0
@@ -263,7 +266,7 @@ def test_and_scratch_may_refer_to_an_object_that_cannot_be_put_back(check):
 
         with stencil.Job() as job:
             u = field(job)
-            with job.repeat(1) as loop:
+            for loop in job.repeat(1):
                 for stage in (0.25, 0.75):
                     share[0] = stage
                     job.launch(add, write(u))
@@ -271,6 +274,23 @@ def test_and_scratch_may_refer_to_an_object_that_cannot_be_put_back(check):
                 loop.until(job.variable(True))
     """
     check(script, code=0)
+
+
+def test_a_block_that_cannot_be_run_serially_does_not_pass(check):
+    script = """
+        class Stage:
+            weight = 0.0
+
+        with stencil.Job() as job:
+            u = field(job)
+            with job.repeat(1) as loop:
+                Stage.weight = 1.0
+                job.launch(lambda u, weight: u.fill(WEIGHT), write(u), Stage.weight)
+                Stage.weight = 0.0
+                loop.until(job.variable(True))
+    """
+    check(script.replace("WEIGHT", "Stage.weight"), code=2, error="pass what changes as an")
+    check(script.replace("WEIGHT", "weight"), code=0)
 
 
 def test_state_in_a_library_of_python(breach):

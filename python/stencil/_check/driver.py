@@ -6,22 +6,18 @@ import json
 import os
 import signal
 import sys
-import weakref
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from numbers import Number
 from pathlib import Path
-from types import FunctionType, MethodType
 from typing import Any
 
 import numpy as np
 
-from stencil import _native, state
-from stencil._capture import code_names, introspect, scratch
-from stencil._capture.guards import are_equal
-from stencil._capture.origin import is_users_file
+from stencil import _native
 from stencil._check import trace, without_first
+from stencil._check.captured import Captured, versions
 from stencil._driver import run, venue
 from stencil._driver.core import JobCore
 from stencil._hosting import host
@@ -29,15 +25,10 @@ from stencil._io.tiling import Tiling
 from stencil._shipping import files
 from stencil.errors import BadInput
 from stencil.fields import Adapted, TiledField
-from stencil.launches import Kernel, Launcher, _kind, _users_function, name_of
+from stencil.launches import Kernel, Launcher, _kind, name_of
 from stencil.library import NativeKernel
-from stencil.values import Value
 
 Pieces = list[tuple[int, bytes]]
-Variables = Sequence[tuple[Any, str, Any]]
-"""Each as its module's dictionary or its cell, its name, and a value."""
-Objects = Sequence[tuple[Any, Any]]
-"""Each with contents that it can be filled with."""
 
 
 @dataclass(frozen=True)
@@ -161,31 +152,20 @@ class _InDriver(NativeKernel):
 
 @dataclass
 class _Call:
-    kernel: Any
+    captured: Captured
     arguments: tuple[Any, ...]
     known: Any = None
     """What the launcher knew of the kernel, if it was shipped."""
-    is_in_driver: bool = True
-    variables: Variables = ()
-    objects: Objects = ()
-
-    @contextmanager
-    def as_at_launch(self) -> Iterator[None]:
-        variables, objects = _assign(self.variables), _fill(self.objects)
-        try:
-            yield
-        finally:
-            _assign(variables)
-            _fill(objects)
+    versions: Sequence[Captured] = ()
+    """Of these, the first that would be shipped alike is called."""
 
 
 class SerialLauncher(Launcher):
     """Calls each Python kernel as it is launched, on the driver's own objects.
 
     The launches of a loop or a branch run when the driver leaves its block, which may have changed
-    what they capture. Variables, containers, arrays and plain objects are put back for each task.
-    In case something else has changed, such launches are shipped as well, and then run in another
-    process.
+    what they capture. That is put back for each task. Such launches are shipped as well, so that
+    their fingerprints can show whether all of it has been.
     """
 
     active = None
@@ -207,15 +187,14 @@ class SerialLauncher(Launcher):
 
     def _launch_python(self, kernel: Any, arguments: tuple[Any, ...], *options: Any) -> Any:
         number = len(self._calls)
-        self._calls.append(call := _Call(kernel, arguments))
+        self._calls.append(call := _Call(Captured(kernel), arguments))
         if self._job.is_in_loop():
             # Earlier tasks may have left in scratch what cannot be shipped. Whether the script
             # itself has done so shows in the isolated run.
             with suppress(BadInput):
                 shipped = Adapted(without_first, kernel)
                 values = super().launch(shipped, (number, *arguments), *options)
-                call.known, call.variables = self._latest, _variables(kernel)
-                call.objects = _objects([kernel, *(it[2] for it in call.variables)])
+                call.known, call.versions = self._latest, versions(kernel)
                 return values
         arguments = tuple(0 if _is_number(each) else each for each in arguments)
         return super().launch(_InDriver(name_of(kernel), b""), (number, *arguments), *options)
@@ -227,33 +206,39 @@ class SerialLauncher(Launcher):
     def on_end_of_scope(self) -> None:
         if self._job.is_in_loop():
             return
-        for call in self._calls:
-            if call.known:
-                # Whatever else has changed shows in the fingerprint.
-                call.variables = [
-                    it for it in call.variables if it[2] is not introspect.read(*it[:2])
-                ]
-                call.objects = [it for it in call.objects if _can_be_put_back(*it)]
-                with call.as_at_launch(), suppress(BadInput):
-                    call.is_in_driver = False
-                    now = self._snapshot(call.known.kernel).snapshot.image
-                    then = call.known.snapshot.image
-                    call.is_in_driver = now.fingerprint == then.fingerprint
         files.forget_writers(self._job)
         try:
+            for call in self._calls:
+                call.captured = self._as_at_launch(call) if call.known else call.captured
             self._job.wait()
         finally:
             self._calls.clear()
+
+    def _as_at_launch(self, call: _Call) -> Captured:
+        for version in call.versions:
+            with version.in_place(), suppress(BadInput):
+                now = self._snapshot(Adapted(without_first, version.kernel)).snapshot.image
+                if now.fingerprint == call.known.snapshot.image.fingerprint:
+                    return version
+        raise BadInput(
+            f"the check cannot run `{call.known.name}` as plain Python would, because its loop or "
+            "branch goes on to change a class, a module, a setting or an object that cannot be "
+            "copied, which that kernel captures; pass what changes as an argument"
+        )
+
+    def bookmark(self, scope: int) -> Any:
+        return super().bookmark(scope), len(self._calls)
+
+    def rewind(self, bookmark: Any) -> None:
+        super().rewind(bookmark[0])
+        del self._calls[bookmark[1] :]
 
     def serve(self, mailbox: str, arena: str) -> None:
         """Answers the request in `mailbox` as a host would, but with the two methods below."""
         self._host = self._host or _native.Host(mailbox, host.map_arena(arena))
         task = self._host.next()
-        if (call := self._calls[task[2][0]]).is_in_driver:
-            with call.as_at_launch():
-                host.answer(self._host, task, self, host.Labelled())  # type: ignore[arg-type]
-        else:
-            self._host.outdated()
+        with self._calls[task[2][0]].captured.in_place():
+            host.answer(self._host, task, self, host.Labelled())  # type: ignore[arg-type]
 
     def load(self, _: bytes, given: Sequence[Any]) -> tuple[Any, list[Any]]:
         call = self._calls[given[0]]
@@ -262,73 +247,10 @@ class SerialLauncher(Launcher):
         kinds: list[Any] = [*map(type, call.arguments)]
         is_given = [not call.known or _kind(it) is not Number for it in kinds]
         pairs = zip(call.arguments, (next(rest) if it else None for it in is_given), strict=True)
-        return call.kernel, [own if _is_number(own) else it for own, it in pairs]
+        return call.captured.kernel, [own if _is_number(own) else it for own, it in pairs]
 
     def run(self, kernel: Callable[..., Any], arguments: list[Any]) -> Any:
         return kernel(*arguments)
-
-
-def _variables(kernel: Any) -> Variables:
-    """The outer variables that are set, of a kernel and of the user's functions that it names."""
-    found, pending, seen = [], [_users_function(kernel)], set()
-    while pending:
-        function: Any = pending.pop()
-        function = function.__func__ if type(function) is MethodType else function
-        is_users = type(function) is FunctionType and is_users_file(function.__code__.co_filename)
-        if is_users and function not in seen:
-            seen.add(function)
-            names = code_names.names(function.__code__).globals_read
-            owners = dict.fromkeys(names, function.__globals__) | introspect.cells(function)
-            for name, owner in owners.items():
-                if (value := introspect.read(owner, name)) is not introspect.ABSENT:
-                    found.append((owner, name, value))
-                    pending.append(value)
-    return found
-
-
-def _assign(variables: Variables) -> Variables:
-    """Sets those that are still set, and returns them all as they were."""
-    before = [(owner, name, introspect.read(owner, name)) for owner, name, _ in variables]
-    for (owner, name, value), (*_, was) in zip(variables, before, strict=True):
-        if introspect.ABSENT is was or introspect.ABSENT is value:
-            continue
-        if type(owner) is dict:
-            owner[name] = value
-        else:
-            owner.cell_contents = value
-    return before
-
-
-def _objects(values: list[Any]) -> Objects:
-    """All that these hold, other than scratch, and that can be restored in place."""
-    values += (it.__self__ for it in [*values] if type(it) is MethodType)
-    avoided = [it() if type(it) is weakref.ref else it for it in [*scratch.objects.values()]]
-    found = (it for _, it in state._objects((("", it) for it in values), avoided))
-    return [
-        (it, _copy(it))
-        for it in found
-        if not isinstance(it, Value) and state._contents(it) is not NotImplemented
-    ]
-
-
-def _copy(holder: Any) -> Any:
-    return holder.copy() if type(holder) is np.ndarray else state._contents(holder)
-
-
-def _can_be_put_back(holder: Any, contents: Any) -> bool:
-    """Whether it needs to be, too."""
-    fits = type(holder) is not np.ndarray or holder.shape == contents.shape
-    return fits and not are_equal(contents, state._contents(holder))
-
-
-def _fill(objects: Objects) -> Objects:
-    """Returns them as they were."""
-    before = [(holder, _copy(holder)) for holder, _ in objects]
-    for holder, contents in objects:
-        if state._is_plain_object(holder):
-            contents = contents, [*vars(holder).keys() - contents.keys()]
-        state._refill("", holder, contents)
-    return before
 
 
 def _is_number(argument: Any) -> bool:

@@ -4,6 +4,7 @@
 //! no error handling, and never see a null pointer.
 #![allow(unsafe_code)]
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -13,7 +14,7 @@ use stencil_model::{
     RandomStream, Task, Terms, TopologyId, messages,
 };
 
-use super::{stops, trial};
+use super::stops;
 use crate::signature::AXES_MAX;
 use crate::signature::{Argument, Signature, readers};
 use crate::view::View;
@@ -26,6 +27,13 @@ const OK: c_int = 0x600D;
 const TO_SEND: c_int = 2;
 /// The most axes that Fortran gives an array.
 const TERM_AXES_MAX: usize = 15;
+
+thread_local! {
+    /// The shapes of the unlabelled arrays that this thread's last task contributed on a coast.
+    pub(super) static SHAPES: RefCell<Vec<Vec<usize>>> = const { RefCell::new(Vec::new()) };
+    /// Whether this thread runs a trial, in which only those shapes matter.
+    pub(super) static IS_TRIAL: Cell<bool> = const { Cell::new(false) };
+}
 
 pub type Entry = unsafe extern "C-unwind" fn(&mut Call<'_, '_>) -> c_int;
 
@@ -109,7 +117,7 @@ const TABLE: Table = Table {
 pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<(), KernelError> {
     let (partition, iteration) = (task.partition.0.into(), task.iteration.0 as i64);
     let coast = if task.reductions.is_empty() { None } else { Coast::of(task) };
-    trial::forget_shapes();
+    SHAPES.with_borrow_mut(Vec::clear);
     let (generators, made) = Default::default();
     let mut call = Call {
         partition,
@@ -123,7 +131,7 @@ pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<
         coast,
         shape_of_terms: Default::default(),
         label: None,
-        is_trial: trial::is_running(),
+        is_trial: IS_TRIAL.get(),
     };
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
     // On Linux, `catch_unwind` keeps no state that a jump over it would lose.
@@ -219,7 +227,7 @@ impl Call<'_, '_> {
             *split = split.iter().rev().map(|&axis| shape.len().wrapping_sub(axis)).collect();
         }
         if label.is_none() && shape.len() > 1 && (self.coast.is_some() || self.is_trial) {
-            trial::note_shape(shape);
+            SHAPES.with_borrow_mut(|shapes| shapes.push(shape.to_vec()));
         }
         if self.is_trial {
             return;

@@ -4,13 +4,14 @@
 //! out as land. On a copy with one row less, they do not. A kernel that labels its terms is not
 //! tried (`journal/terms-on-square-tiles.md`).
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 
 use stencil_forensics::backtrace::KNOWN_CAUSE;
 use stencil_model::{Coast, KernelError, Task};
 use thread_local::ThreadLocal;
 
 use super::Callable;
+use super::calls::{IS_TRIAL, SHAPES};
 use super::instance::{Image, Instance, Voice};
 use super::setup::Progress;
 
@@ -19,27 +20,6 @@ const CAUSE_OF_CRASH: &str = "The task had just succeeded, and crashed when it w
     contribution, and it is not run again";
 
 type Shapes = Vec<Vec<usize>>;
-
-thread_local! {
-    /// The shapes of the unlabelled arrays that this thread's last task contributed on a coast.
-    static SHAPES: RefCell<Shapes> = const { RefCell::new(Vec::new()) };
-    static IS_TRIAL: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Call this as each task begins.
-pub fn forget_shapes() {
-    SHAPES.with_borrow_mut(Vec::clear);
-}
-
-/// Notes the shape of unlabelled terms.
-pub fn note_shape(shape: &[usize]) {
-    SHAPES.with_borrow_mut(|shapes| shapes.push(shape.to_vec()));
-}
-
-/// Whether this thread runs a trial, in which only the shapes of terms matter.
-pub fn is_running() -> bool {
-    IS_TRIAL.get()
-}
 
 /// The muted instances of one library that run trials: one for each thread that has needed it.
 #[derive(Default)]
