@@ -54,7 +54,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(platform::noted_variables, module)?)?;
     module.add_function(wrap_pyfunction!(platform::report_divergence, module)?)?;
     module.add_function(wrap_pyfunction!(platform::reset_float_modes, module)?)?;
-    module.add_function(wrap_pyfunction!(platform::seal, module)?)?;
     module.add_function(wrap_pyfunction!(command::private_folder, module)?)?;
     module.add_function(wrap_pyfunction!(command::main, module)?)
 }

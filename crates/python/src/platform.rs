@@ -95,9 +95,3 @@ pub fn report_divergence(how: &str) -> String {
 pub fn reset_float_modes() {
     float_modes::reset();
 }
-
-/// [`stencil_forensics::tripwire::seal`].
-#[pyfunction]
-pub fn seal() -> std::io::Result<()> {
-    stencil_forensics::tripwire::seal()
-}

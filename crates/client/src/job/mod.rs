@@ -35,7 +35,7 @@ use self::files::Files;
 pub use self::files::{FileAccess, FileTools, FileWatch};
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
-pub use self::scopes::History;
+pub use self::scopes::{Bookmark, History};
 use self::scratch::ScratchFields;
 pub use self::tiling::TilingBasis;
 use crate::handle::Owner;

@@ -107,7 +107,7 @@ impl Image {
     }
 
     /// Code that numbers its threads might do only a part of its work with fewer than it asks for.
-    fn allows_teams(&self) -> bool {
+    fn numbers_threads(&self) -> bool {
         self.user_files().any(|(_, elf)| elf.numbers_threads)
     }
 
@@ -149,7 +149,7 @@ impl Image {
             };
             let address_of = |name: &str| {
                 redirect::address_of(name)
-                    .or_else(|| openmp::address_of(name, self.allows_teams()))
+                    .or_else(|| openmp::address_of(name, self.numbers_threads()))
                     .or_else(|| of_voice(name))
             };
             let relinked = elf.relinked(&own_path, path_of, address_of);
@@ -288,7 +288,7 @@ impl Instance {
             variables,
             is_permanent: image.starts_threads(),
             leaks_unseen: image.has_thread_locals(),
-            threads: Threads::of(&library, image.allows_teams()),
+            threads: Threads::of(&library),
             thread_locals: thread_locals.collect(),
             library: Some(library),
             files,

@@ -18,6 +18,7 @@ mod redirect;
 mod setup;
 mod statics;
 mod stops;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
