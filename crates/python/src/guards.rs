@@ -3,7 +3,10 @@
 //! A guard keeps every object that it compares with alive, so equal addresses mean the same object.
 #![allow(unsafe_code)]
 
+mod versions;
+
 use std::ptr::null_mut;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use pyo3::exceptions::{PyAttributeError, PyKeyboardInterrupt};
 use pyo3::ffi;
@@ -26,11 +29,12 @@ pub struct Guards {
 enum Guard {
     Entry { scope: Py<PyDict>, key: Held, value: Option<Held> },
     Dict { dict: Py<PyDict>, keys: Vec<Held>, values: Option<Vec<Held>> },
+    Namespace { dict: Py<PyDict>, keys: Vec<Held>, values: Vec<Held>, version: AtomicU64 },
     Items { container: Held, items: Vec<Held> },
     Attribute { owner: Held, name: Py<PyString>, value: Option<Held>, by_value: bool },
     Returns { function: Held, value: Held },
     Memory { memory: Py<Memory> },
-    Struct { object: Held, bytes: Vec<u8> },
+    Struct { object: Held, bytes: Vec<u8>, _parts: Option<Held> },
 }
 
 #[pymethods]
@@ -84,6 +88,17 @@ impl Guards {
         Ok(())
     }
 
+    /// Like `items` for the dictionary of a module or class, but its size costs nothing.
+    fn namespace(&mut self, dict: Bound<'_, PyDict>) -> PyResult<()> {
+        if !versions::watch(&dict) {
+            return self.items(dict.into_any());
+        }
+        let (keys, values) = dict.iter().map(|(key, value)| (key.unbind(), value.unbind())).unzip();
+        let (subject, version) = (dict.clone().into_any().unbind(), versions::of(&dict).into());
+        self.guards.push((subject, Guard::Namespace { dict: dict.unbind(), keys, values, version }));
+        Ok(())
+    }
+
     /// Guards which object an attribute is, or with `by_value` that it stays equal.
     fn attribute(&mut self, owner: Object<'_>, name: &str, by_value: bool) -> PyResult<()> {
         let name = PyString::intern(owner.py(), name);
@@ -104,11 +119,14 @@ impl Guards {
     }
 
     /// Guards an object whose whole state lies in its own C struct, as a random generator's does.
-    fn inline_state(&mut self, object: Object<'_>) -> PyResult<()> {
+    ///
+    /// With `len`, only so many bytes count. `parts` keeps the objects that they point to alive.
+    #[pyo3(signature = (object, len = usize::MAX, parts = None))]
+    fn inline_state(&mut self, object: Object<'_>, len: usize, parts: Option<Held>) -> PyResult<()> {
         let size: usize = object.get_type().getattr("__basicsize__")?.extract()?;
-        let bytes = struct_bytes(&object, size.saturating_sub(size_of::<ffi::PyObject>())).to_vec();
-        self.guards
-            .push((object.clone().unbind(), Guard::Struct { object: object.unbind(), bytes }));
+        let len = len.min(size.saturating_sub(size_of::<ffi::PyObject>()));
+        let (subject, bytes) = (object.clone().unbind(), struct_bytes(&object, len).to_vec());
+        self.guards.push((subject, Guard::Struct { object: object.unbind(), bytes, _parts: parts }));
         Ok(())
     }
 }
@@ -130,6 +148,13 @@ impl Guard {
             Self::Dict { dict, keys, values } => {
                 Ok(has_entries(dict.bind(py), keys, values.as_deref()))
             }
+            Self::Namespace { dict, keys, values, version } => {
+                let now = versions::of(dict.bind(py));
+                if now != version.load(Relaxed) && has_entries(dict.bind(py), keys, Some(values)) {
+                    version.store(now, Relaxed);
+                }
+                Ok(now == version.load(Relaxed))
+            }
             Self::Items { container, items } => has_items(container.bind(py), items),
             Self::Attribute { owner, name, value, by_value } => {
                 match (unless_failed(py, owner.bind(py).getattr(name))?, value) {
@@ -141,7 +166,7 @@ impl Guard {
                 function.bind(py).call0().and_then(|now| now.eq(value))
             }
             Self::Memory { memory } => Ok(memory.get().is_unchanged(py)),
-            Self::Struct { object, bytes } => {
+            Self::Struct { object, bytes, .. } => {
                 Ok(struct_bytes(object.bind(py), bytes.len()) == bytes)
             }
         };

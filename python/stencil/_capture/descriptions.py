@@ -16,6 +16,7 @@ import types
 import weakref
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from pathlib import PurePath
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -35,6 +36,9 @@ VALUE = "value"
 """The value of such a key."""
 CELL = "cell"
 """The cell in which a function finds a variable of a function around it."""
+CALL = "call"
+"""An argument or the result of a call that a function of `functools.lru_cache` has kept."""
+RESULT = "<result>"
 PART = "part"
 """What an object holds in compiled code. It cannot be assigned."""
 
@@ -77,12 +81,14 @@ def describe(thing: Any) -> Description:
         return Description(namespace(thing).get("__name__"))
     if issubclass(kind, logging.Logger):
         return Description(thing.name)
+    if issubclass(kind, PurePath):
+        return Description(str(thing))
     if issubclass(kind, type) and is_listed_class(thing):
         return Description(label(thing))
     if kind in (weakref.WeakKeyDictionary, weakref.WeakValueDictionary, weakref.WeakSet):
         return _READERS[kind](thing)
     scope = namespace(thing)
-    own, children = reader_of(kind)(thing)
+    own, children = _reader_of(kind)(thing)
     children = [*children, *attributes(scope)]
     children += [
         ((ATTRIBUTE, name), it) for name in slots(kind) if (it := read(thing, name)) is not ABSENT
@@ -197,8 +203,7 @@ def _members(members: Iterable[Any]) -> Description:
 
     ordered = sorted(members, key=shown)
     names = _ranked(ordered)
-    pairs = zip(names, ordered, strict=True)
-    return Description(names, [((KEY, name), it) for name, it in pairs if type(it) not in ATOMS])
+    return Description(names, [((KEY, name), it) for name, it in zip(names, ordered, strict=True)])
 
 
 def _named(thing: Any, *names: str) -> Children:
@@ -216,7 +221,8 @@ def _function(function: Any) -> Description:
         closure = {k: it for k, it in closure.items() if k not in ("dispatch_cache", "cache_token")}
     children = _named(function, "__defaults__", "__kwdefaults__")
     children += [((CELL, name), cell) for name, cell in closure.items()]
-    return Description(_code(function.__code__).own, children)
+    own = *_code(function.__code__).own, str(function.__globals__.get("__name__"))
+    return Description(own, children)
 
 
 def _code(code: types.CodeType) -> Description:
@@ -250,7 +256,13 @@ def _digest(data: Any) -> bytes:
 
 
 def _cache(function: Any) -> Description:
-    return Description(None, [((PART, "cache"), caches.entries(function)[1])])
+    """Each step has the rank of a call, and the position or name of an argument, or `RESULT`."""
+    entries = caches.entries(function)[1]
+    children = Children()
+    for rank, (arguments, keywords, result) in enumerate(entries):
+        parts = *enumerate(arguments), *keywords, (RESULT, result)
+        children += [((CALL, (rank, name)), it) for name, it in parts]
+    return Description(len(entries), children)
 
 
 def _generator(generator: Any) -> Description:
@@ -352,7 +364,12 @@ _READERS: dict[type, Callable[[Any], Description]] = {
 }
 
 
-def reader_of(kind: type) -> Callable[[Any], Description]:
+def is_compiled_data(kind: type) -> bool:
+    """Whether the parts of its instances are copies, which each description makes anew."""
+    return _reader_of(kind) is _compiled
+
+
+def _reader_of(kind: type) -> Callable[[Any], Description]:
     """What reads the state that instances of `kind` have beside their attributes."""
     for base in kind.__mro__:
         if type(base).__hash__ is not None and (reader := _READERS.get(base)):

@@ -16,11 +16,18 @@ PACKAGE_FOLDER = os.path.dirname(os.path.dirname(__file__)) + os.sep
 
 _LIBRARIES = (sysconfig.get_path("stdlib") + os.sep, PACKAGE_FOLDER)
 
-LISTED = frozenset(
+TOOLS = frozenset(
+    {
+        *("stencil", "cloudpickle", "cffi", "_cffi_backend", "pycparser", "psutil", "tqdm"),
+        *("IPython", "ipykernel", "pytest", "_pytest", "pluggy", "setuptools", "pkg_resources"),
+    }
+)
+"""The listed libraries whose variables describe a process, and never a model."""
+LISTED = TOOLS.union(
     {
         *("numpy", "scipy", "pandas", "xarray", "jax", "jaxlib", "numba", "llvmlite", "torch"),
         *("sklearn", "matplotlib", "zarr", "numcodecs", "netCDF4", "h5py", "dask", "distributed"),
-        *("stencil", "cloudpickle"),
+        "mpmath",
     }
 )
 """The libraries whose own objects are trusted to be alike in every process."""

@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 from stencil._capture.descriptions import (
     ATOMS,
     ATTRIBUTE,
+    CALL,
     CELL,
     ITEM,
     KEY,
@@ -44,10 +45,17 @@ class Row(NamedTuple):
 class Table:
     """The objects that `roots` reach, nearest first. Row 0 stands for `roots` itself.
 
-    To leave things out, or to look into modules, give a function that wraps `describe`.
+    To leave things out, or to look into modules, give a function that wraps `describe`. The atoms
+    for which `has_identity` is true get rows too.
     """
 
-    def __init__(self, roots: Mapping[str, Any], describe: Describe = describe) -> None:
+    def __init__(
+        self,
+        roots: Mapping[str, Any],
+        describe: Describe = describe,
+        has_identity: Callable[[Any], bool] | None = None,
+    ) -> None:
+        self._has_identity = has_identity
         self.rows: list[Row] = []
         self.things: list[Any] = [roots]
         """The object of each row. They are kept alive, so that their ids stay theirs."""
@@ -62,7 +70,7 @@ class Table:
     def _add(self, kind: str, description: Description) -> None:
         children: dict[Step, int | str | bytes] = {}
         for step, child in description.children:
-            if type(child) in ATOMS:
+            if type(child) in ATOMS and not (self._has_identity and self._has_identity(child)):
                 children[step] = value_of(child)
                 continue
             children[step] = number = self.numbers.setdefault(id(child), len(self.things))
@@ -88,12 +96,14 @@ class Table:
                     found[child].append((number, step))
         return found
 
-    def reached_from(self, numbers: Iterable[int]) -> set[int]:
-        """These rows, and those of all that their objects hold."""
+    def reached_from(
+        self, numbers: Iterable[int], may_take: Callable[[Step, int], bool] = lambda *_: True
+    ) -> set[int]:
+        """These rows, and those of all that their objects hold by steps that it `may_take`."""
         found = set(pending := [*numbers])
         while pending:
-            for child in self.rows[pending.pop()].children.values():
-                if isinstance(child, int) and child not in found:
+            for step, child in self.rows[pending.pop()].children.items():
+                if isinstance(child, int) and child not in found and may_take(step, child):
                     found.add(child)
                     pending.append(child)
         return found
@@ -145,6 +155,8 @@ def _show_step(step: Step) -> str:
         return f"[{name[0]}]"
     if kind == KEY:
         return f".<key {name[0]}>"
+    if kind == CALL:
+        return ".<cache>"
     if kind == CELL:
         return f".<variable {name}>"
     return f".<part {name}>" if isinstance(name, int) else f".<{name}>"

@@ -1,0 +1,1 @@
+"""What the driver and its hosts share to compare installed packages (`journal/packages.md`)."""

@@ -1,0 +1,107 @@
+"""What a driver tells its hosts about installed packages."""
+
+import pickle
+import zlib
+from collections.abc import Callable, Collection, Iterable
+from typing import Any, NamedTuple
+
+from stencil._capture.descriptions import ATTRIBUTE, CELL, Step
+from stencil._capture.packages import view
+from stencil._capture.packages.assigning import OWN
+from stencil._capture.table import Path, Row, Table, show
+
+finders: list[Callable[[Path], Any]] = []
+"""While a host loads a snapshot, the last of these gives its own object at a path."""
+
+
+class Scope(NamedTuple):
+    """The packages that a kernel reaches. It varies with imports, so it is in no fingerprint."""
+
+    modules: tuple[str, ...]
+    """Those to import, in order."""
+    fresh: bytes
+    """The `packed` rows of a fresh import of them."""
+    excused: tuple[Path, ...]
+    """The paths at which the driver or a second fresh import differs from those rows."""
+    barred: tuple[str, ...]
+    """The other packages that the driver has loaded, and may have changed."""
+    declared: tuple[Path, ...]
+    """The objects in packages that are declared to be scratch."""
+    state: bytes | None
+    """Snapshots with the same bytes here ask the same of packages, and can share what tasks add."""
+
+
+class Expected(NamedTuple):
+    """What a host must find at some places, once it has assigned or set up."""
+
+    places: tuple[Path, ...]
+    own: tuple[Path, ...]
+    """The objects there that the host had before, which are not compared again."""
+    rows: list[Row]
+
+
+def find(path: bytes) -> Any:
+    """Unpickles as the host's own object at a `packed` path."""
+    return finders[-1](unpacked(path))
+
+
+def packed(data: Any) -> bytes:
+    """Plain data as bytes, which do not show which equal parts of it are one object."""
+    chunks: list[bytes] = []
+    pickler = pickle.Pickler(_Writer(chunks.append), 4)
+    pickler.fast = True
+    pickler.dump(data)
+    return zlib.compress(b"".join(chunks), 1)
+
+
+def unpacked(data: bytes) -> Any:
+    """The reverse of `packed`."""
+    return pickle.loads(zlib.decompress(data))
+
+
+class _Writer(NamedTuple):
+    write: Callable[[Any], object]
+
+
+def shown(holder: Any, step: Step, value: tuple[Any, ...]) -> list[Any]:
+    """What to compare of a place that holds `value`, or nothing."""
+    return [repr(view.describe(holder).own)] if step == OWN else [*value]
+
+
+def parents(module: str) -> list[str]:
+    """The name of a module, and those of the packages around it."""
+    return [module.rsplit(".", at)[0] for at in range(module.count(".") + 1)]
+
+
+def copies(values: Iterable[Any], own: Collection[int]) -> Table:
+    """The table by which `values` are compared with their copies in another process."""
+    table = Table({str(at): it for at, it in enumerate(values)}, view.copied_part(own))
+    table.rows[:] = (
+        Row("", None, {}) if id(thing) in own or view.is_stream(thing) else row
+        for thing, row in zip(table.things, table.rows, strict=True)
+    )
+    return table
+
+
+def name_of(path: Path) -> str:
+    """What a message calls a place, and what `stencil.scratch` takes: the last variable on it."""
+    variables = [at for at, step in enumerate(path) if step[0] in (ATTRIBUTE, CELL)]
+    return show(path[: variables[-1] + 1])
+
+
+def is_left_out(path: Path, declared: Iterable[tuple[str, str]]) -> bool:
+    """Whether the script has said by name that each process keeps its own of what lies there."""
+    names = [name for _, name in declared if "." in name]
+    return bool(names) and f"{show(path)}.".startswith(
+        tuple(name + end for name in names for end in ".[")
+    )
+
+
+def remedy(paths: Iterable[Path]) -> tuple[str, str]:
+    """How to name some places, and the call that leaves them to each process."""
+    names = sorted({name_of(it): it[0][1] for it in paths}.items())
+    named = ", ".join(f"`{name}`" for name, _ in names[:4])
+    if len(names) <= 4:
+        return named, f"stencil.scratch({', '.join(repr(name) for name, _ in names)})"
+    packages = sorted({module.partition(".")[0] for _, module in names})
+    return f"{named} and {len(names) - 4} more", f"stencil.scratch({', '.join(packages)})"

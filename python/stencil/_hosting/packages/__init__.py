@@ -1,0 +1,1 @@
+"""Gives the installed packages of a host the contents that the driver has."""

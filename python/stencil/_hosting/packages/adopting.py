@@ -1,0 +1,250 @@
+"""Makes a host's packages like the driver's, and refuses any difference that remains."""
+
+import builtins
+import functools
+import importlib
+import os
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from typing import Any, NamedTuple, NoReturn
+
+from stencil._capture import introspect
+from stencil._capture.descriptions import ATTRIBUTE, namespace, value_of
+from stencil._capture.guards import are_equal
+from stencil._capture.introspect import ABSENT
+from stencil._capture.packages import assigning, messages, view
+from stencil._capture.packages.assigning import Contents, Edit
+from stencil._capture.packages.messages import Expected, Scope
+from stencil._capture.scratch import EVERY_VARIABLE
+from stencil._capture.table import Path, Row, differences
+from stencil._hosting.admission import Outdated
+from stencil._hosting.effects import refuse
+from stencil._hosting.packages.imports import Imports
+from stencil._hosting.packages.states import Known, State, States
+from stencil.errors import BadInput
+
+Names = Collection[tuple[str, str]]
+"""The variables that are declared to be scratch, each after the name of its module."""
+Variable = tuple[Any, str, Any]
+"""A module or class of a listed library, a name in it, and the value there."""
+
+
+class Needs(NamedTuple):
+    """What one snapshot needs of packages."""
+
+    state: State | None
+    """It is None if the kernel reaches no package, so that any state will do."""
+    variables: tuple[Variable, ...]
+    barred: frozenset[str]
+    names: Names
+    declared: Collection[int]
+    """The ids of the objects in packages that are declared to be scratch."""
+
+    def is_free(self, known: Known) -> bool:
+        """Whether tasks may change this object."""
+        modules = messages.parents(known.path[0][1])
+        is_in_module = any((it, EVERY_VARIABLE) in self.names for it in modules)
+        return is_in_module or id(known.thing) in self.declared or messages.is_left_out(known.path, self.names)
+
+
+class Finder:
+    """Finds the objects at paths, as they were before any edit that it has made."""
+
+    def __init__(self) -> None:
+        self.found: dict[int, Any] = {}
+        self._contents: dict[int, Contents] = {}
+
+    def __call__(self, path: Path) -> Any:
+        thing: Any = importlib.import_module(path[0][1])
+        for at, step in enumerate(path[1:], 2):
+            if (thing := self._before(thing).get(step, ABSENT)) is ABSENT:
+                _refuse_differences([path[:at]])
+        return self.found.setdefault(id(thing), thing)
+
+    def edit(self, edits: Iterable[Edit]) -> None:
+        """Assigns what the driver has changed."""
+        grouped = defaultdict[Path, list[Edit]](list)
+        for edit in edits:
+            grouped[edit.holder].append(edit)
+        for path, group in grouped.items():
+            wanted = dict(self._before(holder := self(path)))
+            for _, step, value in group:
+                wanted.update({step: value[0]}) if value else wanted.pop(step, None)
+            assigning.assign(holder, assigning.contents(holder), wanted)
+
+    def compare(self, expected: bytes, names: Names, own: Collection[int] = ()) -> Callable[[], None]:
+        """A function that refuses unless places then hold what the driver's do, or `own` numbers."""
+        if not expected:
+            return lambda: None
+        places, paths, rows = Expected(*messages.unpacked(expected))
+        holders, kept = [self(it[:-1]) for it in places], {id(self(it)) for it in paths}
+
+        def check() -> None:
+            held = {id(it): assigning.contents(it) for it in {id(it): it for it in holders}.values()}
+            steps = zip(holders, (it[-1] for it in places), strict=True)
+            found = [messages.shown(it, step, _at(held[id(it)], step)) for it, step in steps]
+            unlike = differences(rows, messages.copies(found, kept).rows)
+            unlike = [it for it in unlike if _child(rows, it) not in map(value_of, own)]
+            whole = [(*places[int(it[0][1])], *it[2:]) for it in unlike]
+            if whole := [it for it in whole if not _is_declared(it, names)]:
+                _refuse_differences(whole)
+
+        return check
+
+    def _before(self, thing: Any) -> Contents:
+        if id(thing) not in self._contents:
+            self._contents[id(thing)] = assigning.contents(thing)
+        return self._contents[id(thing)]
+
+
+class Packages:
+    """The installed packages of this process, and its `builtins`."""
+
+    def __init__(self) -> None:
+        self.states = States()
+        self.states.learn({"builtins": builtins})
+        self._imports = Imports(self._import)
+        self._needs: Needs | None = None
+        self._undo: list[Variable] = []
+        self._unlike: dict[bytes, list[Path]] = {}
+        """By the rows of a fresh import, the paths at which this process differs from them."""
+        self._own: set[Path] = set()
+        """Those at which it differed before any kernel could have caused that."""
+        self._has_a_past = self._is_mixed = False
+
+    def prepare(self, scope: Scope, names: Names) -> None:
+        """Imports the modules, and refuses unless they are as after the driver's fresh import."""
+        self._imports.barred = ()
+        if not scope.fresh:
+            return
+        old = view.modules_named(scope.modules) if self._has_a_past else {}
+        if scope.fresh not in self._unlike:
+            self.switch({})
+            rows: list[Row] = messages.unpacked(scope.fresh)
+            self._imports.loading(functools.partial(_import_all, scope.modules, rows[0]))
+            self._unlike[scope.fresh] = differences(rows, self.learn(scope.modules))
+        for path in self._unlike[scope.fresh]:
+            is_excused = any(path[: len(it)] == it[: len(path)] for it in scope.excused)
+            if is_excused or path in self._own or _is_declared(path, names):
+                continue
+            if path[0][1] in old:
+                raise Outdated
+            if all(map(view.is_public, path)):
+                _refuse_differences([path])
+            self._own.add(path)
+
+    def learn(self, modules: Iterable[str]) -> list[Row]:
+        """Notes the objects that these modules have come to hold, and returns their table's rows."""
+        return self.states.learn(view.modules_named(modules)).rows
+
+    def switch(self, state: State) -> None:
+        """Gives the packages the contents that they have in `state`."""
+        if self._is_mixed and state is not self.states.present:
+            raise Outdated
+        self._needs = None
+        self.states.switch(state)
+
+    @contextmanager
+    def finding(self) -> Iterator[Finder]:
+        """In the block, what was pickled by its path unpickles as this process's object there."""
+        messages.finders.append(finder := Finder())
+        try:
+            yield finder
+        finally:
+            messages.finders.pop()
+
+    def adopt(self, changes: Any, finder: Finder, names: Names) -> tuple[tuple[Variable, ...], Any]:
+        """Makes the driver's changes. Returns those to listed libraries, and what is scratch."""
+        edits, variables, repeated, expected, free = changes or ((), (), (), b"", ())
+        compare = finder.compare(expected, names)
+        finder.edit(map(Edit._make, edits))
+        self.assign(owned := tuple((_owner(module, kind), *it) for module, kind, *it in variables))
+        for function, arguments, keywords, result in repeated:
+            if not are_equal(function(*arguments, **keywords), result):
+                _refuse_differences([((ATTRIBUTE, function.__module__), (ATTRIBUTE, function.__qualname__))])
+        compare()
+        return owned, free
+
+    def assign(self, variables: tuple[Variable, ...]) -> None:
+        """Sets these variables of listed libraries, and restores those that were set before."""
+        while self._undo:
+            with suppress(KeyError, AttributeError):
+                assigning.set_attribute(*self._undo.pop())
+        for owner, name, value in variables:
+            self._undo.append((owner, name, namespace(owner).get(name, ABSENT)))
+            assigning.set_attribute(owner, name, value)
+
+    def activate(self, needs: Needs) -> None:
+        """Prepares for the tasks of a snapshot."""
+        self._imports.barred, last, state = needs.barred, self._needs, needs.state
+        self.assign(needs.variables)
+        if state is None:
+            state = {} if self.states.has_changed(builtins) else self.states.present
+        is_same = last is not None and state is self.states.present
+        if is_same and last and (needs.state is None or needs[3:] == last[3:]):
+            return
+        self.switch(state)
+        self._needs = needs
+        self.states.watch(needs.is_free)
+
+    def check(self) -> None:
+        """Refuses a task that has changed something public in a package."""
+        if not (changed := self.states.public_changes()) or (needs := self._needs) is None:
+            return
+        self.states.watch(needs.is_free)
+        for known, old, new in changed:
+            for step in filter(view.is_public, assigning.changed_steps(old, new)):
+                # A package may make what an attribute is to hold on its first use.
+                is_first = step[0] == ATTRIBUTE and old.get(step) is None and known.thing is not builtins
+                path = (*known.path, step)
+                if not (is_first or needs.is_free(known._replace(path=path))):
+                    package = path[0][1].partition(".")[0]
+                    refuse(f"changed `{messages.name_of(path)}` of the package `{package}`", package)
+
+    def _import(self, load: Callable[[], Any]) -> Any:
+        """An import that changes what differs between states leaves only the present one right."""
+        result, is_for_all = self.states.importing(load)
+        self._is_mixed |= not is_for_all
+        return result
+
+    def note_load(self) -> None:
+        """Call it after a snapshot is loaded, or has failed to be."""
+        self._has_a_past = True
+
+
+def _import_all(modules: Iterable[str], fresh: Row) -> None:
+    for name in modules:
+        with suppress(*() if (ATTRIBUTE, name) in fresh.children else (Exception, SystemExit)):
+            importlib.import_module(name)
+
+
+def _owner(module: str, kind: str) -> Any:
+    found = importlib.import_module(module)
+    return getattr(found, kind) if kind else found
+
+
+def _at(held: Contents, step: Any) -> tuple[Any, ...]:
+    return (held[step],) if step in held else ()
+
+
+def _child(rows: list[Row], path: Path) -> Any:
+    child: Any = 0
+    for step in path:
+        child = rows[child].children.get(step)
+    return child
+
+
+def _is_declared(path: Path, names: Names) -> bool:
+    is_in_module = any((it, EVERY_VARIABLE) in names for it in messages.parents(path[0][1]))
+    return is_in_module or messages.is_left_out(path, names)
+
+
+def _refuse_differences(paths: Iterable[Path]) -> NoReturn:
+    names, declaration = messages.remedy(paths)
+    raise BadInput(
+        f"it would not find {names} on {os.uname().nodename} as the driver has it, although that "
+        "process has imported and set up the package, and has been sent the driver's changes. Give "
+        "it one value in a function that is given to job.setup, and change it nowhere else. Or if "
+        f"each process may keep its own, call {declaration} before the launch"
+    )

@@ -1,0 +1,1 @@
+"""Finds what the driver has changed in installed packages (`journal/packages.md`)."""

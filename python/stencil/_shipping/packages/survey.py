@@ -1,0 +1,256 @@
+"""Finds the installed packages that a kernel reaches, and where they differ from a host's."""
+
+import builtins
+import ctypes
+import functools
+import sys
+from collections.abc import Collection, Iterator
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+from stencil._capture import code_names, fortran
+from stencil._capture.descriptions import ATTRIBUTE, Description, namespace
+from stencil._capture.guards import Guards
+from stencil._capture.interrupts import WeakValues
+from stencil._capture.origin import is_listed, is_users
+from stencil._capture.packages import fresh, messages, view
+from stencil._capture.packages.assigning import OWN
+from stencil._capture.table import Path, Row, Table, differences
+from stencil._driver import listed_imports
+from stencil._shipping.packages import pairing
+from stencil._shipping.packages.pairing import Partners, Place
+
+COMPUTED_IMPORTS = frozenset({"import_module", "__import__"})
+_ONLY_BUILTINS = [Row("", None, {(ATTRIBUTE, "builtins"): 1}), Row("module", "builtins", {})]
+_HASH_SEEDS = 6
+"""How many fresh imports are tried before an order counts as the script's choice."""
+
+
+class SetUp(NamedTuple):
+    """The packages of a host that has called a job's set-up functions so far."""
+
+    packages: frozenset[str] = frozenset()
+    builtins: frozenset[str] = frozenset()
+    partners: Partners = {}  # noqa: RUF012
+    things: Collection[Any] = ()
+    """Keeps the objects that have those partners alive."""
+    unsent: Collection[Any] = ()
+    """The `Survey.key` of each difference that was left. The calls may have made it there too."""
+
+
+class Survey:
+    """Some packages and all that they refer to, at one moment. It lasts while its guards hold."""
+
+    def __init__(
+        self, packages: Collection[str], names: Collection[str], set_up: SetUp, is_after_call: bool
+    ) -> None:
+        """Of `builtins`, it covers these `names` and those that the packages use."""
+        self.packages, self.builtins = {*packages, *set_up.packages}, {*names, *set_up.builtins}
+        self.words: set[str] = set()
+        """The names that the code of those packages uses."""
+        self.guards = Guards()
+        self.set_up, self._enters_all = set_up, is_after_call
+        self.table = self._reach()
+        for thing in self.table.things[1:]:
+            if self._is_entered(thing):
+                view.guard(thing, self.guards)
+        self.public = self.table.reached_from([0], lambda step, _: view.is_public(step))
+        """The rows of the objects to which a path of public names leads."""
+        self.fresh = b""
+        """The packed rows of a fresh import, unless every module has a partner already."""
+        self.excused: set[Path] = {((ATTRIBUTE, "builtins"),)}
+        """The paths at which a host may differ from those."""
+        self.unstable: set[Path] = set()
+        """Those at which two fresh imports differ."""
+        modules = (id(it) for it in self.table.things[0].values())
+        if is_after_call or all(it in set_up.partners for it in modules):
+            self.partners, self.differences = pairing.compare(self.table, set_up.partners)
+        else:
+            self._compare_with_import()
+
+    def value(self, place: Place) -> tuple[Any, ...]:
+        """What the driver has at a place, or nothing."""
+        number, step = place
+        return (self._children(number)[step],) if step in self._children(number) else ()
+
+    def path(self, place: Place) -> Path:
+        """Where a host finds a place."""
+        return *self.partners[id(self.table.things[place[0]])].path, place[1]
+
+    def key(self, place: Place) -> Any:
+        """What a later survey has too, if it has the same difference."""
+        number, step = place
+        row = self.table.rows[number]
+        child = repr(row.own) if step == OWN else row.children.get(step)
+        held = id(self.table.things[child]) if type(child) is int else child
+        return id(self.table.things[number]), step, held
+
+    def is_private(self, place: Place) -> bool:
+        """Whether only a private name leads there."""
+        return place[0] not in self.public or not view.is_public(place[1])
+
+    def rows_of(self, packages: Collection[str]) -> set[int]:
+        """Those of all that the modules of these packages hold, short of other modules."""
+        roots = self.table.rows[0].children.items()
+        modules = [int(it) for (_, name), it in roots if name.partition(".")[0] in packages]
+        things = self.table.things
+        return self.table.reached_from(modules, lambda _, it: not isinstance(things[it], ModuleType))
+
+    @functools.cached_property
+    def compiled(self) -> set[str]:
+        """The packages that have compiled code, or hold a library or a module that has."""
+        found = {at for at, it in enumerate(self.table.things) if _is_compiled_code(it)}
+        holders = self.table.holders() if found else []
+        found |= {holder for at in found for holder, _ in holders[at]}
+        return {it for it in self.packages if found and not found.isdisjoint(self.rows_of([it]))}
+
+    def _children(self, number: int) -> dict[Any, Any]:
+        if number not in self._held:
+            self._held[number] = dict(self._described[id(self.table.things[number])][1].children)
+        return self._held[number]
+
+    def _reach(self) -> Table:
+        """Each walk may find more packages, all of whose modules the next one then starts from."""
+        self._described: dict[int, tuple[Any, Description]] = {}
+        self._held: dict[int, dict[Any, Any]] = {}
+        while True:
+            packages, names = {*self.packages}, {*self.builtins}
+            self.modules = _modules_of(packages)
+            self._described.pop(id(builtins), None)
+            table = view.table_of(view.modules_named(dict(self.modules)), self._describe)
+            self.builtins |= changed_builtins().keys() & self.words
+            if (packages, names) == (self.packages, self.builtins):
+                for package in packages:
+                    self.guards.entry(sys.modules, package)
+                return table
+
+    def _is_entered(self, thing: Any) -> bool:
+        """The user's objects are left to the pickler, unless a set-up function has made them."""
+        is_made = self._enters_all or id(thing) in self.set_up.partners
+        return is_made or not view.is_users_code(type(thing))
+
+    def _describe(self, thing: Any) -> Description:
+        if id(thing) not in self._described:
+            own, children = view.describe(thing) if self._is_entered(thing) else Description(None)
+            if thing is builtins:
+                children = [it for it in children if it[0][1] in self.builtins]
+            self.packages.update(it.partition(".")[0] for it in self._modules_named_by(thing))
+            self._described[id(thing)] = thing, Description(own, children)
+        return self._described[id(thing)][1]
+
+    def _modules_named_by(self, thing: Any) -> Iterator[str]:
+        kind = type(thing)
+        if issubclass(kind, ModuleType):
+            yield str(namespace(thing).get("__name__"))
+        elif issubclass(kind, type) or kind is type(len):
+            yield str(thing.__module__)
+        elif kind is FunctionType and not view.is_users_code(thing):
+            yield (module := str(thing.__globals__.get("__name__")))
+            if not is_listed(module):
+                self.words |= (words := _words(thing.__code__))
+                yield from _imported_by(thing.__code__, words)
+
+    def _compare_with_import(self) -> None:
+        is_bare = len(self.modules) == 1
+        rows = _ONLY_BUILTINS if is_bare else fresh.rows(self.modules, 0)
+        self._pair(rows, set())
+        if is_bare:
+            return
+        self.fresh = messages.packed(rows)
+        self.excused.update(found := differences(rows, self.table.rows))
+        unstable: set[Place] = set()
+        for seed in range(1, _HASH_SEEDS if found else 1):
+            other = fresh.rows(self.modules, seed)
+            if paths := differences(rows, other):
+                self.unstable.update(paths)
+                unstable |= pairing.unstable(rows, other)
+                self._pair(rows, self._of_the_process(rows, unstable))
+            if not any(map(self._is_reordered, {number for number, _ in self.differences})):
+                break
+        self.excused |= self.unstable
+        self.unstable = {it for it in self.unstable if not _is_assigned(it)}
+
+    def _pair(self, rows: list[Row], own: set[Place]) -> None:
+        partners = pairing.with_import(self.table, rows, own, self.set_up.partners)
+        self.partners, self.differences = pairing.compare(self.table, partners)
+
+    def _of_the_process(self, rows: list[Row], unstable: set[Place]) -> set[Place]:
+        """The private ones among those places, unless the script has assigned them."""
+        public = set(pending := [0])
+        assigned: set[Place] = set()
+        for number in pending:
+            for step, child in rows[number].children.items():
+                if type(child) is int and view.is_public(step) and child not in public:
+                    public.add(child)
+                    pending.append(child)
+        for root, module in rows[0].children.items():
+            for step, child in rows[int(module)].children.items():
+                if _is_assigned((root, step)):
+                    assigned |= {(int(module), step), (child if type(child) is int else 0, OWN)}
+        return {it for it in unstable - assigned if it[0] not in public or not view.is_public(it[1])}
+
+    def _is_reordered(self, number: int) -> bool:
+        """Whether it may differ only as something does that was made from a set of strings."""
+        ours = pairing.references(self.table, number).values()
+        theirs = self.partners[id(self.table.things[number])].children.values()
+        return len(ours) == len(theirs) and set(ours) == set(theirs) and len(ours) > 1
+
+
+_surveys: WeakValues[Any, Survey] = WeakValues()
+
+
+def survey(packages: Collection[str], words: Collection[str], set_up: SetUp) -> Survey:
+    """A current survey for code that refers to these packages, and has these words."""
+    unlisted = frozenset(it for it in packages if it and not is_listed(it))
+    key = unlisted, frozenset(changed_builtins()).intersection(words), id(set_up)
+    if (found := _surveys.get(key)) is None or not found.guards.hold():
+        found = _surveys[key] = Survey(*key[:2], set_up, is_after_call=False)
+    return found
+
+
+def changed_builtins() -> dict[str, Any]:
+    """The names that have been added to `builtins`, or given other values."""
+    return {name: value for (_, name), value in view.describe(builtins).children}
+
+
+def is_installed(name: str, module: object) -> bool:
+    """Whether an entry of `sys.modules` is a module that is compared, and that hosts can import."""
+    if is_listed(name) or not isinstance(module, ModuleType):
+        return False
+    return namespace(module).get("__spec__") is not None and not is_users(module)
+
+
+def _modules_of(packages: Collection[str]) -> fresh.Modules:
+    named = (it for it in [*sys.modules.items()] if it[0].partition(".")[0] in packages)
+    files = ((name, namespace(it).get("__file__")) for name, it in named if is_installed(name, it))
+    return ("builtins", None), *files
+
+
+def _is_assigned(path: Path) -> bool:
+    """Whether it leads through a variable that is known to have been assigned since its import."""
+    if len(path) < 2 or (first := listed_imports.first_values.get(path[0][1])) is None:
+        return False
+    return first.get(path[1][1]) is not namespace(sys.modules.get(path[0][1])).get(path[1][1])
+
+
+def _is_compiled_code(thing: Any) -> bool:
+    if isinstance(thing, ModuleType):
+        scope = namespace(thing)
+        return str(scope.get("__file__")).endswith(".so") and not is_listed(scope.get("__name__"))
+    is_cffi = type(thing).__name__ in ("Lib", "FFILibrary")
+    return is_cffi or fortran.is_fortran(thing) or isinstance(thing, ctypes.CDLL | vars(ctypes)["_CFuncPtr"])
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def _words(code: CodeType) -> frozenset[str]:
+    inner = (_words(it) for it in code.co_consts if type(it) is CodeType)
+    strings = (it for it in code.co_consts if type(it) is str and " " not in it)
+    return frozenset(code.co_names).union(strings, *inner)
+
+
+def _imported_by(code: CodeType, words: frozenset[str]) -> list[str]:
+    """The loaded modules that it imports as it runs. A host refuses any that this misses."""
+    loaded = [it for it in words if it in sys.modules and it not in sys.stdlib_module_names]
+    if not loaded or words & COMPUTED_IMPORTS:
+        return loaded
+    return [name for name, level, _ in code_names.names(code).imports if not level]
