@@ -26,6 +26,7 @@ if (
     )
 
 from stencil._driver import compilers as _compilers
+from stencil._driver import listed_imports as _listed_imports
 
 # The names in `__init__.pyi` are imported on first use, because every process of a cluster starts
 # through this package, and must not pay for NumPy.
@@ -48,3 +49,4 @@ def __dir__():
 
 
 _compilers.watch()
+_listed_imports.watch()
