@@ -35,7 +35,7 @@ enum Guard {
     Attribute { owner: Held, name: Py<PyString>, value: Option<Held>, by_value: bool },
     Returns { function: Held, value: Held },
     Memory { memory: Py<Memory> },
-    Struct { object: Held, bytes: Vec<u8>, _parts: Option<Held> },
+    Struct { object: Held, bytes: Vec<u8>, parts: Option<Held> },
 }
 
 #[pymethods]
@@ -61,6 +61,9 @@ impl Guards {
                     all(keys)?;
                     all(values.as_deref().unwrap_or_default())
                 }
+                Guard::Namespace { dict, keys, values, .. } => {
+                    visit.call(dict).and_then(|()| all(keys)).and_then(|()| all(values))
+                }
                 Guard::Items { container, items } => {
                     visit.call(container).and_then(|()| all(items))
                 }
@@ -71,7 +74,9 @@ impl Guards {
                     visit.call(function).and_then(|()| visit.call(value))
                 }
                 Guard::Memory { memory } => visit.call(memory),
-                Guard::Struct { object, .. } => visit.call(object),
+                Guard::Struct { object, parts, .. } => {
+                    visit.call(object).and_then(|()| visit.call(parts))
+                }
             }
         })
     }
@@ -127,7 +132,8 @@ impl Guards {
         }
         let (keys, values) = dict.iter().map(|(key, value)| (key.unbind(), value.unbind())).unzip();
         let (subject, version) = (dict.clone().into_any().unbind(), versions::of(&dict).into());
-        self.guards.push((subject, Guard::Namespace { dict: dict.unbind(), keys, values, version }));
+        self.guards
+            .push((subject, Guard::Namespace { dict: dict.unbind(), keys, values, version }));
         Ok(())
     }
 
@@ -154,11 +160,16 @@ impl Guards {
     ///
     /// With `len`, only so many bytes count. `parts` keeps the objects that they point to alive.
     #[pyo3(signature = (object, len = usize::MAX, parts = None))]
-    fn inline_state(&mut self, object: Object<'_>, len: usize, parts: Option<Held>) -> PyResult<()> {
+    fn inline_state(
+        &mut self,
+        object: Object<'_>,
+        len: usize,
+        parts: Option<Held>,
+    ) -> PyResult<()> {
         let size: usize = object.get_type().getattr("__basicsize__")?.extract()?;
         let len = len.min(size.saturating_sub(size_of::<ffi::PyObject>()));
         let (subject, bytes) = (object.clone().unbind(), struct_bytes(&object, len).to_vec());
-        self.guards.push((subject, Guard::Struct { object: object.unbind(), bytes, _parts: parts }));
+        self.guards.push((subject, Guard::Struct { object: object.unbind(), bytes, parts }));
         Ok(())
     }
 }

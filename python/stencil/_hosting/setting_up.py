@@ -18,10 +18,10 @@ from typing import Any
 
 import numpy as np
 
-from stencil._capture import introspect, settings
+from stencil._capture import introspect
 from stencil._capture.guards import are_equal, copy_of
 from stencil._capture.introspect import ABSENT
-from stencil._capture.origin import SHIPPED, is_users_class
+from stencil._capture.origin import SHIPPED, is_listed, is_users_class
 from stencil._capture.restoring import fill_instance
 from stencil._capture.withheld import Withheld
 
@@ -33,11 +33,16 @@ class Launched:
     """What the `objects` of a snapshot hold. `addresses` mean something only to the driver."""
 
     def __init__(
-        self, objects: Iterable[Any], scratch: Iterable[Any], addresses: Collection[int]
+        self,
+        objects: Iterable[Any],
+        scratch: Iterable[Any],
+        addresses: Collection[int],
+        descriptors: set[tuple[int, int]] | None = None,
     ) -> None:
         self._objects = {id(it): it for it in objects}
         self._scratch, self._addresses = introspect.parts(scratch), addresses
-        self._descriptors = introspect.descriptors() if addresses else set()
+        self.descriptors = descriptors or introspect.descriptors()
+        """The files that were open before the calls."""
         self.replaced: dict[int, Any] = {}
         """What the calls have made and the snapshot lets go. Compiled code may still use it."""
         self._steps: list[Callable[[], object]] = []
@@ -122,7 +127,7 @@ class Launched:
             return False
         # Any small number may equal a descriptor by chance.
         return old > _DESCRIPTORS_MAX or (
-            type(new) is int and new in introspect.opened_since(self._descriptors)
+            type(new) is int and new in introspect.opened_since(self.descriptors)
         )
 
     def _can_stand_for(self, old: Any, new: Any) -> bool:
@@ -146,7 +151,10 @@ class Launched:
 
 def _has_variables(thing: Any) -> bool:
     """A model's class may be installed. The known libraries keep only caches in their objects."""
-    has_variables = introspect.has_variables(type(thing)) or settings.is_record(thing)
+    kind = type(thing)
+    has_variables = introspect.has_variables(kind) or (
+        introspect.is_plain(kind) and not is_listed(kind.__module__)
+    )
     return has_variables and not isinstance(thing, introspect.CODE)
 
 

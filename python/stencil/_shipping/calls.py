@@ -1,7 +1,7 @@
 """Follows code into installed packages, to the end of its calls and across packages.
 
 It goes from a function to the variables that it reads, and from a module, a class or an object to
-those of its members that any function so far has named. The packages in `KNOWN_PACKAGES` are left
+those of its members that any function so far has named. The packages in `LISTED` are left
 alone, and so are some very large libraries.
 """
 
@@ -18,10 +18,17 @@ from typing import Any
 import numpy as np
 
 from stencil._capture import code_names, introspect
-from stencil._capture.origin import is_users
-from stencil._capture.settings import KNOWN_PACKAGES
+from stencil._capture.origin import LISTED, is_users
 
-_NOT_ENTERED = {*KNOWN_PACKAGES, "sympy", "networkx", "dask", "distributed", "IPython"}
+_NOT_ENTERED = {
+    *LISTED,
+    *sys.stdlib_module_names,
+    "sympy",
+    "networkx",
+    "dask",
+    "distributed",
+    "IPython",
+}
 """In these, any call leads to thousands of functions, none of which belongs to a model."""
 _ITEMS_MAX = 1000
 """A longer container holds data, and no functions."""

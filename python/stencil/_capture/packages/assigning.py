@@ -92,7 +92,7 @@ def changed_steps(old: Contents, new: Contents) -> list[Step]:
 
 def _differ(step: Step, one: Any, other: Any) -> bool:
     if step == OWN:
-        return bool(one != other)
+        return isinstance(other, np.ndarray) or bool(one != other)
     is_value = type(one) is type(other) and type(one) in ATOMS and not view.has_identity(one)
     return not is_value or value_of(one) != value_of(other)
 
@@ -138,7 +138,9 @@ def calls(held: Contents) -> list[Call]:
 def _refill(thing: Any, wanted: Contents) -> None:
     kind, own = type(thing), wanted[OWN]
     # A subclass may do anything in its own methods.
-    base: Any = next((it for it in kind.__mro__ if it in (*_CONTAINERS, collections.OrderedDict)), None)
+    base: Any = next(
+        (it for it in kind.__mro__ if it in (*_CONTAINERS, collections.OrderedDict)), None
+    )
     if kind is CACHED_FUNCTION:
         _refill_cache(thing, calls(wanted))
     elif issubclass(kind, _MAPPINGS):

@@ -27,8 +27,6 @@ class Scope(NamedTuple):
     """The other packages that the driver has loaded, and may have changed."""
     declared: tuple[Path, ...]
     """The objects in packages that are declared to be scratch."""
-    state: bytes | None
-    """Snapshots with the same bytes here ask the same of packages, and can share what tasks add."""
 
 
 class Expected(NamedTuple):

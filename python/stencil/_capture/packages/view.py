@@ -11,7 +11,7 @@ import random
 import sys
 import warnings
 import weakref
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from types import CellType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -34,7 +34,7 @@ from stencil._capture.descriptions import (
 )
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import SHIPPED, TOOLS, is_importable, is_listed, is_users
-from stencil._capture.table import Describe, Table
+from stencil._capture.table import Describe, Row, Table
 
 _STREAM = "a standard stream"
 _OPAQUE = TOOLS.union(
@@ -113,6 +113,18 @@ def is_public(step: Step) -> bool:
     if kind == ATTRIBUTE:
         return not (name.startswith("_") or "._" in name)
     return kind not in (CELL, CALL)
+
+
+def public_rows(rows: Sequence[Row]) -> set[int]:
+    """Those to which a path of public names leads. A cached function is its package's business."""
+    found = set(pending := [0])
+    for number in pending:
+        for step, child in rows[number].children.items():
+            is_new = isinstance(child, int) and child not in found and is_public(step)
+            if is_new and rows[int(child)].kind != introspect.CACHED_FUNCTION.__name__:
+                found.add(int(child))
+                pending.append(int(child))
+    return found
 
 
 def is_users_code(thing: Any) -> bool:
@@ -235,7 +247,9 @@ def _name_if_opaque(thing: Any) -> str | None:
     if is_stream(thing):
         return _STREAM
     if issubclass(kind, vars(ctypes)["_CFuncPtr"]):
-        return descriptions.label((getattr(thing, "__name__", ""), thing.restype, *(thing.argtypes or ())))
+        return descriptions.label(
+            (getattr(thing, "__name__", ""), thing.restype, *(thing.argtypes or ()))
+        )
     is_opaque = str(kind.__module__).partition(".")[0] in _OPAQUE or kind.__name__ == "fortran"
     return "" if is_opaque and not introspect.is_compiled(thing) else None
 
@@ -266,4 +280,6 @@ def _inside(thing: Any) -> Table:
 
 def _has_a_row(part: Any) -> bool:
     kind = type(part)
-    return issubclass(kind, introspect.CODE) or not (is_listed_class(kind) or is_compiled_data(kind))
+    return issubclass(kind, introspect.CODE) or not (
+        is_listed_class(kind) or is_compiled_data(kind)
+    )

@@ -4,6 +4,7 @@ import builtins
 import functools
 import importlib
 import os
+import weakref
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -37,6 +38,7 @@ class Needs(NamedTuple):
     """It is None if the kernel reaches no package, so that any state will do."""
     variables: tuple[Variable, ...]
     barred: frozenset[str]
+    modules: Collection[str]
     names: Names
     declared: Collection[int]
     """The ids of the objects in packages that are declared to be scratch."""
@@ -45,7 +47,11 @@ class Needs(NamedTuple):
         """Whether tasks may change this object."""
         modules = messages.parents(known.path[0][1])
         is_in_module = any((it, EVERY_VARIABLE) in self.names for it in modules)
-        return is_in_module or id(known.thing) in self.declared or messages.is_left_out(known.path, self.names)
+        return (
+            is_in_module
+            or id(known.thing) in self.declared
+            or messages.is_left_out(known.path, self.names)
+        )
 
 
 class Finder:
@@ -73,7 +79,9 @@ class Finder:
                 wanted.update({step: value[0]}) if value else wanted.pop(step, None)
             assigning.assign(holder, assigning.contents(holder), wanted)
 
-    def compare(self, expected: bytes, names: Names, own: Collection[int] = ()) -> Callable[[], None]:
+    def compare(
+        self, expected: bytes, names: Names, own: Collection[int] = ()
+    ) -> Callable[[], None]:
         """A function that refuses unless places then hold what the driver's do, or `own` numbers."""
         if not expected:
             return lambda: None
@@ -81,7 +89,9 @@ class Finder:
         holders, kept = [self(it[:-1]) for it in places], {id(self(it)) for it in paths}
 
         def check() -> None:
-            held = {id(it): assigning.contents(it) for it in {id(it): it for it in holders}.values()}
+            held = {
+                id(it): assigning.contents(it) for it in {id(it): it for it in holders}.values()
+            }
             steps = zip(holders, (it[-1] for it in places), strict=True)
             found = [messages.shown(it, step, _at(held[id(it)], step)) for it, step in steps]
             unlike = differences(rows, messages.copies(found, kept).rows)
@@ -111,16 +121,30 @@ class Packages:
         """By the rows of a fresh import, the paths at which this process differs from them."""
         self._own: set[Path] = set()
         """Those at which it differed before any kernel could have caused that."""
+        self._shared: weakref.WeakValueDictionary[bytes, State] = weakref.WeakValueDictionary()
         self._has_a_past = self._is_mixed = False
 
-    def prepare(self, scope: Scope, names: Names) -> None:
-        """Imports the modules, and refuses unless they are as after the driver's fresh import."""
+    @contextmanager
+    def loading(self, scopes: Iterable[Scope], names: Names) -> Iterator[None]:
+        """Imports what is needed for the block, which loads a snapshot."""
         self._imports.barred = ()
+        self.assign(())
+        try:
+            for scope in scopes:
+                self._prepare(scope, names)
+            if self._is_mixed:
+                raise Outdated
+            yield
+        finally:
+            self._has_a_past, self._is_mixed = True, False
+
+    def _prepare(self, scope: Scope, names: Names) -> None:
+        """Imports the modules, and refuses unless they are as after the driver's fresh import."""
         if not scope.fresh:
             return
         old = view.modules_named(scope.modules) if self._has_a_past else {}
         if scope.fresh not in self._unlike:
-            self.switch({})
+            self.switch(State())
             rows: list[Row] = messages.unpacked(scope.fresh)
             self._imports.loading(functools.partial(_import_all, scope.modules, rows[0]))
             self._unlike[scope.fresh] = differences(rows, self.learn(scope.modules))
@@ -140,8 +164,6 @@ class Packages:
 
     def switch(self, state: State) -> None:
         """Gives the packages the contents that they have in `state`."""
-        if self._is_mixed and state is not self.states.present:
-            raise Outdated
         self._needs = None
         self.states.switch(state)
 
@@ -158,13 +180,30 @@ class Packages:
         """Makes the driver's changes. Returns those to listed libraries, and what is scratch."""
         edits, variables, repeated, expected, free = changes or ((), (), (), b"", ())
         compare = finder.compare(expected, names)
-        finder.edit(map(Edit._make, edits))
+        finder.edit(Edit._make((*messages.unpacked(place), value)) for place, value in edits)
         self.assign(owned := tuple((_owner(module, kind), *it) for module, kind, *it in variables))
         for function, arguments, keywords, result in repeated:
             if not are_equal(function(*arguments, **keywords), result):
-                _refuse_differences([((ATTRIBUTE, function.__module__), (ATTRIBUTE, function.__qualname__))])
+                _refuse_differences(
+                    [((ATTRIBUTE, function.__module__), (ATTRIBUTE, function.__qualname__))]
+                )
         compare()
         return owned, free
+
+    def needs(
+        self, scope: Scope | None, finder: Finder, variables: tuple[Variable, ...], names: Names
+    ) -> Needs:
+        """Those of the snapshot that has just been loaded."""
+        if scope is None:
+            return Needs(None, variables, frozenset(), (), names, ())
+        declared = introspect.parts(roots := [*map(finder, scope.declared)]).keys() | map(id, roots)
+        return Needs(self.states.present, variables, frozenset(scope.barred), scope.modules, names, declared)
+
+    def shared(self, needs: Needs, key: bytes) -> Needs:
+        """The same, but with the state of any earlier snapshot that had this key."""
+        if needs.state is None:
+            return needs
+        return needs._replace(state=self._shared.setdefault(key, needs.state))
 
     def assign(self, variables: tuple[Variable, ...]) -> None:
         """Sets these variables of listed libraries, and restores those that were set before."""
@@ -177,13 +216,16 @@ class Packages:
 
     def activate(self, needs: Needs) -> None:
         """Prepares for the tasks of a snapshot."""
-        self._imports.barred, last, state = needs.barred, self._needs, needs.state
+        self._imports.barred, self._imports.compared = needs.barred, needs.modules
+        last, state = self._needs, needs.state
         self.assign(needs.variables)
         if state is None:
-            state = {} if self.states.has_changed(builtins) else self.states.present
+            state = State() if self.states.has_changed(builtins) else self.states.present
         is_same = last is not None and state is self.states.present
-        if is_same and last and (needs.state is None or needs[3:] == last[3:]):
+        if is_same and last and (needs.state is None or needs[-2:] == last[-2:]):
             return
+        if self._is_mixed and state is not self.states.present:
+            raise Outdated
         self.switch(state)
         self._needs = needs
         self.states.watch(needs.is_free)
@@ -196,21 +238,21 @@ class Packages:
         for known, old, new in changed:
             for step in filter(view.is_public, assigning.changed_steps(old, new)):
                 # A package may make what an attribute is to hold on its first use.
-                is_first = step[0] == ATTRIBUTE and old.get(step) is None and known.thing is not builtins
+                is_first = (
+                    step[0] == ATTRIBUTE and old.get(step) is None and known.thing is not builtins
+                )
                 path = (*known.path, step)
                 if not (is_first or needs.is_free(known._replace(path=path))):
                     package = path[0][1].partition(".")[0]
-                    refuse(f"changed `{messages.name_of(path)}` of the package `{package}`", package)
+                    refuse(
+                        f"changed `{messages.name_of(path)}` of the package `{package}`", package
+                    )
 
     def _import(self, load: Callable[[], Any]) -> Any:
         """An import that changes what differs between states leaves only the present one right."""
         result, is_for_all = self.states.importing(load)
         self._is_mixed |= not is_for_all
         return result
-
-    def note_load(self) -> None:
-        """Call it after a snapshot is loaded, or has failed to be."""
-        self._has_a_past = True
 
 
 def _import_all(modules: Iterable[str], fresh: Row) -> None:

@@ -2,11 +2,12 @@
 
 import builtins
 import sys
+import traceback
 from collections.abc import Callable, Collection
 from typing import Any
 
 from stencil._capture import refusals
-from stencil._hosting.admission import is_called_by_kernel
+from stencil._capture.origin import LISTED, SHIPPED, is_listed
 
 
 class Imports:
@@ -15,6 +16,7 @@ class Imports:
     def __init__(self, around_loading: Callable[[Callable[[], Any]], Any]) -> None:
         """`around_loading` is to call its argument, which runs a module and all that it imports."""
         self.barred: Collection[str] = ()
+        self.compared: Collection[str] = ()
         self._around_loading, self._is_loading = around_loading, False
         machinery = vars(sys.modules["_frozen_importlib"])
         self._statement, self._function = builtins.__import__, machinery["_gcd_import"]
@@ -34,12 +36,19 @@ class Imports:
         return self._function(name, package, level)
 
     def _check(self, name: str) -> None:
-        package = name.partition(".")[0]
-        if package in self.barred and is_called_by_kernel():
-            refusals.refuse(
-                f"it imports the package `{package}` in a way that the driver could not foresee, so "
-                f"it was not sent what the script has set there; add `import {package}` to the kernel"
-            )
+        """What a listed library imports is its own business, and so is all that this imports."""
+        if (package := name.partition(".")[0]) not in self.barred:
+            return
+        for frame, _ in traceback.walk_stack(sys._getframe()):
+            caller = str(frame.f_globals.get("__name__")).partition(".")[0]
+            if SHIPPED in frame.f_globals or caller in self.compared:
+                refusals.refuse(
+                    f"it imports `{package}` in a way that the driver could not foresee, and so was "
+                    f"not sent what the script has set there; add `import {package}` to the kernel"
+                )
+            if caller in LISTED and caller != "stencil":
+                return
+            package = package if is_listed(caller) or caller not in sys.modules else caller
 
     def _load(self, spec: Any) -> Any:
         return self.loading(lambda: self._plain_load(spec))

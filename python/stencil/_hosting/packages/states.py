@@ -11,8 +11,9 @@ from stencil._capture.packages import view
 from stencil._capture.packages.assigning import Contents, assign, changed_steps, contents
 from stencil._capture.table import Path, Table
 
-State = dict[int, Contents]
-"""By id, the contents of the objects that may differ from their first contents."""
+
+class State(dict[int, Contents]):
+    """By id, the contents of the objects that may differ from their first contents."""
 
 
 class Known(NamedTuple):
@@ -29,7 +30,7 @@ class States:
     """The objects in the packages that this process has imported for kernels."""
 
     def __init__(self) -> None:
-        self.present: State = {}
+        self.present = State()
         self._known: dict[int, Known] = {}
         self._touched: set[int] = set()
         """The objects that have ever changed. All others have guards."""
@@ -44,7 +45,7 @@ class States:
         """Notes the first contents of the objects in `modules` that are new. Returns their table."""
         described: dict[int, Description] = {}
         table = view.table_of(modules, lambda it: described.setdefault(id(it), view.describe(it)))
-        public = table.reached_from([0], lambda step, _: view.is_public(step))
+        public = view.public_rows(table.rows)
         for number, thing in enumerate(table.things):
             guards = self._public if number in public else self._private
             if number and id(thing) not in self._known and self._guard(thing, guards):
@@ -64,7 +65,7 @@ class States:
         """Brings the present state up to date, and returns a copy."""
         self._touched |= self._broken(self._public, self._private)
         self.present |= {key: contents(self._known[key].thing) for key in self._touched}
-        return dict(self.present)
+        return State(self.present)
 
     def are_equal(self, one: State, other: State) -> bool:
         """Whether every object has the same contents in both."""
@@ -113,7 +114,9 @@ class States:
             result = load()
         finally:
             for key in self._broken(self._public, self._private) - self._touched:
-                known = self._known[key] = self._known[key]._replace(first=contents(self._known[key].thing))
+                known = self._known[key] = self._known[key]._replace(
+                    first=contents(self._known[key].thing)
+                )
                 self._guard(known.thing, self._public if known.is_public else self._private)
             for key in unchecked:
                 self._watched.returns(self._own(key, [self._known[key].thing])[0], bool, True)
@@ -132,5 +135,7 @@ class States:
         return subjects
 
     def _broken(self, *guards: Guards) -> set[int]:
-        subjects: Iterable[Any] = (it for each in guards if not each.hold() for it in each.take_broken())
+        subjects: Iterable[Any] = (
+            it for each in guards if not each.hold() for it in each.take_broken()
+        )
         return {key for subject in subjects for key in self._owners[id(subject)]}

@@ -20,6 +20,7 @@ from stencil._shipping.packages import listed
 from stencil._shipping.packages.pairing import Partners, Place
 from stencil._shipping.packages.survey import COMPUTED_IMPORTS, Survey, is_installed
 from stencil._shipping.pickler import Pickler, Reach
+from stencil._shipping.reach import Named
 from stencil.errors import BadInput
 
 Located = dict[int, tuple[Any, ...]]
@@ -33,10 +34,10 @@ class Changes:
     """
 
     def __init__(self, survey: Survey, packages: Collection[str], words: Collection[str]) -> None:
-        self.survey, self.guards = survey, Guards()
-        self.guards.returns(survey, survey.guards.hold, True)
+        self.survey = survey
         self._may_import = len(survey.modules) > 1 or not COMPUTED_IMPORTS.isdisjoint(words)
-        libraries = listed.libraries({*packages, *survey.packages}, self.guards)
+        self._packages = {*packages, *survey.packages}
+        libraries = listed.libraries(self._packages)
         named = survey.words.union(words)
         changed = [it for library in libraries for it in library.changes(named)]
         self.located = _Located(survey, libraries, changed)
@@ -55,9 +56,27 @@ class Changes:
         self._spare = cached | {it for it in self._sent if self._is_unstable(it)}
         """These differ from run to run of one script."""
 
-    def is_empty(self) -> bool:
-        """Whether there is nothing to assign or to check."""
-        return not (self.survey.differences or self.variables)
+    @property
+    def is_needed(self) -> bool:
+        """Whether the kernel can tell what a host's packages and `builtins` hold."""
+        return self._may_import or bool(self.survey.differences)
+
+    def would_pickle_like(self, other: "Changes", pickled: list[Any]) -> bool:
+        """Whether a pass that had `other`, and has met these objects, need not be repeated."""
+        is_same = self.survey is other.survey or not (
+            self.survey.differences or other.survey.differences
+        )
+        if not is_same or [it[:3] for it in self.variables] != [it[:3] for it in other.variables]:
+            return False
+        known = self.located.among(pickled)
+        return all(self.located.get(key) == other.located.get(key) for key in known)
+
+    def guard(self, guards: Guards) -> None:
+        """Guards all that this was made from."""
+        guards.returns(self.survey, self.survey.guards.hold, True)
+        listed.guard(self._packages, guards)
+        if self._may_import:
+            guards.returns(sys, sys.modules.__len__, len(sys.modules))
 
     def dump(self, pickler: Pickler, is_for_launch: bool = True) -> None:
         """Pickles what `Packages.adopt` takes."""
@@ -70,19 +89,26 @@ class Changes:
         copied = [it for it in places if self._is_copied(it) and not self._is_cached(it)]
         pickler.has_caches |= bool(self._spare or doubtful or copied)
         expected = expectation(self.survey, doubtful + copied if is_whole else [])
-        parts = [*map(tuple, edits.values())], [*map(tuple, self.variables)], repeated
+        named = [
+            (*it[:2], Named(messages.name_of((*it.holder, it.step)), it.value))
+            for it in edits.values()
+        ]
+        parts: tuple[list[Any], ...] = (
+            [(messages.packed(it[:2]), it[2]) for it in named],
+            [*map(tuple, self.variables)],
+            repeated,
+        )
         pickler.dump((*map(tuple, parts), expected, free) if any(parts) or expected else None)
 
-    def scope(self, state: bytes | None = None) -> Scope:
+    def scope(self) -> Scope:
         """What a host needs beside those."""
         survey, barred = self.survey, set[str]()
         if self._may_import:
-            self.guards.returns(sys, sys.modules.__len__, len(sys.modules))
             tops = (it for it in [*sys.modules.items()] if "." not in it[0])
             barred = {name for name, it in tops if is_installed(name, it)} - survey.packages
         declared = [it.path for key, it in survey.partners.items() if key in scratch.objects]
         modules, excused = tuple(dict(survey.modules)), tuple(sorted(survey.excused, key=repr))
-        return Scope(modules, survey.fresh, excused, tuple(sorted(barred)), tuple(declared), state)
+        return Scope(modules, survey.fresh, excused, tuple(sorted(barred)), tuple(declared))
 
     def can_be_shared(self, captured: Iterable[Any]) -> bool:
         """Whether another kernel's copy of the same edits would do for one that has `captured`."""
@@ -98,7 +124,9 @@ class Changes:
         copied = {id(table.things[it]): table.things[it] for it in rows}
         return (
             all(type(table.things[it]) in (*ATOMS, tuple) for it in rows & survey.public)
-            and not any(view.is_users_code(it) or view.is_users_code(type(it)) for it in copied.values())
+            and not any(
+                view.is_users_code(it) or view.is_users_code(type(it)) for it in copied.values()
+            )
             and copied.keys().isdisjoint(map(id, captured))
         )
 
@@ -167,11 +195,15 @@ class Changes:
     def _is_declared(self, place: Place) -> bool:
         """Whether it lies in a module or an object that is scratch, or holds such an object."""
         table, module = self.survey.table, self.survey.path(place)[0][1]
-        if any((it, scratch.EVERY_VARIABLE) in scratch.variables for it in messages.parents(module)):
+        if any(
+            (it, scratch.EVERY_VARIABLE) in scratch.variables for it in messages.parents(module)
+        ):
             return True
         numbers = (table.numbers.get(key) for key in scratch.objects)
         roots = [it for it in numbers if it and not isinstance(table.things[it], ModuleType)]
-        inside = table.reached_from(roots, lambda _, it: not isinstance(table.things[it], ModuleType | type))
+        inside = table.reached_from(
+            roots, lambda _, it: not isinstance(table.things[it], ModuleType | type)
+        )
         return place[0] in inside or table.rows[place[0]].children.get(place[1]) in roots
 
     def _may_change(self, place: Place) -> bool:
@@ -185,7 +217,11 @@ class Changes:
 
     def _must_send(self, value: Any) -> bool:
         """If the user's code cannot be pickled, the launch says why."""
-        return view.is_users_code(value) or view.is_users_code(type(value)) or self._can_pickle([value])
+        return (
+            view.is_users_code(value)
+            or view.is_users_code(type(value))
+            or self._can_pickle([value])
+        )
 
     def _can_pickle(self, values: Collection[Any]) -> bool:
         with interrupts.IgnoringFailure():
@@ -206,6 +242,11 @@ class _Located(dict[int, tuple[Any, ...]]):
         # A set-up function goes on finding what it found when it was called.
         self._homes = {key: it for library in libraries for key, it in library.homes.items()}
         self._assigned = {it[:3] for it in changed}
+
+    def among(self, things: list[Any]) -> set[int]:
+        """The ids of those of `things` that may have an entry."""
+        keys = {*map(id, things)}
+        return (keys & self._homes.keys()) | (keys & self._table.numbers.keys())
 
     def __contains__(self, key: Any) -> bool:
         return self.get(key) is not None
@@ -228,7 +269,7 @@ def _how_found(thing: Any, partners: Partners) -> tuple[Any, ...]:
     if has_a_name or view.is_users_code(thing) or (callable(thing) and is_importable(thing)):
         return ()
     # Every empty tuple is one object, also those of which the pickle itself is made.
-    is_universal = type(thing) is tuple and not thing or isinstance(thing, np.dtype)
+    is_universal = (type(thing) is tuple and not thing) or isinstance(thing, np.dtype)
     return () if is_universal else (messages.find, (messages.packed(partners[id(thing)].path),))
 
 
@@ -237,7 +278,10 @@ def expectation(survey: Survey, places: list[Place]) -> bytes:
     if not places:
         return b""
     things = survey.table.things
-    values = [messages.shown(things[number], step, survey.value((number, step))) for number, step in places]
+    values = [
+        messages.shown(things[number], step, survey.value((number, step)))
+        for number, step in places
+    ]
     table = messages.copies(values, survey.partners)
     own = tuple(survey.partners[id(it)].path for it in table.things if id(it) in survey.partners)
     return messages.packed(Expected(tuple(map(survey.path, places)), own, table.rows))

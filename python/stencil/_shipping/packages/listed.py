@@ -124,18 +124,27 @@ class Library:
 _libraries: dict[str, Library] = {}
 
 
-def libraries(packages: Collection[str], guards: Guards) -> list[Library]:
-    """Those among `packages` that are loaded, with a guard on each."""
-    names = {it for it in packages if listed_imports.is_compared(it)}
-    names.update(["numpy"] if names - sys.stdlib_module_names else ())
-    found = []
-    for name in sorted(names):
-        if not _is_compared(name):
-            guards.entry(sys.modules, name)
-            continue
-        found.append(library := _libraries.get(name) or _libraries.setdefault(name, Library(name)))
-        guards.returns(library, library.version, library.version())
+def libraries(packages: Collection[str]) -> list[Library]:
+    """Those among `packages` that are loaded, as they are now."""
+    names = [*filter(_is_compared, _names(packages))]
+    found = [_libraries.get(it) or _libraries.setdefault(it, Library(it)) for it in names]
+    for library in found:
+        library.version()
     return found
+
+
+def guard(packages: Collection[str], guards: Guards) -> None:
+    """Guards those, and that the others are not loaded."""
+    for library in libraries(packages):
+        guards.returns(library, library.version, library.version())
+    for name in (it for it in _names(packages) if it not in sys.modules):
+        guards.entry(sys.modules, name)
+
+
+def _names(packages: Collection[str]) -> list[str]:
+    """The other libraries all use NumPy."""
+    names = {it for it in packages if listed_imports.is_compared(it)}
+    return sorted(names.union(["numpy"] if names - sys.stdlib_module_names else ()))
 
 
 def with_aliases(variables: list[Variable]) -> list[Variable]:

@@ -53,7 +53,9 @@ def unstable(first: Sequence[Row], second: Sequence[Row]) -> set[Place]:
     return found
 
 
-def with_import(table: Table, fresh: Sequence[Row], own: Collection[Place], known: Partners) -> Partners:
+def with_import(
+    table: Table, fresh: Sequence[Row], own: Collection[Place], known: Partners
+) -> Partners:
     """Adds to `known` the partners in a fresh import. Each process keeps its `own` places."""
     mates, paths = _match(table, fresh, own, known)
     ids: dict[Any, Reference] = {theirs: id(table.things[ours]) for ours, theirs in mates.items()}
@@ -92,7 +94,9 @@ def _match(
             thing, row = table.things[child], table.rows[child]
             if row.kind != fresh[twin].kind or not _may_be_imported(thing, known):
                 continue
-            is_fixed = (twin, OWN) in own or isinstance(thing, ModuleType) and row.own == fresh[twin].own
+            is_fixed = (twin, OWN) in own or (
+                isinstance(thing, ModuleType) and row.own == fresh[twin].own
+            )
             if is_fixed or _look_alike(table.rows, child, fresh, twin):
                 alike.append((child, twin, (*path, step)))
             elif row.own == fresh[twin].own or can_refill(thing, fresh[twin].own, row.own):
@@ -113,7 +117,8 @@ def _look_alike(rows: Sequence[Row], ours: int, fresh: Sequence[Row], theirs: in
         return False
     pairs = ((child, other.children[step]) for step, child in one.children.items())
     return all(
-        rows[a][:2] == fresh[b][:2] if type(a) is int and type(b) is int else a == b for a, b in pairs
+        rows[a][:2] == fresh[b][:2] if type(a) is int and type(b) is int else a == b
+        for a, b in pairs
     )
 
 

@@ -38,6 +38,9 @@ class SetUp(NamedTuple):
     """The `Survey.key` of each difference that was left. The calls may have made it there too."""
 
 
+NOTHING_SET_UP = SetUp()
+
+
 class Survey:
     """Some packages and all that they refer to, at one moment. It lasts while its guards hold."""
 
@@ -54,7 +57,7 @@ class Survey:
         for thing in self.table.things[1:]:
             if self._is_entered(thing):
                 view.guard(thing, self.guards)
-        self.public = self.table.reached_from([0], lambda step, _: view.is_public(step))
+        self.public = view.public_rows(self.table.rows)
         """The rows of the objects to which a path of public names leads."""
         self.fresh = b""
         """The packed rows of a fresh import, unless every module has a partner already."""
@@ -94,7 +97,9 @@ class Survey:
         roots = self.table.rows[0].children.items()
         modules = [int(it) for (_, name), it in roots if name.partition(".")[0] in packages]
         things = self.table.things
-        return self.table.reached_from(modules, lambda _, it: not isinstance(things[it], ModuleType))
+        return self.table.reached_from(
+            modules, lambda _, it: not isinstance(things[it], ModuleType)
+        )
 
     @functools.cached_property
     def compiled(self) -> set[str]:
@@ -176,18 +181,14 @@ class Survey:
 
     def _of_the_process(self, rows: list[Row], unstable: set[Place]) -> set[Place]:
         """The private ones among those places, unless the script has assigned them."""
-        public = set(pending := [0])
-        assigned: set[Place] = set()
-        for number in pending:
-            for step, child in rows[number].children.items():
-                if type(child) is int and view.is_public(step) and child not in public:
-                    public.add(child)
-                    pending.append(child)
+        public, assigned = view.public_rows(rows), set[Place]()
         for root, module in rows[0].children.items():
             for step, child in rows[int(module)].children.items():
                 if _is_assigned((root, step)):
                     assigned |= {(int(module), step), (child if type(child) is int else 0, OWN)}
-        return {it for it in unstable - assigned if it[0] not in public or not view.is_public(it[1])}
+        return {
+            it for it in unstable - assigned if it[0] not in public or not view.is_public(it[1])
+        }
 
     def _is_reordered(self, number: int) -> bool:
         """Whether it may differ only as something does that was made from a set of strings."""
@@ -238,7 +239,11 @@ def _is_compiled_code(thing: Any) -> bool:
         scope = namespace(thing)
         return str(scope.get("__file__")).endswith(".so") and not is_listed(scope.get("__name__"))
     is_cffi = type(thing).__name__ in ("Lib", "FFILibrary")
-    return is_cffi or fortran.is_fortran(thing) or isinstance(thing, ctypes.CDLL | vars(ctypes)["_CFuncPtr"])
+    return (
+        is_cffi
+        or fortran.is_fortran(thing)
+        or isinstance(thing, ctypes.CDLL | vars(ctypes)["_CFuncPtr"])
+    )
 
 
 @functools.lru_cache(maxsize=1 << 16)
