@@ -22,7 +22,7 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 
 from stencil._capture.guards import Guards, are_equal
-from stencil._capture.introspect import ABSENT, is_plain
+from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import is_users
 from stencil._capture.platform import UnlikeMachine
 
@@ -412,71 +412,3 @@ def guard(guards: Guards) -> None:
             now = functools.partial(group.read, module_of(name))
             guards.returns(name, now, now())
     guards.returns(np, contextvars.copy_context, contextvars.copy_context())
-
-
-KNOWN_PACKAGES = {
-    *("numpy", "scipy", "pandas", "xarray", "jax", "jaxlib", "numba", "torch", "sklearn"),
-    *("stencil", "cloudpickle", "zarr", "netCDF4", "matplotlib", "pytest", "_pytest"),
-    *sys.stdlib_module_names,
-}
-"""Packages whose settings are in `LIBRARIES`, if they have any that change results."""
-
-Step = str | tuple[str | int]
-"""An attribute, or in a tuple the key of a dictionary's entry or the index of an item."""
-Path = tuple[str, tuple[Step, ...]]
-"""An installed module, and the steps from there."""
-Assignment = tuple[str, tuple[Step, ...], Any]
-"""An installed module, a path in it, and the value there."""
-Stamps = tuple[tuple[str, int | bytes], ...]
-"""Names of things that a process can load or compile only once, and which version each is."""
-
-
-class Chosen(NamedTuple):
-    """Says of a variable that the driver may have bound it to another object than it had."""
-
-    homes: tuple[Path, ...]
-    """Where else the package keeps that object."""
-
-
-class SetUp(NamedTuple):
-    """The value of a builtin that set-up functions assign, which they must not find there."""
-
-    value: Any
-
-
-class Added(NamedTuple):
-    """An entry that the driver may have added. A host keeps one of its own of the same class."""
-
-    value: Any
-
-
-class Keys(NamedTuple):
-    """Those of a dictionary, whose entries are sent one by one."""
-
-    keys: tuple[str | int, ...]
-
-
-def is_private(path: tuple[Step, ...]) -> bool:
-    """Whether a path in a package leads through one of its private names."""
-    return any(type(step) is str and step.startswith("_") for step in path)
-
-
-def is_record(value: Any) -> bool:
-    """Whether `value` is a plain object, such as a package keeps its settings in."""
-    package = type(value).__module__.partition(".")[0]
-    return package not in KNOWN_PACKAGES - {"types", "argparse"} and is_plain(type(value))
-
-
-def is_preset(value: Any) -> bool:
-    """Whether `value` is a record or a marker, which a package may hold under several names."""
-    return type(value) is object or is_record(value)
-
-
-def kind_of(value: Any) -> str:
-    """The name of a value's class, and for a list those of its items' classes too."""
-    return " ".join(type(it).__name__ for it in (value, *(value if type(value) is list else ())))
-
-
-def is_standard(module: str) -> bool:
-    """Whether a module belongs to Python's standard library."""
-    return module.partition(".")[0] in sys.stdlib_module_names

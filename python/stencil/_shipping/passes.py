@@ -2,6 +2,7 @@
 
 import hashlib
 import importlib
+import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from types import CodeType, FunctionType, ModuleType

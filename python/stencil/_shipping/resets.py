@@ -15,9 +15,7 @@ from typing import Any
 from stencil._capture import caches, introspect
 from stencil._capture.guards import Guards
 from stencil._capture.interrupts import WeakValues
-from stencil._capture.origin import is_importable, is_listed
-from stencil._capture.settings import is_standard
-from stencil._shipping.assignments import Assignments
+from stencil._capture.origin import is_listed
 from stencil._shipping.pickler import Pickler
 
 
@@ -44,21 +42,20 @@ class _Generation:
 _generations: WeakValues[int, _Generation] = WeakValues()
 
 
-def tokens(pickler: Pickler, sent: Assignments) -> bytes:
-    """A word for all that travels with a kernel, if any can be reset, and one for each of
-    `installed_caches`."""
-    own = b"".join(_token(it, pickler.guards) for it in _resettable(pickler, sent))
-    installed = (_token(caches.entries(it)[0], pickler.guards) for it in installed_caches(sent))
-    return b"".join((own and hashlib.blake2b(own, digest_size=8).digest(), *installed))
+def tokens(pickler: Pickler) -> bytes:
+    """A word for all that travels with a kernel, if any can be reset."""
+    own = b"".join(_token(it, pickler.guards) for it in _resettable(pickler))
+    return own and hashlib.blake2b(own, digest_size=8).digest()
 
 
-def installed_caches(sent: Assignments) -> tuple[Any, ...]:
-    """The cached functions of packages that the driver may clear."""
-    cached = sent.cached if "cache_clear" in sent.words else ()
-    return tuple(it for it in cached if is_importable(it) and not is_standard(it.__module__))
+def of_packages(things: list[Any], guards: Guards) -> bytes:
+    """A word for the cached functions and the empty dictionaries among the objects of packages."""
+    tables = [caches.entries(it)[0] for it in things if type(it) is introspect.CACHED_FUNCTION]
+    tables += (it for it in things if issubclass(type(it), dict) and not dict.__len__(it))
+    return hashlib.blake2b(b"".join(_token(it, guards) for it in tables), digest_size=8).digest()
 
 
-def _resettable(pickler: Pickler, sent: Assignments) -> Iterator[Any]:
+def _resettable(pickler: Pickler) -> Iterator[Any]:
     yield from (caches.entries(function)[0] for function in pickler.cached)
     lazy = set(filter(_has_a_cached_property, set(map(type, pickler.trace))))
     yield from (it for it in (pickler.trace if lazy else ()) if type(it) in lazy)
@@ -66,9 +63,6 @@ def _resettable(pickler: Pickler, sent: Assignments) -> Iterator[Any]:
     if held := introspect.parts(roots):
         yield from (it for it in roots if id(it) in held and type(it) is not tuple)
         yield from (it for it in pickler.trace if id(it) in held and _is_empty(it))
-    for module, _, value in (*sent.meant, *sent.spare):
-        if _is_empty(value) and not is_standard(module):
-            yield value
 
 
 def _token(thing: Any, guards: Guards) -> bytes:
