@@ -26,6 +26,7 @@ if (
     )
 
 from stencil._driver import compilers as _compilers
+from stencil._driver import listed_imports as _listed_imports
 
 # The names in `__init__.pyi` are imported on first use, because every process of a cluster starts
 # through this package, and must not pay for NumPy.
@@ -51,3 +52,4 @@ _compilers.watch()
 # A script may write its inputs before it opens a job. Stencil's own processes need not listen.
 if not any(word.partition(".")[0] == "stencil" for word in sys.orig_argv[2:4]):
     importlib.import_module("stencil._shipping.files").listen()
+_listed_imports.watch()
