@@ -147,6 +147,7 @@ impl Driver {
                 ToDriver::Traffic(_)
                 | ToDriver::Resources(_)
                 | ToDriver::WantPage(_)
+                | ToDriver::Files(_)
                 | ToDriver::Controllers(_) => {}
             }
         }
