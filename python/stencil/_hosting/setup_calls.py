@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 from stencil._capture import fortran
 from stencil._capture.origin import SHIPPED
 from stencil._capture.restoring import Unpickler
+from stencil._hosting import noting
 from stencil._hosting.packages.adopting import Names, Packages
 from stencil._hosting.packages.states import State
 from stencil._hosting.setting_up import Launched
@@ -120,12 +121,8 @@ class SetUps:
         compare = finder.compare(noted.expected, names, noted.addresses)
         sys.modules.update(own := {it.__name__: it for it in modules})
         try:
-            calls.make(
-                lambda: fortran.set_up(found, function),
-                unpickler.objects(),
-                scratch,
-                noted.addresses,
-            )
+            call = noting.setting_up(at)(lambda: fortran.set_up(found, function))
+            calls.make(call, unpickler.objects(), scratch, noted.addresses)
         finally:
             for name in own:
                 sys.modules.pop(name, None)

@@ -197,7 +197,9 @@ class Packages:
         if scope is None:
             return Needs(None, variables, frozenset(), (), names, ())
         declared = introspect.parts(roots := [*map(finder, scope.declared)]).keys() | map(id, roots)
-        return Needs(self.states.present, variables, frozenset(scope.barred), scope.modules, names, declared)
+        return Needs(
+            self.states.present, variables, frozenset(scope.barred), scope.modules, names, declared
+        )
 
     def shared(self, needs: Needs, key: bytes) -> Needs:
         """The same, but with the state of any earlier snapshot that had this key."""
