@@ -46,12 +46,14 @@ pub enum FileNote {
     Barrier,
     /// It does nothing from its launches of these kernels in the next block until those have run.
     Awaited(Vec<KernelId>),
-    /// It has used this absolute path.
-    Used { path: String, how: DriverUse, known: u64 },
+    /// It has used this absolute path. A lasting use may be repeated until it is stated again.
+    Used { path: String, how: DriverUse, known: u64, is_lasting: bool },
     /// It may have used any path; and, if that is lasting, may do so at any later time.
     Unobserved { known: u64, is_lasting: bool },
     /// The folder at this absolute path holds an output of the job.
     Output(String),
+    /// The next restart point holds the file at this absolute path, so a rerun may overwrite it.
+    Restorable(String),
 }
 
 /// How a driver has used a path. A change has the version that later tasks must find, if it is known.

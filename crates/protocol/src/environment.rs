@@ -20,7 +20,7 @@ const BYTES_MAX: usize = 2 << 20;
 const MACHINES_OWN: &str = "STENCIL_* PYTHON* PYTEST_* LD_* *_NUM_THREADS NPY_*_CPU_FEATURES \
     OPENBLAS_CORETYPE GLIBC_TUNABLES *_VISIBLE_DEVICES _ SHLVL PWD OLDPWD HOSTNAME TMPDIR TERM \
     TERM_* TERMCAP TMUX* STY WINDOW WINDOWID DISPLAY XAUTHORITY LINES COLUMNS KRB5CCNAME SSH_* XDG_* \
-    DBUS_* VSCODE_*";
+    DBUS_* VSCODE_* PMI_* PMIX_*";
 
 /// Whether each process keeps its own value of this variable.
 pub fn is_machines_own(name: &[u8]) -> bool {

@@ -10,14 +10,13 @@ use stencil_model::files::Version;
 use stencil_paths::{Access, Answer, Call, Observer, Versions, is_exempt, resolve, set_paused};
 
 use crate::convert::{BadInput, blocking};
-use crate::job::Job;
 
 /// So many of the paths that the process has changed last are remembered.
 const CHANGES_MAX: usize = 1024;
 
 static VERSIONS: LazyLock<Versions> = LazyLock::new(Versions::default);
 
-const TOOLS: FileTools = FileTools {
+pub const TOOLS: FileTools = FileTools {
     version: |path| {
         Some(VERSIONS.of(path.as_ref(), Access::Read)).filter(|&it| it != Version::Folder)
     },
@@ -132,6 +131,17 @@ pub fn unobserved<T>(action: impl FnOnce() -> T) -> T {
     outcome
 }
 
+impl Files {
+    /// Tells a job that has just been opened of all later uses. It then protects its own results.
+    pub fn add_job(&self, watch: &Arc<FileWatch>, was_protected: bool) {
+        let mut uses = self.shared.lock();
+        uses.jobs.push(Arc::downgrade(watch));
+        if was_protected {
+            uses.before_job = Arc::default();
+        }
+    }
+}
+
 #[pymethods]
 impl Files {
     #[new]
@@ -188,17 +198,6 @@ impl Files {
         };
         let results = blocking(ask)?;
         self.shared.lock().before_job.protect(results);
-        Ok(())
-    }
-
-    /// Tells `job`, which has just been opened, of all later uses. It then protects its own results.
-    fn follow(&self, job: &Job, was_protected: bool, changed: Vec<(String, bool)>) -> PyResult<()> {
-        let watch = job.call(|job| job.watch_files(TOOLS, &changed))?;
-        let mut uses = self.shared.lock();
-        uses.jobs.push(Arc::downgrade(&watch));
-        if was_protected {
-            uses.before_job = Arc::default();
-        }
         Ok(())
     }
 

@@ -620,6 +620,23 @@ impl Job {
         self.call(client::Job::wait_for_files)
     }
 
+    fn watch_files(
+        &self,
+        files: &files::Files,
+        was_protected: bool,
+        changed: Vec<(String, bool)>,
+        unobserved_since_ms: Option<u64>,
+    ) -> PyResult<()> {
+        let watch =
+            self.call(|job| job.watch_files(files::TOOLS, &changed, unobserved_since_ms))?;
+        files.add_job(&watch, was_protected);
+        Ok(())
+    }
+
+    fn note_restorable(&self, path: String) -> PyResult<()> {
+        self.call(|job| job.note_restorable(path))
+    }
+
     fn before_file_use(&self, path: &str, access: &str) -> PyResult<()> {
         let access = files::access(access)?;
         self.call_if_free(|job| job.before_file_use(path, access))

@@ -40,6 +40,8 @@ impl Job {
         self.set_up.clone_from(self.structure.partitions());
         let initial = self.statement_for(&initial)?;
         self.cut("begin a resumable loop")?;
+        self.end_lasting_uses()?;
+        self.issue_file_notes()?;
         self.backend()?.make_room()?;
         let (past, iteration) = (self.backend()?.past(), self.iteration);
         let saved = match &past.newest_point {
@@ -68,7 +70,7 @@ impl Job {
         if !(self.is_between_iterations && self.block.is_untouched()) || self.is_catching_up() {
             return Ok(());
         }
-        self.state_uses()?;
+        self.end_lasting_uses()?;
         self.issue_file_notes()?;
         self.make_room()?;
         self.backend()?.issue(statement)

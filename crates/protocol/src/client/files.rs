@@ -16,6 +16,11 @@ pub struct FileNews {
     pub kernels: BTreeMap<String, KernelFiles>,
     /// The paths that tasks have used since.
     pub paths: Vec<(String, TaskUses)>,
+    /// If the job has forgotten paths since, what tasks may have done with any path below each of
+    /// these folders. `paths` then holds all that are remembered.
+    pub forgotten: Option<BTreeMap<String, TaskUses>>,
+    /// When a task's use of a file was last logged, in milliseconds since 1970.
+    pub logged_ms: u64,
     /// Every file that a set-up call has used.
     pub set_ups: Vec<FileUse>,
 }
@@ -77,4 +82,13 @@ pub enum ResultKind {
     OfSkippedStep,
     /// It is a folder, and all that it holds counts.
     Tree,
+    /// It is a folder, and any path below it may be a result that the job has forgotten.
+    Forgotten,
+    /// It lies below such a folder, but is known to be no result.
+    Exempt,
+}
+
+/// The folders that an absolute path lies below, from the root down.
+pub fn folders_above(path: &str) -> impl Iterator<Item = &str> {
+    path.match_indices('/').map(|(end, _)| &path[..end.max(1)])
 }

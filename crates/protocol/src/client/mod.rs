@@ -21,7 +21,7 @@ pub use driver::{
     Bookmark, DriverNumber, Fetch, FromDriver, InputFiles, Logged, LoggedPoint, Opened, Origin,
     PAGES_AHEAD_MAX, Past, Progress, RUN_AHEAD_MAX, Resources, ToDriver, UNDONE, WithheldAnswer,
 };
-pub use files::{FileNews, KernelFiles, ResultKind, Results, TaskUses};
+pub use files::{FileNews, KernelFiles, ResultKind, Results, TaskUses, folders_above};
 pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, Outcome, PlacementStyle};
 
 /// Makes a request safe to repeat: it is applied once, and a repeat gets the first reply.

@@ -1,11 +1,15 @@
 //! What a driver has been told of the files that its job's tasks use.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stencil_model::files::{FileUse, Version};
-use stencil_protocol::client::{FileNews, KernelFiles, TaskUses};
+use stencil_protocol::client::{FileNews, KernelFiles, TaskUses, folders_above};
 
 use super::watch::Stamp;
+
+/// Of the files that the driver has written and no task has used, so many are checked after a wait.
+/// A task that finds an older one changed unobserved is refused.
+const UNREAD_INPUTS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Known {
@@ -13,9 +17,14 @@ pub(super) struct Known {
     pub until: u64,
     kernels: BTreeMap<String, KernelFiles>,
     paths: BTreeMap<String, TaskUses>,
+    /// What tasks may have done with any other path below these folders.
+    forgotten: BTreeMap<String, TaskUses>,
+    /// The newest inputs that the driver wrote before any task had used them.
+    unread: VecDeque<String>,
     /// The paths at which tasks must find a certain version.
     inputs: BTreeMap<String, Input>,
     set_ups: Vec<FileUse>,
+    logged_ms: u64,
     has_new_set_ups: bool,
 }
 
@@ -45,8 +54,13 @@ impl Known {
             new.reads |= does.reads && !did.reads;
             new.writes |= does.writes && !did.writes;
         }
+        if let Some(forgotten) = news.forgotten {
+            let kept = BTreeSet::from_iter(news.paths.iter().map(|it| &it.0).chain(&self.unread));
+            self.inputs.retain(|path, _| kept.contains(path));
+            (self.forgotten, self.paths) = (forgotten, BTreeMap::new());
+        }
         for (path, uses) in news.paths {
-            if uses.version.is_some() {
+            if uses.version.is_some() && (uses.is_read || is_inherited) {
                 let inherited = uses.version.filter(|_| is_inherited);
                 self.inputs.entry(path.clone()).or_insert(Input { inherited, ..Input::default() });
             } else if uses.changed.is_some() {
@@ -54,6 +68,7 @@ impl Known {
             }
             self.paths.insert(path, uses);
         }
+        self.logged_ms = news.logged_ms;
         self.has_new_set_ups |= news.set_ups.len() != self.set_ups.len();
         (self.until, self.kernels, self.set_ups) = (news.until, news.kernels, news.set_ups);
         new
@@ -69,7 +84,24 @@ impl Known {
     }
 
     pub fn path(&self, path: &str) -> TaskUses {
-        self.paths.get(path).copied().unwrap_or_default()
+        let merge = |one: TaskUses, other: &TaskUses| TaskUses {
+            is_read: one.is_read || other.is_read,
+            is_written: one.is_written || other.is_written,
+            changed: one.changed.max(other.changed),
+            version: None,
+        };
+        let above = folders_above(path).filter_map(|folder| self.forgotten.get(folder));
+        self.paths.get(path).copied().unwrap_or_else(|| above.fold(TaskUses::default(), merge))
+    }
+
+    /// The files of the tasks that something else has replaced or emptied since `time_ms`.
+    /// Only an idle job can be sure.
+    pub fn destroyed_since(&self, time_ms: u64) -> impl Iterator<Item = &String> {
+        let is_destroyed = move |(path, uses): &(&String, &TaskUses)| {
+            let len = || Stamp::len_if_changed_after(path, time_ms.max(self.logged_ms));
+            uses.changed.is_some() && len().is_some_and(|len| uses.is_written || len == 0)
+        };
+        self.paths.iter().filter(is_destroyed).map(|(path, _)| path)
     }
 
     /// What all set-up calls have used, if that has grown since the last call.
@@ -79,7 +111,15 @@ impl Known {
 
     /// Notes that the driver is about to state the version at `path`.
     pub fn on_stated(&mut self, path: &str) {
-        self.inputs.insert(path.into(), Input::as_it_is(path));
+        if self.inputs.insert(path.into(), Input::as_it_is(path)).is_none() {
+            self.unread.push_back(path.into());
+        }
+        if self.unread.len() > UNREAD_INPUTS_MAX
+            && let Some(oldest) = self.unread.pop_front()
+            && !self.path(&oldest).is_read
+        {
+            self.inputs.remove(&oldest);
+        }
     }
 
     /// Looks at the new inputs, before the script may change them.

@@ -8,7 +8,7 @@
 mod known;
 mod watch;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stencil_model::files::{FileUse, Version};
@@ -24,6 +24,10 @@ use crate::{Error, Job, Launch, Result, Value};
 
 /// While no task has used a file, the driver waits before it uses only this many new paths.
 const FRUITLESS_WAITS_MAX: usize = 16;
+/// A use that is made so often with no wait between is stated as lasting, and then costs nothing.
+const REPEATS_MAX: u32 = 8;
+/// Bounds the sets of paths that only save work.
+const REMEMBERED_MAX: usize = 4096;
 
 /// What a job needs from the crates that know about files.
 #[derive(Clone, Copy)]
@@ -63,6 +67,10 @@ pub(super) struct Files {
     may_be_running: bool,
     /// The paths that the driver has waited for, each with whether it was to change it.
     waited: BTreeSet<(String, bool)>,
+    /// How often each use has been stated since the last wait or restart point.
+    repeats: BTreeMap<(String, FileAccess), u32>,
+    /// The paths that the script has read before its resumable loop.
+    read_in_set_up: BTreeSet<String>,
     /// Whether the script has been free to change its inputs since the last launch.
     is_released: bool,
     /// Whether it has changed an input by other means than those that the driver is told of first.
@@ -81,27 +89,33 @@ impl Job {
     /// Begins to follow the driver's files, and returns the watch to tell of them. Call it as soon as
     /// the job is open, with the paths that the process has changed, each with whether it has
     /// destroyed a file there. It may then write earlier contents to its inputs as it catches up.
+    /// A process that may have changed others unobserved gives the time at which it began.
     pub fn watch_files(
         &mut self,
         tools: FileTools,
         changed: &[(String, bool)],
+        unobserved_since_ms: Option<u64>,
     ) -> Result<Arc<FileWatch>> {
         let (past, watch) = (self.backend()?.past(), self.files.watch.clone());
         self.files.tools = tools;
         watch.protect(past.results.clone());
-        if let Some((path, _)) = changed.iter().find(|(it, is_lost)| *is_lost && watch.protects(it))
-        {
+        let mut lost =
+            changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
+        if self.is_catching_up() {
+            self.backend()?.wait_until(|session| session.has_heard())?;
+            if let (None, Some(time_ms)) = (&lost, unobserved_since_ms) {
+                lost = self.destroyed_since(time_ms)?;
+            }
+        } else {
+            changed.iter().for_each(|(path, _)| watch.note(path, FileAccess::Replace));
+        }
+        if let Some(path) = lost {
             return self.refuse(format!(
-                "the script has removed or emptied `{path}`, which holds results of this job that a \
+                "the script has removed or replaced `{path}`, which holds results of this job that a \
                  rerun does not write again. Clear results before the first run, and not in the \
                  script; `stencil run --name` protects them. Restore the file if you can, and run \
                  the mended script again"
             ));
-        }
-        if self.is_catching_up() {
-            self.backend()?.wait_until(|session| session.has_heard())?;
-        } else {
-            changed.iter().for_each(|(path, _)| watch.note(path, FileAccess::Replace));
         }
         if past.input_files == InputFiles::Changing {
             self.session().iter_mut().for_each(|it| it.require_saved(past.logged));
@@ -109,6 +123,20 @@ impl Job {
         }
         self.learn_of_files();
         Ok(watch)
+    }
+
+    /// A result that has been destroyed since that time, and not by a task.
+    fn destroyed_since(&mut self, time_ms: u64) -> Result<Option<String>> {
+        let find = |job: &mut Self| {
+            job.learn_of_files();
+            let Files { known, watch, .. } = &job.files;
+            known.destroyed_since(time_ms).find(|path| watch.protects(path)).cloned()
+        };
+        if find(self).is_none() {
+            return Ok(None);
+        }
+        self.backend()?.wait_until(|session| session.is_idle())?;
+        Ok(find(self))
     }
 
     /// Like [`Job::launch`], for a kernel that can use files. Call [`Job::wait_for_writers`] next.
@@ -119,6 +147,9 @@ impl Job {
         let kernel = launch.kernel.id_in(self.owner)?;
         let does = self.files.known.kernel(&self.structure.schema().kernel(kernel).name);
         let is_awaited = is_first || does.changes;
+        if is_awaited {
+            self.end_lasting_uses()?;
+        }
         if is_awaited && self.files.known.has_uses() {
             self.cut_if_free(Cause::Unasked)?;
             self.note(FileNote::Barrier);
@@ -172,6 +203,9 @@ impl Job {
         if files.may_be_running && (is_new || is_changed || is_read && access >= FileAccess::Update)
         {
             self.wait_for_tasks(Cause::File)?;
+            if self.files.waited.len() >= REMEMBERED_MAX {
+                self.files.waited.clear();
+            }
             self.files.waited.insert(key);
         } else {
             self.follow_record(Cause::File)?;
@@ -204,6 +238,11 @@ impl Job {
         self.files.notes.push(FileNote::Output(folder));
     }
 
+    /// Notes that the next restart point holds the file at this absolute path.
+    pub fn note_restorable(&mut self, path: String) -> Result<()> {
+        self.end_lasting_uses().map(|()| self.note(FileNote::Restorable(path)))
+    }
+
     /// Whether a task is known to have changed what is at this absolute path.
     pub fn is_changed_by_tasks(&mut self, path: &str) -> bool {
         self.learn_of_files();
@@ -234,7 +273,7 @@ impl Job {
 
     /// Notes that every task so far has run.
     pub(super) fn on_tasks_done(&mut self) -> Result<()> {
-        self.state_uses()?;
+        self.end_lasting_uses()?;
         self.learn_of_files();
         let files = &mut self.files;
         files.may_be_running = false;
@@ -262,6 +301,13 @@ impl Job {
             let attempt = self.session().and_then(|it| it.steady_attempt());
             self.files.before_uses = Knowledge { until: self.files.known.until, attempt };
         }
+    }
+
+    /// Like [`Self::state_uses`], and says that none of them is repeated unless it is stated again.
+    pub(super) fn end_lasting_uses(&mut self) -> Result<()> {
+        self.files.watch.end_lasting();
+        self.files.repeats.clear();
+        self.state_uses()
     }
 
     /// Takes the uses that the watch has been told of. They come after all that has been launched.
@@ -307,10 +353,25 @@ impl Job {
                 let how =
                     if access == FileAccess::Add { DriverUse::Added } else { DriverUse::Written };
                 has_changed_input |= uses.is_read || uses.is_written;
+                let is_shared = uses.is_read || uses.changed.is_some();
+                if !is_shared {
+                    self.count_repeat(&path, access);
+                }
                 self.state_use(path, how(version.flatten()));
             } else if !is_change {
                 read_result = read_result.or(uses.is_written.then(|| path.clone()));
-                if self.files.may_be_running || self.session().is_some_and(|it| !it.is_idle()) {
+                // The job never forgets such a path, so a rerun is not refused for its neighbours.
+                let is_of_set_up = !self.has_resumable_loop
+                    && place.is_none()
+                    && self.files.read_in_set_up.len() < REMEMBERED_MAX
+                    && self.files.read_in_set_up.insert(path.clone());
+                if is_of_set_up
+                    || self.files.may_be_running
+                    || self.session().is_some_and(|it| !it.is_idle())
+                {
+                    if uses.changed.is_none() {
+                        self.count_repeat(&path, access);
+                    }
                     self.state_use(path, DriverUse::Read);
                 }
             }
@@ -335,8 +396,21 @@ impl Job {
         ))
     }
 
+    /// Counts a use that conflicts with none of the tasks', and makes it lasting if it is frequent.
+    fn count_repeat(&mut self, path: &str, access: FileAccess) {
+        let has_room = self.files.repeats.len() < REMEMBERED_MAX;
+        if has_room && access != FileAccess::Update && !self.is_catching_up() {
+            let count = self.files.repeats.entry((path.into(), access)).or_default();
+            *count += 1;
+            if *count >= REPEATS_MAX {
+                self.files.watch.make_lasting(path.into(), access);
+            }
+        }
+    }
+
     fn state_use(&mut self, path: String, how: DriverUse) {
-        self.note(FileNote::Used { path, how, known: self.files.before_uses.until });
+        let is_lasting = self.files.watch.is_lasting(&path, how);
+        self.note(FileNote::Used { path, how, known: self.files.before_uses.until, is_lasting });
     }
 
     fn note(&mut self, note: FileNote) {

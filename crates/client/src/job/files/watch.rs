@@ -1,14 +1,14 @@
 //! The way by which any thread tells a job of the files that its driver's process uses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
-use stencil_model::folder_of;
-use stencil_protocol::client::{ResultKind, Results};
+use stencil_model::{DriverUse, folder_of};
+use stencil_protocol::client::{ResultKind, Results, folders_above};
 
 /// File systems keep times to no better than this, so a file that is younger may change unseen.
 const TIME_STEP_S: i64 = 2;
@@ -43,6 +43,13 @@ impl Stamp {
         )
     }
 
+    /// The length of the file at `path`, if it has changed after so many milliseconds since 1970.
+    pub fn len_if_changed_after(path: &str, time_ms: u64) -> Option<u64> {
+        let status = std::fs::symlink_metadata(path).ok().filter(|it| it.is_file())?;
+        let changed_ms = status.ctime() * 1000 + status.ctime_nsec() / 1_000_000;
+        (changed_ms > time_ms as i64).then_some(status.len())
+    }
+
     /// Whether a further change could leave it as it is.
     pub fn is_recent(self) -> bool {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64;
@@ -55,6 +62,8 @@ impl Stamp {
 pub struct FileWatch {
     /// Each update has the file's stamp from before it.
     uses: Mutex<BTreeMap<(String, FileAccess), Stamp>>,
+    /// The uses that the job expects to be repeated, and need not be told of.
+    lasting: Mutex<BTreeSet<(String, FileAccess)>>,
     results: Mutex<Results>,
     outputs: Mutex<Vec<String>>,
     has_new_unobserved_code: AtomicBool,
@@ -68,10 +77,32 @@ impl FileWatch {
         }
         let stamp = if access == FileAccess::Update { Stamp::of(path) } else { Stamp::default() };
         let folder = changes_names(path, access).then(|| (folder_of(path).into(), FileAccess::Add));
-        let mut uses = self.uses.lock();
+        let (mut uses, lasting) = (self.uses.lock(), self.lasting.lock());
         for used in folder.into_iter().chain([(path.into(), access)]) {
-            uses.entry(used).or_insert(stamp);
+            if !lasting.contains(&used) {
+                uses.entry(used).or_insert(stamp);
+            }
         }
+    }
+
+    pub(super) fn make_lasting(&self, path: String, access: FileAccess) {
+        self.lasting.lock().insert((path, access));
+    }
+
+    /// Whether any of the accesses that are stated in this way is lasting.
+    pub(super) fn is_lasting(&self, path: &str, how: DriverUse) -> bool {
+        let accesses: &[_] = match how {
+            DriverUse::Read => &[FileAccess::Look, FileAccess::Read],
+            DriverUse::Added(_) => &[FileAccess::Add],
+            DriverUse::Written(_) => &[FileAccess::Replace, FileAccess::Remove],
+        };
+        accesses.iter().any(|&access| self.lasting.lock().contains(&(path.into(), access)))
+    }
+
+    /// Notes each lasting use once more, as an ordinary one.
+    pub(super) fn end_lasting(&self) {
+        let (mut uses, mut lasting) = (self.uses.lock(), self.lasting.lock());
+        uses.extend(std::mem::take(&mut *lasting).into_iter().map(|it| (it, Stamp::default())));
     }
 
     /// Notes that the process has code whose uses of files nothing tells this watch of.
@@ -94,12 +125,13 @@ impl FileWatch {
         if results.is_empty() || self.is_in_output(path) {
             return false;
         }
-        let mut above = path.match_indices('/').map(|(end, _)| results.get(&path[..end]));
+        let is_below = |kind| folders_above(path).any(|it| results.get(it) == Some(&kind));
         let inside = format!("{path}/");
-        let mut below = results.range::<str, _>((Bound::Included(&*inside), Bound::Unbounded));
-        results.contains_key(path)
-            || above.any(|kind| kind == Some(&ResultKind::Tree))
-            || below.next().is_some_and(|(next, _)| next.starts_with(&inside))
+        let later = results.range::<str, _>((Bound::Included(&*inside), Bound::Unbounded));
+        let below = later.take_while(|it| it.0.starts_with(&inside)).map(|it| it.1);
+        results.get(path).into_iter().chain(below).any(|&kind| kind != ResultKind::Exempt)
+            || is_below(ResultKind::Tree)
+            || is_below(ResultKind::Forgotten) && !results.contains_key(path)
     }
 
     pub(super) fn on_skipped(&self) {

@@ -14,6 +14,8 @@ use crate::state::{Advance, AttemptOp, Job, Unsaved};
 /// At most this many commits are proposed and not yet applied. More would only divide the same
 /// progress among smaller writes to the log.
 const COMMITS_IN_FLIGHT_MAX: usize = 8;
+/// An entry of the log takes no further launch once it has so many uses of files.
+const USES_PER_ENTRY: usize = 1 << 14;
 
 /// Proposes one attempt's commits.
 #[derive(Default)]
@@ -73,9 +75,17 @@ impl Committer {
             !is_plain || partitions.len() < 2 && partitions.insert(it.partition)
         };
         let finished = self.files.extract_if(.., |it| it.serial.block < until);
-        let uses = Vec::from_iter(finished.filter(is_new));
-        if !uses.is_empty() {
-            out.propose_for_attempt(job, AttemptOp::Files(until, uses));
+        let mut uses = Vec::from_iter(finished.filter(is_new));
+        uses.sort_by_key(|it| it.serial);
+        while !uses.is_empty() {
+            // The tasks of one launch are judged together.
+            let last = uses[uses.len().min(USES_PER_ENTRY) - 1].serial;
+            let later = uses.split_off(uses.partition_point(|it| it.serial <= last));
+            let until = later.first().map_or(until, |it| it.serial.block);
+            out.propose_for_attempt(
+                job,
+                AttemptOp::Files(until, std::mem::replace(&mut uses, later)),
+            );
         }
     }
 

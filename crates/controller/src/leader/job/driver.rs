@@ -59,6 +59,8 @@ struct Session {
     told_end: bool,
     /// The place before which it has been told of the files that tasks have used.
     told_files: Option<u64>,
+    /// When the last of those uses was logged. A replay changes only this.
+    told_files_ms: u64,
     /// Whether the controllers hold too much of what it has issued.
     is_full: bool,
     throttled: bool,
@@ -80,11 +82,13 @@ impl Driver {
 
     /// Whether a checkpoint should begin here, since input files may be about to change. A driver that
     /// is gone may be run again at any moment, and may write those before it opens the job.
+    /// A job that has used very many paths needs one too.
     pub fn wants_checkpoint_for_files(&self, job: &Job, now: Clock) -> bool {
         let goal = self.present(now).map_or(job.history.head.statement, |it| it.awaited_save);
         job.files.inputs() == InputFiles::Changing
             && job.history.base.statement < goal
             && goal <= job.run.sequenced.statement
+            || job.is_ledger_full()
     }
 
     /// Whether the job is saving such work of a driver that is gone, and can do so with no other.
@@ -335,8 +339,8 @@ impl Driver {
             let resources = registry.resources(job.allocation.staying().map(|(_, worker)| worker));
             out.tell_driver(session.conn, ToDriver::Resources(resources));
         }
-        if let Some(news) = job.files.ledger().news(session.told_files) {
-            session.told_files = Some(news.until);
+        if let Some(news) = job.files.ledger().news(session.told_files, session.told_files_ms) {
+            (session.told_files, session.told_files_ms) = (Some(news.until), news.logged_ms);
             out.tell_driver(session.conn, ToDriver::Files(news.into()));
         }
         session.told_files.get_or_insert(0);

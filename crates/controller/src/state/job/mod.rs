@@ -286,6 +286,7 @@ impl Job {
             AttemptOp::Files(until, uses) => {
                 let (base, head_structure) = (self.history.base, &self.history.head_structure);
                 let ledger = self.files.ledger_mut();
+                ledger.logged_ms = cx.time_ms;
                 let judged = ledger.on_tasks(uses, (base.record, until), head_structure.schema());
                 judged.unwrap_or_else(|why| self.fail(Failure::Files(why), cx));
             }

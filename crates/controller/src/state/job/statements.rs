@@ -72,6 +72,11 @@ impl Job {
         self.files.ledger().results(self.history.newest_point().map(|it| it.at.record))
     }
 
+    /// Whether it orders nothing more until it has saved, since it has used so many paths.
+    pub fn is_ledger_full(&self) -> bool {
+        self.files.ledger().is_full(self.history.base.record, self.run.sequenced.record)
+    }
+
     /// Drops the statements that are not committed, as if they had never been issued.
     pub(super) fn drop_uncommitted(&mut self) {
         self.history.truncate(self.committed);
@@ -171,7 +176,7 @@ impl Job {
             self.drop_uncommitted();
             self.sequenced_max = self.committed;
         }
-        self.files.ledger_mut().on_new_driver();
+        self.files.ledger_mut().on_new_driver(self.history.head.record);
         self.drivers.open(key, self.history.head.statement, is_submitted);
         self.run.set_fetch(None);
     }

@@ -73,6 +73,7 @@ impl Job {
     fn is_paused(&self) -> bool {
         self.is_paused_for_export()
             || self.files.inputs() == InputFiles::AwaitDriver
+            || self.is_ledger_full()
             || self.lost_fetch() == Some(self.run.sequenced.statement)
     }
 

@@ -6,6 +6,7 @@
 //! what plain, serial execution gives. Places are offsets in the job's record.
 
 mod path;
+mod paths;
 #[cfg(test)]
 mod tests;
 
@@ -17,10 +18,8 @@ use stencil_model::files::{FileChange, FileUse, Version, conflict};
 use stencil_model::{DriverUse, FileNote, KernelId, Schema, folder_of};
 use stencil_protocol::client::{FileNews, InputFiles, KernelFiles, Results};
 
-use self::path::{Deed, PathHistory};
-
-/// Beyond this many paths, the oldest of those that no rollback needs are forgotten.
-const PATHS_MAX: usize = 1 << 15;
+use self::path::Deed;
+use self::paths::Paths;
 
 const GO_ON: &str = "To go on, use `stencil retry` and run the script again";
 const START_AGAIN: &str = "Then start the job again, or resume it from an earlier export";
@@ -72,7 +71,7 @@ impl Files {
 /// The uses of each path, as far as later ones can conflict with them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
-    paths: BTreeMap<String, PathHistory>,
+    paths: Paths,
     kernels: BTreeMap<String, KernelFiles>,
     set_ups: Vec<FileUse>,
     /// A use before this place has been noted already, and is only repeated.
@@ -85,8 +84,8 @@ pub(crate) struct Ledger {
     unobserved_until: u64,
     /// The last change that the driver did not wait for: its place, kernel and path.
     late_change: Option<(u64, String, String)>,
-    /// The saved place at which paths were last forgotten.
-    pruned_at: u64,
+    /// When a task's use was last logged.
+    pub logged_ms: u64,
 }
 
 impl Ledger {
@@ -110,13 +109,12 @@ impl Ledger {
         let is_lasting = |it: &&FileUse| it.change != Some(FileChange::Temporary);
         uses.iter().filter(is_lasting).try_for_each(|it| self.on_task(it, name(it), saved))?;
         self.until = self.until.max(until);
-        self.prune(saved);
-        Ok(())
+        self.paths.prune(saved, self.until, self.until)
     }
 
     fn on_task(&mut self, used: &FileUse, kernel: &str, saved: u64) -> Result<(), String> {
         let FileUse { path, serial, found, change, .. } = used;
-        let (history, does) = (self.paths.entry(path.clone()).or_default(), KernelFiles::of(used));
+        let (history, does) = (self.paths.entry(path), KernelFiles::of(used));
         history.forget_versions_before(saved);
         let is_repeated = serial.block < self.until;
         // What a repeated task changes has been put back for it, but not with its old time.
@@ -144,7 +142,9 @@ impl Ledger {
         }
         if changes_names {
             let folder = folder_of(path);
-            self.paths.entry(folder.into()).or_default().on_other_names(*serial);
+            let history = self.paths.entry(folder);
+            history.forget_versions_before(saved);
+            history.on_other_names(*serial);
             self.order(folder, Deed::Add, used, kernel)?;
         }
         Ok(())
@@ -152,7 +152,7 @@ impl Ledger {
 
     /// Notes a task's deed, unless it conflicts with one that may have come before or after it.
     fn order(&mut self, path: &str, deed: Deed, by: &FileUse, kernel: &str) -> Result<(), String> {
-        let history = self.paths.get_mut(path).expect("it has just been added");
+        let history = self.paths.entry(path);
         if let Some(other) = history.later_deed_of_driver(deed, by.serial.block) {
             return Err(race(&format!("kernel `{kernel}`"), deed, path, other, GO_ON));
         }
@@ -176,19 +176,23 @@ impl Ledger {
             match note {
                 FileNote::Barrier => {}
                 FileNote::Awaited(kernels) => self.awaited = (place, kernels),
-                FileNote::Output(path) => self.paths.entry(path).or_default().is_tree = true,
+                FileNote::Output(path) => {
+                    self.paths.entry(&path).is_tree = true;
+                    self.paths.pin(&path);
+                }
+                FileNote::Restorable(path) => self.paths.entry(&path).on_restorable(),
                 FileNote::Unobserved { known, is_lasting } => {
                     let until = if is_lasting { u64::MAX } else { place };
                     self.unobserved_until = self.unobserved_until.max(until);
                     self.check_late_change(known)?;
                 }
-                FileNote::Used { path, how, known } => {
+                FileNote::Used { path, how, known, is_lasting } => {
                     let deed = match how {
                         DriverUse::Read => Deed::Read,
                         DriverUse::Added(_) => Deed::Add,
                         DriverUse::Written(_) => Deed::Write,
                     };
-                    let history = self.paths.entry(path.clone()).or_default();
+                    let history = self.paths.entry(&path);
                     if let Some(other) = history.deed_of_task_since(deed, known) {
                         // That task is committed, with whatever it found.
                         let remedy = if other == Deed::Read { START_AGAIN } else { GO_ON };
@@ -196,11 +200,16 @@ impl Ledger {
                     }
                     history.forget_versions_before(saved);
                     history.on_driver(deed, how, place, is_in_loop);
+                    if is_lasting {
+                        history.make_lasting(deed);
+                    }
+                    if !is_in_loop {
+                        self.paths.pin(&path);
+                    }
                 }
             }
         }
-        self.prune(saved);
-        Ok(())
+        self.paths.prune(saved, self.until, place)
     }
 
     fn check_late_change(&self, from: u64) -> Result<(), String> {
@@ -222,51 +231,50 @@ impl Ledger {
         self.barrier = self.barrier.max(place);
     }
 
-    /// A new driver says for itself whether it is observed.
-    pub fn on_new_driver(&mut self) {
+    /// Notes that a new driver goes on from `place`. It says for itself what it may do unstated.
+    pub fn on_new_driver(&mut self, place: u64) {
         self.unobserved_until = 0;
+        self.paths.histories_mut().for_each(|history| history.end_driver_at(place));
+    }
+
+    /// Whether the tasks from `place` on can run again with the files as they are now.
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub fn can_repeat_from(&self, place: u64) -> bool {
+        self.paths.histories().all(|history| history.can_repeat_from(place))
+    }
+
+    /// Whether the job must save all before `sequenced` before it goes on, so as to forget paths.
+    pub fn is_full(&self, saved: u64, sequenced: u64) -> bool {
+        saved < self.paths.full_at && self.paths.full_at <= sequenced
     }
 
     /// Forgets what was noted beyond `place`, since those statements are dropped.
     pub fn truncate(&mut self, place: u64) {
-        self.paths.values_mut().for_each(|history| history.truncate(place));
+        self.paths.histories_mut().for_each(|history| history.truncate(place));
         (self.until, self.barrier) = (self.until.min(place), self.barrier.min(place));
         (self.awaited, self.late_change) = Default::default();
     }
 
-    fn prune(&mut self, saved: u64) {
-        if self.paths.len() <= PATHS_MAX || std::mem::replace(&mut self.pruned_at, saved) == saved {
-            return;
-        }
-        let mut places = Vec::from_iter(self.paths.values().map(PathHistory::last_used));
-        let oldest = *places.select_nth_unstable(self.paths.len() - PATHS_MAX * 3 / 4).1;
-        let is_old =
-            |_: &_, it: &mut PathHistory| it.last_used() < oldest.min(saved) && !it.is_tree;
-        for (path, history) in Vec::from_iter(self.paths.extract_if(.., is_old)) {
-            if history.is_file_result() {
-                self.paths.entry(folder_of(&path).into()).or_default().is_tree = true;
-            }
-        }
-    }
-
     /// What to tell a driver that has heard of the uses before `heard`, or else of none.
-    pub fn news(&self, heard: Option<u64>) -> Option<FileNews> {
-        if heard.map_or(self.paths.is_empty() && self.kernels.is_empty(), |it| it >= self.until) {
+    pub fn news(&self, heard: Option<u64>, heard_ms: u64) -> Option<FileNews> {
+        let is_current = |heard| heard >= self.until && heard_ms == self.logged_ms;
+        if heard.map_or(self.paths.is_empty() && self.kernels.is_empty(), is_current) {
             return None;
         }
-        let new = self.paths.iter().filter(|(_, it)| it.last_task >= heard);
+        let (paths, forgotten) = (self.paths.uses_since(heard), self.paths.forgotten_since(heard));
         Some(FileNews {
             until: self.until,
             kernels: self.kernels.clone(),
-            paths: new.map(|(path, history)| (path.clone(), history.task_uses())).collect(),
+            paths,
+            forgotten,
+            logged_ms: self.logged_ms,
             set_ups: self.set_ups.clone(),
         })
     }
 
     /// The job's results, for a driver that will skip to the restart point at `point`.
     pub fn results(&self, point: Option<u64>) -> Results {
-        let result = |(path, it): (&String, &PathHistory)| Some((path.clone(), it.result(point)?));
-        self.paths.iter().filter_map(result).collect()
+        self.paths.results(point)
     }
 }
 

@@ -54,6 +54,8 @@ struct LastDeed {
 pub(super) struct PathHistory {
     /// Whether it is a folder whose whole contents are results.
     pub is_tree: bool,
+    /// Whether it is never forgotten.
+    pub is_pinned: bool,
     /// The place of the last task that used it in any way.
     pub last_task: Option<u64>,
     /// What is expected from each of these launches on, in ascending order.
@@ -157,11 +159,44 @@ impl PathHistory {
         }
     }
 
+    /// Notes that the driver may repeat this deed at any time.
+    pub fn make_lasting(&mut self, deed: Deed) {
+        self.by_driver[deed as usize] = u64::MAX;
+    }
+
+    /// Notes that the driver has done nothing beyond `place`.
+    pub fn end_driver_at(&mut self, place: u64) {
+        self.by_driver = self.by_driver.map(|it| it.min(place));
+    }
+
+    /// Notes that a driver which skips the changes so far can make up for them.
+    pub fn on_restorable(&mut self) {
+        self.changed_in_loop = None;
+    }
+
+    /// Takes on every deed of `other`, as if any partition had done it.
+    pub fn merge(&mut self, other: &Self) {
+        self.is_tree |= other.is_tree;
+        self.last_task = self.last_task.max(other.last_task);
+        self.changed_in_loop = self.changed_in_loop.into_iter().chain(other.changed_in_loop).min();
+        for deed in 0..self.by_tasks.len() {
+            let last = [&*self, other].map(|it| it.by_tasks[deed].map(|it| it.serial));
+            self.by_tasks[deed] =
+                last[0].max(last[1]).map(|serial| LastDeed { serial, partition: None });
+            self.by_driver[deed] = self.by_driver[deed].max(other.by_driver[deed]);
+        }
+    }
+
+    pub fn can_repeat_from(&self, place: u64) -> bool {
+        let is_replaced = self.later_deed_of_driver(Deed::Read, place).is_some();
+        self.changed_by_task() < Some(place) && !(is_replaced && self.last_task >= Some(place))
+    }
+
     pub fn truncate(&mut self, place: u64) {
         let (end, before) = (Serial { block: place, launch: 0 }, place.saturating_sub(1));
         let is_stated = self.by_driver.contains(&place);
         self.versions.retain(|(from, _)| *from < end || *from == end && is_stated);
-        self.by_driver = self.by_driver.map(|it| it.min(place));
+        self.end_driver_at(place);
         self.changed_in_loop.take_if(|it| *it > place);
         for last in self.by_tasks.iter_mut().flatten() {
             last.serial.block = last.serial.block.min(before);
@@ -192,11 +227,9 @@ impl PathHistory {
         }
     }
 
-    /// Whether it is a file that is a result, or may become one.
-    pub fn is_file_result(&self) -> bool {
-        let is_file =
-            self.place_of(Deed::Write).is_some() || self.by_driver[Deed::Write as usize] > 0;
-        is_file && self.result(Some(u64::MAX)).is_some()
+    /// Whether any of the histories that were merged into it may have had a [`Self::result`].
+    pub fn may_hold_results(&self, point: Option<u64>) -> bool {
+        self.changed_by_task().is_some() || self.result(point).is_some()
     }
 
     fn changed_by_task(&self) -> Option<u64> {
