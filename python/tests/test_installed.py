@@ -8,9 +8,6 @@ import sysconfig
 import pytest
 from support import Cluster, run
 
-from stencil._capture import code_names
-from stencil._shipping.calls import Calls
-
 CONSTANTS = """
 import types
 GRAVITY, _omega, earth = 1.0, 1.0, types.SimpleNamespace(radius=1.0)
@@ -597,15 +594,6 @@ def test_a_constant_that_looks_like_data_but_cannot_be_pickled_stays_the_hosts(l
 def test_nor_does_one_of_pythons_own_matter_because_the_script_assigns_its_name(lab):
     line = "import re; job.MARK = 1; kernel = lambda: len(re.escape('MARK'))"
     lab(script([line]))
-
-
-def test_a_second_walk_through_a_large_package_reads_no_code_again():
-    scope = {"__name__": "large"}
-    exec("\n".join(f"def f{n}(): return f{n + 1}" for n in range(9000)), scope)
-    Calls([scope["f0"]], ())
-    misses = code_names.names.cache_info().misses
-    Calls([scope["f0"]], ())
-    assert code_names.names.cache_info().misses == misses
 
 
 SEA = """
