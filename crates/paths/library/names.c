@@ -11,18 +11,29 @@
 #define IN_FOLDER(kind, ...) AT(int, -1, kind, folder, __VA_ARGS__)
 #define LOOK_BY(flags) (flags & AT_SYMLINK_NOFOLLOW ? LOOK_AT_LINK : LOOK)
 
-// Programs that were built for glibc before 2.33 call the forms that take a version.
+// Programs that were built for glibc before 2.33 call the forms of `stat` that take a version, and
+// that glibc has no others. A program may still find the others here, as Java does with `dlsym`.
+#define STAT(name, folder, flags, arguments, ...)                                                  \
+    REPLACE(int, name, __VA_ARGS__) {                                                              \
+        struct path room;                                                                          \
+        if (!note(LOOK_BY(flags), folder, &path, &room)) return -1;                                \
+        __auto_type original = ORIGINAL(name);                                                     \
+        if (original) return original arguments;                                                   \
+        return syscall(SYS_newfstatat, folder, path, status, flags);                               \
+    }
+
 #define WITH_SIZES(suffix)                                                                         \
-    PLAIN(LOOK, stat##suffix, (path, status), const char *path, void *status)                      \
-    PLAIN(LOOK_AT_LINK, lstat##suffix, (path, status), const char *path, void *status)             \
-    IN_FOLDER(LOOK_BY(flags), fstatat##suffix, (folder, path, status, flags), int folder,          \
-              const char *path, void *status, int flags)                                           \
-    PLAIN(LOOK, __xstat##suffix, (version, path, status), int version, const char *path,           \
-          void *status)                                                                            \
-    PLAIN(LOOK_AT_LINK, __lxstat##suffix, (version, path, status), int version, const char *path,  \
-          void *status)                                                                            \
-    IN_FOLDER(LOOK_BY(flags), __fxstatat##suffix, (version, folder, path, status, flags),          \
-              int version, int folder, const char *path, void *status, int flags)                  \
+    STAT(stat##suffix, AT_FDCWD, 0, (path, status), const char *path, void *status)                \
+    STAT(lstat##suffix, AT_FDCWD, AT_SYMLINK_NOFOLLOW, (path, status), const char *path,           \
+         void *status)                                                                             \
+    STAT(fstatat##suffix, folder, flags, (folder, path, status, flags), int folder,                \
+         const char *path, void *status, int flags)                                                \
+    STAT(__xstat##suffix, AT_FDCWD, 0, (version, path, status), int version, const char *path,     \
+         void *status)                                                                             \
+    STAT(__lxstat##suffix, AT_FDCWD, AT_SYMLINK_NOFOLLOW, (version, path, status), int version,    \
+         const char *path, void *status)                                                           \
+    STAT(__fxstatat##suffix, folder, flags, (version, folder, path, status, flags), int version,   \
+         int folder, const char *path, void *status, int flags)                                    \
     PLAIN(LOOK, statfs##suffix, (path, status), const char *path, void *status)                    \
     PLAIN(LOOK, statvfs##suffix, (path, status), const char *path, void *status)                   \
     PLAIN(length ? UPDATE : EMPTY, truncate##suffix, (path, length), const char *path, off_t length)

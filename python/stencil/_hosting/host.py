@@ -8,6 +8,7 @@ import os
 import signal
 import sys
 import traceback
+import weakref
 from bdb import BdbQuit
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -27,6 +28,7 @@ from stencil.task import Task, Terms
 
 PRINT_BYTES_MAX = 4096
 """Shorter writes to a pipe are not mixed with those of other processes."""
+_has_run: weakref.WeakSet[Loaded] = weakref.WeakSet()
 
 
 class Labelled(io.TextIOBase):
@@ -101,6 +103,9 @@ def run_noted(kernels: Kernels, loaded: Loaded, arguments: Sequence[Any]) -> Any
         open_files.flush()
     finally:
         _native.Host.pause_notes(was_paused)
+    if isinstance(loaded, Loaded) and loaded not in _has_run:
+        _has_run.add(loaded)
+        noting.exempt_caches()
     return result
 
 

@@ -41,6 +41,7 @@ def lack_folder(why: str) -> None:
 @contextmanager
 def setting_up(number: int) -> Iterator[None]:
     """Lets the job's set-up function of this number find its files as it first did on a worker."""
+    exempt_caches()
     Host.begin_set_up(number)
     was_paused = Host.pause_notes(False)
     try:

@@ -20,6 +20,8 @@ pub struct JobFiles {
     versions: Versions,
     /// The logs that have been opened, and are not exempt.
     logs: Mutex<BTreeSet<PathBuf>>,
+    /// The folders in which libraries keep caches. They are exempt.
+    caches: Mutex<BTreeSet<PathBuf>>,
     has_changes_to_undo: AtomicBool,
 }
 
@@ -53,6 +55,14 @@ impl Context {
         &self.job.versions
     }
 
+    pub fn add_cache(&self, folder: &Path) {
+        self.job.caches.lock().insert(folder.into());
+    }
+
+    pub fn is_in_cache(&self, path: &Path) -> bool {
+        self.job.caches.lock().iter().any(|it| path.starts_with(it))
+    }
+
     pub fn add_log(&self, path: &Path) {
         self.job.logs.lock().insert(path.into());
     }
@@ -64,7 +74,7 @@ impl Context {
 
 /// A [`FileUse`] whose task is not known yet.
 pub struct Noted {
-    path: PathBuf,
+    pub path: PathBuf,
     found: Option<Version>,
     change: Option<FileChange>,
     set_up: Option<u64>,

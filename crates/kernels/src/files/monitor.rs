@@ -43,7 +43,6 @@ pub struct Monitor {
     context: Context,
     /// The address of the job's schema, while a task borrows that.
     schema: Option<usize>,
-    caches: Vec<PathBuf>,
     /// Why the thread or its host is not in the driver's working directory, and the remedy.
     why_lost: String,
     /// Whether anything has been heard since the last task was judged.
@@ -92,7 +91,7 @@ impl Monitor {
     pub fn on_call(&mut self, &Call { access, ref path, .. }: &Call) -> Answer {
         self.has_news = true;
         let is_special = || path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir());
-        if self.caches.iter().any(|it| path.starts_with(it)) || is_special() {
+        if self.context.is_in_cache(path) || is_special() {
             return Answer::Proceed;
         }
         if access == Access::Append {
@@ -157,8 +156,7 @@ impl Monitor {
             }
             FileRequest::Exempt(folder) => {
                 let inside = stencil_paths::resolve(&Path::new(&folder).join("any"));
-                let new = inside.parent().filter(|it| !self.caches.iter().any(|old| old == it));
-                self.caches.extend(new.map(PathBuf::from));
+                inside.parent().inspect(|it| self.context.add_cache(it));
             }
             FileRequest::LackFolder(why) => self.lack_folder(why),
             FileRequest::BeginSetUp(key) => self.begin_set_up(key, Occasion::Host),
@@ -284,6 +282,8 @@ impl Monitor {
         let of_programs = take(&mut self.programs).finish();
         let mut noted = take(&mut self.noted);
         noted.extend(take(&mut self.ledger).finish(&mut self.context));
+        // A set-up call may choose a cache, and use it at once.
+        noted.retain(|it| !self.context.is_in_cache(&it.path));
         (self.set_up, self.originals, self.muted_refusal) = Default::default();
         let leftover = self.held.take().as_deref().map(left_open).or(of_programs);
         let result = self.refusal.take().map_or(outcome, |why| Err(why.into()))?;
