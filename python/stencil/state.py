@@ -10,7 +10,7 @@ from types import FrameType, SimpleNamespace
 from typing import Any, NoReturn
 
 from stencil._driver.core import JobCore
-from stencil._shipping import files
+from stencil._shipping.prepared_files import PreparedFiles
 from stencil._state.carried import Surroundings
 from stencil._state.points import Codec, HeldElsewhere
 from stencil._state.ties import Pathless
@@ -86,8 +86,7 @@ class _Loop:
             for grid in job._grids:
                 # This declares a topology on first use, which must not lie in skipped steps.
                 _ = grid._neighbours
-        files.before_loop(native)
-        job._launcher.before_loop()
+        self._files = PreparedFiles(native)
         try:
             point = self._codec.encode(0, self._around.table(), self._of_job())
         except (Pathless, HeldElsewhere) as error:
@@ -115,13 +114,12 @@ class _Loop:
             native.expect(job.iteration + count - first)
         # The reference run is never run again, but it finds the same mistakes.
         self._around.remember(job)
-        files.begin_loop(native)
         return first
 
     def save(self, step: int) -> str | None:
         """Makes a restart point, or says why none can be made."""
         around, native = self._around, self._job._native
-        if obstacle := files.obstacle(native) or around.variables.obstacle():
+        if obstacle := self._files.obstacle() or around.variables.obstacle():
             return obstacle
         if (obstacle := around.obstacle(table := around.table())) or not around.note_cached(table):
             return obstacle
@@ -145,26 +143,18 @@ class _Loop:
 
     def _of_job(self) -> dict[str, Any]:
         """What a point holds beside the state."""
-        native, outputs = self._job._native, self._job._outputs
+        outputs = self._job._outputs
         return {
-            "files": sorted(files.in_use(native)),
-            "read": files.readers(native),
-            "prepared": files.save_prepared(native),
+            "prepared": self._files.save(),
             "outputs": {output._id: output._counts for output in outputs},
             "starts": [output._start for output in outputs if output._is_mean],
         }
 
     def _restore(self, saved: dict[str, Any]) -> int:
-        job, native = self._job, self._job._native
+        job = self._job
         # What the launcher believes that the job holds dates from before the skipped steps.
         job._launcher = job._launcher.after_skipping()
-        # The driver must wait for kernels that use files where its predecessor did.
-        files.forget(native)
-        files.restore_prepared(native, saved.get("prepared", {}))
-        if saved.get("files"):
-            files.note(native, frozenset(saved["files"]))
-        if saved.get("read") is not None:
-            files.note_reader(native, saved["read"])
+        self._files.restore(saved.get("prepared", {}))
         for output in job._outputs:
             output._restore(saved["outputs"], saved.get("starts", [output._start]))
         return int(saved["step"])
