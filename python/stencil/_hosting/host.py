@@ -8,6 +8,7 @@ import os
 import signal
 import sys
 import traceback
+import weakref
 from bdb import BdbQuit
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -27,6 +28,7 @@ from stencil.task import Task, Terms
 
 PRINT_BYTES_MAX = 4096
 """Shorter writes to a pipe are not mixed with those of other processes."""
+_has_run: weakref.WeakSet[Loaded] = weakref.WeakSet()
 
 
 class Labelled(io.TextIOBase):
@@ -54,12 +56,20 @@ def serve(host: _native.Host, printer: Labelled) -> None:
     is_stepped = "STENCIL_STEP_INTO_KERNEL" in os.environ
     kernels = debugger.SteppedKernels(host) if is_stepped else Kernels(host)
     sys.breakpointhook = partial(debugger.stop, kernels)
+    has_observer = len(sys.argv) > 4
     while True:
-        answer(host, host.next(), kernels, printer)
+        answer(host, host.next(), kernels, printer, has_observer)
 
 
-def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer: Labelled) -> None:
-    """Runs the task that `host.next` gave, and replies."""
+def answer(
+    host: _native.Host,
+    task: tuple[Any, ...],
+    kernels: Kernels,
+    printer: Labelled,
+    has_observer: bool = False,
+) -> None:
+    """Runs the task that `host.next` gave, and replies. A trial of its terms needs an observer,
+    which keeps that from writing files."""
     key, printer.place, arguments, bins, sized = task
     try:
         try:
@@ -74,9 +84,8 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
             [each._has_shown_sea for each in arguments if type(each) is Task] if bins else []
         )
         returned = terms(result, bins)
-        if bins and (doubts := trial.doubts(host, returned, result, own)):
-            kernel: Any = loaded.function if isinstance(loaded, Loaded) else loaded
-            given = arguments, own
+        if bins and has_observer and (doubts := trial.doubts(host, returned, result, own)):
+            kernel, given = loaded.function, (arguments, own)
             trial.check(host, lambda *it: terms(kernel(*it), bins), given, returned, doubts)
         host.done(returned, any(uses_of_sea) if uses_of_sea else None, outputs)
     except UnlikeMachine as unlike:
@@ -101,6 +110,9 @@ def run_noted(kernels: Kernels, loaded: Loaded, arguments: Sequence[Any]) -> Any
         open_files.flush()
     finally:
         _native.Host.pause_notes(was_paused)
+    if isinstance(loaded, Loaded) and loaded not in _has_run:
+        _has_run.add(loaded)
+        noting.exempt_caches()
     return result
 
 
