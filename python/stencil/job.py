@@ -92,6 +92,7 @@ class Job(JobCore):
         """What the cluster calls it."""
         self._takes_idle_workers = workers is None
         self._log_records = log_records.receiver()
+        files.review_programs()
         with files.unobserved():
             self._cluster = venue.cluster(cluster, reference)
         self._recorder = venue.recorder(self) if venue.recorder else None

@@ -79,7 +79,7 @@ def in_numpy(steps):
 
 
 def on_workers(job, steps, folder):
-    grid, slow = job.grid(START.shape, (3, 2), periodic=True), folder / "slow"
+    grid, slow = job.grid(START.shape, (3, 2), periodic=True), folder / ".stencil-slow"
     u, kept, work = grid.field("u", START), grid.field("kept"), grid.field("work", scratch=True)
     state = stencil.State(dt=job.variable(0.25), histories=[])
     for step in job.steps(steps, state):

@@ -18,9 +18,9 @@ FOLDER, STEPS, BREAKS_AT = Path(sys.argv[1]), 400, 350
 
 
 def force(u, task, strength):
-    if (FOLDER / "slow").exists():
+    if (FOLDER / ".stencil-slow").exists():
         time.sleep(0.2)
-    if task.iteration == BREAKS_AT and (FOLDER / "broken").exists():
+    if task.iteration == BREAKS_AT and (FOLDER / ".stencil-broken").exists():
         raise OSError("the forcing is missing")
     u += np.sin(strength + task.iteration + task.partition)
 

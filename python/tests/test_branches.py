@@ -40,7 +40,7 @@ def test_and_through_a_killed_worker_a_move_a_killed_driver_and_an_export(own_cl
         saved = len(cluster.events("model", "checkpoint_saved"))
         wait_for(lambda: len(cluster.events("model", "checkpoint_saved")) > saved + 1)
 
-    (tmp_path / "slow").touch()
+    (tmp_path / ".stencil-slow").touch()
     driver = drive()
     await_checkpoints()
     os.kill(*cluster.pids("worker", machine="m1"), signal.SIGKILL)
@@ -52,7 +52,7 @@ def test_and_through_a_killed_worker_a_move_a_killed_driver_and_an_export(own_cl
     driver = drive()
     await_checkpoints()
     exported = json.loads(cluster.run("export", "model", tmp_path / "exports", "--json")[0])
-    (tmp_path / "slow").unlink()
+    (tmp_path / ".stencil-slow").unlink()
     wanted = in_numpy(steps)[0]
     assert finish(driver)[0].strip() == wanted
     assert finish(drive("--resume-from", exported["folder"]))[0].strip() == wanted

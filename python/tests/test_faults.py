@@ -36,7 +36,7 @@ class Victim:
         self.printed, self.records = reference
         self.shown, self.done = 0, threading.Event()
         self.reader = ThreadPoolExecutor().submit(self.read_until_done)
-        (folder / "slow").touch()
+        (folder / ".stencil-slow").touch()
 
     def read_until_done(self):
         while not self.done.wait(0.05):
@@ -62,7 +62,7 @@ class Victim:
         return self.cluster.events(NAME, kind)
 
     def hurry(self):
-        (self.folder / "slow").unlink(missing_ok=True)
+        (self.folder / ".stencil-slow").unlink(missing_ok=True)
 
     def check(self):
         self.hurry()
@@ -391,13 +391,13 @@ def test_an_export_carries_the_job_and_its_output_to_another_cluster(victim):
 
 
 def test_a_failed_job_goes_on_from_its_checkpoint_once_it_is_mended(victim):
-    (victim.folder / "broken").touch()
+    (victim.folder / ".stencil-broken").touch()
     victim.drive()
     victim.let_it_progress()
     victim.hurry()
     assert "at iteration 350" in finish(victim.driver, code=1)[1]
     saved = victim.events("checkpoint_saved")[-1]["iteration"]
-    (victim.folder / "broken").unlink()
+    (victim.folder / ".stencil-broken").unlink()
     victim.cluster.run("retry", NAME)
     victim.drive()
     victim.check()

@@ -215,7 +215,7 @@ from stencil._io import records, variables
 records.SHARD_BYTES = variables.SHARD_BYTES = 2000
 
 def stir(t, task):
-    time.sleep(0.1 * os.path.exists("slow"))
+    time.sleep(0.1 * os.path.exists(".stencil-slow"))
     t[...] = np.sin(t + task.iteration) if not os.path.exists("blow") else np.nan
     return t
 
@@ -261,7 +261,7 @@ def test_means_outlive_a_worker_a_leader_a_driver_and_their_cluster(own_cluster,
         wait_for(lambda: shown() > before + 1)
 
     (tmp_path / "model.py").write_text(MODEL)
-    (tmp_path / "slow").touch()
+    (tmp_path / ".stencil-slow").touch()
     driver = drive()
     for role, wanted in (("worker", {"machine": "m1"}), ("controller", {"leader": True})):
         await_records()
@@ -279,7 +279,7 @@ def test_means_outlive_a_worker_a_leader_a_driver_and_their_cluster(own_cluster,
     own_cluster.run("cancel", "model")
     finish(driver, code=1)
     assert "other fields, types" in finish(drive("--resume-from", "exports", dtype="f8"), 2)[1]
-    (tmp_path / "slow").unlink()
+    (tmp_path / ".stencil-slow").unlink()
     driver = drive("--resume-from", "exports")
     while driver.poll() is None:
         shown()
@@ -333,7 +333,7 @@ def test_a_record_that_lacks_a_file_is_not_shown(tmp_path, lost):
 def test_the_checkpoint_of_a_failed_job_opens_with_one_call(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "model.py").write_text(MODEL)
-    (tmp_path / "slow").touch()
+    (tmp_path / ".stencil-slow").touch()
     where = ["--cluster", cluster.folder, "--name", "blown"]
     driver = start("run", "model.py", *where, "--", "float32")
     wait_for(lambda: cluster.job("blown").get("checkpoint"))

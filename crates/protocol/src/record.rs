@@ -9,7 +9,8 @@
 
 use bytes::{Buf, Bytes};
 use stencil_model::{
-    Arg, Change, FieldId, Fingerprint, PartitionId, Pieces, Scalar, Selection, Slice, Statement,
+    Arg, Change, FieldId, FileNote, Fingerprint, PartitionId, Pieces, Scalar, Selection, Slice,
+    Statement,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,6 +23,9 @@ pub const DIVERGED: &str = "this driver diverged from its job's record";
 /// Takes the place of the code's digest in a block that was cut to discard data. A resumable loop may
 /// be run again with other code in any case.
 pub const CUT_TO_DISCARD: u32 = u32::MAX;
+
+/// The word of the entry before a block that was cut so that the driver could wait for its files.
+pub const AWAITED: u64 = 1;
 
 const HEADER_BYTES: usize = 13;
 const SCALAR_BYTES: usize = 9;
@@ -136,6 +140,9 @@ impl Entry {
                 u64::from(block.fingerprint.code) << 32 | u64::from(block.fingerprint.data)
             }
             Statement::Change(change) if change.is_on_demand() => 0,
+            Statement::Files(notes) if matches!(notes.last(), Some(FileNote::Awaited(_))) => {
+                AWAITED
+            }
             Statement::Files(_) => 0,
             // Exports hold this word, so it is as it was before slices had offsets.
             Statement::Upload(field, slices) => {

@@ -56,6 +56,8 @@ struct Driver {
     job: client::Job,
     checksum: Option<KernelRef>,
     bar: Option<bar::Following>,
+    /// Whether a call has said that the job has failed or refused its driver.
+    has_raised_end: bool,
 }
 
 impl Job {
@@ -67,7 +69,12 @@ impl Job {
         let records = pipe.and_then(|path| std::fs::File::options().write(true).open(path).ok());
         let bar = Some(deaf_to_interrupt(|| bar::follow(name, monitor.clone(), records)));
         let claim = job.claim().cloned();
-        let driver = Unforked::new(Arc::new(Mutex::new(Driver { job, checksum: None, bar })));
+        let driver = Unforked::new(Arc::new(Mutex::new(Driver {
+            job,
+            checksum: None,
+            bar,
+            has_raised_end: false,
+        })));
         Self { driver, monitor, claim }
     }
 
@@ -128,16 +135,21 @@ impl Job {
         &self,
         call: impl FnOnce(&mut client::Job) -> client::Result<T> + Send,
     ) -> PyResult<T> {
-        let job = &mut self.driver()?.job;
-        unobserved(|| blocking(|| call(job)))
+        let Driver { job, has_raised_end, .. } = &mut *self.driver()?;
+        let note_end = |error: &client::Error| {
+            use client::Error::{Cancelled, Failed, Refused};
+            *has_raised_end |= matches!(error, Failed(_) | Cancelled | Refused(_));
+        };
+        unobserved(|| blocking(|| call(job).inspect_err(note_end)))
     }
 
     /// Makes no call in the middle of another, as from a signal's handler or a kernel that is checked.
+    /// Nor does it repeat the error with which the job has ended.
     fn call_if_free(
         &self,
         call: impl FnOnce(&mut client::Job) -> client::Result<()> + Send,
     ) -> PyResult<()> {
-        if self.driver().is_ok() { self.call(call) } else { Ok(()) }
+        if self.driver().is_ok_and(|it| !it.has_raised_end) { self.call(call) } else { Ok(()) }
     }
 
     fn field(&self, named: Named, layout: Layout) -> PyResult<Field> {

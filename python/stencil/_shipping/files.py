@@ -41,6 +41,8 @@ _thread = _Thread()
 _jobs: dict[_native.Job, int] = {}
 """The open jobs, each with the thread that drives it."""
 _has_unheard_code = False
+_children_before: set[str] | None = None
+"""The process's children before it started a program unobserved, until the next launch."""
 
 
 @cache
@@ -65,7 +67,8 @@ def observe() -> None:
 def follow(job: _native.Job, name: str) -> None:
     """Call it as soon as a job has been opened."""
     listen()
-    _files.follow(job, name == os.environ.get("STENCIL_JOB"), [*changes().items()])
+    since_ms = None if _files.is_observed else int(1000 * _process_began())
+    job.watch_files(_files, name == os.environ.get("STENCIL_JOB"), [*changes().items()], since_ms)
     _jobs[job] = threading.get_ident()
     file_events.wrap_silent_functions()
     if _has_unheard_code:
@@ -78,6 +81,15 @@ def close(job: _native.Job) -> None:
     _files.forget_losses()
     if not _jobs:
         file_events.unwrap_silent_functions()
+
+
+def review_programs() -> None:
+    """Call it before a launch. A program that is still running may use any file at any time."""
+    global _children_before
+    if _children_before is not None:
+        if _children() - _children_before:
+            _note_unheard_code()
+        _children_before = None
 
 
 def note_output(job: _native.Job, folder: str) -> None:
@@ -117,6 +129,15 @@ def unobserved() -> Iterator[None]:
         _files.pause(before[1])
 
 
+@unobserved()
+def _children() -> set[str]:
+    found: set[str] = set()
+    for thread in os.listdir("/proc/self/task"):
+        with suppress(OSError), open(f"/proc/self/task/{thread}/children") as children:
+            found.update(children.read().split())
+    return found
+
+
 def _process_began() -> float:
     with open("/proc/self/stat", "rb") as status:
         ticks = int(status.read().rpartition(b")")[2].split()[19])
@@ -130,6 +151,7 @@ def _begin_afresh() -> None:
 
 
 def _hear(event: str, details: tuple[Any, ...]) -> None:
+    global _children_before
     if event not in _HEARD or _thread.is_paused:
         return
     with unobserved():
@@ -141,7 +163,9 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
         elif event not in _PROGRAMS:
             for path, access in file_events.uses(event, details):
                 _on_use(path, access, event in ("os.rename", "os.remove"), caller)
-        elif _jobs and _is_scripts(caller):
+        elif _is_scripts(caller):
+            if _children_before is None and not _files.is_observed:
+                _children_before = _children()
             for job in _driven_here():
                 job.before_program(_files.is_observed)
 
@@ -194,11 +218,3 @@ def _note_unheard_code() -> None:
     global _has_unheard_code
     _has_unheard_code = True
     _files.note_unheard_code()
-
-
-# Snapshots and restart points are about to stop calling these.
-unheard = unobserved
-replaced_inputs = in_use = lambda *_: []
-cuts_early = lambda *_: [()]  # noqa: E731
-readers = save_prepared = forget = restore_prepared = note = cut_early = lambda *_: None
-note_reader = before_loop = begin_loop = obstacle = lambda *_: None

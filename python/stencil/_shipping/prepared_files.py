@@ -94,6 +94,7 @@ class PreparedFiles:
         saved: Saved = {path: _size(path) for path in self._logs}
         for path in self._replaced:
             saved[path] = Path(path).read_bytes() if _status(path) else None
+            self._job.note_restorable(path)
         return {path.removeprefix(self._folder): saved[path] for path in sorted(saved)}
 
     @files.unobserved()

@@ -51,6 +51,8 @@ pub(super) struct Edits {
     can_be_placed: bool,
     /// Whether the script has waited inside the open block.
     has_passed_wait: bool,
+    /// Whether the record's next block was cut only to wait for files.
+    pub is_awaited: bool,
     first: Option<Iteration>,
 }
 
@@ -83,7 +85,7 @@ impl Edits {
             return Some(RecordedCut::Here);
         }
         let is_missed = cause == Cause::Landmark || made > recorded;
-        (is_missed && (recorded == 0 || self.is_of_other_release))
+        (is_missed && (recorded == 0 || self.is_awaited || self.is_of_other_release))
             .then_some(RecordedCut::PassedOver)
     }
 

@@ -433,6 +433,11 @@ impl Session {
         self.replay.is_some()
     }
 
+    /// Whether the record has more for this driver to repeat before it issues anything.
+    pub(crate) fn has_entries_ahead(&self) -> bool {
+        self.replay.as_ref().is_some_and(|replay| !replay.is_import_due())
+    }
+
     /// How far into that driver's record this one has come.
     pub(crate) fn replayed_place(&self) -> Option<u64> {
         self.replay.as_ref().map(Replay::place)

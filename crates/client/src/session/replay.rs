@@ -17,7 +17,7 @@ use bytes::{Bytes, BytesMut};
 use stencil_model::{Body, Fingerprint, Iteration, Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_protocol::client::{Bookmark, FromDriver, Past};
 use stencil_protocol::record::{
-    CUT_TO_DISCARD, DIVERGED, Entry, Kind, Unreadable, decode_answer, encode_scalars,
+    AWAITED, CUT_TO_DISCARD, DIVERGED, Entry, Kind, Unreadable, decode_answer, encode_scalars,
     indices_digest,
 };
 
@@ -66,6 +66,8 @@ pub(super) struct Replay {
     value: ValueId,
     lenient: Leniency,
     edits: Edits,
+    /// Whether the last entry that was read says that the driver waited for the following block.
+    is_wait_announced: bool,
     /// Why the driver ends the block that it issues next.
     cause: Cause,
     /// What the driver knows of how its data differs from its predecessor's.
@@ -110,6 +112,7 @@ impl Replay {
             value: ValueId(0),
             lenient: Leniency::default(),
             edits: export.map(Edits::new).unwrap_or_default(),
+            is_wait_announced: false,
             cause: Cause::Asked,
             difference: String::new(),
             is_skipping: false,
@@ -263,7 +266,9 @@ impl Replay {
             }
             _ => (0, entry.word == Entry::word_of(statement), true),
         };
-        if entry.scalars().len() != made as usize {
+        if entry.scalars().len() != made as usize
+            && (is_same || is_lenient || !self.edits.is_awaited)
+        {
             return Err(self.diverged("its launches make another number of values"));
         } else if !is_same && !is_lenient {
             let how = match statement {
@@ -356,6 +361,8 @@ impl Replay {
             let Some(entry) = Entry::take(&mut self.buffer)? else { break };
             self.next_place = self.offset;
             self.offset += (before - self.buffer.len()) as u64;
+            let announces_wait = entry.kind == Kind::OnDemand && entry.word == AWAITED;
+            self.edits.is_awaited = std::mem::replace(&mut self.is_wait_announced, announces_wait);
             self.next = self.interpret(entry)?;
         }
         Ok(())

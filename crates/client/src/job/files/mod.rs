@@ -57,6 +57,9 @@ pub(super) struct Files {
     ordered_until: u64,
     /// The kernels of the open block that the driver is to wait for.
     awaited: Vec<KernelId>,
+    /// The kernels that this driver has launched only while it caught up. They may never have run
+    /// in this job, if that was resumed from an export.
+    unproven: BTreeSet<String>,
     /// What the kernels of the open block are known to do.
     in_block: KernelFiles,
     /// No later statement is known to read files, or to write any.
@@ -145,8 +148,14 @@ impl Job {
         self.state_uses()?;
         self.learn_of_files();
         let kernel = launch.kernel.id_in(self.owner)?;
-        let does = self.files.known.kernel(&self.structure.schema().kernel(kernel).name);
-        let is_awaited = is_first || does.changes;
+        self.follow_record(Cause::NextOp)?;
+        let is_repeated = self.is_repeating();
+        let (files, name) = (&mut self.files, &self.structure.schema().kernel(kernel).name);
+        if is_first && is_repeated {
+            files.unproven.insert(name.clone());
+        }
+        let does = files.known.kernel(name);
+        let is_awaited = !is_repeated && files.unproven.remove(name) || is_first || does.changes;
         if is_awaited {
             self.end_lasting_uses()?;
         }
@@ -165,6 +174,10 @@ impl Job {
         files.in_block.add(does);
         files.awaited.extend(is_awaited.then_some(kernel));
         Ok(values)
+    }
+
+    fn is_repeating(&self) -> bool {
+        self.on_cluster.is_some() && self.session().is_some_and(|it| it.has_entries_ahead())
     }
 
     /// Waits for the launches that may write files, unless a loop is open. The reference run runs
@@ -203,10 +216,10 @@ impl Job {
         if files.may_be_running && (is_new || is_changed || is_read && access >= FileAccess::Update)
         {
             self.wait_for_tasks(Cause::File)?;
-            if self.files.waited.len() >= REMEMBERED_MAX {
+            self.files.waited.insert(key);
+            if self.files.waited.len() > REMEMBERED_MAX || self.on_cluster.is_some() {
                 self.files.waited.clear();
             }
-            self.files.waited.insert(key);
         } else {
             self.follow_record(Cause::File)?;
         }

@@ -1,0 +1,239 @@
+"""A driver's own uses of files give plain Python's answer, in a rerun too, or are refused."""
+
+import os
+import subprocess
+import sys
+import textwrap
+
+import pytest
+from support import PATIENCE_S
+
+HEAD = """
+import ctypes, glob, os, shutil, subprocess, sys, time
+from concurrent.futures import ThreadPoolExecutor
+import numpy as np
+import stencil
+from stencil import state, write
+
+state._Pacer.is_due = lambda *_: True
+is_mended = "mended" in sys.argv
+
+def die():
+    if "die" in sys.argv:
+        job.wait()
+        os._exit(9)
+
+def begin(tiles=1):
+    global job
+    job = stencil.Job(os.environ["NAME"], workers=1)
+    return job.grid((4,), (tiles,)).field("u")
+"""
+
+
+@pytest.fixture
+def drive(cluster, tmp_path):
+    """Runs a script with `python`, `run` or `submit`, and returns its output and its errors."""
+
+    def drive(how, script, *words, code=0):
+        (tmp_path / "model.py").write_text(HEAD + textwrap.dedent(script) + "job.finish()")
+        name, line = tmp_path.name, ["model.py"]
+        if how != "python":
+            line = ["-m", "stencil", how, *line, "--name", name, *["--wait"] * (how != "run"), "--"]
+        variables = os.environ | {"STENCIL_CLUSTER": str(cluster.folder), "NAME": name}
+        options = {"cwd": tmp_path, "env": variables, "timeout": PATIENCE_S, "text": True}
+        done = subprocess.run([sys.executable, *line, *words], capture_output=True, **options)
+        assert done.returncode == code, done.stdout + done.stderr
+        return done.stdout.strip(), done.stderr
+
+    return drive
+
+
+LOOKS = {
+    "python": "os.path.exists(path)",
+    "thread": "len(ThreadPoolExecutor().submit(glob.glob, path + '*').result())",
+    "c": "ctypes.CDLL(None).access(path.encode(), 0) == 0",
+    "program": "helper.communicate(f'ls {path} 2>&-'.encode())[0]",
+}
+WRITES = """
+is_held = "held" in sys.argv
+
+def dump(u, is_due):
+    if is_due:
+        while is_held and not os.path.exists(".stencil-looked"):
+            time.sleep(0.02)
+        time.sleep(0.2)
+        np.save("dump.npy", u)
+
+if "program" in sys.argv:
+    helper = subprocess.Popen("sh", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+u, path = begin(), "dump.npy"
+if "late" in sys.argv:
+    job.launch(dump, u, False)
+job.launch(dump, u, True)
+is_found = bool(%s)
+open(".stencil-looked", "w").close()
+job.wait()
+print(is_found)
+"""
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+@pytest.mark.parametrize("look", LOOKS)
+def test_any_code_finds_what_a_first_launch_writes(drive, how, look):
+    assert drive(how, WRITES % LOOKS[look], look)[0] == "True"
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+def test_python_finds_a_late_first_write(drive, how):
+    assert drive(how, WRITES % LOOKS["python"], "late")[0] == "True"
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+@pytest.mark.parametrize("look", ["thread", "c", "program"])
+def test_other_code_that_races_with_one_is_refused_and_a_retry_waits(
+    drive, cluster, tmp_path, how, look
+):
+    words = how, WRITES % LOOKS[look], "late", "held", look
+    out, errors = drive(*words, code=1)
+    assert not out and "kernel `dump`" in errors and "stencil retry" in errors
+    cluster.run("retry", tmp_path.name)
+    assert drive(*words)[0] == "True"
+
+
+def test_a_frequent_look_still_races_with_a_late_first_write(drive, cluster, tmp_path):
+    script = """
+    def watch(step):
+        if step == 30:
+            open("STOP", "w").close()
+
+    begin()
+    for step in job.steps(60):
+        job.launch(watch, step)
+        if not job.is_catching_up and os.path.exists("STOP"):
+            break
+    job.wait()
+    print(step)
+    """
+    assert "STOP`, and the script looks at that" in drive("run", script, code=1)[1]
+    cluster.run("retry", tmp_path.name)
+    assert drive("run", script)[0] == "30"
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+def test_a_rerun_may_not_read_what_later_launches_have_overwritten(drive, how):
+    script = """
+    def dump(u):
+        u += 1
+        np.save("now.npy", u)
+
+    u = begin()
+    for step in job.steps(4):
+        job.launch(dump, write(u))
+        if not (is_mended and job.is_catching_up):
+            assert np.load("now.npy")[0] == step + 1 or job.is_catching_up
+        if step == 2:
+            die()
+    print(np.load("now.npy")[0])
+    """
+    drive(how, script, "die", code=9)
+    assert "now.npy`, which later launches" in drive(how, script, code=1 + 2 * (how == "run"))[1]
+    assert drive(how, script, "mended")[0] == "4.0"
+
+
+def test_it_may_read_versions_that_have_names_of_their_own(drive):
+    script = """
+    def dump(u, step):
+        u += 1
+        np.save(f"{step}.npy", u)
+
+    u, total = begin(), 0
+    for step in job.steps(4):
+        job.launch(dump, write(u), step)
+        total += np.load(f"{step}.npy")[0]
+        if step == 2:
+            die()
+    print(total)
+    """
+    drive("run", script, "die", code=9)
+    assert drive("run", script)[0] == "10.0"
+
+
+LOGS = """
+log = open("steps.log", "a" if is_mended else "w", buffering=1)
+open("status", "w").write("begun")
+u = begin()
+for step in job.steps(6, stencil.State()):
+    job.launch(lambda u: None, u)
+    print(step, file=log)
+    if step == 1:
+        open("status", "w").write("warm")
+    if step == 3:
+        die()
+print(*sorted({*open("steps.log").read().split()}), open("status").read())
+"""
+
+
+def test_a_rerun_cannot_empty_the_log_of_skipped_steps(drive):
+    drive("run", LOGS, "die", code=9)
+    assert 'open a log with mode "a"' in drive("run", LOGS, code=3)[1]
+    assert drive("run", LOGS, "mended")[0] == "0 1 2 3 4 5 warm"
+
+
+def test_one_that_has_done_so_under_plain_python_is_refused(drive, tmp_path):
+    drive("python", LOGS, "die", code=9)
+    kept = (tmp_path / "steps.log").read_text()
+    assert "steps.log`" in drive("python", LOGS, code=1)[1]
+    (tmp_path / "steps.log").write_text(kept)
+    assert drive("python", LOGS, "mended")[0] == "0 1 2 3 4 5 warm"
+
+
+def test_so_is_one_whose_compiled_code_has_replaced_a_file_of_tasks(drive, tmp_path):
+    script = """
+    import netCDF4
+
+    def count():
+        with netCDF4.Dataset("sum.nc", "r+") as file:
+            file.total += 1
+
+    if not is_mended:
+        with netCDF4.Dataset("sum.nc", "w") as file:
+            file.total = 0
+    begin()
+    for step in job.steps(4):
+        job.launch(count)
+        if step == 2:
+            die()
+    print(netCDF4.Dataset("sum.nc").total)
+    """
+    drive("python", script, "die", code=9)
+    kept = (tmp_path / "sum.nc").read_bytes()
+    assert "sum.nc`, which holds results" in drive("python", script, code=1)[1]
+    (tmp_path / "sum.nc").write_bytes(kept)
+    assert drive("python", script, "mended")[0] == "4"
+
+
+@pytest.mark.parametrize(
+    "clear",
+    [
+        'shutil.rmtree("out", ignore_errors=True)',
+        'ctypes.CDLL(None).system(b"rm -rf out")',
+        'subprocess.run(["sh", "-c", "find o?t -delete"])',
+    ],
+)
+def test_a_script_that_is_killed_after_its_job_keeps_the_output_and_ends(drive, tmp_path, clear):
+    script = f"""
+    os.chdir({str(tmp_path)!r})
+    {clear}
+    with stencil.Job(workers=1) as job:
+        u = job.grid((2,), (1,)).field("u", 7.0)
+        job.output("out", u).write()
+        last = u.fetch()
+    if not os.path.exists("killed"):
+        shutil.copytree("out", "killed")
+        os.kill(os.getpid(), 9)
+    print(last, file=open("results", "w"), flush=True)
+    """
+    drive("submit", script)
+    assert (tmp_path / "results").read_text() == "[7. 7.]\n"
+    assert [*tmp_path.glob("out/u/c/*")]
+    subprocess.run(["diff", "-r", "out/u", "killed/u"], cwd=tmp_path, check=True)
