@@ -70,14 +70,14 @@ def generate(seed: int) -> list[Step]:
     return steps
 
 
-def follow_guide(steps: list[Step]) -> list[Step]:
-    """Applies two remedies: tiles write files of their own, and the driver waits first."""
+def follow_guide(steps: list[Step], waits: bool = True) -> list[Step]:
+    """Applies two remedies: tiles write files of their own, and the driver `waits` first."""
 
     def mended(step: Step) -> Step:
         if len(step.tiles) > 1 and step.verb in CHANGES:
             path, other = (it.replace("0.", "#.") for it in (step.path, step.other))
             step = replace(step, path=path, other=other)
-        return replace(step, waits=True)
+        return replace(step, waits=waits and not step.tiles)
 
     return [*map(mended, steps)]
 
@@ -158,6 +158,12 @@ def run_plainly(steps: list[Step], library: str) -> list[int]:
     return sums
 
 
+def prepare(seed: int) -> None:
+    os.mkdir(str(seed))
+    act("python", "write", f"{seed}/a0.txt", "", 100)
+    act("netcdf", "write", f"{seed}/a0.nc", "", 100 + seed % 2)
+
+
 def files_of(seed: int) -> dict[str, object]:
     """What a program has left. A log's lines may repeat, and have no fixed order."""
     return {
@@ -190,7 +196,8 @@ def run_together(
         for turn, steps in enumerate(zip(*programs, strict=True)):
             if any(step.waits for step in steps):
                 job.wait()
-            for row, step in enumerate(steps):
+            # The driver's steps ask for checkpoints. Launches come last, so that a kill repeats them.
+            for row, step in sorted(enumerate(steps), key=lambda it: bool(it[1].tiles)):
                 over = subsets[step.tiles[0]] if len(step.tiles) == 1 else None
                 if not step.tiles:
                     found[row] = 3 * found[row] + act_here(step, TILES, library)

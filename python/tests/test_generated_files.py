@@ -1,7 +1,8 @@
 """Generated uses of files match plain Python or are refused, and the remedy then makes them match.
 
 `GENERATED_FIRST` and `GENERATED_COUNT` choose the seeds. Programs that follow the guide share a job,
-and may not be refused. A careless one has a job to itself, since a refusal ends that.
+and may not be refused. In every third job they leave out the waits. A wholly careless program has a
+job to itself, since a refusal ends that.
 """
 
 import json
@@ -10,18 +11,20 @@ import random
 import subprocess
 import sys
 import tempfile
-from contextlib import chdir
+from contextlib import chdir, contextmanager
+from functools import partial
 from pathlib import Path
 
 import file_programs as programs
 import pytest
 from support import HERE, PATIENCE_S, Cluster
+from test_noted_paths import missed_paths, preloaded  # noqa: F401
 
 import stencil
 
 FIRST = int(os.environ.get("GENERATED_FIRST", 0))
 COUNT = int(os.environ.get("GENERATED_COUNT", 60))
-BATCH = 20
+BATCH, TRACED_BATCH = 20, 100
 REMEDIES = ("job.wait()", "partition in the file's name", "name of its own", "its own name")
 KILLED = 9
 
@@ -40,13 +43,12 @@ def fortran(tmp_path_factory):
     return str(folder / "act.so")
 
 
+@contextmanager
 def prepared(parent, batch):
-    folder = Path(tempfile.mkdtemp(prefix="job", dir=parent))
-    for seed in batch:
-        (folder / str(seed)).mkdir()
-        programs.act("python", "write", f"{folder}/{seed}/a0.txt", "", 100)
-        programs.act("netcdf", "write", f"{folder}/{seed}/a0.nc", "", 100 + seed % 2)
-    return chdir(folder)
+    with chdir(tempfile.mkdtemp(prefix="job", dir=parent)):
+        for seed in batch:
+            programs.prepare(seed)
+        yield
 
 
 def refusal(batch, faults, command, cluster, library, parent):
@@ -72,21 +74,33 @@ def refusal(batch, faults, command, cluster, library, parent):
 
 
 @pytest.mark.parametrize("first", range(FIRST, FIRST + COUNT, BATCH))
-@pytest.mark.parametrize("is_careful", [True, False])
-def test_programs_that_use_files(harmed, fortran, tmp_path, record_property, first, is_careful):
-    draw = random.Random(f"{first} {is_careful}")
-    kinds = ["worker", "workers", "driver"][: 2 + (first // BATCH % 3 == 2)]
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_programs_that_use_files(harmed, fortran, tmp_path, record_property, first, is_alone):
+    draw, number = random.Random(f"{first} {not is_alone}"), first // BATCH
+    kinds = ["worker", "workers", "driver"][: 2 + (number % 3 == 2)]
     faults = dict(zip(draw.sample(range(programs.STEPS), len(kinds)), kinds, strict=True))
     command = draw.choice([[], ["-m", "stencil", "run"]])
     remedy = programs.name_each_version if "driver" in kinds else programs.follow_guide
+    seeds = [first] if is_alone else range(first + 1, first + BATCH)
 
-    def run(batch):
+    def run(mend):
+        batch = {it: mend(programs.generate(it)) for it in seeds}
         return refusal(batch, faults, command, harmed, fortran, tmp_path)
 
-    if is_careful:
-        seeds = range(first + 1, first + BATCH)
-        assert not (error := run({it: remedy(programs.generate(it)) for it in seeds})), error
-    elif error := run({first: (steps := programs.generate(first))}):
-        record_property("refused", True)
-        assert any(it in error for it in REMEDIES), (error, steps)
-        assert not (error := run({first: remedy(steps)})), error
+    if is_alone or number % 3 == 1:
+        if not (error := run(list if is_alone else partial(programs.follow_guide, waits=False))):
+            return
+        record_property("refused", error)
+        assert any(it in error for it in REMEDIES), error
+    assert not (error := run(remedy)), error
+
+
+@pytest.mark.parametrize("first", range(FIRST, FIRST + COUNT, TRACED_BATCH))
+def test_the_library_notes_their_paths(preloaded, fortran, tmp_path, first):  # noqa: F811
+    seeds = range(first, min(first + TRACED_BATCH, FIRST + COUNT))
+    script = (
+        f"import sys; sys.path.append({str(HERE)!r}); import file_programs as it\n"
+        f"for seed in {seeds}: it.run_plainly(it.generate(seed), {fortran!r})"
+    )
+    with prepared(tmp_path, seeds):
+        assert not missed_paths(preloaded, [sys.executable, "-c", script], Path.cwd())

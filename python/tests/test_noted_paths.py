@@ -142,6 +142,22 @@ def traced(log, folder):
             here = os.path.join(here, changed[1])
 
 
+def missed_paths(preloaded, command, folder):
+    """Runs a command in `folder`, and returns what `strace` saw there and the library did not."""
+    address, noted = f"stencil-test-{os.urandom(16).hex()}", set()
+    variables = ["-E", f"LD_PRELOAD={preloaded}", "-E", f"STENCIL_PATHS={address}:program"]
+    strace = ["strace", "-ff", "-y", "-e", "trace=%file,fchdir", "-o", folder.parent / "log", *variables]
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+        listener.bind(f"\0{address}")
+        listener.listen()
+        threading.Thread(target=observe, args=(listener, noted), daemon=True).start()
+        subprocess.run([*strace, *command], cwd=folder, check=True)
+        listener.shutdown(socket.SHUT_RDWR)
+    seen = {it for log in folder.parent.glob("log.*") for it in traced(log, folder)}
+    assert len(seen) >= 10
+    return seen - noted
+
+
 @pytest.mark.parametrize("language", PROGRAMS)
 def test_no_path_is_missed(preloaded, tmp_path, language):
     folder, (compiler, source) = tmp_path / "work", PROGRAMS[language]
@@ -152,15 +168,4 @@ def test_no_path_is_missed(preloaded, tmp_path, language):
     if compiler:
         command = [tmp_path / "program"]
         subprocess.run([*compiler.split(), "-", "-o", *command], input=source.encode(), check=True)
-    address, noted = f"stencil-test-{os.urandom(16).hex()}", set()
-    variables = ["-E", f"LD_PRELOAD={preloaded}", "-E", f"STENCIL_PATHS={address}:program"]
-    strace = ["strace", "-ff", "-y", "-e", "trace=%file,fchdir", "-o", tmp_path / "log", *variables]
-    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
-        listener.bind(f"\0{address}")
-        listener.listen()
-        threading.Thread(target=observe, args=(listener, noted), daemon=True).start()
-        subprocess.run([*strace, *command], cwd=folder, check=True)
-        listener.shutdown(socket.SHUT_RDWR)
-    seen = {it for log in tmp_path.glob("log.*") for it in traced(log, folder)}
-    assert len(seen) >= 10
-    assert not seen - noted
+    assert not missed_paths(preloaded, command, folder)

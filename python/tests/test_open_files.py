@@ -15,6 +15,7 @@ import netCDF4
 import numpy as np
 import pytest
 from support import is_running, wait_for
+from test_task_files import harmed, in_own_folder, lose_workers  # noqa: F401
 
 import stencil
 
@@ -64,11 +65,21 @@ integer(c_int) function keep_in_fortran(task) bind(C)
 end function
 """,
 }
-
-
-@pytest.fixture(autouse=True)
-def in_own_folder(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
+IN_NETCDF = """
+#include <stddef.h>
+#include <stencil.h>
+int nc_open(const char *, int, int *), nc_put_var1_int(int, int, const size_t *, const int *);
+int nc_sync(int), nc_close(int);
+static int record(stencil_task *task, int (*end)(int)) {
+  size_t at = task->iteration;
+  int file, step = at;
+  if (step % 3 != task->partition) return STENCIL_OK;
+  return nc_open("out.nc", 1, &file) || nc_put_var1_int(file, 0, &at, &step) || end(file)
+      ? 1 : STENCIL_OK;
+}
+int syncs(stencil_task *task) { return record(task, nc_sync); }
+int closes(stencil_task *task) { return record(task, nc_close); }
+"""
 
 
 @pytest.fixture(scope="module")
@@ -124,6 +135,7 @@ KEPT = {
     "w": lambda: updated("w"),
     "w+": lambda: updated("w+"),
     "r+": lambda: updated("r+"),
+    "unwritten": lambda: open("out", "wb"),  # noqa: SIM115
     "emptied log": emptied_log,
     "descriptor": lambda: os.dup(os.open("out", os.O_WRONLY)),
     "memmap": lambda: np.memmap("out", mode="r+"),
@@ -155,6 +167,54 @@ def test_also_by_a_native_kernel(venue, native, language):
     Path(f"{language}.txt").write_text("before\n")
     with pytest.raises(stencil.JobFailed, match=rf"{language}\.txt` open for writing"):
         launch_once(venue, getattr(native[language], f"keep_in_{language}"))
+
+
+@pytest.mark.parametrize("mode", ["w", "w+"])
+def test_also_if_scratch_holds_it(venue, mode):
+    files = stencil.scratch([])
+    with pytest.raises(stencil.JobFailed, match=r"out` open for writing"):
+        launch_once(venue, lambda u: files.append(updated(mode)), tiles=2)
+
+
+def test_the_remedies_survive_lost_workers(harmed):  # noqa: F811
+    """Machines take turns at each file, with a kernel that changes at every step."""
+    [netcdf] = Path(netCDF4.__file__).parents[1].glob("net*4.libs/libnetcdf*")
+    Path("k.c").write_text(IN_NETCDF)
+    in_c = stencil.build("k.c", flags=[f"-Wl,--no-as-needed,-rpath,{netcdf.parent}", str(netcdf)])
+    with netCDF4.Dataset("out.nc", "w", format="NETCDF3_CLASSIC") as dataset:
+        dataset.createVariable("step", "i4", dataset.createDimension("time"))
+    with pytest.raises(stencil.JobFailed, match=r"out\.nc` open for writing"):
+        launch_once({"cluster": harmed.folder}, in_c.syncs)
+
+    @functools.cache
+    def log():
+        file = open("log", "a")  # noqa: SIM115
+        file.write("" if file.tell() else "header\n")
+        return file
+
+    def report(sizes, task):
+        if step % 3 == task.partition:
+            print(step, file=log())
+            with open("records", "r+" if step else "w+") as records:
+                sizes += len(records.read())
+                records.seek(2 + step)
+                records.write(str(step))
+
+    with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
+        sizes = job.grid((3,), (3,)).field("sizes")
+        for step in job.steps(6):
+            job.launch(report, stencil.write(sizes), stencil.TASK)
+            job.launch(in_c.closes, sizes)
+            if step == 1:
+                job.wait()
+            if step == 3:
+                lose_workers(harmed, job)
+        assert float(sizes.sum()) == 3 + 4 + 5 + 6 + 7
+    assert Path("records").read_text() == "\0\0" + "012345"
+    header, *lines = Path("log").read_text().split()
+    assert (header, {*lines}) == ("header", {*"012345"})
+    with netCDF4.Dataset("out.nc") as dataset:
+        assert dataset["step"][:].tolist() == [*range(6)]
 
 
 def test_inputs_and_nameless_work_files_may_stay_open(job):

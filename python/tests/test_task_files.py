@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 import netCDF4
@@ -129,6 +130,35 @@ def test_a_replay_starts_from_the_files_of_its_checkpoint(harmed, native):
     wait_for(lambda: not any(it.exists() for it in copies))
 
 
+def test_a_replay_has_the_folders_and_links_of_its_checkpoint(harmed):
+    os.system("mkdir 1 2 work; echo 1 >1/rate; echo 20 >2/rate; ln -s 1 current")
+
+    def advance(u):
+        Path("work/rate").write_text(Path("current/rate").read_text())
+        u += float(Path("work/rate").read_text())
+        os.system("rm -r work; ln -sfn 2 current")
+
+    with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
+        job.launch(advance, write(u := job.grid((1,), (1,)).field("u")))
+        lose_workers(harmed, job)
+        assert u.fetch().tolist() == [1]
+
+
+def test_the_driver_may_point_a_link_at_another_folder(harmed):
+    os.system("mkdir 1 2; echo 1 >1/rate; echo 20 >2/rate; ln -s 1 current")
+
+    def add(u):
+        u += float(Path("current/rate").read_text())
+
+    with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
+        job.launch(add, write(u := job.grid((1,), (1,)).field("u")))
+        os.remove("current")
+        os.symlink("2", "current")
+        lose_workers(harmed, job)
+        job.launch(add, write(u))
+        assert u.fetch().tolist() == [21]
+
+
 def test_a_static_program_must_be_declared():
     subprocess.run(
         ["cc", "-static", "-xc", "-", "-oadd"], input=STATIC_PROGRAM.encode(), check=True
@@ -170,6 +200,8 @@ def test_tiles_may_share_folders_logs_and_the_systems_files(job):
             Path(folder, "work").write_text("")
             print(ctypes.util.find_library("m"), file=log)
         Path("absent").unlink(missing_ok=True)
+        with suppress(FileNotFoundError):
+            Path("absent/optional").write_text("")
 
     job.graph(4)
     job.launch(dump, TASK)

@@ -13,6 +13,8 @@ const PREFIXES: [&str; 3] = ["/", "/usr", "/usr/local"];
 /// What each of the prefixes may hold.
 const INSTALLED: [&str; 10] =
     ["bin", "etc", "include", "lib", "lib32", "lib64", "libexec", "run", "sbin", "share"];
+/// The C library and its plug-ins keep each machine's lists of users, fonts and the like in these.
+const MACHINE_STATE: [&str; 3] = ["/var/cache", "/var/db", "/var/lib"];
 /// How the names of folders begin that hold packages, caches or Stencil's workspaces anywhere.
 const NAMES: [&str; 5] = ["site-packages", "dist-packages", "__pycache__", ".stencil", ".job-"];
 
@@ -29,6 +31,7 @@ pub(crate) fn is_exempt_name(name: &OsStr) -> bool {
 fn is_exempt_root(path: &Path) -> bool {
     let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return false };
     is_exempt_name(name)
+        || MACHINE_STATE.iter().any(|it| path == *it)
         || (name.as_bytes().starts_with(b".") && HOMES.iter().any(|home| home == parent))
         || (name.as_bytes().starts_with(b"python3") && parent.ends_with("lib"))
         || (INSTALLED.iter().any(|it| name == *it) && PREFIXES.iter().any(|it| parent == *it))
@@ -68,6 +71,8 @@ mod tests {
             ("/usr/src/app/in.nc", "/data", false),
             ("/data/lib/in.nc", "/", false),
             ("/etc/passwd", "/", true),
+            ("/var/lib/sss/mc/passwd", "/data", true),
+            ("/var/lib/model/in.nc", "/var/lib/model", false),
             ("/data/.venv/lib/python3.12/site-packages/a.py", "/data", true),
             ("/data/out.zarr/.job-1/0", "/data", true),
             ("/dev/null", "/dev/shm/run", true),

@@ -143,6 +143,15 @@ fn decide(call: &RawCall<'_>, pid: u32, handler: &mut dyn Handler) -> Answer {
         return Answer::Proceed;
     }
     let mut path = resolve(&given);
+    if path != given {
+        // The call also depends on each link among its folders, which the handler may put back.
+        let folders = Vec::from_iter(given.ancestors().skip(1));
+        let links = folders.into_iter().rev().filter(|it| it.is_symlink()).map(resolve);
+        for path in links.filter(|it| !is_exempt(it, working_directory)) {
+            handler.on_call(&Call { access: Access::Look, path, pid });
+        }
+        path = resolve(&given);
+    }
     for _ in 0..LINKS_MAX {
         if is_ignored(&path) {
             break;

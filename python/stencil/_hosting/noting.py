@@ -1,6 +1,7 @@
 """Tells the worker about a task's files, where the preloaded library cannot know enough."""
 
 import functools
+import inspect
 import linecache
 import os
 import sys
@@ -74,6 +75,8 @@ def hide_imports() -> None:
         (machinery.FileFinder, "find_spec"),
         (machinery.ExtensionFileLoader, "create_module"),
         (loader, "get_code"),
+        (inspect, "getmodule"),
+        (inspect, "getsourcefile"),
         (linecache, "updatecache"),
         (linecache, "checkcache"),
     ]

@@ -149,20 +149,27 @@ impl Ledger {
                 undo.restore_contents(path)?;
             }
         }
-        let is_futile = matches!(access, Access::MoveAway | Access::Remove) && !is_there(path);
-        let access = if is_futile { Access::Look } else { access };
+        let access = if is_futile(access, path) { Access::Look } else { access };
         originals.iter_mut().for_each(|it| it.note(access, path));
         self.enter(access, path, context)?;
         match (self.moving.take(), access) {
             (_, Access::MoveAway) if is_folder(path) => self.moving = Some(path.into()),
-            (Some(folder), Access::Replace) => {
-                for entry in folder.read_dir()? {
-                    let name = entry?.file_name();
-                    self.note(Access::MoveAway, &folder.join(&name), context, None)?;
-                    self.note(Access::Replace, &path.join(name), context, None)?;
-                }
-            }
+            (Some(folder), Access::Replace) => self.move_contents(&folder, path, context)?,
             _ => {}
+        }
+        Ok(())
+    }
+
+    fn move_contents(&mut self, from: &Path, to: &Path, context: &mut Context) -> io::Result<()> {
+        for entry in from.read_dir()? {
+            let name = entry?.file_name();
+            let (from, to) = (from.join(&name), to.join(name));
+            self.note(Access::MoveAway, &from, context, None)?;
+            context.undo.iter_mut().try_for_each(|undo| undo.restore(&to))?;
+            self.enter(Access::Replace, &to, context)?;
+            if self.moving.take().is_some() {
+                self.move_contents(&from, &to, context)?;
+            }
         }
         Ok(())
     }
@@ -259,6 +266,16 @@ impl Entry {
             _ if self.original == Version::Absent => (None, Some(FileChange::Temporary)),
             _ => (self.found, Some(FileChange::Removed)),
         }
+    }
+}
+
+/// Whether the call is sure to fail, and so shows only that nothing is there.
+fn is_futile(access: Access, path: &Path) -> bool {
+    let is_writable = |folder| rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).is_ok();
+    match access {
+        Access::MoveAway | Access::Remove => !is_there(path),
+        Access::Replace => !is_there(path) && !path.parent().is_some_and(is_writable),
+        _ => false,
     }
 }
 

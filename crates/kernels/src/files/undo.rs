@@ -120,6 +120,7 @@ impl Undo {
     /// Undoes what earlier attempts have done to `path` since the saved checkpoint.
     pub fn restore(&mut self, path: &Path) -> io::Result<()> {
         let Some(store) = path.parent().and_then(|it| self.store_of(it)) else { return Ok(()) };
+        path.parent().filter(|it| !it.exists()).map(|it| self.restore(it)).transpose()?;
         if self.due_copies(path)?.is_empty() {
             return Ok(());
         }
