@@ -21,7 +21,7 @@ from stencil._capture.origin import is_listed, is_users, is_users_file
 from stencil._capture.settings import TABLE, Pickled, Settings
 from stencil._capture.software import Identity, Package
 from stencil._libraries import linking
-from stencil._shipping.files import unheard
+from stencil._shipping.files import unobserved
 from stencil._shipping.fingerprints import Fingerprint, fingerprint
 from stencil._shipping.first_driver import FirstDriver
 from stencil._shipping.pickler import Pickler, Reach, Ship
@@ -133,7 +133,7 @@ class Surroundings:
         """A pickled `Identity`, and the descriptions of the installed packages among `used`."""
         key = used, tuple(sys.path), _native.libraries_loaded()
         if key not in self._identities:
-            with unheard():
+            with unobserved():
                 identity = _identity(used)
             installed = (it for it in used | {"numpy"} if not is_users(sys.modules.get(it)))
             releases = [
