@@ -106,7 +106,6 @@ class Process:
             changed = self._restore()
             self._admit(failure)
             self._variables.check()
-            self._folder.check(failure)
         if changed:
             raise BadInput(
                 f"it left {changed[0]} changed, which would reach only this process; make that "
