@@ -1,6 +1,10 @@
 """A job keeps its first driver's environment, and logs no secret."""
 
 import os
+import re
+import subprocess
+import zlib
+from contextlib import suppress
 
 import pytest
 from support import Cluster, run
@@ -42,8 +46,17 @@ int force(stencil_task *task) {
 """
 
 
+def contents(folder):
+    """Each file, and whatever lies compressed in one."""
+    for data in (it.read_bytes() for it in folder.rglob("*") if it.is_file()):
+        yield data
+        for header in re.finditer(rb"\x78[\x01\x5e\x9c\xda]", data):
+            with suppress(zlib.error):
+                yield zlib.decompressobj().decompress(memoryview(data)[header.start() :])
+
+
 def is_in(folder, text):
-    return any(text in it.read_bytes() for it in folder.rglob("*") if it.is_file())
+    return any(text in it for it in contents(folder))
 
 
 @pytest.fixture
@@ -98,7 +111,13 @@ def test_a_program_keeps_the_first_value_until_the_job_is_resumed(drive, cluster
 
 def test_a_secret_is_each_machines_own_and_is_never_logged(tmp_path, monkeypatch):
     (tmp_path / "force.c").write_text(FORCE.replace("RATE", "SHIFT_KEY"))
-    kernels = stencil.build(tmp_path / "force.c").force, lambda u: u.fill(os.environ["SHIFT_KEY"])
+    kernels = [
+        stencil.build(tmp_path / "force.c").force,
+        lambda u: u.fill(os.environ["shift_key".upper()]),
+        lambda u: u.fill(os.environ["SHIFT_KEY"]),
+        lambda u: u.fill(os.environ.copy()["SHIFT_KEY"]),
+        lambda u: u.fill(subprocess.getoutput("echo $SHIFT_KEY")),
+    ]
 
     def answer(kernel):
         with stencil.Job(cluster=cluster.folder) as job:
@@ -115,9 +134,84 @@ def test_a_secret_is_each_machines_own_and_is_never_logged(tmp_path, monkeypatch
             with pytest.raises(stencil.JobFailed, match=r"`SHIFT_KEY`.*start the nodes with it"):
                 answer(kernel)
         cluster.run("up", "--machines", 2, "--cores", 1)
-        assert [*map(answer, kernels)] == [({918273645}, 1)] * 2
+        assert [*map(answer, kernels)] == [({918273645}, 1)] * len(kernels)
     assert is_in(cluster.folder, b"the Weddell Sea")
     assert not is_in(tmp_path, b"918273645")
+
+
+def test_a_program_must_be_given_a_secret_that_the_script_sets(cluster, monkeypatch):
+    def ask(**options):
+        return float(subprocess.check_output("printenv SORT_KEY || echo 0", shell=True, **options))
+
+    def answer(kernel):
+        with stencil.Job(cluster=cluster.folder, workers=1) as job:
+            job.graph(1)
+            return float(job.launch(kernel, reduce="max"))
+
+    monkeypatch.setenv("SORT_KEY", "3")
+    assert answer(lambda: 1) == 1
+    with pytest.raises(stencil.JobFailed, match=r"`SORT_KEY`.*give it to the kernel"):
+        answer(lambda: ask())
+    key = os.environ.pop("SORT_KEY")
+    assert answer(lambda: ask(env={**os.environ, "SORT_KEY": key})) == 3
+
+
+READS_A_SECRET = """
+import os, sys
+import archive, stencil
+
+TOKEN = os.environ["A_TOKEN"]
+with stencil.Job(workers=1) as job:
+    u = job.grid((4,), (1,)).field("u")
+    for step in job.steps(6, stencil.State() if sys.argv[1] == "state" else None):
+        job.launch(lambda u: u.fill(archive.depth()), stencil.write(u))
+        job.wait()
+        if step == 3 and TOKEN:
+            os._exit(9)
+"""
+ARCHIVE = """
+from os import environ
+TOKEN = environ["A_TOKEN"]
+HEADERS = {"Authorization": f"Bearer {TOKEN}"}
+def depth():
+    return 5
+"""
+
+
+@pytest.mark.parametrize("loop", ["plain", "state"])
+def test_a_secret_that_only_the_driver_or_an_import_reads_is_not_kept(tmp_path, monkeypatch, loop):
+    (packages := tmp_path / "site-packages").mkdir()
+    (packages / "archive.py").write_text(ARCHIVE)
+    (tmp_path / "model.py").write_text(READS_A_SECRET)
+    monkeypatch.setenv("PYTHONPATH", str(packages), prepend=":")
+    monkeypatch.setenv("A_TOKEN", "s918273645")
+    with Cluster(tmp_path / "cluster", machines=3, cores=1) as cluster:
+        cluster.run("run", tmp_path / "model.py", "--name", "job", "--", loop, code=9)
+        cluster.run("export", "job", tmp_path / "export")
+    assert is_in(cluster.folder, b"A_TOKEN")
+    assert not is_in(tmp_path, b"s918273645")
+
+
+PRELOADED = """
+import os, stencil
+
+def is_preloaded(pid):
+    variables = open(f"/proc/{pid}/environ").read().split("\\0")
+    return any(it.startswith("LD_PRELOAD=/") for it in variables)
+
+with stencil.Job(workers=1) as job:
+    job.graph(1)
+    pids = [int(job.launch(it, reduce="max")) for it in (lambda: os.getpid(), lambda: os.getppid())]
+    assert all(map(is_preloaded, [os.getpid(), *pids]))
+    assert int(job.launch(lambda: hash("sea") % 9973, reduce="max")) == hash("sea") % 9973
+"""
+
+
+def test_drivers_workers_and_hosts_start_alike(cluster, tmp_path):
+    (script := tmp_path / "model.py").write_text(PRELOADED)
+    cluster.run("run", script)
+    cluster.run("submit", script, "--name", "preloaded")
+    cluster.run("wait", "preloaded")
 
 
 def test_a_listed_library_may_set_a_variable_as_a_task_imports_it(monkeypatch):

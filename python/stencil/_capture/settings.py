@@ -53,6 +53,10 @@ class Environment(NamedTuple):
     arguments: tuple[str, ...]
     first_folder: str = ""
     """Where the job's first driver began, if the kernel's working directory is in doubt."""
+    spelled: frozenset[bytes] = frozenset()
+    """The secrets whose names the kernel spells out. It may read those from a copy, unseen."""
+    assigned: frozenset[bytes] = frozenset()
+    """The secrets that the script has set. Any program that a task starts may read those."""
 
 
 def is_secret(value: bytes | None) -> bool:

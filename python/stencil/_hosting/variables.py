@@ -16,6 +16,8 @@ from stencil._capture.settings import ARGUMENTS, Environment, is_secret
 from stencil._hosting.admission import is_called_by_kernel
 from stencil.errors import BadInput
 
+_STARTS_A_PROGRAM = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"}
+
 
 class Variables:
     """The environment and the arguments of this process."""
@@ -29,13 +31,15 @@ class Variables:
         self._read: set[bytes] = set()
         self._verified: set[tuple[bytes, bytes]] = set()
         self._listed: dict[int, object] = {}
+        self._is_listening = False
         os.environ.__class__ = os.environb.__class__ = self._watching_class()
         vars(sys)["__getattr__"] = self._attribute_of_sys
 
     def _watching_class(self) -> type[Any]:
         variables = self
 
-        class Watched(os._Environ):  # type: ignore[type-arg]
+        # A package may hold `os.environ`, and its table has the name of each class.
+        class _Environ(os._Environ):  # type: ignore[type-arg]
             def __iter__(self) -> Iterator[Any]:
                 # Libraries copy or search the whole environment, which is no use of any one value.
                 variables._listed = {id(it): it for it in super().__iter__()}
@@ -51,7 +55,7 @@ class Variables:
                 if not is_called_by_kernel():
                     variables._own[self.encodekey(name)] = self.encodevalue(value)
 
-        return Watched
+        return _Environ
 
     def _attribute_of_sys(self, name: str) -> list[str]:
         """`sys` lacks its `argv` while that is in doubt, so that a read comes here."""
@@ -60,16 +64,27 @@ class Variables:
         self._note_read(ARGUMENTS)
         return [*self._sent.arguments]
 
-    def _note_read(self, name: bytes) -> None:
+    def _is_in_doubt(self, name: bytes) -> bool:
         value = self._sent.values.get(name) or b""
         is_unverified = is_secret(value) and (name, value) not in self._verified
-        if (is_unverified or name in self._sent.differing) and is_called_by_kernel():
+        return is_unverified or name in self._sent.differing
+
+    def _note_read(self, name: bytes) -> None:
+        if self._is_in_doubt(name) and is_called_by_kernel():
             self._read.add(name)
+
+    def _on_event(self, event: str, _: object) -> None:
+        if event in _STARTS_A_PROGRAM:
+            for name in self._sent.assigned:
+                self._note_read(name)
 
     def adopt(self, sent: Environment) -> bool:
         """Takes the variables that a kernel was sent. Says whether they are new."""
         if sent is self._sent or sent == self._sent:
             return False
+        if sent.assigned and not self._is_listening:
+            self._is_listening = True
+            sys.addaudithook(self._on_event)
         wanted = self._own | {
             name: self._inherited.get(name) if is_secret(value) else value
             for name, value in sent.values.items()
@@ -105,6 +120,7 @@ class Variables:
 
     def check(self) -> None:
         """Refuses a task that has read a variable whose value may not be its driver's."""
+        self._read.update(filter(self._is_in_doubt, self._sent.spelled))
         while self._read:
             name = self._read.pop()
             shown, value = os.fsdecode(name), self._sent.values.get(name) or b""

@@ -8,7 +8,7 @@ import hashlib
 import json
 import os
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 from typing import NoReturn
 
 from stencil import _native
@@ -43,7 +43,10 @@ class FirstDriver:
             )
 
     def environment(
-        self, is_named: Callable[[bytes], bool], wanted: Iterable[bytes]
+        self,
+        is_named: Callable[[bytes], bool],
+        wanted: Iterable[bytes],
+        spelled: Set[bytes] = frozenset(),
     ) -> Environment:
         """What a kernel sees: the job's variables, and the changes that the script has made.
 
@@ -65,9 +68,10 @@ class FirstDriver:
         digest = {"its arguments": hashlib.sha256(ascii(arguments).encode()).hexdigest()}
         if not digest.items() <= self._noted(digest).items():
             differing |= {ARGUMENTS}
-        return Environment(
-            {**self._variables[1], **changes}, differing, arguments, self._other_folder()
-        )
+        values = {**self._variables[1], **changes}
+        secrets = frozenset(name for name, it in values.items() if is_secret(it))
+        needed = secrets & spelled, secrets & _changed()
+        return Environment(values, differing, arguments, self._other_folder(), *needed)
 
     def require_folder(self) -> None:
         """Refuses this driver if relative paths may lead elsewhere than for the job's first."""

@@ -6,6 +6,7 @@ import importlib.util
 import os
 import pathlib
 import pickle
+import re
 import sys
 import zlib
 from collections.abc import Collection
@@ -16,6 +17,7 @@ import numpy as np
 
 from stencil import _native
 from stencil._capture import interrupts, platform, settings, software
+from stencil._capture.code_names import nested
 from stencil._capture.guards import Guards
 from stencil._capture.origin import is_listed, is_users, is_users_file
 from stencil._capture.settings import TABLE, Pickled, Settings
@@ -43,6 +45,8 @@ class Around(NamedTuple):
     """What it adds to the kernel's fingerprint."""
     settings: Settings
     words: frozenset[str]
+    spelled: frozenset[bytes]
+    """The strings in its code that may be names of variables, also as a shell spells those."""
     packages: frozenset[str]
     is_exact: bool
     """Whether the kernel may run on any machine."""
@@ -70,7 +74,12 @@ def read(kernel: object, pickler: Pickler, words: Collection[str], ship: Ship) -
     extensions = tuple((name, _contents(path)) for name, path in paths)
     marks = Fingerprint(ascii((code, stamps)).encode(), ascii(data).encode())
     is_exact = _is_stencils(kernel) and not pickler.codes and packages <= _EXACT
-    return Around(extensions, stamps, marks, sent, frozenset(words), packages, is_exact)
+    codes = (it for each in pickler.codes for it in nested(each))
+    strings = [it for each in codes for it in each.co_consts if isinstance(it, str)]
+    shells = (name for it in strings for name in re.findall(r"\$\{?(\w+)", it))
+    names = [*shells, *(strings if "environ" in words else ())]
+    spelled = frozenset(it.encode() for it in names if it.isidentifier())
+    return Around(extensions, stamps, marks, sent, frozenset(words), spelled, packages, is_exact)
 
 
 def _is_stencils(kernel: Any) -> bool:
@@ -121,7 +130,7 @@ class Surroundings:
             identity, releases = self._identity(around.packages)
         named = {os.fsencode(word) for word in around.words}
         wanted = () if around.words.isdisjoint(("environ", "environb", "getenv")) else named
-        environment = self._first.environment(named.__contains__, wanted)
+        environment = self._first.environment(named.__contains__, wanted, around.spelled)
         changes = self._first.changes(wanted)
         # An import in a step that a later driver skips may have set one that no kernel names.
         data = [it for it in changes.items() if it[0] in named]
