@@ -58,6 +58,7 @@ pub(crate) fn every_interface(like: IpAddr) -> IpAddr {
 
 /// Checks the form `host:port`.
 pub(crate) fn host_and_port(text: &str) -> std::result::Result<String, String> {
+    let text = text.trim();
     port_of(text).map(|_| text.to_owned()).ok_or_else(|| {
         format!("`{text}` is not of the form host:port; write out each address of a list, as in a:7070,b:7070,c:7070")
     })
