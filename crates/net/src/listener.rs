@@ -93,6 +93,7 @@ async fn serve(listener: TcpListener, access: Access, queue: mpsc::Sender<Connec
             Some(_) = handshakes.join_next() => continue,
             accepted = listener.accept() => accepted,
         };
+        let accepted = accepted.and_then(|it| socket::check_file_reserve(&it.0).map(|()| it));
         while by_age.pop_front_if(|oldest| oldest.is_finished()).is_some() {}
         if accepted.is_err() || by_age.len() >= socket::handshakes_max() {
             tracing::debug!("dropping the oldest unfinished handshake to make room");
@@ -110,7 +111,7 @@ async fn serve(listener: TcpListener, access: Access, queue: mpsc::Sender<Connec
             }
             Err(error) => {
                 if !was_failing {
-                    tracing::warn!(%error, "cannot accept connections; raise `ulimit -n`");
+                    tracing::warn!(%error, "cannot accept connections; raise `ulimit -Hn`");
                 }
                 tokio::time::sleep(RETRY_DELAY).await;
             }

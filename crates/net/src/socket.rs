@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
+use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
@@ -18,6 +19,17 @@ pub fn raise_file_limit() -> io::Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     Ok(maximum.unwrap_or(u64::MAX))
+}
+
+/// Fails if a new socket has taken one of the process's last files. A controller that has more callers
+/// than its limit allows still needs some, to write its folder and to dial the other controllers.
+pub(crate) fn check_file_reserve(socket: &impl AsRawFd) -> io::Result<()> {
+    const RESERVED: u64 = 32;
+    // Linux gives out the lowest free number, so all lower ones are in use.
+    match getrlimit(Resource::Nofile).current {
+        Some(limit) if socket.as_raw_fd() as u64 + RESERVED >= limit => Err(Errno::MFILE.into()),
+        _ => Ok(()),
+    }
 }
 
 /// How many recent handshakes a port keeps. The oldest then makes way, so that strangers who

@@ -10,8 +10,8 @@ use stencil_client::protocol::environment::{self, Environment, Variables};
 use stencil_client::protocol::node::DriverRefusal;
 use stencil_client::protocol::record::DIVERGED;
 use stencil_kernels::{Bundle, Platform, float_modes};
+use stencil_model::PartitionId;
 use stencil_model::secrets::{self, Key};
-use stencil_model::{PartitionId};
 
 use crate::convert::BadInput;
 use crate::memory::bytes_of;

@@ -82,3 +82,27 @@ fn silent_connections_leave_a_process_most_of_its_files() {
         assert!(files < FILES * 3 / 4, "a {role} has {files} files open");
     }
 }
+
+#[tokio::test]
+async fn a_controller_with_too_many_callers_keeps_some_files_and_names_the_remedy() {
+    const FILES: u64 = 128;
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    let client = Access::load_from(lab.0, Role::Client).unwrap();
+    for process in lab.settled().iter().filter(|it| it["role"] == "controller") {
+        let (pid, address) =
+            (process["pid"].as_i64().unwrap(), process["address"].as_str().unwrap());
+        let limit = Rlimit { current: Some(FILES), maximum: Some(FILES) };
+        prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limit).unwrap();
+        let mut callers = Vec::new();
+        while let Ok(caller) = connect(address, &client, Service::Client).await {
+            callers.push(caller);
+            assert!(callers.len() < 10_000, "the limit was never reached");
+        }
+        let files = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64;
+        assert!(files <= FILES - 16, "a controller has {files} files open");
+    }
+    lab.settled();
+    let text = std::fs::read_to_string(lab.0.join("c0/logs/controller.log")).unwrap();
+    assert!(text.contains("raise `ulimit -Hn`"), "{text}");
+}
