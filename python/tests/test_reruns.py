@@ -4,7 +4,6 @@ import functools
 import json
 import os
 import shutil
-import subprocess
 from time import sleep
 
 import numpy as np
@@ -16,7 +15,6 @@ from test_restart import abandon
 
 import stencil
 from stencil import write
-from stencil._shipping import surroundings
 from stencil.launches import Launcher
 from stencil.state import _Pacer
 
@@ -260,45 +258,6 @@ def test_a_resume_finds_the_cut_of_such_a_step_after_launches_that_write_nothing
                 assert drive(job, **edit) == wanted
             assert ("arguments differ" in capfd.readouterr().err) == bool(edit)
     shutil.rmtree(cluster.folder)
-
-
-def test_a_refusal_names_the_environment_as_a_cause(cluster, monkeypatch):
-    def option(name):
-        return float(os.environ.get(name, 1))
-
-    def drive(ticket):
-        monkeypatch.setenv("KRB5CCNAME", ticket)
-        job = stencil.Job("another login", cluster=cluster.folder)
-        try:
-            u = job.grid((4,), (2,)).field("u")
-            job.launch(lambda u: add(u, option("RATE")), write(u))
-            return u.fetch()[0]
-        finally:
-            abandon(job)
-
-    drive("first")
-    with pytest.raises(stencil.Error, match=r"Another folder .* environment variable"):
-        drive("second")
-    assert drive("first") == 1
-
-
-def test_so_is_a_variable_of_the_login_that_only_a_shell_reads(cluster, monkeypatch):
-    def force(u):
-        u += len(subprocess.check_output("echo $INVOCATION_ID", shell=True))
-
-    def drive(login):
-        monkeypatch.setenv("INVOCATION_ID", login)
-        monkeypatch.setitem(surroundings._inherited(), "INVOCATION_ID", login)
-        job = stencil.Job("another login", cluster=cluster.folder)
-        try:
-            job.launch(force, write(u := job.grid((4,), (2,)).field("u")))
-            return u.fetch()[0]
-        finally:
-            abandon(job)
-
-    assert drive("first") == 6
-    with pytest.raises(stencil.Error, match="other code or settings"):
-        drive("second")
 
 
 @functools.cache

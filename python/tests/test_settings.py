@@ -191,20 +191,24 @@ def test_a_setting_that_an_import_makes_in_a_task_must_be_made_in_the_script(tmp
     monkeypatch.syspath_prepend(folder)
     monkeypatch.setenv("PYTHONPATH", str(folder))
 
-    def kernel():
+    def computed():
+        importlib.import_module("WIDETABLES".lower())
+        return csv.field_size_limit()
+
+    def named():
         import widetables  # noqa: F401
 
         return csv.field_size_limit()
 
-    def run():
+    def run(kernel):
         with stencil.Job(reference=True) as job:
             job.graph(2)
             return [float(job.launch(kernel, reduce="max")) for _ in range(2)]
 
     with pytest.raises(stencil.JobFailed, match=r"`field_size_limit` of csv.*import that module"):
-        run()
-    importlib.import_module("widetables")
-    assert run() == [70, 70]
+        run(computed)
+    # The driver imports a module that a kernel names, which is the remedy for the other too.
+    assert run(named) == run(computed) == [70, 70]
 
 
 def test_a_library_is_not_imported_for_its_settings_but_gets_them_when_a_task_imports_it():

@@ -307,7 +307,7 @@ RELEASES = {
     "linked": 'call(ctypes.CDLL("libfar.so").pull)',
     "program": 'subprocess.check_output(["solver"])',
     "command": 'os.popen("cd . && solver --fast").read()',
-    "system": 'open(f"{os.getpid()}").read() if not os.system(f"solver > {os.getpid()}") else 0',
+    "system": 'os.system(f"solver > {(name := os.urandom(8).hex())}") or open(name).read()',
     "swapped": 'ctypes.c_double.in_dll(ctypes.CDLL("libswapped.so"), "gravity").value',
     "interpreted": 'subprocess.check_output(["formula"])',
     "same_script": 'subprocess.check_output(["moved"])',
@@ -630,7 +630,7 @@ def test_the_same_source_need_not_be_installed_in_the_same_way(mixed, tmp_path, 
 def test_a_kernel_may_find_its_package_by_itself(mixed, tmp_path, monkeypatch):
     (folder := tmp_path / "site-packages").mkdir()
     (folder / "winds.py").write_text("SPEED = 3")
-    monkeypatch.syspath_prepend(path := str(folder))
+    path = str(folder)
 
     def blow(u):
         sys.path.append(path)
@@ -639,6 +639,10 @@ def test_a_kernel_may_find_its_package_by_itself(mixed, tmp_path, monkeypatch):
         u *= winds.SPEED
 
     np.testing.assert_array_equal(run(mixed, blow)[0], START * 3)
+    # One that the driver has must be compared with the driver's, before any task.
+    monkeypatch.syspath_prepend(path)
+    with pytest.raises(stencil.JobFailed, match=r"`winds`.*install it on every machine"):
+        run(mixed, blow)
 
 
 def test_a_job_that_no_machine_suits_is_refused_unless_none_is_compared(mixed, monkeypatch):

@@ -66,11 +66,11 @@ class Identity(NamedTuple):
 
 def forget() -> None:
     """Makes the next descriptions look at the disk again."""
-    for each in _releases, _installed_by, _digest:
+    for each in index, _releases, _installed_by, _digest:
         each.cache_clear()
 
 
-def importable() -> set[str]:
+def importable() -> frozenset[str]:
     """The names of the packages that this process could import, and perhaps of some others."""
     folders = [it or "." for it in sys.path if isinstance(it, str)]
     names = {*sys.modules, *itertools.chain.from_iterable(map(_listing, folders))}
@@ -78,7 +78,14 @@ def importable() -> set[str]:
     for release in (it for folder in folders for it in _releases(folder)):
         names.update(_read(release / "top_level.txt").split())
     names = {name.partition(".")[0] for name in names} - sys.stdlib_module_names
-    return {name for name in names if name.isidentifier() and name not in ("stencil", "__main__")}
+    return frozenset(filter(str.isidentifier, names)) - {"stencil", "__main__"}
+
+
+@functools.lru_cache(1)
+def index(names: frozenset[str], path: tuple[str, ...]) -> dict[str, tuple[list[Path], Package]]:
+    """The places and a quick description of each of these packages that `path` has."""
+    places = ((name, find(name, path)) for name in sorted(names))
+    return {name: (it, describe(name, it, reads_source=False)) for name, it in places if it}
 
 
 def find(name: str, path: Sequence[str] | None = None) -> list[Path]:
@@ -140,8 +147,8 @@ def _installed_by(release: Path) -> dict[str, str]:
     lines = sorted(_RECORDED_FILE.findall(_read(release / "RECORD")))
     found = dict.fromkeys(_read(release / "top_level.txt").split(), "")
     for name, group in itertools.groupby(lines, lambda it: it[1]):
-        kept = (line.encode() for line, _ in group if "__pycache__" not in line)
-        found[name] = f", build {_checksum(kept)}"
+        kept = "".join([line for line, _ in group if "__pycache__" not in line])
+        found[name] = f", build {_checksum([kept.encode()])}"
     return found
 
 

@@ -153,14 +153,17 @@ class Surroundings:
 
 
 def _identity(used: frozenset[str]) -> Identity:
-    places = {name: it for name in sorted(software.importable()) if (it := software.find(name))}
+    index = software.index(software.importable(), tuple(sys.path))
+    packages = {name: package for name, (_, package) in index.items()}
+    for name in used & index.keys():
+        packages[name] = software.describe(name, index[name][0], reads_source=True)
     libraries = (it for it in software.loaded_libraries() if software.package_of(it) is None)
     return Identity(
         platform.facts(),
         used,
         frozenset(platform.portable_packages() - sys.stdlib_module_names),
-        {name: software.describe(name, it, name in used) for name, it in places.items()},
-        frozenset(name for name, it in places.items() if is_users_file(str(it[0]))),
+        packages,
+        frozenset(name for name, (it, _) in index.items() if is_users_file(str(it[0]))),
         frozenset(map(software.describe_library, libraries)),
     )
 
