@@ -110,7 +110,8 @@ class Process:
             raise BadInput(
                 f"it left {changed[0]} changed, which would reach only this process; make that "
                 "change in the script before the launch instead, or undo it before the kernel "
-                "returns. If an import makes it, import that module in the script"
+                "returns. If an import makes it, import that module in the script, and by its "
+                "plain name in the kernel"
             )
         return result
 
