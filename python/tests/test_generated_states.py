@@ -1,4 +1,4 @@
-"""Generated graphs in and around a `State`, across a driver that is stopped and run again.
+"""Generated graphs in and around a `State`, across a driver that is killed and run again.
 
 Each must give the answer of plain Python, or be refused with a remedy that then gives it.
 `GENERATED_FIRST` and `GENERATED_COUNT` choose the seeds.
@@ -70,7 +70,7 @@ def outcome(runner: Runner, seed: int) -> str:
         text = script(seed, keep)
         try:
             if not has_stopped:
-                runner.drive(text, STOP, stops=True)
+                runner.kill(text, STOP)
             has_stopped = True
             answer, first_driver = runner.drive(text, STEPS)
             break
@@ -80,7 +80,7 @@ def outcome(runner: Runner, seed: int) -> str:
             keep = remedy
     if keep == "copied":
         # The steps before the refusal kept what they shared, so only a new job can be compared.
-        runner.drive(text, STOP, stops=True)
+        runner.kill(text, STOP)
         answer, first_driver = runner.drive(text, STEPS)
     if answer != runner.plain(text, STEPS)[0]:
         return f"seed {seed} is wrong"

@@ -18,6 +18,7 @@ from functools import partial
 import numpy as np, pandas, stencil, xarray
 class Slotted:
     __slots__ = ("count",)
+    def get(self): return self.count
 def lock(it):
     it.setflags(write=False)
     return it
@@ -154,6 +155,13 @@ SHARED = {
         "state.column[1] = 7",
         "held[0]",
     ),
+    "method": ("Slotted().get", "data", "pass", "held is data and 7"),
+    "base of a declared view": (
+        "np.ones(4); state.half = data[::2]",
+        "data",
+        "data[1] = 7",
+        "held is data and data[1]",
+    ),
     "cursor": (
         "sqlite3.connect(':memory:').cursor()",
         "data.execute('SELECT 7').fetchall()",
@@ -207,6 +215,12 @@ REORDERED = {
         "0; state.sums[[*data].index(8)][0] += 1",
         "pass",
         "sums[[*data].index(8)][0]",
+    ),
+    "list that the loop makes": (
+        "{8 * it for it in (1, 2)}",
+        "state.held or [0, 0]; state.held[[*data].index(8)] += 1",
+        "pass",
+        "held[[*data].index(8)]",
     ),
     "its other names": (
         "0; state.sums = [[0], [0]]; heat, salt = (state.sums[it - 1] for it in (1, 2))",

@@ -18,12 +18,13 @@ from typing import Any
 
 import numpy as np
 
-from stencil._capture import code_names, preferences, scratch, settings
+from stencil._capture import code_names, scratch, settings
 from stencil._capture.descriptions import ATOMS, PART, Description, attributes, namespace
 from stencil._capture.introspect import CACHED_FUNCTION, CODE
 from stencil._capture.origin import is_listed
 from stencil._capture.table import Row, Table, differences, show
 from stencil._driver.core import JobCore
+from stencil._shipping.packages.survey import changed_builtins
 from stencil._state.describing import Describer, is_scratch, is_users_code
 from stencil._state.variables import Variables
 from stencil.fields import Field
@@ -158,7 +159,7 @@ class Surroundings:
 
     def _process(self) -> list[Row]:
         roots: dict[str, Any] = {f"a setting of {k}": it for k, it in settings.chosen().items()}
-        roots["what `builtins` holds"] = preferences.changed_builtins()
+        roots["what `builtins` holds"] = changed_builtins()
         roots["the working directory"] = os.getcwd()
         roots["the environment"] = sorted(os.environ.items())
         roots["the set of the job's fields"] = len(self._job._fields)

@@ -20,12 +20,11 @@ from stencil._shipping.fingerprints import without_lines
 _ITEMS_MAX = 2000
 _DEPTH_MAX = 4
 _SHOWN_MAX = 12
-_TEXT_MAX = 60
 _ARRAY_BYTES_MAX = 64 << 20
 _DIGEST = "#"
 
 Inputs = dict[str, str]
-"""Numbers and short strings as they print, and digests of code and arrays, by their paths."""
+"""By path, numbers as they print, and digests of code, arrays and strings, which may be secret."""
 
 
 def describe(variables: Iterable[tuple[str, Any]]) -> Inputs:
@@ -55,6 +54,8 @@ def changes(before: Inputs, now: Inputs, step: int) -> list[str]:
         name = path if " " in path else f"`{path}`"
         return f"{name} {change}; the steps before step {step} ran with the old one"
 
+    # Earlier versions saved short strings as they print.
+    before = {k: digest(it.encode()) if it[0] in "'\"" else it for k, it in before.items()}
     changed = [path for path in now if before.get(path, now[path]) != now[path]]
     more = [f"and {len(changed) - _SHOWN_MAX} more have changed"] * (len(changed) > _SHOWN_MAX)
     return [*map(sentence, changed[:_SHOWN_MAX]), *more]
@@ -64,21 +65,20 @@ def _text(item: Any) -> str | None:
     if isinstance(item, types.FunctionType) and is_users_file(item.__code__.co_filename):
         item = item.__code__
     if isinstance(item, types.CodeType):
-        return _digest(repr(without_lines(item)).encode())
+        return digest(repr(without_lines(item)).encode())
     if type(item) is np.ndarray and not item.dtype.hasobject and item.nbytes <= _ARRAY_BYTES_MAX:
-        return _digest(item.tobytes())
-    if isinstance(item, int | float | complex | str | np.number | np.bool_ | None):
-        text = repr(item) if isinstance(item, str) else _number(item)
-        return text if len(text) <= _TEXT_MAX else _digest(text.encode(errors="replace"))
-    return None
+        return digest(item.tobytes())
+    if isinstance(item, str):
+        return digest(repr(item).encode())
+    if isinstance(item, int) and item.bit_length() > 128:
+        # Python refuses to write a very long integer in decimal.
+        return digest(hex(item).encode())
+    is_shown = isinstance(item, int | float | complex | np.number | np.bool_ | None)
+    return str(item) if is_shown else None
 
 
-def _number(item: Any) -> str:
-    """Python refuses to write a very long integer in decimal."""
-    return hex(item) if isinstance(item, int) and item.bit_length() > 128 else str(item)
-
-
-def _digest(data: bytes) -> str:
+def digest(data: bytes) -> str:
+    """Short text that stands for some data."""
     return _DIGEST + hashlib.sha256(data).hexdigest()[:16]
 
 

@@ -2,6 +2,7 @@
 
 import io
 import pickle
+from types import MethodType
 from typing import Any
 
 import numpy as np
@@ -58,12 +59,13 @@ class Pickler(pickle.Pickler):
             return "value", len(self.scalars) - 1
         if isinstance(thing, Field):
             return "field", thing.name
-        if not may_change(thing) or id(thing) in self._memory:
+        if not (may_change(thing) or type(thing) is MethodType):
             return self._code.reference(thing)
         if row := self._row(thing):
             self.tied.add(row)
             return "tie", row
-        self.copied[id(thing)] = thing
+        if id(thing) not in self._memory and type(thing) is not MethodType:
+            self.copied[id(thing)] = thing
         return None
 
     def reducer_override(self, thing: Any) -> Any:

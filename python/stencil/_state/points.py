@@ -150,6 +150,7 @@ class Codec:
             row: (show(table.path(row)), table.rows[row].kind, self._digests[row]) for row in rows
         }
         positioned = self._first.things + [table.things[row] for *_, row in edges]
+        positioned += *pickler.copied.values(), *self._declared.in_place.values()
         saved |= {"ties": (edges, shared), "names": order.names(table, positioned)}
         point = _packed(saved | more, pickler.file.getvalue()), pickler.scalars
         return point, [*(pickler.copied | pickler.arrays.owners).values()]
