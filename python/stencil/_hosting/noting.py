@@ -28,11 +28,6 @@ def uses(paths: Path | Iterable[Path], *, read_only: bool = False) -> None:
     Host.declare_paths([os.path.abspath(os.fsdecode(it)) for it in listed], read_only)
 
 
-def has_changed_files() -> bool:
-    """Whether the current task has so far written, renamed or removed a file."""
-    return Host.has_changed_files()
-
-
 def lack_folder(why: str) -> None:
     """Says why this process is not in the driver's working directory, and what to do."""
     Host.lack_folder(why)
@@ -41,6 +36,7 @@ def lack_folder(why: str) -> None:
 @contextmanager
 def setting_up(number: int) -> Iterator[None]:
     """Lets the job's set-up function of this number find its files as it first did on a worker."""
+    exempt_caches()
     Host.begin_set_up(number)
     was_paused = Host.pause_notes(False)
     try:
