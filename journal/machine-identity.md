@@ -1,0 +1,43 @@
+# Admitting machines by identity
+
+## The problem
+
+A job must give the bits that plain Python gives on the driver's machine. Commit 2c8e4fa read a kernel's code to choose which maths functions,
+packages and libraries to compare ([unlike machines](unlike-machines.md)). Whatever it missed stayed in the job and changed the answer:
+*rest of hidden complex*, *rest of sign of a NaN*, *rest of package's dependency*, *rest of maths through ctypes*. A rerun on another processor
+was taken for an edit, and gave neither machine's answer.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Go on choosing what to compare from the code | It keeps exact kernels on every machine, but no reading sees a complex number that comes from a file |
+| Fix one processor level for all jobs | The driver's own machine would no longer give plain Python's bits |
+| Require the same installation everywhere | A login node with one more package would be refused |
+| Have users declare programs and libraries | Prototyped, and dropped: a program is now an input file, and a loaded library shows in the process's maps |
+| Compare the same facts for every kernel, and the software that a host really loads | Chosen |
+
+## The design
+
+The facts are NumPy's instructions, OpenBLAS's core, and samples of 32 functions of the C library. A host that differs first starts again with
+its libraries held to the driver's instructions. If it still differs, its machine is left out. The processor's own vector instructions cannot be
+hidden, so they count only once compiled code is loaded that may choose by them.
+
+The driver sends an index of all that it could import. A host compares each package that an import looks for, found or not, before the task's
+result counts. The job notes its first driver's facts, and refuses a rerun with others.
+
+The price is that Python kernels no longer use machines older than the driver's. `--cpu LEVEL` holds the driver to such machines. It is an option
+of the command, since libraries choose their code as they load.
+
+## The cost of the index
+
+Processor time in the driver, with 172 importable packages, on a machine with twice as much work as cores:
+
+| | First kernel of a job | Each further kernel |
+|---|---|---|
+| Made for each kernel | 272 ms | 38 and 40 ms |
+| Kept for the job, with one checksum for each package's list of files | 228 ms | 3.8 and 4.1 ms |
+
+Each row is one run, so the first column's gain may be noise. In a profile, half of the first index went to reading the installers' lists of
+files. Versions alone would be cheaper, but would take two builds of one release for the same. Indexing only the packages that a kernel is known
+to use would bring the guess back.
