@@ -31,7 +31,9 @@ KILLED = 9
 
 @pytest.fixture(scope="module")
 def harmed(tmp_path_factory):
-    with Cluster(tmp_path_factory.mktemp("cluster"), machines=3, cores=1) as cluster:
+    cluster = Cluster(tmp_path_factory.mktemp("cluster"), machines=3, cores=1)
+    cluster.size += ["--controllers", 1]
+    with cluster:
         yield cluster
 
 
@@ -62,7 +64,10 @@ def refusal(batch, faults, command, cluster, library, parent):
         plan = {"programs": [*batch.values()], "faults": [*faults.items()], "library": library}
         Path("plan.json").write_text(json.dumps(plan, default=vars))
         line = [sys.executable, *command, HERE / "file_programs.py"]
-        variables = os.environ | {"STENCIL_CLUSTER": str(cluster.folder)}
+        variables = os.environ | {
+            "STENCIL_CLUSTER": str(cluster.folder),
+            "OPENBLAS_NUM_THREADS": "1",
+        }
         options = {"env": variables, "capture_output": True, "text": True, "timeout": PATIENCE_S}
         while (done := subprocess.run(line, **options)).returncode == KILLED:
             pass

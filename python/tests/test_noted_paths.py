@@ -129,6 +129,9 @@ def traced(log, folder):
     here = folder
     for line in log.read_text().splitlines():
         paths = re.findall(r'(?:<([^>]*)>, )?"([^"]+)"', line.partition("{")[0])
+        # `realpath` asks this of each folder, and so does the observer for every path that it hears.
+        if line.startswith("readlink(") and "EINVAL" in line and os.path.isdir(paths[0][1]):
+            continue
         # The other strings of these calls are no paths that they use.
         if re.match(r"execve|readlink|\w+xattr", line):
             paths = paths[:1]
@@ -146,7 +149,16 @@ def missed_paths(preloaded, command, folder):
     """Runs a command in `folder`, and returns what `strace` saw there and the library did not."""
     address, noted = f"stencil-test-{os.urandom(16).hex()}", set()
     variables = ["-E", f"LD_PRELOAD={preloaded}", "-E", f"STENCIL_PATHS={address}:program"]
-    strace = ["strace", "-ff", "-y", "-e", "trace=%file,fchdir", "-o", folder.parent / "log", *variables]
+    strace = [
+        "strace",
+        "-ff",
+        "-y",
+        "-e",
+        "trace=%file,fchdir",
+        "-o",
+        folder.parent / "log",
+        *variables,
+    ]
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
         listener.bind(f"\0{address}")
         listener.listen()

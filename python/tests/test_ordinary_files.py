@@ -121,7 +121,6 @@ def environment(tmp_path_factory):
 def test_a_kernel_is_not_refused(environment, tmp_path, case):
     (tmp_path / "model.py").write_text(SCRIPT.format(CASES[case]))
     out, _ = run("run", "model.py", cwd=tmp_path, env=environment | VARIABLES.get(case, {}))
-    (tmp_path / "ERR").write_text(_) # DBG
     assert out.split()[-1] == "18.0"
     if case in VARIABLES or "jax" in case:
         assert any((tmp_path / "compiled").iterdir())

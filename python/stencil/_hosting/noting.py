@@ -14,7 +14,12 @@ from stencil._native import Host
 
 Path = str | bytes | os.PathLike[str] | os.PathLike[bytes]
 
-_CACHE_VARIABLES = ("XDG_CACHE_HOME", "MPLCONFIGDIR", "NUMBA_CACHE_DIR", "JAX_COMPILATION_CACHE_DIR")
+_CACHE_VARIABLES = (
+    "XDG_CACHE_HOME",
+    "MPLCONFIGDIR",
+    "NUMBA_CACHE_DIR",
+    "JAX_COMPILATION_CACHE_DIR",
+)
 _CACHE_SETTINGS = (("numba", "CACHE_DIR"), ("jax", "jax_compilation_cache_dir"))
 
 

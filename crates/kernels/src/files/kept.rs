@@ -70,7 +70,8 @@ impl KeptFiles {
     pub(super) fn is_newly_linked(&self, path: &Path) -> bool {
         let folders = self.0.iter().filter(|it| it.1.found == Some(Version::Folder));
         let links = folders.map(|it| Path::new(it.0)).filter(|it| it.is_symlink());
-        self.get(path).is_none() && links.flat_map(Path::canonicalize).any(|it| path.starts_with(it))
+        self.get(path).is_none()
+            && links.flat_map(Path::canonicalize).any(|it| path.starts_with(it))
     }
 
     pub(super) fn get(&self, path: &Path) -> Option<&Kept> {
