@@ -1,6 +1,6 @@
 """A model with `while`, `if`, `else`, `break` and nested loops, on the workers and in plain NumPy.
 
-It takes a folder and a number of steps, and crawls while the file `slow` exists in that folder.
+It takes a folder and a number of steps, and crawls while `.stencil-slow` exists in that folder.
 """
 
 import hashlib

@@ -1,7 +1,7 @@
 """The job that fault tests harm: nested loops on the workers, and output on uneven tiles.
 
-It crawls while the file `slow` exists, so that it outlasts the faults on any machine. It fails at
-a given step while the file `broken` exists.
+It crawls while the file `.stencil-slow` exists, so that it outlasts the faults on any machine. It
+fails at a given step while `.stencil-broken` exists. Files with such names are no inputs of a job.
 """
 
 import hashlib

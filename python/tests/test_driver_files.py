@@ -69,7 +69,10 @@ if "program" in sys.argv:
 u, path = begin(), "dump.npy"
 if "late" in sys.argv:
     job.launch(dump, u, False)
-job.launch(dump, u, True)
+if "saved" in sys.argv:
+    job.launch(lambda: os.path.exists("absent") or None)
+    job.wait()
+job.launch((lambda *it: dump(*it)) if is_mended else dump, u, True)
 is_found = bool(%s)
 open(".stencil-looked", "w").close()
 job.wait()
@@ -90,33 +93,43 @@ def test_python_finds_a_late_first_write(drive, how):
 
 @pytest.mark.parametrize("how", ["python", "run"])
 @pytest.mark.parametrize("look", ["thread", "c", "program"])
-def test_other_code_that_races_with_one_is_refused_and_a_retry_waits(
-    drive, cluster, tmp_path, how, look
-):
-    words = how, WRITES % LOOKS[look], "late", "held", look
-    out, errors = drive(*words, code=1)
-    assert not out and "kernel `dump`" in errors and "stencil retry" in errors
+def test_other_code_that_races_with_one_is_refused(drive, tmp_path, how, look):
+    words = how, WRITES % LOOKS[look], "late", look
+    out, errors = drive(*words, "held", code=1)
+    assert not out and ("call job.wait()" in errors or "a kernel of its own" in errors)
+    (tmp_path / "dump.npy").unlink()
+    assert drive(*words, "mended")[0] == "True"
+
+
+def test_a_retried_job_waits_for_the_late_writer(drive, cluster, tmp_path):
+    words = "python", WRITES % LOOKS["c"], "late", "saved", "held"
+    assert "stencil retry" in drive(*words, code=1)[1]
     cluster.run("retry", tmp_path.name)
     assert drive(*words)[0] == "True"
 
 
-def test_a_frequent_look_still_races_with_a_late_first_write(drive, cluster, tmp_path):
+def test_a_frequent_look_still_races_with_a_late_first_write(drive, tmp_path):
     script = """
     def watch(step):
         if step == 30:
+            while not os.path.exists(".stencil-looked"):
+                time.sleep(0.02)
             open("STOP", "w").close()
 
     begin()
     for step in job.steps(60):
         job.launch(watch, step)
-        if not job.is_catching_up and os.path.exists("STOP"):
+        if is_mended:
+            job.wait()
+        if os.path.exists("STOP"):
             break
+    open(".stencil-looked", "w").close()
     job.wait()
     print(step)
     """
     assert "STOP`, and the script looks at that" in drive("run", script, code=1)[1]
-    cluster.run("retry", tmp_path.name)
-    assert drive("run", script)[0] == "30"
+    (tmp_path / "STOP").unlink()
+    assert drive("run", script, "mended")[0] == "30"
 
 
 @pytest.mark.parametrize("how", ["python", "run"])
@@ -136,7 +149,7 @@ def test_a_rerun_may_not_read_what_later_launches_have_overwritten(drive, how):
     print(np.load("now.npy")[0])
     """
     drive(how, script, "die", code=9)
-    assert "now.npy`, which later launches" in drive(how, script, code=1 + 2 * (how == "run"))[1]
+    assert "now.npy`, which later steps" in drive(how, script, code=1 + 2 * (how == "run"))[1]
     assert drive(how, script, "mended")[0] == "4.0"
 
 
@@ -159,11 +172,12 @@ def test_it_may_read_versions_that_have_names_of_their_own(drive):
 
 
 LOGS = """
-log = open("steps.log", "a" if is_mended else "w", buffering=1)
+log = stencil.scratch(open("steps.log", "a" if is_mended else "w", buffering=1))
 open("status", "w").write("begun")
 u = begin()
 for step in job.steps(6, stencil.State()):
     job.launch(lambda u: None, u)
+    job.wait()
     print(step, file=log)
     if step == 1:
         open("status", "w").write("warm")

@@ -21,7 +21,6 @@ from test_restart import abandon
 
 import stencil
 from stencil import write
-from stencil._shipping import files
 
 READS_A_NUMBER = """
 #include <stdio.h>
@@ -187,11 +186,12 @@ import stencil
 from stencil import state
 
 def force(u):
-    u += np.load("forcing.npy")
+    u += np.load("forcing.npy")[0]
 
 state._PERIOD_S = 0
-np.save("forcing.npy", 1.0)
-np.save("next.npy", 100.0)
+size = 100_000 if "large" in sys.argv else 1
+np.save("forcing.npy", np.ones(size))
+np.save("next.npy", np.full(size, 100.0))
 with stencil.Job(checkpoint_every=1e6) as job:
     u = job.grid((4,), (4,)).field("u")
     for step in job.steps(6, stencil.State() if "state" in sys.argv else None):
@@ -200,7 +200,7 @@ with stencil.Job(checkpoint_every=1e6) as job:
             if "unheard" in sys.argv:
                 subprocess.run("sh", input=b"cp next.npy forcing.npy", check=True)
             else:
-                np.save("forcing.npy", 100.0)
+                np.save("forcing.npy", np.full(size, 100.0))
         if step == 0 and "pause" in sys.argv:
             open("paused", "w").close()
             while os.path.exists("paused"):
@@ -236,16 +236,11 @@ def test_a_retried_job_waits_for_its_driver_to_write_its_inputs(cluster, tmp_pat
     assert finish(coupled(cluster, tmp_path))[0] == ANSWER
 
 
-def test_no_step_that_changes_an_input_is_skipped(cluster, tmp_path):
-    errors = finish(coupled(cluster, tmp_path, "state", "die"), code=9)[1]
-    assert "the loop changes the input file `forcing.npy`" in errors
-    assert finish(coupled(cluster, tmp_path, "state"))[0] == ANSWER
-
-
-def test_nor_is_one_in_which_another_program_changes_it(cluster, tmp_path):
-    errors = finish(coupled(cluster, tmp_path, "state", "unheard", "die"), code=9)[1]
-    assert finish(coupled(cluster, tmp_path, "state", "unheard"))[0] == ANSWER
-    assert f"the loop changes the input file `{tmp_path / 'forcing.npy'}`" in errors
+@pytest.mark.parametrize("how", ["heard", "unheard", "large heard", "large unheard"])
+def test_a_step_that_changes_an_input_is_skipped_only_if_that_is_restored(cluster, tmp_path, how):
+    errors = finish(coupled(cluster, tmp_path, "state", *how.split(), "die"), code=9)[1]
+    assert (f"the loop changes `{tmp_path / 'forcing.npy'}`" in errors) == ("large" in how)
+    assert finish(coupled(cluster, tmp_path, "state", *how.split()))[0] == ANSWER
 
 
 @pytest.mark.parametrize("kind", ["python", "c"])
@@ -270,7 +265,7 @@ def test_only_the_drivers_changes_to_inputs_stop_restart_points(tmp_path, monkey
             assert not any("log.txt" in str(each.message) for each in heard)
             job.wait()
             if step == 3:
-                save_unheard(folder / "number.txt", 20)
+                subprocess.run("seq 50000 >data/number.txt", shell=True, check=True)
             job.launch(kernel, write(u))
 
 
@@ -454,15 +449,15 @@ def test_a_rollback_finds_its_arrays_before_and_after_a_new_driver_discards_some
     job, u = drive(5)
     with job:
         if is_saved:
-            job._native.note_reader()
-            job._native.wait_until_saved()
+            job.launch(lambda: os.path.exists("absent") or None)
+            job.wait()
         assert (own_cluster.job(job.name)["checkpoint"] == 5) == is_saved
         roll_back(own_cluster, job.name)
         job.launch(partial(force, np.full(2000, 100.0)), write(u))
         assert u.fetch().tolist() == [10 + 600] * 4
 
 
-def test_a_file_of_a_set_up_call_that_was_not_kept_is_named(own_cluster, tmp_path, monkeypatch):
+def test_a_set_up_call_may_compute_the_name_of_its_file(own_cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "k.c").write_text(SETS_UP["k.c"])
     library = stencil.build("k.c")
@@ -475,20 +470,21 @@ def test_a_file_of_a_set_up_call_that_was_not_kept_is_named(own_cluster, tmp_pat
             job.launch(library.computed, 0)
             job.launch(library.step, write(u))
         assert u.fetch().tolist() == [11] * 4
-    with pytest.raises(stencil.Error, match=r"table_0\.txt"), stencil.Job(reference=True) as job:
+    with stencil.Job(reference=True) as job:
         u = job.grid((4,), (4,)).field("u")
         job.launch(library.computed, 0)
         job.wait()
         save_unheard("table_0.txt", 100)
         job.launch(library.step, write(u))
-    failure = pytest.raises(stencil.JobFailed, match=r"table_0\.txt` has changed")
-    with failure, stencil.Job(cluster=own_cluster.folder, workers=4) as job:
+        assert u.fetch().tolist() == [10] * 4
+    with stencil.Job(cluster=own_cluster.folder, workers=4) as job:
         u = job.grid((4,), (4,)).field("u")
         job.launch(library.computed, 0)
         job.wait()
         save_unheard("table_0.txt", 1000)
         roll_back(own_cluster, job.name)
         job.launch(library.step, write(u))
+        assert u.fetch().tolist() == [100] * 4
 
 
 @pytest.mark.parametrize("call", ['system("true")', 'scandir(".", &names, 0, 0)'])
@@ -536,10 +532,7 @@ def test_a_skipped_step_has_changed_a_file_that_no_kernel_had_named(cluster, tmp
     (tmp_path / "model.py").write_text(PREPARED)
     command = "run", "model.py", "--cluster", cluster.folder, "--name", tmp_path.name, "--", how
     finish(start(*command, "die", cwd=tmp_path), code=9)
-    if how == "large":
-        assert "forcing.npy" in finish(start(*command, cwd=tmp_path), code=3)[1]
-    else:
-        assert finish(start(*command, cwd=tmp_path))[0] == f"{[400.0] * 4}\n"
+    assert finish(start(*command, cwd=tmp_path))[0] == f"{[400.0] * 4}\n"
 
 
 SAVES_A_TILE = """
@@ -587,7 +580,7 @@ def test_a_task_that_finds_an_input_reset_by_a_rerun_fails_and_names_it(cluster,
     # This is how a rerun under plain `python` begins.
     np.save(tmp_path / "forcing.npy", 1.0)
     (tmp_path / "go").touch()
-    assert "forcing.npy` has its first" in cluster.run("wait", tmp_path.name, code=1)[1]
+    assert "forcing.npy`, which had other" in cluster.run("wait", tmp_path.name, code=1)[1]
     cluster.run("retry", tmp_path.name)
     assert finish(start(*command, cwd=tmp_path))[0] == f"{[101.0] * 4}\n"
 
@@ -604,6 +597,33 @@ def test_a_kernel_may_give_a_file_its_first_contents(cluster, tmp_path, monkeypa
         job.graph(1)
         Path("log.txt").write_text("begun")
         job.launch(report)
+
+
+def test_also_once_the_driver_is_gone(cluster, tmp_path, monkeypatch):
+    def restore():
+        wait_for(Path(".stencil-go").exists)
+        np.save("scale.npy", 1.0)
+
+    def drive(job):
+        u = job.grid((4,), (1,)).field("u")
+        if not job.is_catching_up:
+            np.save("scale.npy", 100.0)
+        with job.repeat(1):
+            job.launch(restore)
+            job.launch(lambda u: np.copyto(u, np.load("scale.npy")), write(u))
+        job.end_iteration()
+        return u
+
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("stencil.launches.Launcher.on_end_of_scope", lambda _: None)
+    np.save("scale.npy", 1.0)
+    drive(job := stencil.Job("restored input", cluster=cluster.folder))
+    job._native.traffic()
+    abandon(job)
+    Path(".stencil-go").touch()
+    wait_for(lambda: cluster.job(job.name)["iteration"])
+    with stencil.Job(job.name, cluster=cluster.folder) as job:
+        assert drive(job).fetch().tolist() == [1] * 4
 
 
 def test_a_kernel_may_read_the_first_contents_that_another_has_put_back(
@@ -696,27 +716,27 @@ def test_the_driver_waits_although_python_announces_nothing(job, tmp_path, monke
     assert sum(map(found[how], range(4))) == 4
 
 
-def test_the_driver_does_not_wait_for_a_folder_or_for_a_kernel_that_only_reads(
-    job, tmp_path, monkeypatch
+def test_the_driver_runs_ahead_of_readers_while_it_keeps_a_log_and_looks_at_files(
+    cluster, tmp_path, monkeypatch
 ):
+    def read(u, step):
+        wait_for(lambda: step < 5 or os.path.exists(".stencil-go"))
+        u += np.loadtxt("in.txt")
+
     monkeypatch.chdir(tmp_path)
-    os.mkdir("out")
-    Path("in_0.txt").write_text("1")
-    job.graph(1)
-
-    def read(task):
-        with open(f"in_{task.partition}.txt") as file:
-            file.read()
-
-    job.launch(lambda: np.save("out/whole.npy", 1))
-    job.launch(read, stencil.TASK)
-    os.makedirs("out", exist_ok=True)
-    assert os.path.exists("in_0.txt") and not os.path.exists("STOP")
-    assert not os.path.lexists("out/whole.npy")
-    job.wait()
-    job.launch(read, stencil.TASK)
-    job.launch(lambda: scipy.ndimage.shift(np.ones(4), 1).size, reduce="sum")
-    assert not files._jobs[job._native].writers
+    Path("in.txt").write_text("1")
+    with stencil.Job(cluster=cluster.folder, checkpoint_every=1e6) as job:
+        u = job.grid((4,), (2,)).field("u")
+        for step in job.steps(30):
+            job.launch(read, write(u), step)
+            os.makedirs("out", exist_ok=True)
+            assert os.path.exists("in.txt") and not os.path.exists("STOP")
+            with open("out/log", "a") as log:
+                print(step, file=log)
+        assert job.committed <= 5
+        Path(".stencil-go").touch()
+        assert u.fetch().tolist() == [30] * 4
+    assert not cluster.events(job.name, "checkpoint_saved")
 
 
 LOOKS = """
@@ -759,12 +779,15 @@ def test_an_export_from_before_these_waits_carries_on(cluster, tmp_path):
     assert finish(start(*command, *words, cwd=tmp_path))[0] == f"{[12.0] * 4}\n"
 
 
-def test_a_large_skipped_file_is_named_although_kernels_compute_its_name(cluster, tmp_path):
-    script = PREPARED.replace('load("forcing.npy")', 'load("ypn.gnicrof"[::-1])')
-    (tmp_path / "model.py").write_text(script)
-    command = "run", "model.py", "--cluster", cluster.folder, "--name", tmp_path.name, "--", "large"
-    finish(start(*command, "die", cwd=tmp_path), code=9)
-    assert "forcing.npy` again" in finish(start(*command, cwd=tmp_path), code=1)[1]
+@pytest.mark.parametrize("how", ["large", "unheard"])
+def test_a_skipped_file_may_lie_elsewhere_and_be_read_by_a_program(cluster, tmp_path, how):
+    read = 'np.frombuffer(subprocess.check_output("tail -c8 ../forc*", shell=True))'
+    script = PREPARED.replace('np.load("forcing.npy")', read)
+    (folder := tmp_path / "run").mkdir()
+    (folder / "model.py").write_text(script.replace("forcing.npy", "../forcing.npy"))
+    command = "run", "model.py", "--cluster", cluster.folder, "--name", tmp_path.name, "--", how
+    finish(start(*command, "die", cwd=folder), code=9)
+    assert finish(start(*command, cwd=folder))[0] == f"{[400.0] * 4}\n"
 
 
 NUMBERED = """
@@ -797,7 +820,7 @@ def test_a_reset_input_is_named_although_its_name_has_a_number(cluster, tmp_path
     first.communicate()
     np.save(tmp_path / "forcing_1.npy", 1.0)
     (tmp_path / "go").touch()
-    assert "forcing_1.npy` has its first" in cluster.run("wait", tmp_path.name, code=1)[1]
+    assert "forcing_1.npy`, which had other" in cluster.run("wait", tmp_path.name, code=1)[1]
 
 
 def test_stat_does_not_become_a_method_while_kernels_write(job, tmp_path, monkeypatch):

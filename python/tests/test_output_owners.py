@@ -318,12 +318,16 @@ def test_a_worker_that_wakes_after_its_job_was_retried_replaces_no_record(cluste
     def fill(u, value):
         u[...] = value
 
-    def fail_once_written():
-        wait_for(lambda: len([*tmp_path.glob("out/time/.job-*/record-0-*")]) == 2)
-        raise ValueError("it blew up")
+    def fail_once_written(is_due):
+        if is_due:
+            wait_for(lambda: len([*tmp_path.glob("out/time/.job-*/record-0-*")]) == 2)
+            raise ValueError("it blew up")
 
     def begin(job, value):
         output = job.output(tmp_path / "out", u := field(job))
+        # A first launch is waited for, which would commit the record.
+        job.launch(fill, stencil.write(u), 0.0)
+        job.launch(fail_once_written, False)
         job.end_iteration()
         job.wait()
         wait_for(lambda: cluster.job("woken")["checkpoint"])
@@ -334,7 +338,7 @@ def test_a_worker_that_wakes_after_its_job_was_retried_replaces_no_record(cluste
     options = {"cluster": cluster.folder, "checkpoint_every": 0.2}
     with pytest.raises(stencil.JobFailed, match="blew up"), stencil.Job("woken", **options) as job:
         begin(job, 666.0)
-        job.launch(fail_once_written)
+        job.launch(fail_once_written, True)
     late = {it: it.read_bytes() for it in tmp_path.glob("out/time/.job-*/record-0-*")}
     cluster.run("retry", "woken")
     with stencil.Job("woken", **options) as job:
@@ -468,7 +472,7 @@ def test_an_overwrite_that_was_cut_short_can_be_repeated(tmp_path, monkeypatch, 
 
 
 def test_new_folders_above_an_output_are_synced(tmp_path, monkeypatch):
-    monkeypatch.setattr(store, "_sync", (synced := []).append)
+    monkeypatch.setattr("stencil._io.disk.sync", (synced := []).append)
     write_once(tmp_path / "a/b/out")
     assert {tmp_path, tmp_path / "a", tmp_path / "a/b"} <= {*synced}
 

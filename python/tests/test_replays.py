@@ -46,9 +46,13 @@ def test_replays_are_compared_with_what_has_left_the_job(own_cluster, tmp_path):
         np.save(tmp_path / "other.npy", np.zeros(u.shape))
         subprocess.run("sh", input=b"cp other.npy forcing.npy", cwd=tmp_path, check=True)
 
-    cases = ((fetched, "`noise`"), (written, "`noise`|writes u"), (read, "`read u`"))
+    cases = (
+        (fetched, "`noise`.* not deterministic"),
+        (written, "(`noise`|writes u).* not deterministic"),
+        (read, r"`read u` reads .*forcing\.npy`, which had other contents"),
+    )
     for machine, (script, blamed) in enumerate(cases):
-        refusal = pytest.raises(stencil.JobFailed, match=f"({blamed}).* not deterministic")
+        refusal = pytest.raises(stencil.JobFailed, match=blamed)
         with refusal, stencil.Job(cluster=own_cluster.folder) as job:
             script(job, job.grid((8, 8), (2, 2)).field("u"))
             roll_back(own_cluster, job, f"m{machine}")

@@ -11,7 +11,16 @@ use stencil_protocol::client::Resources;
 use stencil_protocol::client::{DriverNumber, FileNews, Past};
 use stencil_protocol::status::Traffic;
 
-use crate::{Error, Monitor, Result, Session, TilingBasis};
+use crate::{Error, Monitor, Result, Session};
+
+/// Where a job's automatic tiles come from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TilingBasis {
+    /// An earlier driver of the job chose these counts, and they are in its record.
+    Recorded(Vec<u32>),
+    /// They are still to be chosen, for these workers.
+    Resources(Resources),
+}
 
 /// Called now and then on a thread that waits, with no lock held. If it returns true, the call
 /// ends with [`Error::Interrupted`].

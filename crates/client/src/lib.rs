@@ -56,11 +56,11 @@ mod monitor;
 mod reference;
 mod session;
 
-pub use backend::{Backend, Interrupt};
+pub use backend::{Backend, Interrupt, TilingBasis};
 pub use cluster::{Cluster, Events, Key, Status, job_spec, report_refusal};
 pub use error::{Error, Exit, Misuse, Result};
 pub use handle::{FieldRef, KernelRef, Scope, SubsetRef, TopologyRef, Value, Variable};
-pub use job::{Bookmark, DriverState, FileAccess, FileTools, FileWatch, History, Job, TilingBasis};
+pub use job::{Bookmark, DriverState, FileAccess, FileTools, FileWatch, History, Job};
 pub use launch::{Captured, Launch, Param};
 pub use monitor::{Monitor, Progress};
 pub use reference::ReferenceBackend;

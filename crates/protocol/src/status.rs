@@ -1,10 +1,20 @@
 //! What a cluster tells people about itself.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{FieldId, Iteration};
+use stencil_model::{Failure, FieldId, Iteration};
 
-use crate::client::Outcome;
 use crate::*;
+
+/// How a job ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It ran to its end.
+    Finished,
+    /// It cannot go on.
+    Failed(Failure),
+    /// Someone cancelled it.
+    Cancelled,
+}
 
 /// One controller's view of the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -78,7 +78,7 @@ impl Uses {
             Access::List if self.excused.remove(path) => return Answer::Proceed,
             Access::List => FileAccess::Look,
             Access::MoveAway | Access::Remove => FileAccess::Remove,
-            _ if call.path.is_dir() => return Answer::Proceed,
+            _ if call.path.is_dir() && !call.path.is_symlink() => return Answer::Proceed,
             Access::Look => FileAccess::Look,
             Access::Read | Access::Run => FileAccess::Read,
             Access::Update => FileAccess::Update,

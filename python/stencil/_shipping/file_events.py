@@ -49,13 +49,18 @@ def uses(event: str, details: tuple[Any, ...]) -> Iterator[tuple[str, Access]]:
         if isinstance(given, str | bytes | os.PathLike):
             folder = -1 if folder_at is None else details[folder_at]
             start = "" if folder < 0 else f"/proc/self/fd/{folder}"
-            yield os.path.join(start, os.fsdecode(given)), access or _opening(details[2])
+            for each in [access] if access else _opening(details[2]):
+                yield os.path.join(start, os.fsdecode(given)), each
 
 
-def _opening(flags: int) -> Access:
+def _opening(flags: int) -> list[Access]:
     if not flags & (os.O_ACCMODE | os.O_CREAT):
-        return "read"
-    return "add" if flags & os.O_APPEND and not flags & os.O_TRUNC else "replace"
+        return ["read"]
+    if flags & os.O_TRUNC:
+        return ["replace"]
+    if flags & os.O_APPEND:
+        return ["add"]
+    return ["read", "replace"] if flags & os.O_RDWR else ["replace"]
 
 
 def wrap_silent_functions() -> None:

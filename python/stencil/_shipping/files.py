@@ -179,7 +179,7 @@ def _on_use(given: str, access: file_events.Access, is_of_link: bool, by: FrameT
         if access == "list" and _files.is_observed:
             _files.excuse_listing(path)
         return
-    if access not in ("list", "remove") and os.path.isdir(path):
+    if access not in ("list", "remove") and os.path.isdir(path) and not os.path.islink(path):
         return
     if access != "update" and (why := _files.denial(path, access)):
         raise Denied(why)

@@ -37,7 +37,6 @@ use self::fingerprint::Fingerprinter;
 use self::import::Import;
 pub use self::scopes::{Bookmark, History};
 use self::scratch::ScratchFields;
-pub use self::tiling::TilingBasis;
 use crate::handle::Owner;
 use crate::session::{Cause, Session};
 use crate::{Backend, Error, Interrupt, Misuse, Monitor, Param, ReferenceBackend, Result};

@@ -4,16 +4,7 @@ use stencil_model::{Grid, ModelError};
 use stencil_protocol::GrainTuning;
 use stencil_protocol::client::Resources;
 
-use crate::{Job, Result};
-
-/// Where a job's automatic tiles come from.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum TilingBasis {
-    /// An earlier driver of the job chose these counts, and they are in its record.
-    Recorded(Vec<u32>),
-    /// They are still to be chosen, for these workers.
-    Resources(Resources),
-}
+use crate::{Job, Result, TilingBasis};
 
 impl Job {
     /// A grid for arrays of `shape` cells with halos `width` deep, whose tiles Stencil chooses.

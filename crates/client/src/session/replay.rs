@@ -58,8 +58,8 @@ pub(super) struct Replay {
     is_asked: bool,
     /// What the driver must do next. An answer is whole here.
     next: Option<Entry>,
-    /// Where that begins in the record.
-    next_place: u64,
+    /// Where the last entry ends that the driver has repeated or skipped to.
+    place: u64,
     /// The chunks so far of an answer.
     answer: Vec<u8>,
     iteration: Iteration,
@@ -106,7 +106,7 @@ impl Replay {
             buffer: BytesMut::new(),
             is_asked: false,
             next: None,
-            next_place: 0,
+            place: 0,
             answer: Vec::new(),
             iteration: Iteration(0),
             value: ValueId(0),
@@ -204,7 +204,7 @@ impl Replay {
 
     /// How far into the record the driver has come.
     pub fn place(&self) -> u64 {
-        if self.next.is_some() { self.next_place } else { self.offset }
+        self.place
     }
 
     /// Whether the driver has caught up.
@@ -321,6 +321,7 @@ impl Replay {
         }
         (self.offset, self.iteration, self.value) = (at.record, at.iteration, at.value);
         (self.readable, self.next, self.is_asked, self.is_skipping) = (self.end, None, false, true);
+        self.place = at.record;
         self.buffer.clear();
         self.edits.on_skipped();
         self.lenient.joined.clear();
@@ -348,6 +349,7 @@ impl Replay {
                 self.diverged(&format!("it {} where the recorded one {recorded}", action(kind)))
             );
         };
+        self.place = self.offset;
         if std::mem::take(&mut self.lenient.uploads) != 0 {
             self.lenient.first_other_upload.get_or_insert(self.iteration);
         }
@@ -359,7 +361,6 @@ impl Replay {
         while self.next.is_none() && self.offset < self.imported.unwrap_or(self.end) {
             let before = self.buffer.len();
             let Some(entry) = Entry::take(&mut self.buffer)? else { break };
-            self.next_place = self.offset;
             self.offset += (before - self.buffer.len()) as u64;
             let announces_wait = entry.kind == Kind::OnDemand && entry.word == AWAITED;
             self.edits.is_awaited = std::mem::replace(&mut self.is_wait_announced, announces_wait);

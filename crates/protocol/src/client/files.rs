@@ -66,6 +66,8 @@ pub struct TaskUses {
     pub is_written: bool,
     /// The place of the last change of any kind.
     pub changed: Option<u64>,
+    /// The place just after a driver last stated a change to it, or zero.
+    pub changed_by_driver: u64,
     /// What the next task must find there, if that is known.
     pub version: Option<Version>,
 }

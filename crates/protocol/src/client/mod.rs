@@ -22,7 +22,9 @@ pub use driver::{
     PAGES_AHEAD_MAX, Past, Progress, RUN_AHEAD_MAX, Resources, ToDriver, UNDONE, WithheldAnswer,
 };
 pub use files::{FileNews, KernelFiles, ResultKind, Results, TaskUses, folders_above};
-pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, Outcome, PlacementStyle};
+pub use spec::{DRIVER_GRACE_DEFAULT_MS, JobSpec, PlacementStyle};
+
+pub use crate::status::Outcome;
 
 /// Makes a request safe to repeat: it is applied once, and a repeat gets the first reply.
 #[derive(

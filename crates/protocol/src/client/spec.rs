@@ -1,7 +1,7 @@
-//! What a job asks of the cluster, and how it ends.
+//! What a job asks of the cluster.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Failure, Iteration};
+use stencil_model::Iteration;
 
 use crate::*;
 
@@ -81,15 +81,4 @@ pub struct JobSpec {
     /// Whether its driver may have work left when the job has finished. A submitted one then records
     /// even its last fetch, and is run again from the record if it is killed before it exits.
     pub has_epilogue: bool,
-}
-
-/// How a job ended.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
-    /// It ran to its end.
-    Finished,
-    /// It cannot go on.
-    Failed(Failure),
-    /// Someone cancelled it.
-    Cancelled,
 }

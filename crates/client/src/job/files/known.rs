@@ -1,7 +1,9 @@
 //! What a driver has been told of the files that its job's tasks use.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ffi::OsString;
 
+use stencil_model::DriverUse;
 use stencil_model::files::{FileUse, Version};
 use stencil_protocol::client::{FileNews, KernelFiles, TaskUses, folders_above};
 
@@ -32,16 +34,26 @@ pub(super) struct Known {
 struct Input {
     /// How it looked with that version, unless the driver has yet to look.
     stamp: Option<Stamp>,
-    /// Whether it was then too young for its stamp to show every later change.
-    is_doubtful: bool,
+    /// What it then held, if it was too young for its stamp to show every later change.
+    contents: Option<Contents>,
     /// The version, if it is from before this driver and has not been compared since.
     inherited: Option<Version>,
 }
 
+/// A file's version, or a folder's names.
+type Contents = (Option<Version>, BTreeSet<OsString>);
+type VersionOf = fn(&str) -> Option<Version>;
+
+fn contents(path: &str, version: VersionOf) -> Contents {
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    (version(path), entries.map(|it| it.file_name()).collect())
+}
+
 impl Input {
-    fn as_it_is(path: &str) -> Self {
+    fn as_it_is(path: &str, version: VersionOf) -> Self {
         let stamp = Stamp::of(path);
-        Self { stamp: Some(stamp), is_doubtful: stamp.is_recent(), inherited: None }
+        let contents = stamp.is_recent().then(|| contents(path, version));
+        Self { stamp: Some(stamp), contents, inherited: None }
     }
 }
 
@@ -88,6 +100,7 @@ impl Known {
             is_read: one.is_read || other.is_read,
             is_written: one.is_written || other.is_written,
             changed: one.changed.max(other.changed),
+            changed_by_driver: one.changed_by_driver.max(other.changed_by_driver),
             version: None,
         };
         let above = folders_above(path).filter_map(|folder| self.forgotten.get(folder));
@@ -110,8 +123,8 @@ impl Known {
     }
 
     /// Notes that the driver is about to state the version at `path`.
-    pub fn on_stated(&mut self, path: &str) {
-        if self.inputs.insert(path.into(), Input::as_it_is(path)).is_none() {
+    pub fn on_stated(&mut self, path: &str, version: VersionOf) {
+        if self.inputs.insert(path.into(), Input::as_it_is(path, version)).is_none() {
             self.unread.push_back(path.into());
         }
         if self.unread.len() > UNREAD_INPUTS_MAX
@@ -122,31 +135,44 @@ impl Known {
         }
     }
 
+    /// Notes that tasks may find any version at `path`.
+    pub fn on_unstated(&mut self, path: &str) {
+        self.inputs.remove(path);
+    }
+
     /// Looks at the new inputs, before the script may change them.
-    pub fn look_at_inputs(&mut self) {
+    pub fn look_at_inputs(&mut self, version: VersionOf) {
         for (path, input) in self.inputs.iter_mut().filter(|(_, it)| it.stamp.is_none()) {
-            *input = Input { inherited: input.inherited, ..Input::as_it_is(path) };
+            *input = Input { inherited: input.inherited, ..Input::as_it_is(path, version) };
         }
     }
 
-    /// The inputs that may have changed since then, with their versions. There is none for a file
-    /// that this driver has never seen as the tasks did, since its machine may have another.
-    /// It also says whether one has certainly changed.
-    pub fn changed_inputs(
-        &mut self,
-        version: impl Fn(&str) -> Option<Version>,
-    ) -> (Vec<(String, Option<Version>)>, bool) {
-        let mut is_certain = false;
-        let changed = |(path, input): (&String, &mut Input)| {
-            let before = std::mem::replace(input, Input::as_it_is(path));
-            is_certain |= before.stamp != input.stamp;
-            if before.stamp != input.stamp || before.is_doubtful {
-                return Some((path.clone(), version(path)));
+    /// How inputs have changed since then. There is no version for a file that this driver has
+    /// never seen as the tasks did, since its machine may have another.
+    /// It also says whether one that tasks have read has certainly changed.
+    pub fn changed_inputs(&mut self, version: VersionOf) -> (Vec<(String, DriverUse)>, bool) {
+        let (mut changed, mut is_certain) = (Vec::new(), false);
+        let mut inputs = std::mem::take(&mut self.inputs);
+        inputs.retain(|path, input| {
+            let Some(stamp) = input.stamp else { return true };
+            let is_read = self.path(path).is_read;
+            if !is_read && Stamp::of(path).has_grown_from(stamp) {
+                changed.push((path.clone(), DriverUse::Added(None)));
+                return false;
             }
+            let before = std::mem::replace(input, Input::as_it_is(path, version));
             let is_same = |it: Version| version(path).is_some_and(|now| now.agrees_with(it));
-            before.inherited.filter(|&it| !is_same(it)).map(|_| (path.clone(), None))
-        };
-        let seen = self.inputs.iter_mut().filter(|(_, it)| it.stamp.is_some());
-        (seen.filter_map(changed).collect(), is_certain)
+            if input.stamp != before.stamp
+                || before.contents.is_some_and(|it| it != contents(path, version))
+            {
+                is_certain |= is_read;
+                changed.push((path.clone(), DriverUse::Written(version(path))));
+            } else if before.inherited.is_some_and(|it| it != Version::Folder && !is_same(it)) {
+                changed.push((path.clone(), DriverUse::Written(None)));
+            }
+            true
+        });
+        self.inputs = inputs;
+        (changed, is_certain)
     }
 }

@@ -6,26 +6,25 @@
 //! fail the job if that turns out to have been a race, so no wait is needed for safety.
 
 mod known;
+mod notes;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stencil_model::files::{FileUse, Version};
-use stencil_model::{DriverUse, FileNote, KernelId, Schema, Statement, StatementId, folder_of};
+use stencil_model::{FileNote, KernelId, Schema, StatementId, folder_of};
 use stencil_protocol::Attempt;
 use stencil_protocol::client::{InputFiles, KernelFiles, Refusal, TaskUses};
 
 use self::known::Known;
+use self::watch::changes_names;
 pub use self::watch::{FileAccess, FileWatch};
-use self::watch::{Stamp, changes_names};
 use crate::session::{Cause, Session};
 use crate::{Error, Job, Launch, Result, Value};
 
 /// While no task has used a file, the driver waits before it uses only this many new paths.
 const FRUITLESS_WAITS_MAX: usize = 16;
-/// A use that is made so often with no wait between is stated as lasting, and then costs nothing.
-const REPEATS_MAX: u32 = 8;
 /// Bounds the sets of paths that only save work.
 const REMEMBERED_MAX: usize = 4096;
 
@@ -74,6 +73,8 @@ pub(super) struct Files {
     repeats: BTreeMap<(String, FileAccess), u32>,
     /// The paths that the script has read before its resumable loop.
     read_in_set_up: BTreeSet<String>,
+    /// The files of tasks that this driver has replaced or removed while it caught up.
+    rewritten: BTreeSet<String>,
     /// Whether the script has been free to change its inputs since the last launch.
     is_released: bool,
     /// Whether it has changed an input by other means than those that the driver is told of first.
@@ -223,6 +224,10 @@ impl Job {
         } else {
             self.follow_record(Cause::File)?;
         }
+        if self.on_cluster.is_some() {
+            self.state_uses()?;
+            self.check_not_outdated(path, access)?;
+        }
         // A rollback would have tasks read the path again, or put it back and write it again.
         let (is_read, is_written, _) = uses(&self.files);
         self.save(is_read && changes, is_written)
@@ -275,6 +280,7 @@ impl Job {
     pub(super) fn wait_for_tasks(&mut self, cause: Cause) -> Result<()> {
         self.state_uses()?;
         self.cut_if_free(cause)?;
+        self.issue_file_notes()?;
         self.backend()?.wait()?;
         if self.files.known.has_uses() {
             // The tasks of an earlier driver may still be using them.
@@ -314,165 +320,6 @@ impl Job {
             let attempt = self.session().and_then(|it| it.steady_attempt());
             self.files.before_uses = Knowledge { until: self.files.known.until, attempt };
         }
-    }
-
-    /// Like [`Self::state_uses`], and says that none of them is repeated unless it is stated again.
-    pub(super) fn end_lasting_uses(&mut self) -> Result<()> {
-        self.files.watch.end_lasting();
-        self.files.repeats.clear();
-        self.state_uses()
-    }
-
-    /// Takes the uses that the watch has been told of. They come after all that has been launched.
-    pub(super) fn state_uses(&mut self) -> Result<()> {
-        if self.files.watch.is_empty() || self.block.is_in_loop() {
-            return Ok(());
-        }
-        self.cut_if_free(Cause::Unasked)?;
-        if self.files.watch.take_unobserved_code() {
-            self.files.is_unobserved = true;
-            self.note(FileNote::Unobserved {
-                known: self.files.before_uses.until,
-                is_lasting: true,
-            });
-        }
-        let (mut has_changed_input, mut read_result) = (false, None);
-        let place = self.session().and_then(|it| it.replayed_place());
-        for ((path, access), before) in self.files.watch.take() {
-            let uses = self.files.known.path(&path);
-            let is_change = access > FileAccess::Update
-                || access == FileAccess::Update && Stamp::of(&path) != before;
-            // A script may well look for old results as it starts.
-            let is_compared = access > FileAccess::Look || self.files.has_launched;
-            if access <= FileAccess::Update
-                && is_compared
-                && place.is_some()
-                && uses.changed >= place
-            {
-                return self.refuse(format!(
-                    "this driver is catching up with an earlier one, and looks at `{path}`, which \
-                     later launches have changed since. Give each version of a file a name of its \
-                     own, or return what the script needs as a value. To go on with this job, look \
-                     at it only `if not job.is_catching_up`"
-                ));
-            }
-            if is_change && place.is_none() && self.id().is_some() {
-                // To hash a log each time would cost ever more.
-                let is_stated = access != FileAccess::Add || uses.is_read;
-                let version = is_stated.then(|| {
-                    self.files.known.on_stated(&path);
-                    (self.files.tools.version)(&path)
-                });
-                let how =
-                    if access == FileAccess::Add { DriverUse::Added } else { DriverUse::Written };
-                has_changed_input |= uses.is_read || uses.is_written;
-                let is_shared = uses.is_read || uses.changed.is_some();
-                if !is_shared {
-                    self.count_repeat(&path, access);
-                }
-                self.state_use(path, how(version.flatten()));
-            } else if !is_change {
-                read_result = read_result.or(uses.is_written.then(|| path.clone()));
-                // The job never forgets such a path, so a rerun is not refused for its neighbours.
-                let is_of_set_up = !self.has_resumable_loop
-                    && place.is_none()
-                    && self.files.read_in_set_up.len() < REMEMBERED_MAX
-                    && self.files.read_in_set_up.insert(path.clone());
-                if is_of_set_up
-                    || self.files.may_be_running
-                    || self.session().is_some_and(|it| !it.is_idle())
-                {
-                    if uses.changed.is_none() {
-                        self.count_repeat(&path, access);
-                    }
-                    self.state_use(path, DriverUse::Read);
-                }
-            }
-        }
-        read_result.map_or(Ok(()), |path| self.check_no_replay(&path))?;
-        self.save_after_change(has_changed_input)
-    }
-
-    /// Refuses to go on if tasks may have been writing `path` again while the script read it.
-    fn check_no_replay(&mut self, path: &str) -> Result<()> {
-        if self.session().is_none_or(|it| it.is_saved(self.files.writers)) {
-            return Ok(());
-        }
-        self.confirm_driver()?;
-        let attempt = self.session().and_then(|it| it.steady_attempt());
-        if attempt.is_some() && attempt == self.files.before_uses.attempt {
-            return Ok(());
-        }
-        self.refuse(format!(
-            "the job was rolled back while the script read `{path}`, so tasks may have been writing \
-             that again. The job is kept; run the script again under the same name"
-        ))
-    }
-
-    /// Counts a use that conflicts with none of the tasks', and makes it lasting if it is frequent.
-    fn count_repeat(&mut self, path: &str, access: FileAccess) {
-        let has_room = self.files.repeats.len() < REMEMBERED_MAX;
-        if has_room && access != FileAccess::Update && !self.is_catching_up() {
-            let count = self.files.repeats.entry((path.into(), access)).or_default();
-            *count += 1;
-            if *count >= REPEATS_MAX {
-                self.files.watch.make_lasting(path.into(), access);
-            }
-        }
-    }
-
-    fn state_use(&mut self, path: String, how: DriverUse) {
-        let is_lasting = self.files.watch.is_lasting(&path, how);
-        self.note(FileNote::Used { path, how, known: self.files.before_uses.until, is_lasting });
-    }
-
-    fn note(&mut self, note: FileNote) {
-        // A driver that is catching up issues nothing, so its notes add up.
-        if !(self.on_cluster.is_some() && self.files.notes.contains(&note)) {
-            self.files.notes.push(note);
-        }
-    }
-
-    fn release_inputs(&mut self) {
-        self.files.known.look_at_inputs();
-        self.files.is_released = true;
-    }
-
-    fn state_changed_inputs(&mut self) -> Result<()> {
-        if self.id().is_none() || self.is_catching_up() {
-            return Ok(());
-        }
-        let (changed, is_certain) = self.files.known.changed_inputs(self.files.tools.version);
-        let is_read = changed.iter().any(|(path, _)| self.files.known.path(path).is_read);
-        for (path, version) in changed {
-            self.state_use(path, DriverUse::Written(version));
-        }
-        self.save_after_change(is_certain && is_read)
-    }
-
-    /// Saves at once if the script has changed a file that a rollback would have tasks use again.
-    /// Until then, such a rollback fails the job.
-    fn save_after_change(&mut self, has_changed: bool) -> Result<()> {
-        let is_late =
-            has_changed && self.session().is_some_and(|it| !it.is_saved(self.files.readers));
-        self.files.changes_unannounced |= is_late;
-        self.save(has_changed, has_changed)
-    }
-
-    /// Issues the notes that must precede the next block or other statement.
-    pub(super) fn issue_file_notes(&mut self) -> Result<()> {
-        if self.files.notes.is_empty() && self.files.awaited.is_empty() {
-            return Ok(());
-        }
-        self.make_room()?;
-        let awaited = std::mem::take(&mut self.files.awaited);
-        if self.is_catching_up() {
-            return Ok(());
-        }
-        let mut notes = std::mem::take(&mut self.files.notes);
-        notes.extend((!awaited.is_empty()).then_some(FileNote::Awaited(awaited)));
-        // The reference run has no races.
-        if self.id().is_none() { Ok(()) } else { self.backend()?.issue(Statement::Files(notes)) }
     }
 
     pub(super) fn on_block_issued(&mut self) {

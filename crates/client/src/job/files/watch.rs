@@ -50,6 +50,11 @@ impl Stamp {
         (changed_ms > time_ms as i64).then_some(status.len())
     }
 
+    /// Whether it is of the same file as `earlier`, and longer.
+    pub fn has_grown_from(self, earlier: Self) -> bool {
+        self.0.zip(earlier.0).is_some_and(|(now, then)| now.0 == then.0 && now.1 > then.1)
+    }
+
     /// Whether a further change could leave it as it is.
     pub fn is_recent(self) -> bool {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64;

@@ -21,7 +21,7 @@ use stencil_protocol::client::{FileNews, InputFiles, KernelFiles, Results};
 use self::path::Deed;
 use self::paths::Paths;
 
-const GO_ON: &str = "To go on, use `stencil retry` and run the script again";
+const GO_ON: &str = "To go on, use `stencil retry` if the job has saved, and run the script again";
 const START_AGAIN: &str = "Then start the job again, or resume it from an earlier export";
 
 /// A job's [`InputFiles`] and its [`Ledger`]. Earlier releases logged only the first three variants.
@@ -220,7 +220,7 @@ impl Ledger {
                      the script has not waited for it. Under plain `python`, Stencil cannot see \
                      whether compiled code or a program has used that file too early. Start the \
                      script with `stencil run`, or write in a kernel of its own that is launched \
-                     only when it is due. {GO_ON}, which then waits for this kernel"
+                     only when it is due. {GO_ON}. A retried job waits for this kernel"
                 ))
             }
             _ => Ok(()),

@@ -213,7 +213,9 @@ impl PathHistory {
             _ => None,
         };
         let [is_read, is_written] = [Deed::Read, Deed::Write].map(|it| self.place_of(it).is_some());
-        TaskUses { is_read, is_written, changed: self.changed_by_task(), version }
+        let [_, added, written] = self.by_driver;
+        let (changed, changed_by_driver) = (self.changed_by_task(), added.max(written));
+        TaskUses { is_read, is_written, changed, changed_by_driver, version }
     }
 
     /// Why a driver that will skip to the restart point at `point` may not destroy it.

@@ -1,0 +1,183 @@
+//! Turns the driver's uses of files into the notes that the controllers judge.
+
+use stencil_model::{DriverUse, FileNote, Statement};
+use stencil_protocol::client::TaskUses;
+
+use super::watch::{FileAccess, Stamp};
+use super::{Files, REMEMBERED_MAX};
+use crate::session::Cause;
+use crate::{Job, Result};
+
+/// A use that is made so often with no wait between is stated as lasting, and then costs nothing.
+const REPEATS_MAX: u32 = 8;
+
+impl Job {
+    /// Like [`Self::state_uses`], and says that none of them is repeated unless it is stated again.
+    pub(in crate::job) fn end_lasting_uses(&mut self) -> Result<()> {
+        self.files.watch.end_lasting();
+        self.files.repeats.clear();
+        self.state_uses()
+    }
+
+    /// Takes the uses that the watch has been told of. They come after all that has been launched.
+    pub(in crate::job) fn state_uses(&mut self) -> Result<()> {
+        if self.files.watch.is_empty() || self.block.is_in_loop() {
+            return Ok(());
+        }
+        self.cut_if_free(Cause::Unasked)?;
+        if self.files.watch.take_unobserved_code() {
+            self.files.is_unobserved = true;
+            self.note(FileNote::Unobserved {
+                known: self.files.before_uses.until,
+                is_lasting: true,
+            });
+        }
+        let (mut has_changed_input, mut read_result) = (false, None);
+        let place = self.session().and_then(|it| it.replayed_place());
+        for ((path, access), before) in self.files.watch.take() {
+            let uses = self.files.known.path(&path);
+            let is_change = access > FileAccess::Update
+                || access == FileAccess::Update && Stamp::of(&path) != before;
+            self.check_not_outdated(&path, access)?;
+            if access >= FileAccess::Replace && place.is_some() && uses.changed.is_some() {
+                self.files.rewritten.insert(path.clone());
+            }
+            if is_change && place.is_none() && self.id().is_some() {
+                // To hash a log each time would cost ever more.
+                let Files { known, tools, .. } = &mut self.files;
+                let version = if access != FileAccess::Add || uses.is_read {
+                    known.on_stated(&path, tools.version);
+                    (tools.version)(&path)
+                } else {
+                    known.on_unstated(&path);
+                    None
+                };
+                let how =
+                    if access == FileAccess::Add { DriverUse::Added } else { DriverUse::Written };
+                has_changed_input |= uses.is_read || uses.is_written;
+                let is_shared = uses.is_read || uses.changed.is_some();
+                if !is_shared {
+                    self.count_repeat(&path, access);
+                }
+                self.state_use(path, how(version));
+            } else if !is_change {
+                read_result = read_result.or(uses.is_written.then(|| path.clone()));
+                // The job never forgets such a path, so a rerun is not refused for its neighbours.
+                let is_of_set_up = !self.has_resumable_loop
+                    && place.is_none()
+                    && self.files.read_in_set_up.len() < REMEMBERED_MAX
+                    && self.files.read_in_set_up.insert(path.clone());
+                if is_of_set_up
+                    || self.files.may_be_running
+                    || self.session().is_some_and(|it| !it.is_idle())
+                {
+                    if uses.changed.is_none() {
+                        self.count_repeat(&path, access);
+                    }
+                    self.state_use(path, DriverUse::Read);
+                }
+            }
+        }
+        read_result.map_or(Ok(()), |path| self.check_no_replay(&path))?;
+        self.save_after_change(has_changed_input)
+    }
+
+    /// Refuses a driver that is catching up, if it would find a later version of a file of tasks.
+    pub(super) fn check_not_outdated(&mut self, path: &str, access: FileAccess) -> Result<()> {
+        let TaskUses { changed, changed_by_driver, .. } = self.files.known.path(path);
+        // A script may well look for old results as it starts.
+        let is_compared = access > FileAccess::Look || self.files.has_launched;
+        if let Some(changed) = changed.filter(|_| is_compared && access <= FileAccess::Update)
+            && let Some(place) = self.session().and_then(|it| it.replayed_place())
+            && (changed >= place
+                || changed_by_driver > place && !self.files.rewritten.contains(path))
+        {
+            return self.refuse(format!(
+                "this driver is catching up with an earlier one, and looks at `{path}`, which \
+                 later steps have changed since. Give each version of a file a name of its own, \
+                 or return what the script needs as a value. To go on with this job, look at it \
+                 only `if not job.is_catching_up`"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Refuses to go on if tasks may have been writing `path` again while the script read it.
+    fn check_no_replay(&mut self, path: &str) -> Result<()> {
+        if self.session().is_none_or(|it| it.is_saved(self.files.writers)) {
+            return Ok(());
+        }
+        self.confirm_driver()?;
+        let attempt = self.session().and_then(|it| it.steady_attempt());
+        if attempt.is_some() && attempt == self.files.before_uses.attempt {
+            return Ok(());
+        }
+        self.refuse(format!(
+            "the job was rolled back while the script read `{path}`, so tasks may have been writing \
+             that again. The job is kept; run the script again under the same name"
+        ))
+    }
+
+    /// Counts a use that conflicts with none of the tasks', and makes it lasting if it is frequent.
+    fn count_repeat(&mut self, path: &str, access: FileAccess) {
+        let has_room = self.files.repeats.len() < REMEMBERED_MAX;
+        if has_room && access != FileAccess::Update && !self.is_catching_up() {
+            let count = self.files.repeats.entry((path.into(), access)).or_default();
+            *count += 1;
+            if *count >= REPEATS_MAX {
+                self.files.watch.make_lasting(path.into(), access);
+            }
+        }
+    }
+
+    fn state_use(&mut self, path: String, how: DriverUse) {
+        let is_lasting = self.files.watch.is_lasting(&path, how);
+        self.note(FileNote::Used { path, how, known: self.files.before_uses.until, is_lasting });
+    }
+
+    pub(super) fn note(&mut self, note: FileNote) {
+        // A driver that is catching up issues nothing, so its notes add up.
+        if !(self.on_cluster.is_some() && self.files.notes.contains(&note)) {
+            self.files.notes.push(note);
+        }
+    }
+
+    pub(super) fn release_inputs(&mut self) {
+        self.files.known.look_at_inputs(self.files.tools.version);
+        self.files.is_released = true;
+    }
+
+    pub(super) fn state_changed_inputs(&mut self) -> Result<()> {
+        if self.id().is_none() || self.is_catching_up() {
+            return Ok(());
+        }
+        let (changed, is_certain) = self.files.known.changed_inputs(self.files.tools.version);
+        changed.into_iter().for_each(|(path, how)| self.state_use(path, how));
+        self.save_after_change(is_certain)
+    }
+
+    /// Saves at once if the script has changed a file that a rollback would have tasks use again.
+    /// Until then, such a rollback fails the job.
+    fn save_after_change(&mut self, has_changed: bool) -> Result<()> {
+        let is_late =
+            has_changed && self.session().is_some_and(|it| !it.is_saved(self.files.readers));
+        self.files.changes_unannounced |= is_late;
+        self.save(has_changed, has_changed)
+    }
+
+    /// Issues the notes that must precede the next block or other statement.
+    pub(in crate::job) fn issue_file_notes(&mut self) -> Result<()> {
+        if self.files.notes.is_empty() && self.files.awaited.is_empty() {
+            return Ok(());
+        }
+        self.make_room()?;
+        let awaited = std::mem::take(&mut self.files.awaited);
+        if self.is_catching_up() {
+            return Ok(());
+        }
+        let mut notes = std::mem::take(&mut self.files.notes);
+        notes.extend((!awaited.is_empty()).then_some(FileNote::Awaited(awaited)));
+        // The reference run has no races.
+        if self.id().is_none() { Ok(()) } else { self.backend()?.issue(Statement::Files(notes)) }
+    }
+}
