@@ -140,6 +140,14 @@ def follow(thing: Any, steps: Iterable[Step], describe: Describe = describe) -> 
     return thing
 
 
+def child_at(rows: Sequence[Row], path: Path) -> int | str | bytes | None:
+    """The number of the row, or the value of the atom, to which a path leads; or else None."""
+    child: int | str | bytes | None = 0
+    for step in path:
+        child = rows[child].children.get(step) if isinstance(child, int) else None
+    return child
+
+
 def show(path: Path) -> str:
     """A path as Python would spell it, as far as it can."""
     return "".join(map(_show_step, path)).removeprefix(".")

@@ -13,7 +13,7 @@ from importlib.machinery import ModuleSpec
 from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
-from stencil._capture.origin import PACKAGE_FOLDER, TOOLS, is_listed
+from stencil._capture.origin import PACKAGE_FOLDER, TOOLS, is_listed, is_users
 from stencil._driver import compilers
 
 Summary = str | tuple[str, str]
@@ -33,7 +33,7 @@ _DEPTH_MAX = 4
 as_imported: dict[str, Summaries] = {}
 """By the name of a module. It lacks those that the script may have changed before this was loaded."""
 first_values: dict[str, dict[str, Any]] = {}
-"""The variables that each module of any other package had, if it was imported after this."""
+"""The variables that each module of any other package had after its import, or else after this one's."""
 
 
 def is_compared(module: str) -> bool:
@@ -88,8 +88,7 @@ def watch() -> None:
     frame: FrameType | None = sys._getframe()
     while frame and _has_only_imported(frame):
         frame = frame.f_back
-    if frame is None:
-        _note([*sys.modules])
+    _note([it for it in sys.modules if frame is None or not is_listed(it)])
 
 
 def _has_only_imported(frame: FrameType) -> bool:
@@ -120,9 +119,11 @@ def _has_only_imported(frame: FrameType) -> bool:
 
 
 def _note(names: Iterable[str]) -> None:
-    for name in filter(is_compared, names):
-        if type(module := sys.modules.get(name)) is ModuleType:
+    for name in names:
+        if type(module := sys.modules.get(name)) is ModuleType and is_compared(name):
             as_imported[name] = summaries(module)
+        elif type(module) is ModuleType and not is_listed(name) and not is_users(module):
+            first_values[name] = dict(vars(module))
 
 
 class _Finder:
@@ -159,7 +160,7 @@ class _WatchedSpec(ModuleSpec):
             return
         super().__setattr__("__class__", ModuleSpec)
         if not is_listed(self.name):
-            first_values[self.name] = dict(getattr(sys.modules.get(self.name), "__dict__", {}))
+            _note([self.name])
         elif (before := _Finder.before) is not None:
             _Finder.before = None
             _note(sys.modules.keys() - before)

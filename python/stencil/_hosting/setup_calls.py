@@ -7,9 +7,10 @@ from typing import Any, NamedTuple
 
 from stencil._capture import fortran
 from stencil._capture.origin import SHIPPED
+from stencil._capture.packages.messages import Names
 from stencil._capture.restoring import Unpickler
 from stencil._hosting import noting
-from stencil._hosting.packages.adopting import Names, Packages
+from stencil._hosting.packages.adopting import Packages
 from stencil._hosting.packages.states import State
 from stencil._hosting.setting_up import Launched
 

@@ -55,8 +55,7 @@ def call(name: str, function: Callable[[], object], earlier: Sequence[Setup], sh
 
     pickler = _alone(function, Reach(located=changes.located), ship)
     addresses = mapped.addresses([*pickler.trace, *map(after.value, made)], opened | {os.getpid()})
-    of_compiled = after.rows_of(after.compiled)
-    compared = [it for it in made if it[0] not in of_compiled or not after.is_private(it)]
+    compared = [it for it in made if it[0] not in after.stateful or not after.is_private(it)]
     digest = pickler.digest(function)[0]
     key = hashlib.sha256(digest + sent).digest()
     parts = key, sent, expectation(after, compared), tuple(dict(after.modules)), addresses
@@ -67,7 +66,7 @@ def call(name: str, function: Callable[[], object], earlier: Sequence[Setup], sh
 def _state(survey: Survey, unsent: set[Place], is_sent_again: Callable[[Any], bool]) -> SetUp:
     partners = pairing.after_sending(survey.table, survey.partners, unsent, is_sent_again)
     return SetUp(
-        frozenset(survey.packages), frozenset(survey.builtins), partners, survey.table.things
+        frozenset(survey.packages), frozenset(survey.builtins), partners, [*survey.table.things]
     )
 
 

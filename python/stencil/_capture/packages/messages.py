@@ -1,5 +1,7 @@
 """What a driver tells its hosts about installed packages."""
 
+import hashlib
+import io
 import pickle
 import zlib
 from collections.abc import Callable, Collection, Iterable
@@ -8,7 +10,11 @@ from typing import Any, NamedTuple
 from stencil._capture.descriptions import ATTRIBUTE, CELL, Step
 from stencil._capture.packages import view
 from stencil._capture.packages.assigning import OWN
+from stencil._capture.scratch import EVERY_VARIABLE
 from stencil._capture.table import Path, Row, Table, show
+
+Names = Collection[tuple[str, str]]
+"""The variables that are declared to be scratch, each after the name of its module."""
 
 finders: list[Callable[[Path], Any]] = []
 """While a host loads a snapshot, the last of these gives its own object at a path."""
@@ -20,9 +26,9 @@ class Scope(NamedTuple):
     modules: tuple[str, ...]
     """Those to import, in order."""
     fresh: bytes
-    """The `packed` rows of a fresh import of them."""
-    excused: tuple[Path, ...]
-    """The paths at which the driver or a second fresh import differs from those rows."""
+    """The `concealed` rows of a fresh import of them, `packed`."""
+    excused: bytes
+    """The packed paths at which the driver or a second fresh import differs from those rows."""
     barred: tuple[str, ...]
     """The other packages that the driver has loaded, and may have changed."""
     declared: tuple[Path, ...]
@@ -43,13 +49,17 @@ def find(path: bytes) -> Any:
     return finders[-1](unpacked(path))
 
 
-def packed(data: Any) -> bytes:
+def pickled(data: Any) -> bytes:
     """Plain data as bytes, which do not show which equal parts of it are one object."""
-    chunks: list[bytes] = []
-    pickler = pickle.Pickler(_Writer(chunks.append), 4)
+    pickler = pickle.Pickler(out := io.BytesIO(), 4)
     pickler.fast = True
     pickler.dump(data)
-    return zlib.compress(b"".join(chunks), 1)
+    return out.getvalue()
+
+
+def packed(data: Any) -> bytes:
+    """The same, compressed."""
+    return zlib.compress(pickled(data), 1)
 
 
 def unpacked(data: bytes) -> Any:
@@ -57,24 +67,41 @@ def unpacked(data: bytes) -> Any:
     return pickle.loads(zlib.decompress(data))
 
 
-class _Writer(NamedTuple):
-    write: Callable[[Any], object]
+def concealed(rows: Iterable[Row]) -> list[Row]:
+    """Rows with digests for their data. A job logs them, and an import may have read a secret."""
+    return [
+        Row(
+            kind,
+            digest(own),
+            {at: it if type(it) is int else digest(it) for at, it in held.items()},
+        )
+        for kind, own, held in rows
+    ]
 
 
-def shown(holder: Any, step: Step, value: tuple[Any, ...]) -> list[Any]:
-    """What to compare of a place that holds `value`, or nothing."""
-    return [repr(view.describe(holder).own)] if step == OWN else [*value]
+def digest(data: Any) -> bytes:
+    """What `concealed` shows of plain data."""
+    return hashlib.blake2b(ascii(data).encode(), digest_size=8).digest()
 
 
-def parents(module: str) -> list[str]:
-    """The name of a module, and those of the packages around it."""
-    return [module.rsplit(".", at)[0] for at in range(module.count(".") + 1)]
+def overlapping(paths: Iterable[Path]) -> Callable[[Path], bool]:
+    """A test of whether a path is one of these, leads to one, or leads through one."""
+    whole = {*paths}
+    starts = {it[:end] for it in whole for end in range(len(it) + 1)}
+    return lambda path: path in starts or any(path[:end] in whole for end in range(len(path)))
+
+
+def shown(holder: Any, step: Step, children: dict[Step, Any]) -> list[Any]:
+    """What to compare of one place in an object that has these children."""
+    if step == OWN:
+        return [repr(view.describe(holder).own)]
+    return [children[step]] if step in children else []
 
 
 def copies(values: Iterable[Any], own: Collection[int]) -> Table:
     """The table by which `values` are compared with their copies in another process."""
     table = Table({str(at): it for at, it in enumerate(values)}, view.copied_part(own))
-    table.rows[:] = (
+    table.rows = concealed(
         Row("", None, {}) if id(thing) in own or view.is_stream(thing) else row
         for thing, row in zip(table.things, table.rows, strict=True)
     )
@@ -87,7 +114,14 @@ def name_of(path: Path) -> str:
     return show(path[: variables[-1] + 1])
 
 
-def is_left_out(path: Path, declared: Iterable[tuple[str, str]]) -> bool:
+def is_scratch(path: Path, declared: Names) -> bool:
+    """Whether it `is_left_out`, or lies in a module or a package that is declared as a whole."""
+    module = path[0][1]
+    around = (module.rsplit(".", at)[0] for at in range(module.count(".") + 1))
+    return any((it, EVERY_VARIABLE) in declared for it in around) or is_left_out(path, declared)
+
+
+def is_left_out(path: Path, declared: Names) -> bool:
     """Whether the script has said by name that each process keeps its own of what lies there."""
     names = [name for _, name in declared if "." in name]
     return bool(names) and f"{show(path)}.".startswith(

@@ -16,17 +16,14 @@ from stencil._capture.guards import are_equal
 from stencil._capture.introspect import ABSENT
 from stencil._capture.packages import assigning, messages, view
 from stencil._capture.packages.assigning import Contents, Edit
-from stencil._capture.packages.messages import Expected, Scope
-from stencil._capture.scratch import EVERY_VARIABLE
-from stencil._capture.table import Path, Row, differences
+from stencil._capture.packages.messages import Expected, Names, Scope
+from stencil._capture.table import Path, Row, child_at, differences
 from stencil._hosting.admission import Outdated
 from stencil._hosting.effects import refuse
 from stencil._hosting.packages.imports import Imports
 from stencil._hosting.packages.states import Known, State, States
 from stencil.errors import BadInput
 
-Names = Collection[tuple[str, str]]
-"""The variables that are declared to be scratch, each after the name of its module."""
 Variable = tuple[Any, str, Any]
 """A module or class of a listed library, a name in it, and the value there."""
 
@@ -45,13 +42,7 @@ class Needs(NamedTuple):
 
     def is_free(self, known: Known) -> bool:
         """Whether tasks may change this object."""
-        modules = messages.parents(known.path[0][1])
-        is_in_module = any((it, EVERY_VARIABLE) in self.names for it in modules)
-        return (
-            is_in_module
-            or id(known.thing) in self.declared
-            or messages.is_left_out(known.path, self.names)
-        )
+        return id(known.thing) in self.declared or messages.is_scratch(known.path, self.names)
 
 
 class Finder:
@@ -89,15 +80,14 @@ class Finder:
         holders, kept = [self(it[:-1]) for it in places], {id(self(it)) for it in paths}
 
         def check() -> None:
-            held = {
-                id(it): assigning.contents(it) for it in {id(it): it for it in holders}.values()
-            }
+            held = {key: assigning.contents(self.found[key]) for key in {*map(id, holders)}}
             steps = zip(holders, (it[-1] for it in places), strict=True)
-            found = [messages.shown(it, step, _at(held[id(it)], step)) for it, step in steps]
+            found = [messages.shown(it, step, held[id(it)]) for it, step in steps]
+            numbers = {messages.digest(value_of(it)) for it in own}
             unlike = differences(rows, messages.copies(found, kept).rows)
-            unlike = [it for it in unlike if _child(rows, it) not in map(value_of, own)]
+            unlike = [it for it in unlike if child_at(rows, it) not in numbers]
             whole = [(*places[int(it[0][1])], *it[2:]) for it in unlike]
-            if whole := [it for it in whole if not _is_declared(it, names)]:
+            if whole := [it for it in whole if not messages.is_scratch(it, names)]:
                 _refuse_differences(whole)
 
         return check
@@ -147,10 +137,14 @@ class Packages:
             self.switch(State())
             rows: list[Row] = messages.unpacked(scope.fresh)
             self._imports.loading(functools.partial(_import_all, scope.modules, rows[0]))
-            self._unlike[scope.fresh] = differences(rows, self.learn(scope.modules))
+            ours = messages.concealed(self.learn(scope.modules))
+            self._unlike[scope.fresh] = differences(rows, ours)
         for path in self._unlike[scope.fresh]:
-            is_excused = any(path[: len(it)] == it[: len(path)] for it in scope.excused)
-            if is_excused or path in self._own or _is_declared(path, names):
+            if (
+                path in self._own
+                or _excuses(scope.excused)(path)
+                or messages.is_scratch(path, names)
+            ):
                 continue
             if path[0][1] in old:
                 raise Outdated
@@ -257,6 +251,11 @@ class Packages:
         return result
 
 
+@functools.lru_cache(maxsize=16)
+def _excuses(paths: bytes) -> Callable[[Path], bool]:
+    return messages.overlapping(messages.unpacked(paths))
+
+
 def _import_all(modules: Iterable[str], fresh: Row) -> None:
     for name in modules:
         with suppress(*() if (ATTRIBUTE, name) in fresh.children else (Exception, SystemExit)):
@@ -266,22 +265,6 @@ def _import_all(modules: Iterable[str], fresh: Row) -> None:
 def _owner(module: str, kind: str) -> Any:
     found = importlib.import_module(module)
     return getattr(found, kind) if kind else found
-
-
-def _at(held: Contents, step: Any) -> tuple[Any, ...]:
-    return (held[step],) if step in held else ()
-
-
-def _child(rows: list[Row], path: Path) -> Any:
-    child: Any = 0
-    for step in path:
-        child = rows[child].children.get(step)
-    return child
-
-
-def _is_declared(path: Path, names: Names) -> bool:
-    is_in_module = any((it, EVERY_VARIABLE) in names for it in messages.parents(path[0][1]))
-    return is_in_module or messages.is_left_out(path, names)
 
 
 def _refuse_differences(paths: Iterable[Path]) -> NoReturn:

@@ -34,7 +34,7 @@ class Changes:
     """
 
     def __init__(self, survey: Survey, packages: Collection[str], words: Collection[str]) -> None:
-        self.survey = survey
+        self.survey, self._version = survey, survey.updates
         self._may_import = len(survey.modules) > 1 or not COMPUTED_IMPORTS.isdisjoint(words)
         self._packages = {*packages, *survey.packages}
         libraries = listed.libraries(self._packages)
@@ -49,11 +49,11 @@ class Changes:
         self._unpicklable = self._unpicklable_among(paths.keys() - cached)
         partial = {paths[it][0][1].partition(".")[0] for it in self._unpicklable}
         # A private variable may say that something has been made which only this process has.
-        self._guarded = survey.rows_of(survey.compiled | partial) if paths else set()
+        self._guarded = survey.stateful | survey.rows_of(partial) if paths else set()
         flags = {it for it in paths.keys() - cached if it[0] in self._guarded}
         self.unsent = (self._unpicklable | {*filter(survey.is_private, flags)}) - self.left_out
         self._sent = [it for it in paths if it not in self.unsent and it not in self.left_out]
-        self._spare = cached | {it for it in self._sent if self._is_unstable(it)}
+        self._spare = cached | {it for it in self._sent if survey.is_unstable(it)}
         """These differ from run to run of one script."""
 
     @property
@@ -73,7 +73,7 @@ class Changes:
 
     def guard(self, guards: Guards) -> None:
         """Guards all that this was made from."""
-        guards.returns(self.survey, self.survey.guards.hold, True)
+        guards.returns(self.survey, self.survey.version, self._version)
         listed.guard(self._packages, guards)
         if self._may_import:
             guards.returns(sys, sys.modules.__len__, len(sys.modules))
@@ -107,8 +107,8 @@ class Changes:
             tops = (it for it in [*sys.modules.items()] if "." not in it[0])
             barred = {name for name, it in tops if is_installed(name, it)} - survey.packages
         declared = [it.path for key, it in survey.partners.items() if key in scratch.objects]
-        modules, excused = tuple(dict(survey.modules)), tuple(sorted(survey.excused, key=repr))
-        return Scope(modules, survey.fresh, excused, tuple(sorted(barred)), tuple(declared))
+        modules = tuple(dict(survey.modules))
+        return Scope(modules, survey.fresh, survey.excused, tuple(sorted(barred)), tuple(declared))
 
     def can_be_shared(self, captured: Iterable[Any]) -> bool:
         """Whether another kernel's copy of the same edits would do for one that has `captured`."""
@@ -134,7 +134,7 @@ class Changes:
         """Returns the differences that a host's set-up calls may make too."""
         survey = self.survey
         unsent = (it for it in survey.differences if it in self.unsent)
-        left = [it for it in unsent if not (self._is_declared(it) or self._is_unstable(it))]
+        left = [it for it in unsent if not (self._is_declared(it) or survey.is_unstable(it))]
         if not (new := [it for it in left if survey.key(it) not in survey.set_up.unsent]):
             return left
         names, declaration = messages.remedy(map(survey.path, new))
@@ -188,16 +188,10 @@ class Changes:
         values = self.survey.value(place)
         return any(type(it) not in ATOMS and id(it) not in self.survey.partners for it in values)
 
-    def _is_unstable(self, place: Place) -> bool:
-        path = self.survey.path(place)[: -1 if place[1] == OWN else None]
-        return any(path[: len(it)] == it[: len(path)] for it in self.survey.unstable)
-
     def _is_declared(self, place: Place) -> bool:
         """Whether it lies in a module or an object that is scratch, or holds such an object."""
-        table, module = self.survey.table, self.survey.path(place)[0][1]
-        if any(
-            (it, scratch.EVERY_VARIABLE) in scratch.variables for it in messages.parents(module)
-        ):
+        table = self.survey.table
+        if messages.is_scratch(self.survey.path(place), scratch.variables):
             return True
         numbers = (table.numbers.get(key) for key in scratch.objects)
         roots = [it for it in numbers if it and not isinstance(table.things[it], ModuleType)]
@@ -279,8 +273,7 @@ def expectation(survey: Survey, places: list[Place]) -> bytes:
         return b""
     things = survey.table.things
     values = [
-        messages.shown(things[number], step, survey.value((number, step)))
-        for number, step in places
+        messages.shown(things[number], step, survey.children(number)) for number, step in places
     ]
     table = messages.copies(values, survey.partners)
     own = tuple(survey.partners[id(it)].path for it in table.things if id(it) in survey.partners)

@@ -66,7 +66,9 @@ def with_import(
         if own:
             now = references(table, ours)
             children |= {step: now[step] for step in now if (theirs, step) in own}
-            if (theirs, OWN) in own:
+            # If imports differ only in the order of its keys, other keys are the script's doing.
+            has_own_keys = any((theirs, step) in own for step in held.keys() - now)
+            if (theirs, OWN) in own and (has_own_keys or now.keys() == held.keys()):
                 data = table.rows[ours].own
                 children = {step: children.get(step, it) for step, it in now.items()}
         found[ids[theirs]] = Partner(paths[ours], data, children)

@@ -4,24 +4,28 @@ import builtins
 import ctypes
 import functools
 import sys
+from collections import defaultdict
 from collections.abc import Collection, Iterator
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from stencil._capture import code_names, fortran
-from stencil._capture.descriptions import ATTRIBUTE, Description, namespace
+from stencil._capture.descriptions import ATOMS, ATTRIBUTE, Description, Step, namespace, value_of
 from stencil._capture.guards import Guards
 from stencil._capture.interrupts import WeakValues
 from stencil._capture.origin import is_listed, is_users
 from stencil._capture.packages import fresh, messages, view
-from stencil._capture.packages.assigning import OWN
-from stencil._capture.table import Path, Row, Table, differences
+from stencil._capture.packages.assigning import OWN, can_refill, changed_steps
+from stencil._capture.table import Path, Row, Table, child_at, differences
 from stencil._driver import listed_imports
 from stencil._shipping.packages import pairing
 from stencil._shipping.packages.pairing import Partners, Place
 
 COMPUTED_IMPORTS = frozenset({"import_module", "__import__"})
 _ONLY_BUILTINS = [Row("", None, {(ATTRIBUTE, "builtins"): 1}), Row("module", "builtins", {})]
+_HANDLES = frozenset({"getpid", "O_RDONLY", "O_WRONLY", "O_RDWR"})
 _HASH_SEEDS = 6
 """How many fresh imports are tried before an order counts as the script's choice."""
 
@@ -42,7 +46,7 @@ NOTHING_SET_UP = SetUp()
 
 
 class Survey:
-    """Some packages and all that they refer to, at one moment. It lasts while its guards hold."""
+    """Some packages and all that they refer to, at one moment."""
 
     def __init__(
         self, packages: Collection[str], names: Collection[str], set_up: SetUp, is_after_call: bool
@@ -51,30 +55,56 @@ class Survey:
         self.packages, self.builtins = {*packages, *set_up.packages}, {*names, *set_up.builtins}
         self.words: set[str] = set()
         """The names that the code of those packages uses."""
-        self.guards = Guards()
+        self._guards, self._with_handles = Guards(), set[str]()
         self.set_up, self._enters_all = set_up, is_after_call
         self.table = self._reach()
-        for thing in self.table.things[1:]:
-            if self._is_entered(thing):
-                view.guard(thing, self.guards)
         self.public = view.public_rows(self.table.rows)
         """The rows of the objects to which a path of public names leads."""
         self.fresh = b""
         """The packed rows of a fresh import, unless every module has a partner already."""
-        self.excused: set[Path] = {((ATTRIBUTE, "builtins"),)}
-        """The paths at which a host may differ from those."""
-        self.unstable: set[Path] = set()
-        """Those at which two fresh imports differ."""
+        self.excused = b""
+        """The packed paths at which a host may differ from those."""
+        self._imported = _ONLY_BUILTINS
+        self._is_unstable = messages.overlapping(())
         modules = (id(it) for it in self.table.things[0].values())
         if is_after_call or all(it in set_up.partners for it in modules):
             self.partners, self.differences = pairing.compare(self.table, set_up.partners)
         else:
             self._compare_with_import()
+        self.updates = 0
+        """How often it has taken in new values. It is negative once that was not enough."""
+        self._guarded = defaultdict[int, set[int]](set)
+        """By the id of a guard's subject, the rows that it guards."""
+        self._guarded[id(sys.modules)].add(0)
+        for package in self.packages:
+            self._guards.entry(sys.modules, package)
+        for number in range(1, len(self.table.rows)):
+            self._guard(number, self._guards)
+        self._of_updated: dict[int, Guards] = {}
+        """The rows that have changed have guards of their own, which each update replaces."""
+
+    def version(self) -> int:
+        """Brings it up to date if it can, and returns `updates`."""
+        if self.updates < 0:
+            return self.updates
+        numbers = {at for at, it in self._of_updated.items() if not it.hold()}
+        if not (holds := self._guards.hold()) or numbers:
+            count, self.updates = self.updates, -1
+            numbers.update(
+                *(self._guarded[id(it)] for it in (() if holds else self._guards.take_broken()))
+            )
+            if all(map(self._update, numbers)):
+                self.updates = count + 1
+        return self.updates
+
+    def is_unstable(self, place: Place) -> bool:
+        """Whether two fresh imports differ there."""
+        return self._is_unstable(self.path(place)[: -1 if place[1] == OWN else None])
 
     def value(self, place: Place) -> tuple[Any, ...]:
         """What the driver has at a place, or nothing."""
         number, step = place
-        return (self._children(number)[step],) if step in self._children(number) else ()
+        return (self.children(number)[step],) if step in self.children(number) else ()
 
     def path(self, place: Place) -> Path:
         """Where a host finds a place."""
@@ -92,27 +122,94 @@ class Survey:
         """Whether only a private name leads there."""
         return place[0] not in self.public or not view.is_public(place[1])
 
-    def rows_of(self, packages: Collection[str]) -> set[int]:
-        """Those of all that the modules of these packages hold, short of other modules."""
+    def rows_of(self, names: Collection[str]) -> set[int]:
+        """Those of all that these modules or packages hold, short of other modules."""
         roots = self.table.rows[0].children.items()
-        modules = [int(it) for (_, name), it in roots if name.partition(".")[0] in packages]
+        modules = [
+            int(it) for (_, name), it in roots if name in names or name.partition(".")[0] in names
+        ]
         things = self.table.things
         return self.table.reached_from(
             modules, lambda _, it: not isinstance(things[it], ModuleType)
         )
 
     @functools.cached_property
-    def compiled(self) -> set[str]:
-        """The packages that have compiled code, or hold a library or a module that has."""
-        found = {at for at, it in enumerate(self.table.things) if _is_compiled_code(it)}
-        holders = self.table.holders() if found else []
-        found |= {holder for at in found for holder, _ in holders[at]}
-        return {it for it in self.packages if found and not found.isdisjoint(self.rows_of([it]))}
+    def stateful(self) -> set[int]:
+        """The rows whose objects may stand for state that lies outside Python.
 
-    def _children(self, number: int) -> dict[Any, Any]:
+        They are those of packages that have compiled code or hold a module that has, and those of
+        modules that use raw descriptors or the process's id.
+        """
+        found = {at for at, it in enumerate(self.table.things) if _is_compiled_code(it)}
+        found |= {holder for at in found for holder, _ in self._holders[at]}
+        packages = (self.rows_of([it]) for it in self.packages if found)
+        return self.rows_of(self._with_handles).union(*(it for it in packages if it & found))
+
+    @functools.cached_property
+    def _holders(self) -> list[list[Place]]:
+        return self.table.holders()
+
+    def children(self, number: int) -> dict[Step, Any]:
+        """What the object of a row holds."""
         if number not in self._held:
             self._held[number] = dict(self._described[id(self.table.things[number])][1].children)
         return self._held[number]
+
+    def _guard(self, number: int, guards: Guards) -> None:
+        thing = self.table.things[number]
+        # The pickler guards the arrays that it copies.
+        is_copied = type(thing) is np.ndarray and not thing.dtype.hasobject
+        if self._is_entered(thing) and (not is_copied or id(thing) in self.partners):
+            for subject in view.guard(thing, guards):
+                self._guarded[id(subject)].add(number)
+
+    def _update(self, number: int) -> bool:
+        """Takes in new numbers, strings and arrays, if a new survey would find the same differences.
+
+        So a clock that the script sets at every step does not cost a walk through every package.
+        """
+        thing, row = self.table.things[number], self.table.rows[number]
+        if not number:
+            return False
+        old = self.children(number)
+        del self._described[id(thing)], self._held[number]
+        own, children = self._describe(thing)
+        self._of_updated[number] = Guards()
+        self._guard(number, self._of_updated[number])
+        if own != row.own:
+            is_refilled = type(thing) is np.ndarray and can_refill(thing, row.own, own)
+            if not is_refilled or self.partners[id(thing)].own in (own, row.own):
+                return False
+            self.table.rows[number] = row._replace(own=own)
+        steps = changed_steps(old, new := dict(children))
+        return old.keys() == new.keys() and all(
+            self._replace((number, it), old[it], new[it]) for it in steps
+        )
+
+    def _replace(self, place: Place, old: Any, new: Any) -> bool:
+        table, (number, step), kind = self.table, place, type(new)
+        is_leaf = kind in ATOMS or kind is np.ndarray
+        if kind is not type(old) or not is_leaf or place not in self.differences:
+            return False
+        child, first = table.rows[number].children[step], child_at(self._imported, self.path(place))
+        if kind in ATOMS and not view.has_identity(new):
+            table.rows[number].children[step] = value = value_of(new)
+            partner = self.partners[id(table.things[number])]
+            return type(child) is not int and value != partner.children.get(step)
+        own, held = view.describe(new)
+        twin = self._imported[first] if type(first) is int else Row("", None, {})
+        can_pair = twin.kind == kind.__name__ and (
+            twin.own == own or can_refill(new, twin.own, own)
+        )
+        if held or can_pair or id(old) in self.partners or id(new) in table.numbers:
+            return False
+        if type(child) is not int or len(self._holders[child]) > 1:
+            return False
+        del table.numbers[id(old)]
+        self._described.pop(id(old), None)
+        table.things[child], table.numbers[id(new)] = new, child
+        table.rows[child] = Row(kind.__name__, own, {})
+        return True
 
     def _reach(self) -> Table:
         """Each walk may find more packages, all of whose modules the next one then starts from."""
@@ -125,8 +222,6 @@ class Survey:
             table = view.table_of(view.modules_named(dict(self.modules)), self._describe)
             self.builtins |= changed_builtins().keys() & self.words
             if (packages, names) == (self.packages, self.builtins):
-                for package in packages:
-                    self.guards.entry(sys.modules, package)
                 return table
 
     def _is_entered(self, thing: Any) -> bool:
@@ -153,27 +248,30 @@ class Survey:
             yield (module := str(thing.__globals__.get("__name__")))
             if not is_listed(module):
                 self.words |= (words := _words(thing.__code__))
+                self._with_handles.update([module] if words & _HANDLES else ())
                 yield from _imported_by(thing.__code__, words)
 
     def _compare_with_import(self) -> None:
         is_bare = len(self.modules) == 1
-        rows = _ONLY_BUILTINS if is_bare else fresh.rows(self.modules, 0)
+        self._imported = rows = _ONLY_BUILTINS if is_bare else fresh.rows(self.modules, 0)
         self._pair(rows, set())
         if is_bare:
             return
-        self.fresh = messages.packed(rows)
-        self.excused.update(found := differences(rows, self.table.rows))
-        unstable: set[Place] = set()
+        found, paths, places = differences(rows, self.table.rows), set[Path](), set[Place]()
         for seed in range(1, _HASH_SEEDS if found else 1):
             other = fresh.rows(self.modules, seed)
-            if paths := differences(rows, other):
-                self.unstable.update(paths)
-                unstable |= pairing.unstable(rows, other)
-                self._pair(rows, self._of_the_process(rows, unstable))
-            if not any(map(self._is_reordered, {number for number, _ in self.differences})):
+            if not paths.issuperset(unlike := differences(rows, other)):
+                paths.update(unlike)
+                places |= pairing.unstable(rows, other)
+                self._is_unstable = messages.overlapping(it for it in paths if not _is_assigned(it))
+                self._pair(rows, self._of_the_process(rows, places))
+            doubtful = {it[0] for it in self.differences if not self.is_unstable(it)}
+            if not any(map(self._is_reordered, doubtful)):
                 break
-        self.excused |= self.unstable
-        self.unstable = {it for it in self.unstable if not _is_assigned(it)}
+        self.fresh = messages.packed(messages.concealed(rows))
+        self.excused = messages.packed(
+            sorted({((ATTRIBUTE, "builtins"),), *found, *paths}, key=repr)
+        )
 
     def _pair(self, rows: list[Row], own: set[Place]) -> None:
         partners = pairing.with_import(self.table, rows, own, self.set_up.partners)
@@ -204,7 +302,7 @@ def survey(packages: Collection[str], words: Collection[str], set_up: SetUp) -> 
     """A current survey for code that refers to these packages, and has these words."""
     unlisted = frozenset(it for it in packages if it and not is_listed(it))
     key = unlisted, frozenset(changed_builtins()).intersection(words), id(set_up)
-    if (found := _surveys.get(key)) is None or not found.guards.hold():
+    if (found := _surveys.get(key)) is None or found.version() < 0:
         found = _surveys[key] = Survey(*key[:2], set_up, is_after_call=False)
     return found
 
