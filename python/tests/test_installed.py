@@ -1,12 +1,12 @@
 """A laboratory's installed model sees what the script has set in it, or the job is refused."""
 
-import os
+import re
 import subprocess
-import sys
 import sysconfig
 
 import pytest
-from support import Cluster, run
+from laboratory import Laboratory
+from support import Cluster
 
 CONSTANTS = """
 import types
@@ -121,19 +121,23 @@ def lab(tmp_path):
     """Runs a script beside packages that count as installed, and returns its errors."""
 
     def run_script(text, code=0, **packages):
-        (tmp_path / "site-packages").mkdir(exist_ok=True)
-        for name, source in {"constants": CONSTANTS, "ocean": OCEAN, **packages}.items():
-            (tmp_path / f"site-packages/{name}.py").write_text(source)
         (tmp_path / "run.json").write_text('{"cfl": 7.0}')
-        (tmp_path / "model.py").write_text(text)
-        variables = os.environ | {"PYTHONPATH": str(tmp_path / "site-packages")}
-        return run("run", "model.py", "--reference", cwd=tmp_path, env=variables, code=code)[1]
+        packages = {"constants": CONSTANTS, "ocean": OCEAN, **packages}
+        return Laboratory(tmp_path, **packages).run(text, code)[1]
 
     return run_script
 
 
 def script(lines):
     return SCRIPT.format("\n".join(f"    {line}\n    compare()" for line in lines))
+
+
+def assert_refused_until_declared(lab, text, name, **packages):
+    """The refusal must name a variable, and the declaration that it offers must mend the script."""
+    errors = lab(text, code=2, **packages)
+    assert f"`{name}`" in errors and "job.setup" in errors, errors
+    declaration = re.search(r"stencil\.scratch\(.*\)", errors)[0]
+    lab(f"import stencil, {name.partition('.')[0]}; {declaration}\n{text}", **packages)
 
 
 @pytest.mark.parametrize("kind", SETTINGS)
@@ -145,12 +149,13 @@ def test_what_the_script_sets_travels(lab, kind):
     "line", ["ocean.reader = open('run.json', 'rb')", "ocean.open_forcing('run.json')"]
 )
 def test_the_use_of_what_cannot_travel_is_refused(lab, line):
-    errors = lab(script([line]), code=1)
+    errors = lab(script([line]), code=2)
     assert "`ocean.reader`" in errors and "job.setup" in errors, errors
 
 
-def test_what_cannot_travel_is_no_obstacle_if_no_task_uses_it(lab):
-    lab(script(["ocean.log = ocean.MIXED['log'] = open('run.json', 'rb'); ocean.cfl = 2.0"]))
+def test_what_cannot_travel_is_no_obstacle_once_it_is_declared(lab):
+    text = script(["ocean.log = ocean.MIXED['log'] = open('run.json', 'rb'); ocean.cfl = 2.0"])
+    assert_refused_until_declared(lab, text, "ocean.log")
 
 
 PRESETS = """
@@ -162,7 +167,7 @@ class Scale:
 class Shift:
     def __call__(self, t): return t + 1
 class Locked(Scale):
-    def __init__(self): self.lock = threading.Lock()
+    def __init__(self): self.lock, self.turns = threading.Lock(), (it for it in ())
 earth, mars, UPWIND, CENTRED = Planet(9.0), Planet(4.0), object(), object()
 body, scheme, HOOKS, STAGES = earth, UPWIND, {}, []
 def register(name, hook): HOOKS[name] = hook
@@ -204,13 +209,13 @@ def test_a_preset_may_be_a_dictionary_or_a_list(lab):
 
 @pytest.mark.parametrize("line", ["STAGES.append(ocean.Locked())", "HOOKS['a'] = ocean.Locked()"])
 def test_the_use_of_an_added_item_that_cannot_travel_is_refused(lab, line):
-    assert "job.setup" in lab(script([f"ocean.{line}"]), code=1, ocean=PRESETS)
+    assert "job.setup" in lab(script([f"ocean.{line}"]), code=2, ocean=PRESETS)
 
 
 def test_an_item_that_cannot_travel_is_refused_in_an_inherited_list_too(lab):
     lines = ["self = ocean.Model(); self.STAGES.append(ocean.Locked())"]
     model = f"{PRESETS}class Model:\n    STAGES = STAGES"
-    assert "job.setup" in lab(script(lines), code=1, ocean=model)
+    assert "job.setup" in lab(script(lines), code=2, ocean=model)
 
 
 PIPELINE = f"""{PRESETS}
@@ -225,7 +230,7 @@ def stages(): return STAGES
 )
 def test_and_in_a_list_that_goes_by_another_name(lab, alias):
     lines = [f"{alias}.append(ocean.Locked())"]
-    assert "job.setup" in lab(script(lines), code=1, ocean=PIPELINE)
+    assert "job.setup" in lab(script(lines), code=2, ocean=PIPELINE)
 
 
 @pytest.mark.parametrize(
@@ -259,7 +264,8 @@ with stencil.Job() as job:
 
 
 def test_a_package_may_work_in_a_tuple_that_the_kernel_captures(lab):
-    lab(CAPTURING, ocean=WORKSPACE)
+    assert "stencil.scratch(ocean)" in lab(CAPTURING, code=1, ocean=WORKSPACE)
+    lab(f"import ocean, stencil; stencil.scratch(ocean){CAPTURING}", ocean=WORKSPACE)
 
 
 PRINTED_ALIKE = """
@@ -303,40 +309,11 @@ def test_the_script_may_change_the_sign_of_a_packages_nan(lab, helper):
     lab(text.replace("ocean.step(2.0)", f"{helper}ocean.step(ocean.FILL and 2.0)"), ocean=model)
 
 
-ASKING = """
-import collections.abc as abc, io, threading
-held = None
-def shape(it):
-    match it:
-        case list() | dict(): return 1
-        case [*_] | {}: return 2
-    return 0
-def step(t):
-    kinds = list, dict, str, io.IOBase, type(threading.Lock()), abc.Iterable, abc.Hashable
-    answers = [*(isinstance(held, it) for it in kinds), callable(held), shape(held)]
-    return float(sum(it << at for at, it in enumerate(answers)))
-"""
-
-
-def test_what_cannot_travel_is_still_of_its_class(lab):
-    values = "[lock]", "{1: lock}", "lock", "open('run.json', 'rb')", "(lock,)", "lock.acquire"
-    text = script(f"ocean.held = {it}" for it in values)
-    lab(f"import threading; lock = threading.Lock(){text}", ocean=ASKING)
-
-
-def test_nor_is_it_taken_for_a_number(lab):
-    model = ASKING.replace("io, threading", "io, threading, typing").replace(
-        "kinds = list,", "kinds = typing.SupportsFloat, typing.SupportsIndex, list,"
-    )
-    text = script(["ocean.held = [open('run.json', 'rb')]"])
-    # Before Python 3.12, such a test asks the object for the method, which is refused.
-    is_refused = sys.version_info < (3, 12)
-    assert ("`ocean.held`" in lab(text, code=int(is_refused), ocean=model)) == is_refused
-
-
-def test_and_if_that_is_the_scripts_own_it_cannot_be_asked(lab):
-    text = script(["ocean.held = Logs([open('run.json', 'rb')])"])
-    assert "`ocean.held`" in lab(f"class Logs(list): pass{text}", code=1, ocean=ASKING)
+@pytest.mark.parametrize("held", ["file", "[file]", "Logs([file])"])
+def test_no_stand_in_takes_the_place_of_what_cannot_travel(lab, held):
+    lines = [f"class Logs(list): pass\n    file = open('run.json', 'rb'); ocean.held = {held}"]
+    model = "held = None\ndef step(t): return float(len(type(held).__name__) + bool(held))"
+    assert "`ocean.held`" in lab(script(lines), code=2, ocean=model)
 
 
 TIMERS = """
@@ -349,9 +326,9 @@ def step(t): Timer(); return t * (type(_all) is list)
 """
 
 
-def test_a_task_that_adds_to_such_a_list_and_asks_its_type_is_refused(lab):
+def test_the_driver_and_tasks_may_both_add_locks_to_a_private_list(lab):
     text = script([]).replace("with stencil", "ocean.Timer()\nwith stencil")
-    assert "`ocean._all`" in lab(text, code=1, ocean=TIMERS)
+    lab(text, ocean=TIMERS)
 
 
 @pytest.mark.parametrize(
@@ -393,7 +370,8 @@ def step(t): return tools.work(int(t))
 )
 def test_a_package_behind_another_gets_its_settings_and_keeps_its_own_business(lab, line):
     text = script([line]).replace("    job.graph(2)", "    job.graph(2); ocean.step(1.0)")
-    lab(text, ocean=USES_TOOLS, tools=TOOLS)
+    declared = "import stencil; stencil.scratch('tools.ready', 'tools.elapsed')" + text
+    assert_refused_until_declared(lab, declared, "tools.library", ocean=USES_TOOLS, tools=TOOLS)
 
 
 MEMO = """
@@ -442,7 +420,8 @@ gain = 1.0
 
 
 def test_but_its_handles_stay_in_their_process(lab):
-    lab(script(["ocean.retune(2.0); kernel()"]), ocean=USES_MEMO, tools=HANDLES)
+    text = script(["ocean.retune(2.0); kernel()"])
+    assert_refused_until_declared(lab, text, "tools._known", ocean=USES_MEMO, tools=HANDLES)
 
 
 WRAPPED_HANDLES = """
@@ -459,7 +438,8 @@ def work(x): return x * gain * (_known.setdefault("it", wrap(os.getpid())) == wr
 )
 def test_also_those_within_its_entries(lab, entry):
     tools = WRAPPED_HANDLES.format(entry)
-    lab(script(["ocean.retune(2.0); kernel()"]), ocean=USES_MEMO, tools=tools)
+    text = script(["ocean.retune(2.0); kernel()"])
+    assert_refused_until_declared(lab, text, "tools._known", ocean=USES_MEMO, tools=tools)
 
 
 FLAGS = """
@@ -569,15 +549,14 @@ FINGERPRINT = """
 import ocean, tools
 from stencil._shipping.pickler import Reach
 from stencil._shipping.snapshots import image_of
-def fingerprint(): return image_of("", lambda: ocean.step(1), Reach(), None)[0].fingerprint
-first = fingerprint()
-vars(tools)["STAR" + str("TED")] += 1
-assert fingerprint() == first
+import sys
+print(image_of("", lambda: ocean.step(1), Reach(), None)[0].fingerprint, file=sys.stderr)
 """
 
 
 def test_the_time_at_which_such_a_package_was_imported_is_in_no_fingerprint(lab):
-    lab(FINGERPRINT, ocean=USES_TOOLS, tools=TOOLS)
+    first, second = (lab(FINGERPRINT, ocean=USES_TOOLS, tools=TOOLS) for _ in range(2))
+    assert first == second and "Fingerprint(" in first
 
 
 SHAPES = """
@@ -685,7 +664,7 @@ if sys.argv[2] == "dies":
 IMPORTS = {
     "own": "from built import version",
     "installed": "from reinstalled import version",
-    "ctypes": "def version(): return ctypes.CDLL('./built.so').plain()",
+    "ctypes": "def version(): return ctypes.CDLL('./built.so').plain()\nversion()",
 }
 
 
@@ -798,9 +777,8 @@ def test_a_choice_travels_however_it_is_made(lab, kind):
 
 
 @pytest.mark.parametrize("line", ["add_ice()", "add_stage(ocean.Locked())"])
-def test_the_use_of_what_a_package_has_added_and_cannot_travel_is_refused(lab, line):
-    errors = lab(script([f"ocean.{line}"]), code=1, ocean=CHOICES, constants=ORDERS)
-    assert "job.setup" in errors
+def test_what_a_package_has_added_travels_with_a_new_lock(lab, line):
+    lab(script([f"ocean.{line}"]), ocean=CHOICES, constants=ORDERS)
 
 
 REBUILT = """

@@ -133,13 +133,6 @@ def differences(old: Sequence[Row], new: Sequence[Row]) -> list[Path]:
     return found
 
 
-def follow(thing: Any, steps: Iterable[Step], describe: Describe = describe) -> Any:
-    """The object to which `steps` lead from `thing`. Raises `KeyError` if there is none."""
-    for step in steps:
-        thing = dict(() if type(thing) in ATOMS else describe(thing).children)[step]
-    return thing
-
-
 def child_at(rows: Sequence[Row], path: Path) -> int | str | bytes | None:
     """The number of the row, or the value of the atom, to which a path leads; or else None."""
     child: int | str | bytes | None = 0

@@ -31,9 +31,9 @@ _ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
 _DEPTH_MAX = 4
 
 as_imported: dict[str, Summaries] = {}
-"""By the name of a module. It lacks those that the script may have changed before this was loaded."""
+"""By the name of a module. It lacks those that the script may have changed before `watch`."""
 first_values: dict[str, dict[str, Any]] = {}
-"""The variables that each module of any other package had after its import, or else after this one's."""
+"""The variables of each module of any other package, after its import or at `watch`."""
 
 
 def is_compared(module: str) -> bool:

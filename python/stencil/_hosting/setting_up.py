@@ -8,21 +8,21 @@ stays if it is an address, such as a plan of FFTW, the descriptor of a file that
 an array that is as good as the driver's.
 """
 
+import operator
 from collections import deque
-from collections.abc import Callable, Collection, Iterable
-from contextlib import suppress
-from functools import partial
-from itertools import chain
-from types import CellType, FunctionType, ModuleType
+from collections.abc import Collection, Iterable
+from types import CellType, FunctionType
 from typing import Any
 
 import numpy as np
 
 from stencil._capture import introspect
-from stencil._capture.guards import are_equal, copy_of
+from stencil._capture.descriptions import Description, attributes, describe, namespace
+from stencil._capture.guards import are_equal
 from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import SHIPPED, is_listed, is_users_class
-from stencil._capture.restoring import fill_instance
+from stencil._capture.packages import assigning
+from stencil._capture.packages.assigning import OWN, Contents
 from stencil._capture.withheld import Withheld
 
 _DESCRIPTORS_MAX = 1 << 20
@@ -45,63 +45,27 @@ class Launched:
         """The files that were open before the calls."""
         self.replaced: dict[int, Any] = {}
         """What the calls have made and the snapshot lets go. Compiled code may still use it."""
-        self._steps: list[Callable[[], object]] = []
-        for thing in self._objects.values():
-            self._note(thing)
+        roots = (
+            introspect.root(it) if isinstance(it, np.ndarray) else it
+            for it in self._objects.values()
+        )
+        self._held = [(it, held) for it in roots if (held := _contents(it))]
 
     def put_back(self) -> None:
         """Undoes the changes since this was made."""
-        for step in self._steps:
-            step()
+        for thing, held in self._held:
+            if isinstance(thing, np.random.BitGenerator):
+                thing.state = held[OWN]
+                continue
+            now = _contents(thing)
+            # A module or a class is sent without the variables that only a call uses.
+            kept = now if isinstance(thing, (introspect.CODE, CellType)) else {}
+            assigning.assign(thing, now, kept | self._merged(held, now))
 
-    def _note(self, thing: Any) -> None:
-        if type(thing) is CellType:
-            self._note_variables(thing, {"cell_contents": introspect.read(thing)})
-        elif isinstance(thing, ModuleType):
-            self._note_variables(vars(thing), vars(thing) if SHIPPED in vars(thing) else {})
-        elif isinstance(thing, type):
-            self._note_variables(thing, vars(thing) if is_users_class(thing) else {})
-        elif type(thing) is FunctionType:
-            self._note_variables(vars(thing), vars(thing) if SHIPPED in thing.__globals__ else {})
-        elif isinstance(thing, np.ndarray):
-            array = introspect.root(thing)
-            if introspect.is_flat(array) and array.flags.writeable:
-                self._steps.append(partial(_refill_array, array, copy_of(np.asarray(array))))
-        elif isinstance(thing, np.random.BitGenerator):
-            self._steps.append(partial(setattr, thing, "state", thing.state))
-        elif isinstance(thing, dict):
-            self._steps.append(partial(self._refill_dict, thing, [*thing.items()]))
-        elif isinstance(thing, list | set | deque):
-            self._steps.append(partial(self._refill, thing, [*thing]))
-        if _has_variables(thing):
-            if type(thing).__dictoffset__:
-                self._steps.append(partial(self._refill_dict, vars(thing), [*vars(thing).items()]))
-            slots = introspect.slots(type(thing))
-            self._note_variables(thing, {name: introspect.read(thing, name) for name in slots})
-
-    def _note_variables(self, owner: Any, variables: Any) -> None:
-        held = (each for each in variables.items() if each[1] is not ABSENT)
-        self._steps += (partial(self._reassign, owner, name, value) for name, value in held)
-
-    def _reassign(self, owner: Any, name: str, value: Any) -> None:
-        is_class = isinstance(owner, type)
-        now = vars(owner).get(name, ABSENT) if is_class else introspect.read(owner, name)
-        if (value := self._chosen(value, now)) is not now:
-            _assign(owner, name, value)
-
-    def _refill_dict(self, thing: dict[Any, Any], items: list[tuple[Any, Any]]) -> None:
-        items = [(key, self._chosen(it, thing.get(key, ABSENT))) for key, it in items]
-        if not _are_same([*chain(*thing.items())], [*chain(*items)]):
-            thing.clear()
-            for key, value in items:
-                thing[key] = value
-
-    def _refill(self, thing: Any, items: list[Any]) -> None:
-        if len(thing) == len(items) and not isinstance(thing, set):
-            items = [*map(self._chosen, items, thing)]
-        if not _are_same(thing, items):
-            thing.clear()
-            (thing.update if isinstance(thing, set) else thing.extend)(items)
+    def _merged(self, old: Contents, new: Contents) -> Contents:
+        return {
+            at: it if at == OWN else self._chosen(it, new.get(at, ABSENT)) for at, it in old.items()
+        }
 
     def _chosen(self, old: Any, new: Any) -> Any:
         """What a variable is to hold, which held `old` at the launch and has been given `new`."""
@@ -115,10 +79,10 @@ class Launched:
             return new if self._can_stand_for(old, new) else old
         if type(new) is tuple and len(new) == len(old):
             items = [*map(self._chosen, old, new)]
-            return old if _are_same(old, items) else tuple(items)
+            return old if all(map(operator.is_, old, items)) else tuple(items)
         if id(new) not in self.replaced:
             self.replaced[id(new)] = new
-            self._take_parts(old, new)
+            assigning.assign(old, held := _contents(old), self._merged(held, _contents(new)))
         return old
 
     def _are_handles(self, old: Any, new: Any) -> bool:
@@ -139,41 +103,20 @@ class Launched:
             new[...] = old
         return are_equal(old, new)
 
-    def _take_parts(self, old: Any, new: Any) -> None:
-        if isinstance(old, dict):
-            old.update({key: self._chosen(old[key], new[key]) for key in old.keys() & new.keys()})
-        elif isinstance(old, list) and len(old) == len(new):
-            old[:] = [*map(self._chosen, old, new)]
-        elif _has_variables(old):
-            for name, value in introspect.attributes(old).items():
-                _assign(old, name, self._chosen(value, introspect.read(new, name)))
 
-
-def _has_variables(thing: Any) -> bool:
-    """A model's class may be installed. The known libraries keep only caches in their objects."""
+def _contents(thing: Any) -> Contents:
+    """What a call can change in an object. Listed libraries keep only caches in theirs."""
     kind = type(thing)
+    if isinstance(thing, np.random.BitGenerator):
+        return {OWN: thing.state}
+    if isinstance(thing, np.ndarray):
+        return assigning.contents(thing, Description(None)) if thing.flags.writeable else {}
+    if isinstance(thing, introspect.CODE):
+        scope = thing.__globals__ if kind is FunctionType else namespace(thing)
+        is_copy = is_users_class(thing) if isinstance(thing, type) else SHIPPED in scope
+        return dict(attributes(namespace(thing))) if is_copy else {}
     has_variables = introspect.has_variables(kind) or (
         introspect.is_plain(kind) and not is_listed(kind.__module__)
     )
-    return has_variables and not isinstance(thing, introspect.CODE)
-
-
-def _are_same(now: Collection[Any], before: list[Any]) -> bool:
-    return len(now) == len(before) and all(a is b for a, b in zip(now, before, strict=True))
-
-
-def _assign(owner: Any, name: str, value: Any) -> None:
-    if type(owner) is dict:
-        owner[name] = value
-    elif isinstance(owner, type):
-        with suppress(AttributeError, TypeError):
-            setattr(owner, name, value)
-    elif type(owner) is CellType:
-        owner.cell_contents = value
-    else:
-        fill_instance(owner, ((name, value),))
-
-
-def _refill_array(array: Any, memory: Any) -> None:
-    if array.flags.writeable and not memory.is_unchanged():
-        np.asarray(array).ravel("K").view(np.uint8)[:] = np.frombuffer(memory.copy, np.uint8)
+    is_container = issubclass(kind, dict | list | set | deque | CellType)
+    return assigning.contents(thing, describe(thing)) if has_variables or is_container else {}

@@ -25,6 +25,8 @@ def call(name: str, function: Callable[[], object], earlier: Sequence[Setup], sh
     """Calls `function`, which follows the `earlier` ones."""
     reach = Reach()
     changes = pickle_all(name, function, earlier, reach, _keep_here, is_launch=False).changes
+    # The function must go on finding the objects of this moment.
+    changes.survey.updates = -1
     scope, arrays = changes.scope(), list[_native.Memory]()
 
     def ship_and_keep(memory: _native.Memory) -> bytes:
@@ -36,9 +38,6 @@ def call(name: str, function: Callable[[], object], earlier: Sequence[Setup], sh
         _alone(changes, Reach(reach.words, sends_caches=False), _keep_here).trace, b""
     )
     before = _state(changes.survey, changes.unsent | changes.left_out, _is_users)
-    before = before._replace(
-        unsent={*map((it := Survey((), (), before, False)).key, it.differences)}
-    )
     builtins, descriptors = changed_builtins(), introspect.descriptors()
 
     with pytrees.setting_up():
@@ -51,7 +50,6 @@ def call(name: str, function: Callable[[], object], earlier: Sequence[Setup], sh
     after = Survey((), assigned, before, is_after_call=True)
     made = [it for it in after.differences if after.key(it) not in before.unsent]
     left = _state(after, {*after.differences} - {*made}, _is_users_function)
-    left = left._replace(unsent={*map((it := Survey((), (), left, False)).key, it.differences)})
 
     pickler = _alone(function, Reach(located=changes.located), ship)
     addresses = mapped.addresses([*pickler.trace, *map(after.value, made)], opened | {os.getpid()})
@@ -65,9 +63,11 @@ def call(name: str, function: Callable[[], object], earlier: Sequence[Setup], sh
 
 def _state(survey: Survey, unsent: set[Place], is_sent_again: Callable[[Any], bool]) -> SetUp:
     partners = pairing.after_sending(survey.table, survey.partners, unsent, is_sent_again)
-    return SetUp(
-        frozenset(survey.packages), frozenset(survey.builtins), partners, [*survey.table.things]
+    state = SetUp(
+        frozenset(survey.packages), frozenset(survey.builtins), partners, survey.table.things
     )
+    rest = Survey((), (), state, is_after_call=False)
+    return state._replace(unsent={*map(rest.key, rest.differences)})
 
 
 def _alone(thing: Any, reach: Reach, ship: Ship) -> Pickler:

@@ -60,7 +60,7 @@ def can_assign(thing: Any, step: Step) -> bool:
 
 
 def can_refill(thing: Any, old: Any, new: Any) -> bool:
-    """Whether `assign` can change the own data of such an object from one description to another."""
+    """Whether `assign` can change its own data from one description to another."""
     if type(thing) is FunctionType:
         return type(old) is type(new) is tuple and old[::2] == new[::2]
     if isinstance(thing, np.ndarray):

@@ -59,7 +59,8 @@ def _ask(modules: Modules, is_listed: bool, hash_seed: int) -> Any:
             packages = sorted({name.partition(".")[0] for name, _ in modules} - {"builtins"})
             raise BadInput(
                 f"a kernel uses {', '.join(packages)}, but a new process cannot import that, as "
-                f"each worker must; mend the import:\n{done.stderr.decode(errors='replace')[-2000:]}"
+                "each worker must; mend the import:\n"
+                + done.stderr.decode(errors="replace")[-2000:]
             )
         _answers[key] = pickle.loads(done.stdout)
     return _answers[key]

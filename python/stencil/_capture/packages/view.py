@@ -100,7 +100,7 @@ def modules_named(names: Iterable[str]) -> dict[str, ModuleType]:
 
 
 def has_identity(atom: Any) -> bool:
-    """Whether `is` can tell it from an equal one. Python shares names and small integers at will."""
+    """Whether `is` can tell it from an equal one. Python shares names and small integers."""
     kind = type(atom)
     if kind is str:
         return len(atom) > 1 and not atom.replace("_", "a").replace(".", "a").isalnum()
@@ -128,7 +128,7 @@ def public_rows(rows: Sequence[Row]) -> set[int]:
 
 
 def is_users_code(thing: Any) -> bool:
-    """Whether it is a function, class or module of the user's, of which each snapshot has a copy."""
+    """Whether it is a function, class or module of the user's, which each snapshot copies."""
     kind = type(thing)
     if kind is FunctionType:
         scope = thing.__globals__
@@ -265,7 +265,7 @@ def is_stream(thing: Any) -> bool:
 
 
 def _inside(thing: Any) -> Table:
-    """The table of an object in compiled code, as far as the objects that have rows of their own."""
+    """The table of an object in compiled code, up to the objects that have rows of their own."""
 
     def describe_part(part: Any) -> Description:
         if part is thing:

@@ -73,7 +73,7 @@ class Finder:
     def compare(
         self, expected: bytes, names: Names, own: Collection[int] = ()
     ) -> Callable[[], None]:
-        """A function that refuses unless places then hold what the driver's do, or `own` numbers."""
+        """A check that places then hold what the driver's do, but for its `own` numbers."""
         if not expected:
             return lambda: None
         places, paths, rows = Expected(*messages.unpacked(expected))
@@ -153,7 +153,7 @@ class Packages:
             self._own.add(path)
 
     def learn(self, modules: Iterable[str]) -> list[Row]:
-        """Notes the objects that these modules have come to hold, and returns their table's rows."""
+        """Notes the objects that these modules have come to hold, and returns their rows."""
         return self.states.learn(view.modules_named(modules)).rows
 
     def switch(self, state: State) -> None:

@@ -43,8 +43,9 @@ class Imports:
             caller = str(frame.f_globals.get("__name__")).partition(".")[0]
             if SHIPPED in frame.f_globals or caller in self.compared:
                 refusals.refuse(
-                    f"it imports `{package}` in a way that the driver could not foresee, and so was "
-                    f"not sent what the script has set there; add `import {package}` to the kernel"
+                    f"it imports `{package}` in a way that the driver could not foresee, and so "
+                    "was not sent what the script has set there; "
+                    f"add `import {package}` to the kernel"
                 )
             if caller in LISTED and caller != "stencil":
                 return

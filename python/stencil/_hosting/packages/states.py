@@ -42,7 +42,7 @@ class States:
         self._subjects: dict[int, Any] = {}
 
     def learn(self, modules: Mapping[str, ModuleType]) -> Table:
-        """Notes the first contents of the objects in `modules` that are new. Returns their table."""
+        """Notes the first contents of the new objects in `modules`. Returns their table."""
         described: dict[int, Description] = {}
         table = view.table_of(modules, lambda it: described.setdefault(id(it), view.describe(it)))
         public = view.public_rows(table.rows)

@@ -142,8 +142,8 @@ class Changes:
         if unpicklable := self._unpicklable.intersection(new):
             why = f"{messages.remedy(map(survey.path, unpicklable))[0]} cannot be pickled"
         raise BadInput(
-            f"the driver has changed {names} in a package that a kernel uses, and workers cannot be "
-            f"sent that, because {why}. Make the change only in a function that is given to "
+            f"the driver has changed {names} in a package that a kernel uses, and workers cannot "
+            f"be sent that, because {why}. Make the change only in a function that is given to "
             "job.setup, so that each process makes it. Or if each process may keep its own, call "
             f"{declaration} before the launch"
         )

@@ -163,8 +163,12 @@ class Survey:
             for subject in view.guard(thing, guards):
                 self._guarded[id(subject)].add(number)
 
+    def _guard_again(self, number: int) -> None:
+        self._of_updated[number] = Guards()
+        self._guard(number, self._of_updated[number])
+
     def _update(self, number: int) -> bool:
-        """Takes in new numbers, strings and arrays, if a new survey would find the same differences.
+        """Takes in new atoms and arrays, if a new survey would find the same differences.
 
         So a clock that the script sets at every step does not cost a walk through every package.
         """
@@ -174,8 +178,7 @@ class Survey:
         old = self.children(number)
         del self._described[id(thing)], self._held[number]
         own, children = self._describe(thing)
-        self._of_updated[number] = Guards()
-        self._guard(number, self._of_updated[number])
+        self._guard_again(number)
         if own != row.own:
             is_refilled = type(thing) is np.ndarray and can_refill(thing, row.own, own)
             if not is_refilled or self.partners[id(thing)].own in (own, row.own):
@@ -187,28 +190,35 @@ class Survey:
         )
 
     def _replace(self, place: Place, old: Any, new: Any) -> bool:
+        """Gives `new` the row and any partner of `old`, if both differ from what a host has."""
         table, (number, step), kind = self.table, place, type(new)
-        is_leaf = kind in ATOMS or kind is np.ndarray
-        if kind is not type(old) or not is_leaf or place not in self.differences:
+        holder = self.partners.get(id(table.things[number]))
+        if holder is None or kind is not type(old) or kind not in (*ATOMS, np.ndarray):
             return False
-        child, first = table.rows[number].children[step], child_at(self._imported, self.path(place))
+        child = table.rows[number].children[step]
+        if place not in self.differences and (child, OWN) not in self.differences:
+            return False
         if kind in ATOMS and not view.has_identity(new):
             table.rows[number].children[step] = value = value_of(new)
-            partner = self.partners[id(table.things[number])]
-            return type(child) is not int and value != partner.children.get(step)
-        own, held = view.describe(new)
-        twin = self._imported[first] if type(first) is int else Row("", None, {})
-        can_pair = twin.kind == kind.__name__ and (
-            twin.own == own or can_refill(new, twin.own, own)
-        )
-        if held or can_pair or id(old) in self.partners or id(new) in table.numbers:
+            return type(child) is not int and holder.children.get(step) != value
+        if type(child) is not int or len(self._holders[child]) > 1 or id(new) in table.numbers:
             return False
-        if type(child) is not int or len(self._holders[child]) > 1:
+        first = child_at(self._imported, self.path(place))
+        imported = self._imported[first].own if type(first) is int else None
+        (own, held), row = view.describe(new), table.rows[child]
+        if held or imported in (own, row.own) or id(old) in self.set_up.partners:
             return False
-        del table.numbers[id(old)]
+        if kind is np.ndarray and (row.children or not can_refill(new, row.own, own)):
+            return False
+        if id(old) in self.partners:
+            holder = holder._replace(children=holder.children | {step: id(new)})
+            self.partners = self.partners | {id(table.things[number]): holder}
+            self.partners[id(new)] = self.partners.pop(id(old))
         self._described.pop(id(old), None)
-        table.things[child], table.numbers[id(new)] = new, child
-        table.rows[child] = Row(kind.__name__, own, {})
+        self._described[id(new)] = new, Description(own)
+        table.numbers[id(new)] = table.numbers.pop(id(old))
+        table.things[child], table.rows[child] = new, row._replace(own=own)
+        self._guard_again(child)
         return True
 
     def _reach(self) -> Table:

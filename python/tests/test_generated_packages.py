@@ -1,0 +1,68 @@
+"""Generated graphs in installed packages reach kernels as plain Python has them, or are refused.
+
+The script and its set-up functions change them through random aliases, between launches for which
+it does not wait. After a refusal, the remedy must work. `GENERATED_FIRST` and `GENERATED_COUNT`
+give the seeds.
+"""
+
+import os
+import random
+import re
+
+import pytest
+from laboratory import Laboratory
+from object_graphs import PRELUDE, Graph
+
+FIRST = int(os.environ.get("GENERATED_FIRST", 0))
+SEEDS = range(FIRST, FIRST + int(os.environ.get("GENERATED_COUNT", 20)))
+BATCHES = [SEEDS[at : at + 4] for at in range(0, len(SEEDS), 4)]
+
+SCRIPT = """
+import ocean, stencil
+from ocean import measure
+
+pairs = []
+def compare(kernel): pairs.append((job.launch(kernel, reduce="max"), kernel()))
+
+with stencil.Job() as job:
+    job.graph(1)
+    try:
+{}
+    except stencil.BadInput as error:
+        assert "job.setup" in str(error), error
+        print(seed)
+    assert [float(it) for it, _ in pairs] == [it for _, it in pairs]
+"""
+
+
+def write_case(seed, with_remedy):
+    """Its part of the package, and its lines of the script."""
+    graph, chance, owner = Graph(seed, own_pickling=True), random.Random(seed), "ocean.tools."
+    held, extra = f"held{seed}", f"{owner}extra{seed}"
+    lines = [f"seed, {held} = {seed}, [{graph.alias(owner)}]"]
+    kernels = graph.reading(owner, extra), graph.reading(owner, extra, held)
+    for _ in range(4):
+        changes = [graph.change(owner) for _ in range(chance.randint(0, 3))]
+        if chance.random() < 0.03:
+            changes.append(f"{extra}.append([(it for it in ()), {graph.alias(owner)}])")
+        if (chance.random() < 0.1 or with_remedy) and changes:
+            changes = [f"def configure(): {'; '.join(changes)}", "job.setup(configure)"]
+        lines += changes + [f"{held}.append({graph.alias(owner)})"] * (chance.random() < 0.3)
+        lines += [f"compare(lambda: {it})" for it in chance.sample(kernels, chance.randint(1, 2))]
+    texts = f"{graph.source}extra{seed} = []\n", "".join(f"        {it}\n" for it in lines)
+    privacy = chance.choice(["", "_"])
+    return [re.sub(rf"\b(?=g{seed}_)", privacy, it) for it in texts]
+
+
+@pytest.mark.parametrize("seeds", BATCHES, ids=str)
+def test_a_graph_in_a_package_is_right_or_refused_with_a_remedy(tmp_path, seeds, record_property):
+    refused, ocean = set(), "import tools\nfrom tools import measure"
+    while True:
+        cases = [write_case(seed, seed in refused) for seed in seeds]
+        package, lines = map("".join, zip(*cases, strict=True))
+        laboratory = Laboratory(tmp_path, tools=PRELUDE + package, ocean=ocean)
+        if not (printed := laboratory.run(SCRIPT.format(lines))[0]):
+            break
+        assert int(printed) not in refused, "the remedy was refused too"
+        refused.add(int(printed))
+    record_property("refused", len(refused))
