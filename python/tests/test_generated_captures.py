@@ -7,27 +7,28 @@ between launches, which it does not wait for. `GENERATED_FIRST` and `GENERATED_C
 import json
 import os
 import random
+import signal
 import textwrap
 
 import pytest
 from object_graphs import PRELUDE, Graph
-from support import run
+from support import Cluster, run
 
 FIRST = int(os.environ.get("GENERATED_FIRST", 0))
 SEEDS = range(FIRST, FIRST + int(os.environ.get("GENERATED_COUNT", 40)))
 BATCHES = [SEEDS[at : at + 40] for at in range(0, len(SEEDS), 40)]
 
 FRAME = """
-import contextlib, json, stencil
+import contextlib, json, os, signal, sys, stencil
 
-job = None
+job, option = None, sys.argv[1]
 
 @contextlib.contextmanager
 def case(seed):
     "Cases share a job, and so its hosts, until one fails that."
     global job, pairs
     if job is None:
-        job = stencil.Job(reference=True)
+        job = stencil.Job()
         job.graph(1)
     pairs = []
     try:
@@ -38,57 +39,81 @@ def case(seed):
         with contextlib.suppress(stencil.Error), job:
             raise
         job = None
-    print(json.dumps([seed, outcome]))
+    print(json.dumps([seed, outcome]), flush=True)
+    if option == f"alter {seed}":
+        os.kill(os.getpid(), signal.SIGKILL)
 
 def compare(kernel):
     pairs.append((job.launch(kernel, reduce="max"), kernel()))
 """
+HALF_WAY = """
+if option == "die":
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
 
 
 def write_case(seed, in_package, with_remedy):
-    """The text of its package, and that of its part of the script."""
+    """The text of its package, and its part of each half of the script."""
     graph, chance = Graph(seed, own_pickling=True), random.Random(seed)
-    owner, held = f"ocean{seed}." * in_package, f"held{seed}"
-    lines = [f"{held} = [{graph.alias(owner)}]"]
+    owner, held, compare = f"ocean{seed}." * in_package, f"held{seed}", f"compare(kernel{seed})"
+    holding, stages = f"{held} = [{graph.alias(owner)}]", []
     for _ in range(4):
-        lines += [graph.change(owner) for _ in range(chance.randint(0, 3))]
-        lines += [f"{held}.append({graph.alias(owner)})"] * (chance.random() < 0.3)
-        lines.append("compare(kernel)")
+        stages.append([graph.change(owner) for _ in range(chance.randint(0, 3))])
+        stages[-1] += [f"{held}.append({graph.alias(owner)})"] * (chance.random() < 0.3)
+    # An altered driver makes some changes one launch earlier than the job's record has them.
+    early = f"if option == 'alter {seed}': {'; '.join(stages[2]) or 'pass'}"
+    first = [holding, *stages[0], compare, *stages[1], early, compare]
+    second = [*stages[2], compare, *stages[3], compare]
     if with_remedy:
         # Each process then makes the changes itself, to a graph of its own.
-        changes = [it for it in lines if not it.startswith((held, "compare"))]
+        changes = [it for stage in stages for it in stage if not it.startswith(held)]
         body = [f"    {it}" for it in (f"{owner}build()", *changes)]
-        lines = ["def configure():", *body, "job.setup(configure)"]
-        lines += [f"{held} = [{graph.alias(owner)}]", "compare(kernel)"]
-    kernel = f"kernel = lambda: {graph.reading(owner, held, is_exact=not in_package)}"
+        first = ["def configure():", *body, "job.setup(configure)"]
+        first += [f"{held} = [{graph.alias(owner)}]", compare]
+        second = [compare]
     head = f"import ocean{seed}\n" if in_package else graph.source
-    script = f"{head}{kernel}\nwith case({seed}):\n" + "".join(f"    {it}\n" for it in lines)
-    building = f"global {', '.join(graph.roots)}\n{graph.source}"
-    return f"{PRELUDE}\ndef build():\n{textwrap.indent(building, '    ')}build()\n", script
+    head += f"kernel{seed} = lambda: {graph.reading(owner, held, is_exact=not in_package)}\n"
+    halves = ["\n    ".join([f"with case({seed}):", *it]) + "\n" for it in (first, second)]
+    building = textwrap.indent(f"global {', '.join(graph.roots)}\n{graph.source}", "    ")
+    return f"{PRELUDE}\ndef build():\n{building}build()\n", head + halves[0], halves[1]
 
 
-def outcomes(folder, seeds, in_package, with_remedy=False):
+def write_script(folder, seeds, in_package, remedied=()):
     (installed := folder / "site-packages").mkdir(exist_ok=True)
-    script = PRELUDE + FRAME
-    for seed in seeds:
-        package, part = write_case(seed, in_package, with_remedy)
+    cases = [write_case(seed, in_package, seed in remedied) for seed in seeds]
+    packages, first, second = zip(*cases, strict=True)
+    for seed, package in zip(seeds, packages, strict=True):
         (installed / f"ocean{seed}.py").write_text(package)
-        script += part
-    (folder / "model.py").write_text(script)
-    variables = os.environ | {"PYTHONPATH": f"{installed}:{os.environ.get('PYTHONPATH', folder)}"}
-    printed, _ = run("run", folder / "model.py", "--reference", env=variables)
-    return dict(map(json.loads, printed.splitlines()))
+    (folder / "model.py").write_text("".join([PRELUDE, FRAME, *first, HALF_WAY, *second]))
 
 
+def outcomes(folder, where, option):
+    """A seed and an outcome for each half of a case that a driver gets through."""
+    code = 0 if option == "finish" else -signal.SIGKILL
+    printed, _ = run("run", folder / "model.py", *where, "--", option, code=code)
+    return [tuple(json.loads(line)) for line in printed.splitlines()]
+
+
+@pytest.mark.parametrize("place", ["script", "package"])
 @pytest.mark.parametrize("seeds", BATCHES, ids=str)
-def test_a_graph_of_the_scripts_own_is_copied_exactly(tmp_path, seeds):
-    assert outcomes(tmp_path, seeds, in_package=False) == dict.fromkeys(seeds, "right")
-
-
-@pytest.mark.parametrize("seeds", BATCHES, ids=str)
-def test_one_in_a_package_is_right_or_refused_with_a_remedy(tmp_path, seeds, record_property):
-    found = outcomes(tmp_path, seeds, in_package=True)
-    refused = [seed for seed, outcome in found.items() if "job.setup" in outcome]
+def test_a_graph_is_right_or_refused_with_a_remedy_across_a_killed_driver(
+    tmp_path, monkeypatch, record_property, seeds, place
+):
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"), prepend=os.pathsep)
+    right, refused = [(seed, "right") for seed in seeds], set()
+    if place == "package":
+        write_script(tmp_path, seeds, in_package=True)
+        found = outcomes(tmp_path, ["--reference"], "finish")
+        refused = {seed for seed, outcome in found if "job.setup" in outcome}
+        assert [(it, "right" if "job.setup" in text else text) for it, text in found] == 2 * right
     record_property("refused", len(refused))
-    found |= outcomes(tmp_path, refused, in_package=True, with_remedy=True) if refused else {}
-    assert found == dict.fromkeys(seeds, "right")
+    write_script(tmp_path, seeds, place == "package", refused)
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        where = ["--cluster", cluster.folder]
+        assert outcomes(tmp_path, where, "die") == right
+        for at, seed in enumerate(seeds[:3]):
+            *before, (_, outcome) = outcomes(tmp_path, where, f"alter {seed}")
+            assert before == right[:at]
+            assert outcome == "right" or "Give it the earlier" in outcome, (seed, outcome)
+            record_property("altered", outcome)
+        assert outcomes(tmp_path, where, "finish") == 2 * right

@@ -1,6 +1,6 @@
 """No file of the product imports, by any chain, a file that imports it.
 
-A name counts for the file that defines it, however many modules pass it on. Passing a name on
+A name counts for the file that defines it, and for each module that passes it on. Passing a name on
 (`pub use`), declaring a module, and tests are no imports. A module's files are parts of it, so they
 may use what its own `mod.rs`, `lib.rs` or `__init__.py` defines.
 """
@@ -74,28 +74,29 @@ def rust_graph(source: Path) -> Graph:
         used = re.findall(r"(?<![\w:.])\w+(?:::\w+)*", re.sub(r"mod \w+;", "", item.sub("", text)))
         return bound, [tuple(it.split("::")) for it in used]
 
-    def home(module: Name, path: Name) -> Name | None:
-        """The module that defines what `path` means in `module`."""
+    def route(module: Name, path: Name) -> list[Name]:
+        """The modules that pass on what `path` means in `module`, and then the one that has it."""
         if not path:
-            return module
+            return [module]
         first, rest = path[0], path[1:]
         relative = {"crate": (), "super": module[:-1], "self": module}.get(first)
         if relative is not None or ((*module, first) in files and rest):
             inner = (*module, first) if relative is None else relative
-            return home(inner, rest) or inner
+            return route(inner, rest) or [inner]
         target = read(module)[0].get(first)
-        return home(module, target + rest) if target and target[0] != first else None
+        onward = route(module, target + rest) if target and target[0] != first else []
+        return onward and [module, *onward]
 
     def homes(module: Name) -> set[Path]:
         bound, used = read(module)
         # A lower-case word alone is more often a variable than a module or an imported function.
         paths = [it for it in used if len(it) > 1 or (it[0] in bound and not is_module(module, it))]
-        found = {home(module, path) for path in paths} & files.keys()
+        found = {it for path in paths for it in route(module, path)} & files.keys()
         return {files[it] for it in found if it != module[: len(it)]}
 
     def is_module(module: Name, path: Name) -> bool:
-        found = home(module, (*path, "_"))
-        return bool(found) and found[-1] == read(module)[0][path[0]][-1]
+        found = route(module, (*path, "_"))
+        return bool(found) and found[-1][-1:] == read(module)[0][path[0]][-1:]
 
     return {file: homes(module) for module, file in files.items()}
 
@@ -135,6 +136,16 @@ def test_a_cycle_through_a_name_that_is_passed_on_is_found(tmp_path, monkeypatch
     (tmp_path / "a.rs").write_text("use crate::{b::{self, B}};\npub struct A(B);\n")
     (tmp_path / "b.rs").write_text("pub struct B(Box<super::A>);\n")
     assert cycles(rust_graph(tmp_path)) == ["a.rs -> b.rs; b.rs -> a.rs"]
+
+
+def test_so_is_one_with_the_module_that_passes_it_on(tmp_path, monkeypatch):
+    monkeypatch.setitem(globals(), "ROOT", tmp_path)
+    (tmp_path / "a").mkdir()
+    (tmp_path / "lib.rs").write_text("mod a;\nmod b;\n")
+    (tmp_path / "a/mod.rs").write_text("mod c;\npub use c::C;\npub struct A(crate::b::B);\n")
+    (tmp_path / "a/c.rs").write_text("pub struct C;\n")
+    (tmp_path / "b.rs").write_text("use crate::a::C;\npub struct B(C);\n")
+    assert cycles(rust_graph(tmp_path)) == ["a/mod.rs -> b.rs; b.rs -> mod.rs"]
 
 
 def test_so_is_one_through_importlib(tmp_path, monkeypatch):
