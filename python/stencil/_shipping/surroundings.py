@@ -6,6 +6,7 @@ import importlib.util
 import os
 import pathlib
 import pickle
+import re
 import sys
 import zlib
 from collections.abc import Collection
@@ -16,12 +17,13 @@ import numpy as np
 
 from stencil import _native
 from stencil._capture import interrupts, platform, settings, software
+from stencil._capture.code_names import nested
 from stencil._capture.guards import Guards
 from stencil._capture.origin import is_listed, is_users, is_users_file
 from stencil._capture.settings import TABLE, Pickled, Settings
 from stencil._capture.software import Identity, Package
 from stencil._libraries import linking
-from stencil._shipping.files import unheard
+from stencil._shipping.files import unobserved
 from stencil._shipping.fingerprints import Fingerprint, fingerprint
 from stencil._shipping.first_driver import FirstDriver
 from stencil._shipping.pickler import Pickler, Reach, Ship
@@ -43,6 +45,8 @@ class Around(NamedTuple):
     """What it adds to the kernel's fingerprint."""
     settings: Settings
     words: frozenset[str]
+    spelled: frozenset[bytes]
+    """The strings in its code that may be names of variables, also as a shell spells those."""
     packages: frozenset[str]
     is_exact: bool
     """Whether the kernel may run on any machine."""
@@ -70,7 +74,12 @@ def read(kernel: object, pickler: Pickler, words: Collection[str], ship: Ship) -
     extensions = tuple((name, _contents(path)) for name, path in paths)
     marks = Fingerprint(ascii((code, stamps)).encode(), ascii(data).encode())
     is_exact = _is_stencils(kernel) and not pickler.codes and packages <= _EXACT
-    return Around(extensions, stamps, marks, sent, frozenset(words), packages, is_exact)
+    codes = (it for each in pickler.codes for it in nested(each))
+    strings = [it for each in codes for it in each.co_consts if isinstance(it, str)]
+    shells = (name for it in strings for name in re.findall(r"\$\{?(\w+)", it))
+    names = [*shells, *(strings if "environ" in words else ())]
+    spelled = frozenset(it.encode() for it in names if it.isidentifier())
+    return Around(extensions, stamps, marks, sent, frozenset(words), spelled, packages, is_exact)
 
 
 def _is_stencils(kernel: Any) -> bool:
@@ -121,7 +130,7 @@ class Surroundings:
             identity, releases = self._identity(around.packages)
         named = {os.fsencode(word) for word in around.words}
         wanted = () if around.words.isdisjoint(("environ", "environb", "getenv")) else named
-        environment = self._first.environment(named.__contains__, wanted)
+        environment = self._first.environment(named.__contains__, wanted, around.spelled)
         changes = self._first.changes(wanted)
         # An import in a step that a later driver skips may have set one that no kernel names.
         data = [it for it in changes.items() if it[0] in named]
@@ -133,7 +142,7 @@ class Surroundings:
         """A pickled `Identity`, and the descriptions of the installed packages among `used`."""
         key = used, tuple(sys.path), _native.libraries_loaded()
         if key not in self._identities:
-            with unheard():
+            with unobserved():
                 identity = _identity(used)
             installed = (it for it in used | {"numpy"} if not is_users(sys.modules.get(it)))
             releases = [
@@ -144,14 +153,17 @@ class Surroundings:
 
 
 def _identity(used: frozenset[str]) -> Identity:
-    places = {name: it for name in sorted(software.importable()) if (it := software.find(name))}
+    index = software.index(software.importable(), tuple(sys.path))
+    packages = {name: package for name, (_, package) in index.items()}
+    for name in used & index.keys():
+        packages[name] = software.describe(name, index[name][0], reads_source=True)
     libraries = (it for it in software.loaded_libraries() if software.package_of(it) is None)
     return Identity(
         platform.facts(),
         used,
         frozenset(platform.portable_packages() - sys.stdlib_module_names),
-        {name: software.describe(name, it, name in used) for name, it in places.items()},
-        frozenset(name for name, it in places.items() if is_users_file(str(it[0]))),
+        packages,
+        frozenset(name for name, (it, _) in index.items() if is_users_file(str(it[0]))),
         frozenset(map(software.describe_library, libraries)),
     )
 
