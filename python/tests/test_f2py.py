@@ -2,6 +2,7 @@
 
 import os
 import re
+import re
 import subprocess
 import sys
 
@@ -224,5 +225,7 @@ def test_a_block_that_changes_a_variable_is_refused(script, lines):
     assert "` changes inside a " in script(LOOP.format(*lines), code=2)
 
 
-def test_but_each_round_may_begin_by_setting_one(script):
-    script(LOOP.format("physics.rate = 2", "physics.rate = 3"))
+def test_but_each_round_of_the_for_form_may_begin_by_setting_one(script):
+    text = LOOP.format("physics.rate = 2", "physics.rate = 3")
+    assert "write `for loop in job.repeat" in script(text, code=2)
+    script(re.sub("with (job.repeat.*) as loop", r"for loop in \1", text))

@@ -20,7 +20,6 @@ Each has its place, its value, a digest, and whether to set it even if that dige
 _own: dict[Place, Any] = {}
 """What the variables of this host held before they were given the driver's values."""
 _given: dict[str, dict[Place, bytes]] = {}
-_active: State = ()
 
 
 class Tie:
@@ -94,8 +93,6 @@ def base_address(module: str) -> int:
 
 def adopt(state: State) -> None:
     """Gives a host the driver's variables. What tasks have made of the others stays, as scratch."""
-    global _active
-    _active = state
     for module, differing, others in state:
         before, _given[module] = _given.get(module, {}), {}
         for place, value, digest, is_reset in (*differing, *others):
@@ -107,15 +104,13 @@ def adopt(state: State) -> None:
 
 
 def set_up(found: State, function: Callable[[], object]) -> None:
-    """Calls a set-up function on the variables that it found in the driver."""
-    launched = _active
-    adopt(tuple(it for it in found if it[0] in _given))
+    """Calls a set-up function on the variables that it found in the driver. `adopt` follows."""
+    adopt(found)
     before = [(given, it, bits(read(it))) for given in _given.values() for it in given]
     function()
     for given, place, value in before:
         if bits(read(place)) != value:
             del given[place], _own[place]
-    adopt(launched)
 
 
 def _give(place: Place, value: Any) -> None:
