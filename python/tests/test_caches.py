@@ -1,7 +1,6 @@
 """What the driver empties or replaces, the workers do not go on using."""
 
 import collections
-import ctypes
 import functools
 import subprocess
 
@@ -12,7 +11,6 @@ from support import Cluster
 from test_restart import abandon
 
 import stencil
-from stencil._shipping import surroundings
 from stencil.state import _Pacer
 
 
@@ -187,19 +185,24 @@ def test_a_rerun_reads_a_cached_property_afresh(tmp_path, monkeypatch):
     assert (tmp_path / "series").read_text() == "step 012step 345"
 
 
-@pytest.mark.filterwarnings("ignore:the loop changes")
-def test_one_whose_library_was_rebuilt_is_said_to_differ(cluster, capfd, monkeypatch, tmp_path):
+REBUILT = """import ctypes, os, sys, stencil
+library = os.path.abspath("libgain.so")
+job = stencil.Job("rebuilt")
+job.graph(1)
+job.setup(lambda: ctypes.CDLL(library))
+for _ in job.steps(int(sys.argv[1]), stencil.State()):
+    job.launch(lambda: ctypes.CDLL(library).gain(), reduce="max")
+job.wait()
+os._exit(0)
+"""
+
+
+def test_one_whose_library_was_rebuilt_is_said_to_differ(cluster, tmp_path):
+    (tmp_path / "rebuilt.py").write_text(REBUILT)
     library = str(tmp_path / "libgain.so")
-    for gain in 1, 2:
+    for steps, gain in (2, 1), (4, 1), (6, 2):
         (tmp_path / "gain.c").write_text(f"int gain(void) {{ return {gain}; }}")
         subprocess.run(["cc", "-shared", "-fPIC", tmp_path / "gain.c", "-o", library], check=True)
-        monkeypatch.setattr(surroundings, "_THIS_DRIVER", b"driver %d" % gain)
-        job = stencil.Job("rebuilt", cluster=cluster.folder)
-        job.graph(1)
-        for _ in job.steps(2 * gain, stencil.State()):
-            job.launch(lambda: ctypes.CDLL(library).gain(), reduce="max")
-        job.wait()
-        job._launcher.close()
-        abandon(job)
+        _, errors = cluster.run("run", "rebuilt.py", "--", steps, cwd=tmp_path)
+        assert ("other code" in errors) == (gain == 2), errors
     cluster.run("cancel", "rebuilt")
-    assert "other code" in capfd.readouterr().err

@@ -469,7 +469,7 @@ def test_settings_in_an_installed_package(folder, monkeypatch):
     with stencil.Job(reference=True) as job:
         job.graph(1)
         assert_like_plain_python(job, kernels())
-    refusal = pytest.raises(stencil.JobFailed, match="`calls` of the package `seamodel`")
+    refusal = pytest.raises(stencil.JobFailed, match=r"`seamodel.calls` of the package `seamodel`")
     with refusal, stencil.Job(reference=True) as job:
         job.graph(1)
         job.launch(seamodel.count, reduce="max")

@@ -16,6 +16,7 @@ import zarr
 from numpy import random as chance
 from numpy.random import normal
 from scipy.interpolate import CubicSpline
+from scipy.spatial import KDTree
 from scipy.stats import norm
 from support import start
 from test_restart import abandon
@@ -171,6 +172,13 @@ def test_a_declared_buffer_and_an_unseeded_global_generator_are_not_compared(clu
         stencil.scratch((solver := Solver()).work)
         total = drive_with(cluster, "declared", steps, lambda it=solver: norm.cdf(0) + it.work.size)
     assert total == 9
+
+
+def test_nor_is_a_tree_that_only_kernels_make(cluster):
+    for steps in 1, 2:
+        tree = functools.cache(lambda: KDTree(np.arange(400.0).reshape(200, 2)))
+        total = drive_with(cluster, "tree", steps, lambda it=tree: it().query((-3, -3))[0])
+    assert total == 10
 
 
 @pytest.fixture

@@ -12,7 +12,6 @@ from types import FunctionType
 from typing import Any
 
 from stencil._capture import code_names, introspect
-from stencil._capture.origin import SHIPPED
 
 unfilled = weakref.WeakSet[FunctionType]()
 """The functions that have been made, and lack their variables."""
@@ -66,9 +65,6 @@ def _is_whole(body: FunctionType) -> bool:
 
 
 def _compile(dispatcher: Any, signatures: list[Any]) -> None:
-    if SHIPPED in dispatcher.py_func.__globals__:
-        # Filling it undid `with_own_globals`, and Numba could not link its call of itself.
-        dispatcher.py_func.__module__ = None
     dispatcher._can_compile = True
     try:
         with importlib.import_module("numba.core.typeinfer").register_dispatcher(dispatcher):

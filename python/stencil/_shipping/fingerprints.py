@@ -64,7 +64,7 @@ def _read(trace: list[Any]) -> tuple[list[Any], list[CodeType], list[tuple[str, 
             data.append(item.instead)
             depth = 1
         elif kind is Named:
-            paths.append(paths[-1] + item.name if item.name[0] == "." else item.name)
+            paths.append((paths[-1] or "self") + item.name if item.name[0] == "." else item.name)
             runs.append((paths[-1], len(data)))
         elif item is END:
             paths.pop()

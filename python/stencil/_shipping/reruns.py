@@ -76,7 +76,9 @@ class Variables:
             job.note_difference(
                 f"What differs from the first launch is {'; '.join(self._differences.values())}. "
                 "Give it the earlier value, or export the job and resume it. If it is an array "
-                "whose items do not matter, as from np.empty, declare it with stencil.scratch"
+                "whose items do not matter, as from np.empty, declare it with stencil.scratch. If "
+                "its bytes differ in each run, as a KDTree's do, make it in a function under "
+                "@functools.cache that only kernels call. Those two help from a job's start"
             )
 
 
