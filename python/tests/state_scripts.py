@@ -23,7 +23,10 @@ _forks.set_forkserver_preload(["pytest", "stencil.job"])
 
 
 class Runner:
-    """A script has the variables `job`, `State` and `steps`, and must assign `answer`."""
+    """A script has the variables `job`, `State` and `steps`, and must assign `answer`.
+
+    Its errors get the attribute `step`, which is the last that it began, or -1.
+    """
 
     def __init__(self, cluster: Cluster, folder: Path) -> None:
         self._cluster, self._folder, self._name = cluster, folder, f"script {next(_numbers)}"
@@ -66,7 +69,8 @@ class Runner:
         return job
 
     def _run(self, text: str, **names: Any) -> Any:
-        path = self._folder / f"script{uuid.uuid4().hex}.py"
+        path = self._folder / uuid.uuid4().hex / "script.py"
+        path.parent.mkdir()
         path.write_text(text)
         sys.modules["state_script"] = module = types.ModuleType("state_script")
         vars(module).update(names, __file__=str(path))
@@ -74,6 +78,9 @@ class Runner:
             # In a thread of its own, the variables of the test do not count as the script's.
             with ThreadPoolExecutor(1) as pool:
                 pool.submit(exec, compile(text, path, "exec"), vars(module)).result()
+        except Exception as error:
+            vars(error)["step"] = vars(module).get("step", -1)
+            raise
         finally:
             del sys.modules["state_script"]
         return module.answer

@@ -184,6 +184,12 @@ EDITED = {
     "locked": ("[lock(np.full(3, it)) for it in (1, 2)]", "data[0]", "pass", "held[0]"),
     "callable": ("[partial(abs, it) for it in (1, 2)]", "data[0]", "pass", "held()"),
     "library": ("array.array('d', (1, 2))", "data", "data[0] = 7", "held[0]"),
+    "attribute": (
+        "[xarray.DataArray([it], attrs={'at': [1]}) for it in (1, 2)]",
+        "data[0].copy(False, [2])",
+        "data[1].at[0] = 7",
+        "held.at[0]",
+    ),
     "numbered": (
         "{name: [(1, 2).index(int(name))] for name in '12'}",
         "data['1']",
@@ -203,12 +209,6 @@ REORDERED = {
         "data.sel(name=1)",
         "data.loc[2] = 7",
         "held[0]",
-    ),
-    "attribute": (
-        "[xarray.DataArray([it], attrs={'at': [1]}) for it in (1, 2)]",
-        "min(data).copy(False, [2])",
-        "max(data).at[0] = 7",
-        "held.at[0]",
     ),
     "declared list": (
         "{8 * it for it in (1, 2)}; state.sums = [[0], [0]]",
@@ -317,6 +317,14 @@ def test_but_no_name_for_what_was_saved_as_a_copy(runner: Runner) -> None:
     assert runner.drive(text % "state.held = state.sums['heat'][0]", STEPS) == (7, STOP)
 
 
+def test_nor_may_it_part_a_name_from_the_state(runner: Runner) -> None:
+    text = script("[4]; state.sums = [data]", "0; data[0] += 1", "state.held = data[0]", "held")
+    runner.drive(text, STOP, stops=True)
+    with pytest.raises(stencil.Refused, match="Put it in the state again"):
+        runner.drive(text.replace("[data]", "[data.copy()]"), STEPS)
+    assert runner.drive(text, STEPS) == (7, STOP)
+
+
 @pytest.fixture
 def installed(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     (tmp_path / "site-packages").mkdir()
@@ -371,6 +379,8 @@ def test_no_steps_are_skipped_that_others_have_a_part_in(
     [
         "np.full(3, 7.0)",
         "np.full((3, 30_000), 7.0)[1]",
+        "np.full(400_000, 7.0)[:150_000]",
+        "row()",
         "[7.0, {'a': [np.ones(2)]}]",
         "np.ma.array([7.0, 1.0], mask=[0, 1])",
         "xarray.DataArray([7.0], {'x': [1]}, 'x', attrs={'a': [1]})",
@@ -378,7 +388,11 @@ def test_no_steps_are_skipped_that_others_have_a_part_in(
     ],
 )
 def test_kernels_and_temporaries_may_hold_a_part_of_the_state(runner: Runner, make: str) -> None:
-    kernel = "job._fields['u']\ndef fill(u): u[...] = float(state.held[0])"
+    kernel = """job._fields['u']
+def close_over(table):
+    def fill(u): u[...] = float(state.held[0]) + table[0, 0]
+    return lambda: table[1], fill
+row, fill = close_over(lock(np.arange(700.0).reshape(100, 7).copy()))"""
     held = f"new = {make}; both = [new]\n    job.launch(fill, stencil.write(data))"
     runner.drive(text := script(kernel, held, "pass", "first and data.fetch()[0]"), STOP, True)
     assert runner.drive(text, STEPS) == (7, STOP)

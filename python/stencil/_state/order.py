@@ -1,14 +1,14 @@
-"""Notices a driver that has its names in another order, since items are restored by position."""
+"""Notices a driver whose names would get other contents, as when they come in another order."""
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from pathlib import PurePath
 from typing import Any
 
 import numpy as np
 
 from stencil._capture.descriptions import ATTRIBUTE, ITEM
-from stencil._capture.table import Table, show
+from stencil._capture.table import Path, Table, show
 from stencil._state.edits import digest
 from stencil.errors import Refused
 
@@ -52,16 +52,38 @@ def _collections(table: Table, positioned: Iterable[Any]) -> Iterator[tuple[str,
                     yield show(table.path(row)), digests
 
 
-def aliases(table: Table, declared: dict[int, str]) -> dict[str, str]:
-    """By the script's names for them, the paths of `declared` objects that lie at a position."""
-    listed = {key: path for key, path in declared.items() if re.search(r"\[[^'\"]", path)}
-    found, holders = {}, table.holders() if listed else []
-    for key in listed.keys() & table.numbers.keys():
-        for holder, step in holders[table.numbers[key]]:
-            path = *table.path(holder), step
-            if all(kind in (ATTRIBUTE, ITEM) and type(name) is str for kind, name in path):
-                found[show(path)] = listed[key]
+def paths_to(table: Table, declared: dict[int, str]) -> dict[Path, str]:
+    """By the script's ways to them, the paths in the state of the `declared` objects."""
+    things, found = table.things, {}
+    for holder, row in enumerate(table.rows):
+        for step, child in row.children.items():
+            if isinstance(child, int) and id(things[child]) in declared:
+                found[*table.path(holder), step] = declared[id(things[child])]
     return found
+
+
+def check_paths(then: dict[Path, str], table: Table, inside: Container[int]) -> None:
+    """Refuses a script in which one of its `paths_to` leads to an object outside the state."""
+    for path, name in then.items():
+        row: Any = 0
+        for step in path:
+            row = table.rows[row].children.get(step) if isinstance(row, int) else None
+        if isinstance(row, int) and id(table.things[row]) not in inside:
+            raise Refused(
+                f"`{show(path)}` was `state.{name}` when the state was saved, and is now apart "
+                "from it, so it would miss the saved contents. Put it in the state again, or "
+                "rename it"
+            )
+
+
+def aliases(paths: dict[Path, str]) -> dict[str, str]:
+    """Those of some `paths_to` that go by names in the script, and by a position in the state."""
+    return {
+        show(path): at
+        for path, at in paths.items()
+        if re.search(r"\[[^'\"]", at)
+        and all(kind in (ATTRIBUTE, ITEM) and type(name) is str for kind, name in path)
+    }
 
 
 def check_aliases(then: dict[str, str], now: dict[str, str]) -> None:

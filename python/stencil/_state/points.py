@@ -102,8 +102,10 @@ class Codec:
         unpickler = Unpickler(data, scalars, self._job, self._declared, self._code, tied)
         saved |= unpickler.load()
         self.is_lenient = isinstance(tied, legacy.Reader) or saved.get("is lenient", False)
-        aliases = order.aliases(table, around.describer.declared)
-        order.check_aliases(saved.get("other names", {}), aliases)
+        paths, declared = saved.get("paths", {}), around.describer.declared
+        order.check_paths(paths, table, self._first.numbers | declared)
+        aliases = order.aliases(order.paths_to(table, declared))
+        order.check_aliases(saved.get("other names") or order.aliases(paths), aliases)
         for name in vars(self._state).keys() - saved["variables"].keys() if saved["step"] else ():
             print(f"`state.{name}` was not saved, and keeps its first value", file=sys.stderr)
         for change in edits.changes(saved.get("inputs", {}), self._inputs, saved["step"]):
@@ -131,7 +133,7 @@ class Codec:
             "is lenient": self.is_lenient,
             "declared": [*describer.declared.values()],
             "shared": [*self._shared],
-            "other names": order.aliases(table, describer.declared),
+            "paths": order.paths_to(table, describer.declared),
             "loose": self._save_loose(),
             "generators": None if generators == self._generators else generators,
         }
