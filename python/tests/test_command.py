@@ -1,7 +1,6 @@
 """`stencil run` and `stencil submit`, as a person meets them."""
 
 import os
-import select
 import signal
 import subprocess
 import sys
@@ -11,7 +10,7 @@ from pathlib import Path
 
 import pytest
 import xarray
-from support import HERE, finish, run, start, state, wait_for
+from support import HERE, finish, is_running, run, start, state, wait_for
 
 import stencil
 
@@ -181,20 +180,19 @@ def test_a_program_that_a_kernel_waits_for_ends_with_its_task(script, own_cluste
         *("--cluster", own_cluster.folder),
     )
     wait_for((tmp_path / "pid").exists)
-    program = os.pidfd_open(int((tmp_path / "pid").read_text()))
+    program = int((tmp_path / "pid").read_text())
     try:
         if end == "cancel":
             process.send_signal(signal.SIGINT)
         for worker in own_cluster.pids("worker") if end == "kill" else ():
             os.kill(worker, signal.SIGKILL)
         if end == "kill its process":
-            os.kill(os.getpgid(int((tmp_path / "pid").read_text())), signal.SIGKILL)
+            os.kill(os.getpgid(program), signal.SIGKILL)
         finish(process, 130 if end == "cancel" else 0)
-        wait_for(lambda: select.select([program], [], [], 0)[0])
+        wait_for(lambda: not is_running(program))
     finally:
-        with suppress(ProcessLookupError):
-            signal.pidfd_send_signal(program, signal.SIGKILL)
-        os.close(program)
+        if is_running(program):
+            os.kill(program, signal.SIGKILL)
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=lambda fault: fault.name)
