@@ -333,27 +333,6 @@ class Variable(Value):
         return self
 
 
-class Power(Value):
-    """A square or a square root that was written with `**`.
-
-    Python has the C library's `pow` compute that, whose last bit differs among machines. So workers
-    use the exactly rounded result, and only a driver that reads it gets Python's.
-    """
-
-    __slots__ = ("_base", "_exponent")
-
-    def __init__(self, rounded: Value, base: Value, exponent: float) -> None:
-        super().__init__(rounded._job, rounded._handle)
-        self._base, self._exponent = base, exponent
-
-    def _read(self, advice: str) -> tuple[float, bool]:
-        number, has_overflowed = super()._read(advice)
-        if type(number) is float and math.isfinite(number) and not has_overflowed:
-            with suppress(OverflowError):
-                number = self._seen = self._job.read(self._base._handle)[0] ** self._exponent
-        return number, has_overflowed
-
-
 class Withdrawn(Value):
     """Takes the place of a notebook's variable whose value is not known, and refuses every use."""
 

@@ -261,8 +261,8 @@ impl Host {
     }
 
     #[staticmethod]
-    fn has_changed_files() -> bool {
-        FileRequest::HasChanged.send()
+    fn set_trial(is_trial: bool) -> bool {
+        FileRequest::SetTrial(is_trial).send()
     }
 }
 

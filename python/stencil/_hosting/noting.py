@@ -28,11 +28,6 @@ def uses(paths: Path | Iterable[Path], *, read_only: bool = False) -> None:
     Host.declare_paths([os.path.abspath(os.fsdecode(it)) for it in listed], read_only)
 
 
-def has_changed_files() -> bool:
-    """Whether the current task has so far written, renamed or removed a file."""
-    return Host.has_changed_files()
-
-
 def lack_folder(why: str) -> None:
     """Says why this process is not in the driver's working directory, and what to do."""
     Host.lack_folder(why)

@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from stencil import _native
+from stencil._hosting import open_files
 from stencil.errors import BadInput
 from stencil.task import Array, List, Outbox, Task
 
@@ -60,14 +61,31 @@ def check(
     for axis, at, place in doubted:
         shape = returned[at][1]
         if axis not in tried:
-            try:
-                with _muted():
+            with _without_writing(shape), _muted():
+                try:
                     copies = (_shortened(it, splits.get(id(it), 0), axis) for it in arguments[1])
                     tried[axis] = kernel(*copies)
-            except Exception as error:
-                raise AmbiguousTerms(shape, f"there it raises {error!r}") from None
+                except (Exception, SystemExit) as error:
+                    raise AmbiguousTerms(shape, f"there it raises {error!r}") from None
         if tried[axis][at][1] != (*shape[:place], shape[place] - 1, *shape[place + 1 :]):
             raise AmbiguousTerms(shape, f"there they have the shape {tried[axis][at][1]}")
+
+
+@contextmanager
+def _without_writing(shape: tuple[int, ...]) -> Iterator[None]:
+    """Has the worker deny changes to files. It cannot deny additions to a log that is open already,
+    so a task that has changed any file is not tried at all."""
+    was_paused = _native.Host.pause_notes(False)
+    has_written = _native.Host.set_trial(True)
+    try:
+        if not has_written:
+            yield
+    finally:
+        open_files.flush()
+        has_written = _native.Host.set_trial(False)
+        _native.Host.pause_notes(was_paused)
+        if has_written:
+            raise AmbiguousTerms(shape, "it writes a file, which it may not do twice")
 
 
 @contextmanager

@@ -63,6 +63,8 @@ pub struct Monitor {
     muted: Option<Overlay>,
     muted_refusal: Option<String>,
     originals: Option<Originals>,
+    /// During a trial of the task's terms, whether that has tried to change a file.
+    trial: Option<bool>,
 }
 
 impl Monitor {
@@ -110,8 +112,15 @@ impl Monitor {
 
     fn answer(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
         let Some(SetUp { occasion, ledger, repeat, is_muted, .. }) = &mut self.set_up else {
+            let is_change =
+                || access.is_change() && !(access == Access::MakeFolder && path.exists());
+            let is_forbidden = self.trial.is_some() && is_change();
+            self.trial = self.trial.map(|has_tried| has_tried || is_forbidden);
             if let Some(overlay) = &mut self.muted {
                 return overlay.answer(access, path, self.originals.as_ref());
+            }
+            if is_forbidden {
+                return Ok(Answer::Deny(libc::EROFS));
             }
             self.ledger.note(access, path, &mut self.context, self.originals.as_mut())?;
             return Ok(Answer::Proceed);
@@ -165,7 +174,7 @@ impl Monitor {
             FileRequest::EndSetUp => {
                 self.end_set_up(true).into_iter().for_each(|it| self.refuse(it))
             }
-            FileRequest::HasChanged => return self.ledger.has_changes(),
+            FileRequest::SetTrial(is_trial) => return self.set_trial(is_trial),
         }
         true
     }
@@ -252,6 +261,12 @@ impl Monitor {
         }
     }
 
+    /// Begins or ends a trial. Returns whether the task has changed a file, or the trial tried to.
+    pub fn set_trial(&mut self, is_trial: bool) -> bool {
+        let ended = std::mem::replace(&mut self.trial, is_trial.then_some(false));
+        ended == Some(true) || self.ledger.has_changes()
+    }
+
     pub fn take_muted_refusal(&mut self) -> Option<String> {
         self.muted_refusal.take()
     }
@@ -284,7 +299,7 @@ impl Monitor {
         let of_programs = take(&mut self.programs).finish();
         let mut noted = take(&mut self.noted);
         noted.extend(take(&mut self.ledger).finish(&mut self.context));
-        (self.set_up, self.originals, self.muted_refusal) = Default::default();
+        (self.set_up, self.originals, self.muted_refusal, self.trial) = Default::default();
         let leftover = self.held.take().as_deref().map(left_open).or(of_programs);
         let result = self.refusal.take().map_or(outcome, |why| Err(why.into()))?;
         leftover.map_or(Ok((result, noted)), |why| Err(why.into()))

@@ -22,8 +22,9 @@ pub enum FileRequest {
     BeginSetUp(u64),
     /// It has ended.
     EndSetUp,
-    /// Asks whether the task has changed a file so far.
-    HasChanged,
+    /// A trial of the task's terms, which cannot change files, begins or ends. The answer is whether
+    /// the task has changed one, or the trial has tried to.
+    SetTrial(bool),
 }
 
 impl FileRequest {

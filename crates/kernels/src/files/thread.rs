@@ -118,6 +118,11 @@ pub fn keeping_originals<T>(action: impl FnOnce() -> T) -> (T, bool) {
     (action(), !with_monitor(|monitor| monitor.has_lost_originals()))
 }
 
+/// See [`Monitor::set_trial`].
+pub fn set_trial(is_trial: bool) -> bool {
+    with_monitor(|monitor| monitor.set_trial(is_trial))
+}
+
 /// Fails if a muted instance's set-up has read a file that has changed, and was not kept.
 pub fn check_muted_set_up() -> Result<(), KernelError> {
     with_monitor(Monitor::take_muted_refusal).map_or(Ok(()), |why| Err(why.into()))

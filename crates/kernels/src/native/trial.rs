@@ -14,6 +14,7 @@ use super::Callable;
 use super::calls::{IS_TRIAL, SHAPES};
 use super::instance::{Image, Instance, Voice};
 use super::setup::Progress;
+use crate::files::thread::set_trial;
 
 const CAUSE_OF_CRASH: &str = "The task had just succeeded, and crashed when it was run again with one \
     row of cells less, to find the grid's axes in its terms. Call `stencil_grid_axes` before each \
@@ -71,9 +72,12 @@ impl Trials {
         kernel.setups.catch_up(&mut instance, &mut progress, task)?;
         KNOWN_CAUSE.set(Some(CAUSE_OF_CRASH));
         IS_TRIAL.set(true);
-        let outcome = kernel.run(&mut instance, task);
+        let outcome = if set_trial(true) { Ok(()) } else { kernel.run(&mut instance, task) };
         IS_TRIAL.set(false);
         KNOWN_CAUSE.set(None);
+        if set_trial(false) {
+            return Err("it writes a file, which it may not do twice".into());
+        }
         // An instance that has failed is dropped, since it may have stopped while it held a lock.
         outcome?;
         kept.replace(Some((instance, progress)));
