@@ -54,12 +54,20 @@ def serve(host: _native.Host, printer: Labelled) -> None:
     is_stepped = "STENCIL_STEP_INTO_KERNEL" in os.environ
     kernels = debugger.SteppedKernels(host) if is_stepped else Kernels(host)
     sys.breakpointhook = partial(debugger.stop, kernels)
+    has_observer = len(sys.argv) > 4
     while True:
-        answer(host, host.next(), kernels, printer)
+        answer(host, host.next(), kernels, printer, has_observer)
 
 
-def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer: Labelled) -> None:
-    """Runs the task that `host.next` gave, and replies."""
+def answer(
+    host: _native.Host,
+    task: tuple[Any, ...],
+    kernels: Kernels,
+    printer: Labelled,
+    has_observer: bool = False,
+) -> None:
+    """Runs the task that `host.next` gave, and replies. A trial of its terms needs an observer,
+    which keeps that from writing files."""
     key, printer.place, arguments, bins, sized = task
     try:
         try:
@@ -74,9 +82,8 @@ def answer(host: _native.Host, task: tuple[Any, ...], kernels: Kernels, printer:
             [each._has_shown_sea for each in arguments if type(each) is Task] if bins else []
         )
         returned = terms(result, bins)
-        if bins and (doubts := trial.doubts(host, returned, result, own)):
-            kernel: Any = loaded.function if isinstance(loaded, Loaded) else loaded
-            given = arguments, own
+        if bins and has_observer and (doubts := trial.doubts(host, returned, result, own)):
+            kernel, given = loaded.function, (arguments, own)
             trial.check(host, lambda *it: terms(kernel(*it), bins), given, returned, doubts)
         host.done(returned, any(uses_of_sea) if uses_of_sea else None, outputs)
     except UnlikeMachine as unlike:

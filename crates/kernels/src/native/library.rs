@@ -134,7 +134,7 @@ impl Library {
             pooled = Pooled::new(&self.image, fresh);
         }
         *self.kept.get_or_default().lock() = Some(pooled);
-        self.trials.check(&self.image, kernel, task)
+        if is_checked { Ok(()) } else { self.trials.check(&self.image, kernel, task) }
     }
 
     /// The variables that have changed in the instances that are not running a task.
