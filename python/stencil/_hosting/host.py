@@ -54,7 +54,7 @@ def serve(host: _native.Host, printer: Labelled) -> None:
     is_stepped = "STENCIL_STEP_INTO_KERNEL" in os.environ
     kernels = debugger.SteppedKernels(host) if is_stepped else Kernels(host)
     sys.breakpointhook = partial(debugger.stop, kernels)
-    has_observer = len(sys.argv) > 4
+    has_observer = any(sys.argv[4:])
     while True:
         answer(host, host.next(), kernels, printer, has_observer)
 
