@@ -52,7 +52,7 @@ pub fn reveal<'a>(name: &[u8], logged: &'a [u8], own: Option<&'a [u8]>) -> Optio
 pub fn difference(name: &[u8]) -> String {
     format!(
         "the value of `{}` (it looks like a secret, so it is not sent; start the nodes with it, or \
-         read it in the script and give it to the kernel)",
+         take it with os.environ.pop in the script and give it to the kernel)",
         String::from_utf8_lossy(name)
     )
 }

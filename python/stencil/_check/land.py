@@ -37,7 +37,7 @@ def check_subtotals(
     reductions = host.reductions()
     if not (reductions and sea.any()) or sea.all() or len(others) == len(arguments):
         return
-    splits = host.grid_axes()
+    splits = host.grid_axes()[: len(arguments)]
     if not any(splits) or not all(map(partial(_can_vary, sea), arguments, splits)):
         return
     a_land_cell, a_sea_cell = (tuple(np.argwhere(cells)[0]) for cells in (~sea, sea))
