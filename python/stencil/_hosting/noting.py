@@ -1,6 +1,7 @@
 """Tells the worker about a task's files, where the preloaded library cannot know enough."""
 
 import functools
+import inspect
 import linecache
 import os
 import sys
@@ -13,7 +14,12 @@ from stencil._native import Host
 
 Path = str | bytes | os.PathLike[str] | os.PathLike[bytes]
 
-_CACHE_VARIABLES = ("XDG_CACHE_HOME", "MPLCONFIGDIR", "NUMBA_CACHE_DIR", "JAX_COMPILATION_CACHE_DIR")
+_CACHE_VARIABLES = (
+    "XDG_CACHE_HOME",
+    "MPLCONFIGDIR",
+    "NUMBA_CACHE_DIR",
+    "JAX_COMPILATION_CACHE_DIR",
+)
 _CACHE_SETTINGS = (("numba", "CACHE_DIR"), ("jax", "jax_compilation_cache_dir"))
 
 
@@ -74,6 +80,8 @@ def hide_imports() -> None:
         (machinery.FileFinder, "find_spec"),
         (machinery.ExtensionFileLoader, "create_module"),
         (loader, "get_code"),
+        (inspect, "getmodule"),
+        (inspect, "getsourcefile"),
         (linecache, "updatecache"),
         (linecache, "checkcache"),
     ]
