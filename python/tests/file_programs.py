@@ -12,7 +12,6 @@ import os
 import random
 import signal
 import subprocess
-import sys
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -196,7 +195,7 @@ def run_together(
         for turn, steps in enumerate(zip(*programs, strict=True)):
             if any(step.waits for step in steps):
                 job.wait()
-            # The driver's steps ask for checkpoints. Launches come last, so that a kill repeats them.
+            # The driver's steps ask for checkpoints. Launches come last, so a kill repeats them.
             for row, step in sorted(enumerate(steps), key=lambda it: bool(it[1].tiles)):
                 over = subsets[step.tiles[0]] if len(step.tiles) == 1 else None
                 if not step.tiles:

@@ -1,8 +1,8 @@
 """Generated uses of files match plain Python or are refused, and the remedy then makes them match.
 
-`GENERATED_FIRST` and `GENERATED_COUNT` choose the seeds. Programs that follow the guide share a job,
-and may not be refused. In every third job they leave out the waits. A wholly careless program has a
-job to itself, since a refusal ends that.
+`GENERATED_FIRST` and `GENERATED_COUNT` choose the seeds. Programs that follow the guide share a
+job, and may not be refused. In every third job they leave out the waits. A wholly careless program
+has a job to itself, since a refusal ends that.
 """
 
 import json
@@ -97,7 +97,8 @@ def test_programs_that_use_files(harmed, fortran, tmp_path, record_property, fir
             return
         record_property("refused", error)
         assert any(it in error for it in REMEDIES), error
-    assert not (error := run(remedy)), error
+    error = run(remedy)
+    assert not error, error
 
 
 @pytest.mark.parametrize("first", range(FIRST, FIRST + COUNT, TRACED_BATCH))

@@ -53,12 +53,13 @@ IN_C = """
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
-static int visit(const char *path, const struct stat *status, int type, struct FTW *at) { return 0; }
+static int visit(const char *path, const struct stat *it, int type, struct FTW *at) { return 0; }
 int main(int count, char **words) {
   glob_t found;
   struct dirent **names;
   struct stat status;
-  char file[] = "fileXXXXXX", folder[] = "folderXXXXXX", *roots[] = {"tree/c", NULL}, *none[] = {NULL};
+  char file[] = "fileXXXXXX", folder[] = "folderXXXXXX", *roots[] = {"tree/c", NULL};
+  char *none[] = {NULL};
   glob("tree/a/*", 0, NULL, &found), glob("in/1", 0, NULL, &found), nftw("tree/b", visit, 4, 0);
   for (FTS *walk = fts_open(roots, FTS_PHYSICAL | FTS_NOCHDIR, NULL); fts_read(walk);) {}
   scandir("tree/d", &names, NULL, NULL), mkstemp(file), mkdtemp(folder), creat("a", 0600);
@@ -129,7 +130,7 @@ def traced(log, folder):
     here = folder
     for line in log.read_text().splitlines():
         paths = re.findall(r'(?:<([^>]*)>, )?"([^"]+)"', line.partition("{")[0])
-        # `realpath` asks this of each folder, and so does the observer for every path that it hears.
+        # `realpath` asks this of each folder, and so does the observer for each path it hears.
         if line.startswith("readlink(") and "EINVAL" in line and os.path.isdir(paths[0][1]):
             continue
         # The other strings of these calls are no paths that they use.

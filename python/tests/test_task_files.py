@@ -12,7 +12,7 @@ from pathlib import Path
 import netCDF4
 import numpy as np
 import pytest
-from support import Cluster, wait_for
+from support import Cluster, is_running, wait_for
 
 import stencil
 from stencil import TASK, write
@@ -33,7 +33,9 @@ end function
 """,
     "k.c": """
 #include <stdio.h>
+#include <stdlib.h>
 #include <stencil.h>
+int run_script(stencil_task *task) { return system("sh script") ? 1 : STENCIL_OK; }
 int in_c(stencil_task *task) {
   FILE *file = fopen("log", "r+");
   if (!file || fgetc(file) != 'x' || fseek(file, 0, SEEK_END)) return 1;
@@ -123,7 +125,8 @@ def test_a_replay_starts_from_the_files_of_its_checkpoint(harmed, native):
                 float(u.sum())
                 lose_workers(harmed, job)
         assert u.fetch().tolist() == [20]
-        assert (copies := stores() - others)
+        copies = stores() - others
+        assert copies
     with netCDF4.Dataset("sum.nc") as dataset:
         assert dataset["sum"][...] == 4
     assert [Path(it).read_text() for it in ("sum.txt", "count", "steps/1/step")] == [*"441"]
@@ -157,6 +160,27 @@ def test_the_driver_may_point_a_link_at_another_folder(harmed):
         lose_workers(harmed, job)
         job.launch(add, write(u))
         assert u.fetch().tolist() == [21]
+
+
+@pytest.mark.parametrize("language", ["c", "python"])
+def test_a_program_does_not_outlive_its_worker(harmed, native, language):
+    """It would change files beside the replay of its task."""
+
+    def run_script(u):
+        subprocess.run(["sh", "script"], check=True)
+
+    def lose_workers_in_the_task():
+        wait_for(Path("pid").exists)
+        lose_workers(harmed, job)
+        return is_running(int(Path("pid").read_text()))
+
+    Path("script").write_text("test -e ran || { echo >>ran; echo $$ >>pid; exec sleep 60; }")
+    with ThreadPoolExecutor() as pool, stencil.Job(cluster=harmed.folder) as job:
+        has_survived = pool.submit(lose_workers_in_the_task)
+        u = job.grid((1,), (1,)).field("u")
+        job.launch(native.run_script if language == "c" else run_script, u)
+        job.wait()
+        assert not has_survived.result()
 
 
 def test_a_static_program_must_be_declared():

@@ -164,11 +164,19 @@ EXPORT void stencil_paths_observe_process(const char *address) {
     snprintf(process_address, ADDRESS_MAX, "%s", address);
 }
 
-EXPORT void stencil_paths_observe_thread(const char *address, uint64_t owner) {
+EXPORT bool stencil_paths_observe_thread(const char *address, uint64_t owner) {
     if (!scope && !(scope = calloc(1, sizeof *scope))) abort();
     memcpy(scope->address, address, strnlen(address, ADDRESS_MAX - 1) + 1);
     scope->owner = owner;
     fortran_opening = (struct fortran_opening){0};
+    bool was_paused = is_paused;
+    is_paused = false;
+    return was_paused;
+}
+
+EXPORT void stencil_paths_leave_thread(bool was_paused) {
+    if (scope) *scope->address = 0;
+    is_paused = was_paused;
 }
 
 EXPORT bool stencil_paths_set_paused(bool is_now_paused) {

@@ -18,7 +18,9 @@ pub(crate) struct Functions {
     _library: Library,
     wake: unsafe extern "C" fn(*const c_char),
     observe_process: unsafe extern "C" fn(*const c_char),
-    observe_thread: unsafe extern "C" fn(*const c_char, u64),
+    observe_thread: unsafe extern "C" fn(*const c_char, u64) -> bool,
+    /// Ends the observation of this thread, and takes what `observe_thread` returned.
+    pub leave_thread: extern "C" fn(bool),
     send: unsafe extern "C" fn(*const u8, usize) -> c_int,
     set_paused: extern "C" fn(bool) -> bool,
     report_open_files: extern "C" fn(),
@@ -74,8 +76,8 @@ impl Functions {
         Ok(())
     }
 
-    /// An empty address ends the observation.
-    pub fn observe_thread(&self, address: &CStr, owner: u64) {
+    /// Also shows this thread's calls, and returns whether they were hidden.
+    pub fn observe_thread(&self, address: &CStr, owner: u64) -> bool {
         // SAFETY: it copies the C string.
         unsafe { (self.observe_thread)(address.as_ptr(), owner) }
     }

@@ -79,12 +79,10 @@ impl Observer {
         struct Scope(&'static Functions, bool);
         impl Drop for Scope {
             fn drop(&mut self) {
-                self.0.observe_thread(c"", 0);
-                library::set_paused(self.1);
+                (self.0.leave_thread)(self.1);
             }
         }
-        self.functions.observe_thread(&self.address, owner);
-        let _scope = Scope(self.functions, library::set_paused(false));
+        let _scope = Scope(self.functions, self.functions.observe_thread(&self.address, owner));
         action()
     }
 }

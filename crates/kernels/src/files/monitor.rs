@@ -4,8 +4,9 @@
 use std::mem::take;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use stencil_model::files::Lineage;
 use stencil_model::{KernelError, Schema};
 use stencil_paths::{Access, Answer, Call, Notice};
@@ -16,6 +17,9 @@ use super::overlay::{Originals, Overlay};
 use super::programs::Programs;
 use super::repeat::Repeat;
 use super::request::FileRequest;
+
+/// A program whose output has been read may need a moment more to exit.
+const EXIT_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Why a set-up call is made.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,27 +71,40 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    /// Runs `action` as a task, during which this thread's own calls are not observed.
-    pub fn during_task<T>(
+    /// Runs `action` as a task, during which this thread's own calls are not observed. Then judges
+    /// it, and returns what it has used.
+    pub fn run_task<T>(
         monitor: &Mutex<Self>,
         job: &Arc<JobFiles>,
         schema: &Schema,
         lineage: Option<Lineage>,
-        action: impl FnOnce() -> T,
-    ) -> T {
-        struct Scope<'a>(&'a Mutex<Monitor>, bool);
+        action: impl FnOnce() -> Result<T, KernelError>,
+    ) -> Result<(T, Vec<Noted>), KernelError> {
+        struct Scope<'a> {
+            monitor: &'a Mutex<Monitor>,
+            locked: Option<MutexGuard<'a, Monitor>>,
+            was_paused: bool,
+        }
         impl Drop for Scope<'_> {
             fn drop(&mut self) {
-                self.0.lock().schema = None;
-                stencil_paths::set_paused(self.1);
+                self.locked.get_or_insert_with(|| self.monitor.lock()).schema = None;
+                stencil_paths::set_paused(self.was_paused);
             }
         }
-        let _scope = Scope(monitor, stencil_paths::set_paused(true));
-        let mut locked = monitor.lock();
+        let mut scope =
+            Scope { monitor, locked: None, was_paused: stencil_paths::set_paused(true) };
+        let locked = scope.locked.insert(monitor.lock());
         locked.context.begin_task(job, lineage);
         locked.schema = Some(std::ptr::from_ref(schema).expose_provenance());
-        drop(locked);
-        action()
+        let outcome = MutexGuard::unlocked(locked, action);
+        if !take(&mut locked.has_news) {
+            return Ok((outcome?, Vec::new()));
+        }
+        let deadline = Instant::now() + EXIT_TIME_MAX;
+        while locked.programs.any_is_running() && Instant::now() < deadline {
+            MutexGuard::unlocked(locked, || std::thread::sleep(Duration::from_millis(1)));
+        }
+        locked.finish(outcome)
     }
 
     pub fn on_call(&mut self, &Call { access, ref path, .. }: &Call) -> Answer {
@@ -277,18 +294,11 @@ impl Monitor {
         self.originals.as_ref().is_some_and(|it| !it.are_complete())
     }
 
-    pub fn has_running_programs(&mut self) -> bool {
-        self.has_news && self.programs.any_is_running()
-    }
-
     /// Judges the task, which has had this `outcome`, and returns what it has used.
-    pub fn finish<T>(
+    fn finish<T>(
         &mut self,
         outcome: Result<T, KernelError>,
     ) -> Result<(T, Vec<Noted>), KernelError> {
-        if !take(&mut self.has_news) {
-            return Ok((outcome?, Vec::new()));
-        }
         for (pid, path) in take(&mut self.mapped) {
             if self.ledger.has_rewritten(&path) && is_mapped(pid, &path) {
                 self.held.get_or_insert(path);

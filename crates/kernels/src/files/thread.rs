@@ -5,7 +5,6 @@ use std::io;
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use stencil_model::files::Lineage;
@@ -14,9 +13,6 @@ use stencil_paths::{Answer, Call, Handler, Notice, Observer};
 
 use super::ledger::{JobFiles, Noted};
 use super::monitor::{Monitor, Occasion};
-
-/// A program whose output has been read may need a moment more to exit.
-const EXIT_TIME_MAX: Duration = Duration::from_secs(2);
 
 struct Shared(Arc<Mutex<Monitor>>);
 
@@ -68,16 +64,7 @@ pub(super) fn observe<T>(
     let own = existing().filter(|it| lineage.is_some() || it.pid == std::process::id());
     let own = own.map_or_else(start, Ok);
     let own = own.map_err(|error| format!("its use of files cannot be observed: {error}"))?;
-    Monitor::during_task(&own.monitor, job, schema, lineage, || {
-        let outcome = action();
-        let mut deadline = None;
-        while own.monitor.lock().has_running_programs()
-            && Instant::now() < *deadline.get_or_insert_with(|| Instant::now() + EXIT_TIME_MAX)
-        {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        own.monitor.lock().finish(outcome)
-    })
+    Monitor::run_task(&own.monitor, job, schema, lineage, action)
 }
 
 /// Where a host reports that this thread starts.
