@@ -40,6 +40,7 @@ impl Functions {
                 wake: *library.get("stencil_paths_wake")?,
                 observe_process: *library.get("stencil_paths_observe_process")?,
                 observe_thread: *library.get("stencil_paths_observe_thread")?,
+                leave_thread: *library.get("stencil_paths_leave_thread")?,
                 send: *library.get("stencil_paths_send")?,
                 set_paused: *library.get("stencil_paths_set_paused")?,
                 report_open_files: *library.get("stencil_paths_report_open_files")?,
