@@ -183,8 +183,10 @@ def test_the_remedies_survive_lost_workers(harmed):  # noqa: F811
     in_c = stencil.build("k.c", flags=[f"-Wl,--no-as-needed,-rpath,{netcdf.parent}", str(netcdf)])
     with netCDF4.Dataset("out.nc", "w", format="NETCDF3_CLASSIC") as dataset:
         dataset.createVariable("step", "i4", dataset.createDimension("time"))
+    empty = Path("out.nc").read_bytes()
     with pytest.raises(stencil.JobFailed, match=r"out\.nc` open for writing"):
         launch_once({"cluster": harmed.folder}, in_c.syncs)
+    Path("out.nc").write_bytes(empty)
 
     @functools.cache
     def log():

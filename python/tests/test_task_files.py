@@ -195,6 +195,14 @@ def test_a_static_program_must_be_declared():
         job.launch(lambda: os.system("env -i ./add") or None)
 
 
+def test_a_native_kernel_that_opens_nothing_works_in_the_drivers_folder(job):
+    source = 'int rename(const char *, const char *); int k(void *task) { return rename("a", "b"); }'
+    for name in "k.c", "a":
+        Path(name).write_text(source)
+    job.launch(stencil.build("k.c").k, job.grid((1,), (1,)).field("u"))
+    assert Path("b").exists()
+
+
 def solve(name, is_removed, u, task):
     path = Path(name.format(task.partition))
     path.write_text(str(task.partition))

@@ -5,7 +5,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -33,9 +33,13 @@ enum Known {
 pub struct Versions(Mutex<HashMap<Stamp, Known>>);
 
 impl Versions {
-    /// What is at `path` now, in as much detail as `access` shows.
+    /// What is at `path` now, in as much detail as `access` shows. A user's link to a folder counts
+    /// as a file that holds its target.
     pub fn of(&self, path: &Path, access: Access) -> Version {
         let Ok(status) = fs::metadata(path) else { return Version::Absent };
+        if let Some(target) = status.is_dir().then(|| target_of_users_link(path)).flatten() {
+            return Self::hash(target.as_os_str().as_bytes()).unwrap_or(Version::Folder);
+        }
         match access {
             Access::List if status.is_dir() => names(path).unwrap_or(Version::Folder),
             _ if status.is_dir() => Version::Folder,
@@ -84,6 +88,12 @@ impl Versions {
         }
         Ok(version)
     }
+}
+
+/// A link that the user cannot replace belongs to the machine, and may differ on the next one.
+fn target_of_users_link(path: &Path) -> Option<PathBuf> {
+    let (target, folder) = (path.read_link().ok()?, path.parent()?);
+    rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).ok().map(|()| target)
 }
 
 /// The longest that the clock of a file's file system may stand still.

@@ -66,14 +66,6 @@ impl KeptFiles {
         postcard::from_bytes(schema.code.values().find_map(|it| it.strip_prefix(&header[..]))?).ok()
     }
 
-    /// Whether the call did not use `path`, although a link that it followed leads there now.
-    pub(super) fn is_newly_linked(&self, path: &Path) -> bool {
-        let folders = self.0.iter().filter(|it| it.1.found == Some(Version::Folder));
-        let links = folders.map(|it| Path::new(it.0)).filter(|it| it.is_symlink());
-        self.get(path).is_none()
-            && links.flat_map(Path::canonicalize).any(|it| path.starts_with(it))
-    }
-
     pub(super) fn get(&self, path: &Path) -> Option<&Kept> {
         self.0.get(&*path.to_string_lossy())
     }

@@ -58,9 +58,6 @@ impl Repeat {
             }
         }
         let is_private = self.overlay.private(path).is_some();
-        if access == Access::Read && !is_private && self.kept.is_newly_linked(path) {
-            self.lost.get_or_insert(path.into());
-        }
         let is_known = access == Access::Append || self.kept.get(path).is_some();
         if access.is_change() && !(is_private || path.exists() || (is_muted && is_known)) {
             self.made.insert(path.into());

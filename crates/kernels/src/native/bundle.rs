@@ -74,7 +74,7 @@ impl Bundle {
 
 /// Whether a function of this name may take the path of a file. It errs towards yes.
 pub(super) fn is_about_files(function: &str) -> bool {
-    const PARTS: [&str; 11] = [
+    const PARTS: &[&str] = &[
         "open",
         "fstream",
         "filebuf",
@@ -85,10 +85,20 @@ pub(super) fn is_about_files(function: &str) -> bool {
         "realpath",
         "glob",
         "scandir",
-        "readlink",
+        "link",
+        "rename",
+        "mkdir",
+        "rmdir",
+        "chdir",
+        "chmod",
+        "mkdtemp",
+        "mkstemp",
+        "mkostemp",
     ];
-    /// These walk through folders, or start programs.
-    const NAMES: [&str; 13] = [
+    const NAMES: &[&str] = &[
+        "creat",
+        "remove",
+        "truncate",
         "ftw",
         "nftw",
         "statx",
@@ -110,7 +120,7 @@ pub(super) fn is_about_files(function: &str) -> bool {
         || NAMES.contains(&function.trim_end_matches("64"))
         || function.strip_prefix("_gfortran_").is_some_and(is_fortrans)
         // Fortran opens the file `fort.N` by itself.
-        || function == "_gfortran_st_read"
+        || matches!(function, "_gfortran_st_read" | "_gfortran_st_close")
 }
 
 /// The symbols that any of `files` takes from another library.
