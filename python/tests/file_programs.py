@@ -76,7 +76,7 @@ def follow_guide(steps: list[Step], waits: bool = True) -> list[Step]:
         if len(step.tiles) > 1 and step.verb in CHANGES:
             path, other = (it.replace("0.", "#.") for it in (step.path, step.other))
             step = replace(step, path=path, other=other)
-        return replace(step, waits=waits and not step.tiles)
+        return replace(step, waits=waits)
 
     return [*map(mended, steps)]
 
