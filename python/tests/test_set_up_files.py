@@ -100,7 +100,7 @@ def test_a_file_that_is_too_large_to_keep_must_be_restored(harmed, model):  # no
 
 def test_so_must_a_link_to_a_folder(harmed, model):  # noqa: F811
     shell("mkdir 1 2; echo 1 >1/a; echo 2 >2/a; ln -s 1 in; echo in/a >where.txt; >piped.txt")
-    refusal = pytest.raises(stencil.JobFailed, match=r"2/a` has changed.*a name of its own")
+    refusal = pytest.raises(stencil.JobFailed, match=r"/in` has changed.*a name of its own")
     with refusal, stencil.Job(cluster=harmed.folder) as job:
         u = job.grid((3,), (3,)).field("u")
         job.launch(model.set_up, 0)
