@@ -57,7 +57,7 @@ start_slurm() {
     local span=$((4000 / ${#tests[@]}))
     while ((${#chosen[@]} < 5)); do
         local port=$((2000 + $1 * span + RANDOM % span))
-        (: <"/dev/tcp/127.0.0.1/$port") 2>/dev/null || chosen[$port]=1
+        grep -qs "$(printf ':%04X ' "$port")" /proc/net/tcp{,6} || chosen[$port]=1
     done
     local ports=("${!chosen[@]}") n
     mkdir -p "$root"/{state,scratch,work,n1,n2,n3,n4}
@@ -382,18 +382,20 @@ if not is_first and when == "finishing":
     open("go", "w").close()
     os.system(f"{os.environ['STENCIL']} wait mortal")
 
-def linger():
-    open("lingering", "w").close()
-    while when == "finishing" and not os.path.exists("go"):
+def linger(is_last):
+    if is_last:
+        open("lingering", "w").close()
+    while is_last and when == "finishing" and not os.path.exists("go"):
         time.sleep(0.1)
 
 with stencil.Job() as job:
     os.system("echo >>opened")
     job.graph(1)
-    # After the launch, a command that names the kernel's file would wait for that kernel.
+    # A driver waits for the first launch of a kernel, so it can only finish ahead of a later one.
+    job.launch(linger, False)
     if is_first and when == "finishing":
         os.system(f"(until test -e lingering; do sleep 0.1; done; sleep 3; kill -9 {os.getpid()}) &")
-    job.launch(linger)
+    job.launch(linger, True)
     if is_first and when == "running":
         os.kill(os.getpid(), 9)
 if when == "later":
