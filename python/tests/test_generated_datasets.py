@@ -5,6 +5,7 @@ refused, so no other refusal passes. GENERATED_FIRST and GENERATED_COUNT choose 
 """
 
 import os
+from contextlib import ExitStack
 from random import Random
 
 import numpy as np
@@ -18,6 +19,9 @@ SEEDS = range(FIRST, FIRST + int(os.environ.get("GENERATED_COUNT", 40)))
 FORMATS = ["NETCDF4", "NETCDF4_CLASSIC", "NETCDF3_64BIT", "zarr 2", "zarr 3"]
 CALENDARS = ["standard", "proleptic_gregorian", "noleap", "360_day", "julian"]
 RECORDS = 2
+TILES = [(3, 2), (1, 1), (2, 2), (3, 1), (1, 2)]
+BATCH = 50
+"""So many seeds share their jobs, since each job's kernels must import the file libraries anew."""
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -26,6 +30,7 @@ class Case:
     """A variable `v(time, level, y, x)` in a grid's order, and a file that has it in another."""
 
     def __init__(self, seed):
+        self.seed = seed
         self.random = random = Random(seed)
         self.format, self.calendar = random.choice(FORMATS), random.choice(CALENDARS)
         self.sizes = {"time": RECORDS, "level": random.randint(1, 4)}
@@ -149,7 +154,7 @@ def check_input(case, grid, folder):
     record = decoded.isel(time=at, member=0, missing_dims="ignore")
     expected = case.in_order(record)
     declared = {"dims": case.dims, "extra": expected.shape[:-2]}
-    uploaded = grid.field("uploaded", **declared)
+    uploaded = grid.field(f"uploaded{case.seed}", **declared)
     if case.is_elsewhere:
         with pytest.raises(stencil.BadInput, match="does not match"):
             uploaded.upload(record)
@@ -157,13 +162,13 @@ def check_input(case, grid, folder):
         uploaded.upload(record)
         np.testing.assert_array_equal(uploaded.fetch(), expected)
     dtype = np.dtype(case.random.choice(["f8", "f8", "f4", "f4", "i4", "i8"]))
-    field = grid.field("v", dtype=dtype, **declared)
+    field = grid.field(f"v{case.seed}", dtype=dtype, **declared)
     if cause := case.cause_of_refusal(dtype):
         with pytest.raises(stencil.BadInput, match=cause):
             field.read(*where, at=at)
         if case.is_elsewhere:
             return None, None
-        field = grid.field("wider", **declared)
+        field = grid.field(f"wider{case.seed}", **declared)
     field.read(*where, at=at)
     field.attrs = dict(case.attrs)
     if field.dtype.kind == "f":
@@ -181,10 +186,12 @@ def check_export(case, cluster, job, field, folder):
     job.wait()
     cluster.run("export", job.name, folder)
     exported = stencil.open_checkpoint(folder)[field.name]
+    # An axis gains underscores if an earlier grid of the job has its name and another length.
+    exported = exported.rename({dim: dim.rstrip("_") for dim in exported.dims})
     xr.testing.assert_equal(exported.variable, xr.Variable(case.dims, field.fetch()))
 
 
-def check_output(case, job, field, expected, path):
+def check_output(case, job, reader, field, expected, path):
     random, date = case.random, case.data.time[1]
     unit = random.choice(["days", "hours", "seconds"])
     options = {"dtype": random.choice([None, "float32", "float64"]), "mean": random.random() < 0.3}
@@ -208,28 +215,34 @@ def check_output(case, job, field, expected, path):
     xr.testing.assert_equal(written[field.name].isel(time=0).drop_vars("iteration"), wanted)
     if options["mean"]:
         np.testing.assert_array_equal(written.time_bounds[0], case.data.time)
-    # The next job's grid runs the other way.
+    # Another job's grid runs the other way.
     backwards = wanted.isel(dict.fromkeys(case.dims, slice(None, None, -1)))
-    with stencil.Job(reference=True) as later:
-        grid = later.grid(backwards.shape[-2:], (1, 2), dims=("y", "x"))
-        again = grid.field("again", xr.zeros_like(backwards, float), dims=case.dims)
-        again.read(path, field.name, at=0)
-        np.testing.assert_array_equal(again.fetch(), backwards)
+    grid = reader.grid(backwards.shape[-2:], (1, 2), dims=("y", "x"))
+    again = grid.field(f"again{case.seed}", xr.zeros_like(backwards, float), dims=case.dims)
+    again.read(path, field.name, at=0)
+    np.testing.assert_array_equal(again.fetch(), backwards)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_a_generated_dataset(cluster, tmp_path, seed):
-    case = Case(seed)
-    first = xr.zeros_like(case.data.isel(time=0), float).drop_attrs(deep=False)
-    # An export needs a cluster, on which a job takes several times as long.
-    venue = {"reference": True} if seed % 5 else {"cluster": cluster.folder}
-    with stencil.Job(f"generated-{seed}", **venue) as job:
-        tiles = case.random.randint(1, 3), case.random.randint(1, 2)
-        grid = job.grid(first.shape[-2:], tiles, dims=("y", "x"))
-        grid.field("first", first, dims=case.dims)
-        field, expected = check_input(case, grid, tmp_path)
-        if field is None:
-            return
-        if "cluster" in venue:
-            check_export(case, cluster, job, field, tmp_path / "export")
-        check_output(case, job, field, expected, tmp_path / "out.zarr")
+@pytest.mark.parametrize("first_seed", SEEDS[::BATCH])
+def test_generated_datasets(cluster, tmp_path, first_seed):
+    jobs = {}
+    with ExitStack() as stack:
+        reader = stack.enter_context(stencil.Job(reference=True))
+        for seed in range(first_seed, min(first_seed + BATCH, SEEDS.stop)):
+            print("seed", seed)
+            case, folder = Case(seed), tmp_path / str(seed)
+            folder.mkdir()
+            # An export needs a cluster, on which a job takes several times as long.
+            tiles, is_exported = TILES[seed % len(TILES)], seed % len(TILES) == 0
+            if tiles not in jobs:
+                venue = {"cluster": cluster.folder} if is_exported else {"reference": True}
+                jobs[tiles] = stack.enter_context(stencil.Job(f"generated-{seed}", **venue))
+            first = xr.zeros_like(case.data.isel(time=0), float).drop_attrs(deep=False)
+            grid = jobs[tiles].grid(first.shape[-2:], tiles, dims=("y", "x"))
+            grid.field(f"first{seed}", first, dims=case.dims)
+            field, expected = check_input(case, grid, folder)
+            if field is None:
+                continue
+            if is_exported:
+                check_export(case, cluster, jobs[tiles], field, folder / "export")
+            check_output(case, jobs[tiles], reader, field, expected, folder / "out.zarr")
