@@ -2,6 +2,7 @@
 
 import datetime
 import os
+import sys
 from pathlib import Path
 
 import cftime
@@ -15,7 +16,7 @@ from support import run
 
 import stencil
 from stencil import BadInput
-from stencil._io import variables
+from stencil._io import cf, variables
 
 DEPTH = np.array([5.0, 60, 700])
 LATITUDE = np.array([-45.0, -15, 15, 45])[:, None] + 0.5 * np.arange(6)
@@ -250,6 +251,24 @@ def test_attributes_of_unusual_types_are_decoded(grid, attrs, wanted):
     field = grid.field("a")
     field.read("in.nc")
     np.testing.assert_array_equal(field[0, :3], wanted)
+
+
+@pytest.mark.parametrize("path", ["in.nc", "in.npy"])
+def test_a_file_that_is_cut_short_is_refused(job, path):
+    data = xr.Dataset({"a": (("y", "x"), np.ones((40, 60)))})
+    data.to_netcdf("in.nc", format="NETCDF3_CLASSIC")
+    np.save("in.npy", data.a)
+    os.truncate(path, data.nbytes // 2)
+    with pytest.raises(BadInput, match="cut short"):
+        job.grid((40, 60), (2, 2)).field("a").read(path)
+
+
+def test_floats_need_xarray_only_if_some_are_missing(monkeypatch):
+    monkeypatch.setitem(sys.modules, "xarray", None)
+    attrs = {"_FillValue": np.nan, "missing_value": 1e20}
+    assert cf.decode_items(np.float32([1, 2]), attrs, "a").tolist() == [1, 2]
+    with pytest.raises(BadInput, match="xarray is needed"):
+        cf.decode_items(np.float32([1, 1e20]), attrs, "a")
 
 
 @pytest.mark.parametrize("path", ["in.nc", "in.zarr", "in.npy"])

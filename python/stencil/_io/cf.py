@@ -48,7 +48,7 @@ def is_packed(attrs: Attributes) -> bool:
 def decode_type(stored: Array, attrs: Attributes, what: str) -> Array:
     """The items in the type that they stand for. NetCDF may lack booleans and unsigned integers."""
     kept = {name: str(attrs[name]).lower() for name in _TYPE_NAMES if name in attrs}
-    return _decode(stored, kept, what) if kept else stored
+    return _decode(stored, kept, what)[0] if kept else stored
 
 
 def decode_items(stored: Array, attrs: Attributes, what: str) -> Array:
@@ -64,28 +64,29 @@ def decode_items(stored: Array, attrs: Attributes, what: str) -> Array:
         # xarray unpacks into the type of these attributes, and integers cannot hold NaN.
         if np.asarray(kept[name]).dtype.kind in "iu":
             kept[name] = np.float64(kept[name])
-    return _decode(items, kept, what) if kept else items
+    # Most files of floats name a fill value that they never use, and importing xarray is slow.
+    is_plain = all(name in FILL_NAMES and _is_unused(it, items) for name, it in kept.items())
+    return items if is_plain else _decode(items, kept, what)[0]
+
+
+def _is_unused(fill: Any, items: Array) -> bool:
+    return np.asarray(fill).dtype.kind == items.dtype.kind == "f" and not np.isin(items, fill).any()
 
 
 def decode_coordinate(stored: Array, attrs: Attributes, what: str) -> tuple[Array, Attributes]:
     """A coordinate's values and remaining attributes. Times in unknown units remain numbers."""
-    with _xarray(f"decode {what}") as xarray:
-        with suppress(ImportError, OverflowError, ValueError):
-            decoded = _decoded_variable(xarray, stored, attrs, has_times=True)
-            return decoded.values, decoded.attrs
-        decoded = _decoded_variable(xarray, stored, attrs, has_times=False)
-        return decoded.values, decoded.attrs
+    with suppress(BadInput):
+        return _decode(stored, attrs, what, has_times=True)
+    return _decode(stored, attrs, what)
 
 
-def _decode(stored: Array, attrs: Attributes, what: str) -> Array:
+def _decode(
+    stored: Array, attrs: Attributes, what: str, has_times: bool = False
+) -> tuple[Array, Attributes]:
     with _xarray(f"decode {what}, which has {attrs}") as xarray:
-        return np.asarray(_decoded_variable(xarray, stored, attrs, has_times=False).values)
-
-
-def _decoded_variable(xarray: Any, stored: Array, attrs: Attributes, has_times: bool) -> Any:
-    dims = [f"axis {axis}" for axis in range(stored.ndim)]
-    dataset = xarray.Dataset({"items": (dims, stored, dict(attrs))})
-    return xarray.decode_cf(dataset, decode_times=has_times, decode_coords=False).variables["items"]
+        variable = xarray.Variable([f"axis {it}" for it in range(stored.ndim)], stored, attrs)
+        decoded = xarray.conventions.decode_cf_variable("items", variable, decode_times=has_times)
+        return decoded.values, decoded.attrs
 
 
 def decode_zarr_fill_value(value: Any, dtype: np.dtype[Any]) -> Any:

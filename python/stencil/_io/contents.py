@@ -81,9 +81,7 @@ class Contents:
         """Adds a field that holds items of the type `held`."""
         if "time" in dims:
             raise BadInput(f"`{name}` has an axis `time`, which an output adds itself; rename it")
-        earlier = _plain_attrs(name, {"cell_methods": attrs.get("cell_methods", "")})[
-            "cell_methods"
-        ]
+        (earlier,) = _plain_attrs(name, {"cell_methods": attrs.get("cell_methods", "")}).values()
         method = "time: point" if self.mean_start is None else "time: mean"
         methods = f"{str(earlier).removesuffix(method).strip()} {method}".lstrip()
         own = {"coordinates": "iteration", "cell_methods": methods}

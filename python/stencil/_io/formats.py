@@ -64,22 +64,34 @@ class Stored(NamedTuple):
 def open_variable(path: str, name: str) -> Iterator[Stored]:
     """`name` may lead through groups, as in `observed/sst`. A file of one array ignores it."""
     try:
-        if path.endswith(".npy"):
-            array = np.load(path, mmap_mode="r")
-            yield Stored(array, array.shape, array.dtype, {})
+        if path.lower().endswith(".npy"):
+            yield _open_npy(path)
         elif os.path.isdir(path):
             yield _open_zarr(path, name)
         else:
-            os.stat(path)
+            size = os.stat(path).st_size
             import netCDF4
 
             with netCDF4.Dataset(path) as dataset:
                 variables = dict(_netcdf_variables(dataset))
                 if name.lstrip("/") not in variables:
                     raise _no_variable(path, name, variables)
+                if dataset.disk_format == "NETCDF3":
+                    # The library would give zeros for whatever lies beyond the end of the file.
+                    needed = sum(int(it.size) * it.dtype.itemsize for it in variables.values())
+                    if size < needed:
+                        raise OSError(f"it is cut short, with {size} of over {needed} bytes")
                 yield _from_netcdf(variables[name.lstrip("/")])
     except OSError as error:
         raise BadInput(f"cannot read {path} on {os.uname().nodename}: {error}") from None
+
+
+def _open_npy(path: str) -> Stored:
+    try:
+        array = np.lib.format.open_memmap(path, mode="r")
+    except ValueError as error:
+        raise OSError(f"it is cut short, or no array of numbers from np.save ({error})") from None
+    return Stored(array, array.shape, array.dtype, {})
 
 
 def _no_variable(path: str, name: str, names: Collection[str]) -> BadInput:

@@ -110,6 +110,9 @@ class Source:
             with open_variable(self._path, self._variable) as stored:
                 layout = self._lay_out(stored, self._axes, at)
                 self._check(stored, layout, at)
+            if np.dtype(self._dtype).kind == "f":
+                # Attributes that cannot be decoded are refused before they can fail the job.
+                cf.decode_items(np.zeros(1, stored.dtype), stored.attrs, self._what)
             self._layout = layout
         return self._layout.alignment.dims if self._layout else ()
 
@@ -190,10 +193,7 @@ class Source:
         field, what, held = self._field, self._what, np.dtype(self._dtype)
         typed = cf.decode_type(np.zeros(1, stored.dtype), stored.attrs, what)
         check_dtype(field, held, what, typed.dtype)
-        if held.kind == "f":
-            # Attributes that cannot be decoded are refused before they can fail the job.
-            cf.decode_items(np.zeros(1, stored.dtype), stored.attrs, what)
-        elif cf.is_packed(stored.attrs):
+        if held.kind != "f" and cf.is_packed(stored.attrs):
             raise BadInput(f"`{field}` holds {held}, but {what} is packed; declare floats")
 
         def fits(*left_out: int) -> bool:

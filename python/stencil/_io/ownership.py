@@ -65,9 +65,7 @@ class Claim:
             )
         self.heir = None
         is_foreign = found or {it.name for it in folders} - {PREFIX + newcomer.job}
-        own = None
-        if found:
-            own = newcomer.recognise(found, self._root, self._has_stage)
+        own = found and newcomer.recognise(found, self._root, self._has_stage)
         if own and self._is_own(own):
             self._check_own(own)
             self.manifest = own

@@ -218,20 +218,16 @@ def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
                 f"a replay gave other values for record {record:.0f} of {plan.path} than were "
                 f"written, so a kernel that writes {names} is not deterministic"
             )
-        for (number, at), items in assemble(plan, writer, staged):
-            array = _native.ZarrArray(plan.variables[number].description)
-            key = plan.key(int(record), number, at)
-            deposit(workspace, tenure, int(record), key, encode(array, items))
+        for key, content in assemble(plan, writer, int(record), staged):
+            deposit(workspace, tenure, int(record), key, content)
         if writer == plan.first_tile:
             stamp = json.dumps([time, iteration, plan.keys(int(record))])
             deposit(workspace, tenure, int(record), STAMP, stamp.encode())
         os.pwrite(note.fileno(), checksum, offset)
 
 
-def assemble(
-    plan: Plan, writer: int, staged: Array
-) -> Iterator[tuple[tuple[int, tuple[int, ...]], Array]]:
-    """The items of each of a writer's shards, by the variable's number and the shard's index."""
+def assemble(plan: Plan, writer: int, record: int, staged: Array) -> Iterator[tuple[str, bytes]]:
+    """The key and the file of each of a writer's shards of a record."""
     count = int(staged[24:32].view(np.float64)[0])
     senders, messages = staged[32 : 32 + 8 * count].view(np.float64), staged[32 + 8 * count :]
     shards = {
@@ -244,7 +240,9 @@ def assemble(
             box = shards[number, part.shard][part.in_shard]
             items, messages = messages[: box.nbytes], messages[box.nbytes :]
             box[...] = items.view(variable.dtype).reshape(box.shape)
-    yield from shards.items()
+    for (number, at), items in shards.items():
+        array = _native.ZarrArray(plan.variables[number].description)
+        yield plan.key(record, number, at), encode(array, items)
 
 
 def _within(box: Box, frame: Box) -> Box:

@@ -13,12 +13,10 @@ from pathlib import Path
 import numpy as np
 
 from stencil._io import records
-from stencil._io.contents import encode
 from stencil._io.manifest import Manifest
 from stencil._io.ownership import Staged
 from stencil._io.tiling import Tiling
 from stencil._io.variables import Variable
-from stencil._native import ZarrArray
 from stencil.errors import BadInput
 from stencil.task import Array
 
@@ -53,9 +51,7 @@ class Stages:
         writers, _ = records.choose_writers(tiling, tiles, variables)
         plan = records.Plan("", "", tiling, variables, writers, min(tiles))
         for writer, staged in self._lists(name, partitions):
-            for (number, at), items in records.assemble(plan, writer, staged):
-                array = ZarrArray(variables[number].description)
-                yield plan.key(record, number, at), encode(array, items)
+            yield from records.assemble(plan, writer, record, staged)
 
     def _lists(self, name: str, partitions: Sequence[int]) -> Iterator[tuple[int, Array]]:
         """The lists of bytes of a field that are not empty, by partition."""

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from bisect import bisect_right
 from dataclasses import dataclass
 from math import prod
 
@@ -88,9 +87,6 @@ class Tiling:
 
     def covering(self, axis: int, cells: slice) -> range:
         """The tiles along `axis` that hold some of `cells`."""
-        tiles = range(self.tiles[axis])
-        first, last = (
-            bisect_right(tiles, cell, key=lambda tile: self.span(axis, tile).start) - 1
-            for cell in (cells.start, cells.stop - 1)
-        )
+        length, tiles = self.shape[axis], self.tiles[axis]
+        first, last = ((end * tiles - 1) // length for end in (cells.start + 1, cells.stop))
         return range(first, last + 1)
