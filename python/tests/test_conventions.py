@@ -330,6 +330,6 @@ def test_settings_expand_a_tilde_and_refuse_a_list_of_hosts(tmp_path):
         assert "write out each address" in run(*init, hosts, code=2, **options)[1]
     run(*init, "[::1]:7070", **options)
     options["env"]["STENCIL_CLUSTER"] = "~/other"
-    run(*init, "127.0.0.1:7070", **options)
+    run(*init, "127.0.0.1:7070, 127.0.0.1:7071, 127.0.0.1:7072\r", **options)
     made = {str(it.parent.relative_to(tmp_path)) for it in tmp_path.rglob("controllers")}
     assert made == {"home/lab", "home/other"}
