@@ -20,6 +20,8 @@ pub struct JobFiles {
     versions: Versions,
     /// The logs that have been opened, and are not exempt.
     logs: Mutex<BTreeSet<PathBuf>>,
+    /// The folders in which libraries keep caches. They are exempt.
+    caches: Mutex<BTreeSet<PathBuf>>,
     has_changes_to_undo: AtomicBool,
 }
 
@@ -53,6 +55,14 @@ impl Context {
         &self.job.versions
     }
 
+    pub fn add_cache(&self, folder: &Path) {
+        self.job.caches.lock().insert(folder.into());
+    }
+
+    pub fn is_in_cache(&self, path: &Path) -> bool {
+        self.job.caches.lock().iter().any(|it| path.starts_with(it))
+    }
+
     pub fn add_log(&self, path: &Path) {
         self.job.logs.lock().insert(path.into());
     }
@@ -64,7 +74,7 @@ impl Context {
 
 /// A [`FileUse`] whose task is not known yet.
 pub struct Noted {
-    path: PathBuf,
+    pub path: PathBuf,
     found: Option<Version>,
     change: Option<FileChange>,
     set_up: Option<u64>,
@@ -139,20 +149,27 @@ impl Ledger {
                 undo.restore_contents(path)?;
             }
         }
-        let is_futile = matches!(access, Access::MoveAway | Access::Remove) && !is_there(path);
-        let access = if is_futile { Access::Look } else { access };
+        let access = if is_futile(access, path) { Access::Look } else { access };
         originals.iter_mut().for_each(|it| it.note(access, path));
         self.enter(access, path, context)?;
         match (self.moving.take(), access) {
             (_, Access::MoveAway) if is_folder(path) => self.moving = Some(path.into()),
-            (Some(folder), Access::Replace) => {
-                for entry in folder.read_dir()? {
-                    let name = entry?.file_name();
-                    self.note(Access::MoveAway, &folder.join(&name), context, None)?;
-                    self.note(Access::Replace, &path.join(name), context, None)?;
-                }
-            }
+            (Some(folder), Access::Replace) => self.move_contents(&folder, path, context)?,
             _ => {}
+        }
+        Ok(())
+    }
+
+    fn move_contents(&mut self, from: &Path, to: &Path, context: &mut Context) -> io::Result<()> {
+        for entry in from.read_dir()? {
+            let name = entry?.file_name();
+            let (from, to) = (from.join(&name), to.join(name));
+            self.note(Access::MoveAway, &from, context, None)?;
+            context.undo.iter_mut().try_for_each(|undo| undo.restore(&to))?;
+            self.enter(Access::Replace, &to, context)?;
+            if self.moving.take().is_some() {
+                self.move_contents(&from, &to, context)?;
+            }
         }
         Ok(())
     }
@@ -249,6 +266,16 @@ impl Entry {
             _ if self.original == Version::Absent => (None, Some(FileChange::Temporary)),
             _ => (self.found, Some(FileChange::Removed)),
         }
+    }
+}
+
+/// Whether the call is sure to fail, and so shows only that nothing is there.
+fn is_futile(access: Access, path: &Path) -> bool {
+    let is_writable = |folder| rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).is_ok();
+    match access {
+        Access::MoveAway | Access::Remove => !is_there(path),
+        Access::Replace => !is_there(path) && !path.parent().is_some_and(is_writable),
+        _ => false,
     }
 }
 
