@@ -369,9 +369,12 @@ def step(t): return tools.work(int(t))
     "line", ["ocean.spin_up()", "import tools; tools.set_option('add', 5)"], ids=["number", "entry"]
 )
 def test_a_package_behind_another_gets_its_settings_and_keeps_its_own_business(lab, line):
-    text = script([line]).replace("    job.graph(2)", "    job.graph(2); ocean.step(1.0)")
-    declared = "import stencil; stencil.scratch('tools.ready', 'tools.elapsed')" + text
-    assert_refused_until_declared(lab, declared, "tools.library", ocean=USES_TOOLS, tools=TOOLS)
+    own = "stencil.scratch('tools.ready', 'tools.library', 'tools.elapsed')"
+    used = f"import ocean, stencil; {own}; ocean.step(1.0)"
+    errors = lab(used + script([line]), code=2, ocean=USES_TOOLS, tools=TOOLS)
+    assert "job.setup" in errors, errors
+    text = script([f"def configure(): {line}\n    job.setup(configure)"])
+    lab(used + text, ocean=USES_TOOLS, tools=TOOLS)
 
 
 MEMO = """

@@ -69,8 +69,8 @@ def _summary(value: Any, depth: int) -> Summary:
         return hex(value) if kind is int else repr(value)
     if depth and kind in (tuple, list, set, frozenset, dict):
         items = [_summary(it, depth - 1) for it in [*(value.items() if kind is dict else value)]]
-        if all(type(it) is str for it in items):
-            ordered: Any = sorted(items) if kind in (set, frozenset, dict) else items
+        if (kind is tuple and depth == _DEPTH_MAX) or all(type(it) is str for it in items):
+            ordered = map(str, items if kind in (tuple, list) else sorted(items))
             return f"{kind.__name__}({','.join(ordered)})"
     elif kind.__module__ == "numpy" and hasattr(kind, "tobytes") and (depth or not value.shape):
         if not value.dtype.hasobject:

@@ -112,7 +112,7 @@ def _contents(thing: Any) -> Contents:
     if isinstance(thing, np.ndarray):
         return assigning.contents(thing, Description(None)) if thing.flags.writeable else {}
     if isinstance(thing, introspect.CODE):
-        scope = thing.__globals__ if kind is FunctionType else namespace(thing)
+        scope = thing.__globals__ if type(thing) is FunctionType else namespace(thing)
         is_copy = is_users_class(thing) if isinstance(thing, type) else SHIPPED in scope
         return dict(attributes(namespace(thing))) if is_copy else {}
     has_variables = introspect.has_variables(kind) or (

@@ -183,7 +183,9 @@ def _guard_part(thing: Any, guards: Guards) -> list[Any]:
     elif kind is CellType:
         guards.inline_state(thing, parts=introspect.read(thing))
     elif issubclass(kind, dict | list | set | collections.deque):
-        guards.items(thing)
+        # A plain dictionary may be an instance's, whose version Python does not always keep.
+        has_a_version = issubclass(kind, dict) and kind is not dict
+        (guards.namespace if has_a_version else guards.items)(thing)
         if issubclass(kind, collections.OrderedDict | collections.defaultdict):
             guards.inline_state(thing)
     elif issubclass(kind, np.ndarray):
@@ -195,7 +197,8 @@ def _guard_part(thing: Any, guards: Guards) -> list[Any]:
         guards.returns(thing, lambda: thing.get(introspect.ABSENT) is value, True)
     elif is_compiled_data(kind) or issubclass(kind, random.Random):
         guards.inline_state(thing)
-    guards.attributes(thing, *introspect.slots(kind))
+    if names := introspect.slots(kind):
+        guards.inline_state(thing, parts=[introspect.read(thing, it) for it in names])
     if scope is namespace(thing):
         guards.items(scope)
     return [thing, scope]

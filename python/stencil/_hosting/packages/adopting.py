@@ -190,6 +190,7 @@ class Packages:
         """Those of the snapshot that has just been loaded."""
         if scope is None:
             return Needs(None, variables, frozenset(), (), names, ())
+        self.states.save()
         declared = introspect.parts(roots := [*map(finder, scope.declared)]).keys() | map(id, roots)
         return Needs(
             self.states.present, variables, frozenset(scope.barred), scope.modules, names, declared

@@ -247,8 +247,8 @@ class _Located(dict[int, tuple[Any, ...]]):
 
     def get(self, key: int, _: Any = None, /) -> Any:
         """A function and its arguments, or None."""
-        if (home := self._homes.get(key)) and home[:3] not in self._assigned:
-            return restoring.installed, (home.module, home.name)
+        if (home := self._homes.get(key)) and home[0][:3] not in self._assigned:
+            return restoring.installed, (home[0].module, home[0].name, *home[1])
         if (number := self._table.numbers.get(key)) is None:
             return None
         if not super().__contains__(key):

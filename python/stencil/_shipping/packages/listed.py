@@ -14,11 +14,11 @@ import numpy as np
 from stencil._capture import introspect
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import TOOLS, is_users
-from stencil._capture.packages import fresh
+from stencil._capture.packages import fresh, view
 from stencil._driver import listed_imports
 from stencil._driver.listed_imports import Summaries, Summary
 
-_SHARED = (float, tuple, list, dict, set, np.ndarray)
+_SHARED = (tuple, list, dict, set, frozenset, np.ndarray)
 """A captured name for one of these is the library's own object in a kernel too."""
 
 
@@ -42,8 +42,8 @@ class Library:
         """By module, what it held after its import here, or else after each fresh import."""
         self._changed: dict[str, list[tuple[Variable, Summary, bool]]] = {}
         """By module, its changes, each with whether it is sent only to kernels that name it."""
-        self.homes: dict[int, Variable] = {}
-        """By id, the public data that hosts have too."""
+        self.homes: dict[int, tuple[Variable, tuple[int, ...]]] = {}
+        """By id, the public data that hosts have too: its variable, and its place in tuples."""
         self._read(())
 
     def version(self) -> int:
@@ -90,21 +90,30 @@ class Library:
                 self._guards.namespace(scope)
             for name, value in [*scope.items()]:
                 old, new = first.get((owner, name)), now.get((owner, name), "")
-                variable, is_plain = Variable(module, owner, name, value), type(new) is str
-                if is_plain and name[0] != "_" and type(value) in _SHARED:
+                variable = Variable(module, owner, name, value)
+                if type(new) is str and name[0] != "_":
                     self._guard(value, module)
-                    self._note_home(variable, new == old and not owner)
+                    self._note_home(value, variable, (), new == old and not owner)
                 if new != old == last.get((owner, name)):
                     must_be_named = _when_sent(variable, old, new)
                     changed += [] if must_be_named is None else [(variable, new, must_be_named)]
         return changed
 
-    def _note_home(self, variable: Variable, is_unchanged: bool) -> None:
-        known = self.homes.get(id(variable.value))
+    def _note_home(
+        self, data: Any, variable: Variable, place: tuple[int, ...], is_unchanged: bool
+    ) -> None:
+        # Every empty tuple is one object, also those of which a pickle itself is made.
+        if not (view.has_identity(data) or type(data) in _SHARED) or (
+            type(data) is tuple and not data
+        ):
+            return
+        known, _ = self.homes.get(id(data), (None, ()))
         if is_unchanged and (known is None or len(variable.module) < len(known.module)):
-            self.homes[id(variable.value)] = variable
+            self.homes[id(data)] = variable, place
         elif not is_unchanged and known and known[:3] == variable[:3]:
-            del self.homes[id(variable.value)]
+            del self.homes[id(data)]
+        for at, item in enumerate(data if type(data) is tuple else ()):
+            self._note_home(item, variable, (*place, at), is_unchanged)
 
     def _guard(self, data: Any, module: str) -> None:
         kind = type(data)
