@@ -120,7 +120,7 @@ class Cluster:
     def id(self) -> str: ...
     def open(
         self,
-        name_and_place: tuple[str, int | None, str | None, bool, bool],
+        name_and_place: tuple[str, int | None, str | None, bool],
         workers_and_spares: tuple[int | None, int],
         iterations: int | None,
         seconds: tuple[float | None, ...],

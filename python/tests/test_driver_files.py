@@ -171,6 +171,21 @@ def test_it_may_read_versions_that_have_names_of_their_own(drive):
     assert drive("run", script)[0] == "10.0"
 
 
+def test_a_kernel_may_restore_an_input_for_a_later_driver(drive, tmp_path):
+    script = """
+    u = begin()
+    if not job.is_catching_up:
+        np.savetxt("scale", [100])
+    job.launch(lambda: np.savetxt("scale", [1], "%d"))
+    die()
+    job.launch(lambda u: np.copyto(u, np.loadtxt("scale")), write(u))
+    print(u.fetch()[0])
+    """
+    (tmp_path / "scale").write_text("1\n")
+    drive("run", script, "die", code=9)
+    assert drive("run", script)[0] == "1.0"
+
+
 LOGS = """
 log = stencil.scratch(open("steps.log", "a" if is_mended else "w", buffering=1))
 open("status", "w").write("begun")

@@ -599,33 +599,6 @@ def test_a_kernel_may_give_a_file_its_first_contents(cluster, tmp_path, monkeypa
         job.launch(report)
 
 
-def test_also_once_the_driver_is_gone(cluster, tmp_path, monkeypatch):
-    def restore():
-        wait_for(Path(".stencil-go").exists)
-        np.save("scale.npy", 1.0)
-
-    def drive(job):
-        u = job.grid((4,), (1,)).field("u")
-        if not job.is_catching_up:
-            np.save("scale.npy", 100.0)
-        with job.repeat(1):
-            job.launch(restore)
-            job.launch(lambda u: np.copyto(u, np.load("scale.npy")), write(u))
-        job.end_iteration()
-        return u
-
-    monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr("stencil.launches.Launcher.on_end_of_scope", lambda _: None)
-    np.save("scale.npy", 1.0)
-    drive(job := stencil.Job("restored input", cluster=cluster.folder))
-    job._native.traffic()
-    abandon(job)
-    Path(".stencil-go").touch()
-    wait_for(lambda: cluster.job(job.name)["iteration"])
-    with stencil.Job(job.name, cluster=cluster.folder) as job:
-        assert drive(job).fetch().tolist() == [1] * 4
-
-
 def test_a_kernel_may_read_the_first_contents_that_another_has_put_back(
     cluster, tmp_path, monkeypatch
 ):

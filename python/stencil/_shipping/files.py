@@ -194,12 +194,14 @@ def _driven_here() -> list[_native.Job]:
 
 
 def _is_scripts(frame: FrameType | None) -> bool:
-    """Whether `frame` works for the script, and not for an import or for Stencil itself."""
+    """Whether `frame` works for the script, and not for an import, a notebook or Stencil."""
+    is_notebooks = False
     while frame and not is_users_file(source := frame.f_code.co_filename):
         if source.startswith(_OWN_CODE) and source != file_events.__file__:
             return False
+        is_notebooks |= frame.f_globals.get("__name__") == "IPython.core.interactiveshell"
         frame = frame.f_back
-    return True
+    return frame is not None or not is_notebooks
 
 
 def _on_import(name: str, source: object) -> None:

@@ -1,7 +1,7 @@
 """The files that a script writes in its set-up, and changes in its resumable loop.
 
 A driver that is run again writes their first contents once more, and may then skip steps. So a
-restart point holds the files that those steps have replaced, and none is made if they are too large.
+restart point holds the files that those steps have replaced, and none is made if they are large.
 Of a log, to which steps have only added, it holds the length.
 """
 

@@ -23,6 +23,9 @@ impl Job {
             None if has_python && Variables::kept_in(schema.code.values()).is_none() => present_end,
             None => return Ok(()),
         };
+        if end == present_end {
+            self.inherited_kernels.clear();
+        }
         self.ship([&heading[..], &end.to_le_bytes()].concat())?;
         self.session().into_iter().for_each(|mut it| it.trust_fingerprints_before(end));
         Ok(())

@@ -78,7 +78,8 @@ impl Edits {
         let is_due = match cause {
             Cause::Asked => made > 0 || is_long_enough || entry.writers().is_none(),
             Cause::Unasked | Cause::File => is_long_enough,
-            Cause::NextOp | Cause::Landmark => false,
+            Cause::Landmark => made > 0 && is_long_enough,
+            Cause::NextOp => false,
         };
         let fits = !body.ops.is_empty() && made == recorded;
         if fits && (is_due || made > 0 && entry.fingerprint().code == fingerprint().code) {
