@@ -107,6 +107,7 @@ class _Loop:
             raise
         if pathless and not first:
             self._refuse(pathless)
+        self._codec.forget_first()
         job._link_corners()
         for output in job._outputs if newest else ():
             output._begin()

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from state_scripts import Runner
 from support import Cluster
+from test_f2py import built  # noqa: F401
 
 import stencil
 from stencil.state import _Pacer
@@ -372,6 +373,16 @@ def test_no_steps_are_skipped_that_others_have_a_part_in(
     with pytest.warns(UserWarning, match="must repeat these steps"):
         runner.drive(text := script(*UNSEEN[form]), STOP, stops=True)
         assert runner.drive(text, STEPS) == (7, STEPS)
+
+
+def test_nor_those_that_change_a_fortran_module(
+    runner: Runner, request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.syspath_prepend(request.getfixturevalue("built"))
+    data = "0; from compiled import physics; physics.rate = 4"
+    text = script(data, "0; physics.rate += 1", "state.held = float(physics.rate)", "held")
+    runner.kill(text, STOP)
+    runner.kill(f"{text}assert answer == (7, steps)", STEPS)
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from stencil._capture.introspect import memory_of, root
+from stencil._capture.introspect import address, memory_of, root
 from stencil._state import ties
 from stencil._state.declared import covers_its_memory
 
@@ -19,13 +19,13 @@ _REDUCE_MASKED: Any = np.ma.MaskedArray.__reduce__
 
 
 class Call:
-    """Pickles as the result of a call."""
+    """Pickles as these parts of a `__reduce__` result."""
 
-    def __init__(self, function: Callable[..., Any], *arguments: Any) -> None:
-        self._reduced = function, arguments
+    def __init__(self, parts: tuple[Any, ...]) -> None:
+        self._parts = parts
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return self._reduced
+        return self._parts
 
 
 class Arrays:
@@ -59,20 +59,20 @@ class Arrays:
             if shared or not is_first:
                 raise ties.Pathless(f"the memory of a {type(array).__name__} {array.shape}")
             return NotImplemented
-        offset = _address(array) - _address(base)
+        offset = address(array) - address(base)
         place = array.dtype, array.shape, offset, array.strides, array.flags.writeable
         if shared:
             is_covered = shared[1] is base or covers_its_memory(shared[1])
-            own = Call(checked, *shared, _layout(shared[1]))
-            return view, (own, place, None if is_covered else Plain(array))
+            own = Call((checked, (*shared, _layout(shared[1]))))
+            return view, (own, place, None if is_covered else _items(array))
         if is_first and covers_its_memory(array) and array.flags.writeable:
             self._bases[id(base)] = array
             return NotImplemented
         if is_first:
             # The rest of the base may be far larger, and only other views can read it.
-            self._bases[id(base)] = Call(np.zeros, base.size, base.dtype)
+            self._bases[id(base)] = Call((np.zeros, (base.size, base.dtype)))
         is_blank = isinstance(stand_in := self._bases[id(base)], Call)
-        items = Plain(array) if is_blank else None
+        items = _items(array) if is_blank else None
         return view, (stand_in, place, items)
 
     def check_lenders(self, pickled: Iterable[Any]) -> None:
@@ -80,16 +80,6 @@ class Arrays:
         for it in pickled:
             if id(it) in self.owners and not isinstance(it, np.ndarray):
                 raise ties.Pathless(f"the memory of a {type(it).__name__} with an array")
-
-
-class Plain:
-    """Pickles as a copy of an array's items."""
-
-    def __init__(self, array: Any) -> None:
-        self._array = array
-
-    def __reduce__(self) -> Any:
-        return self._array.__reduce__()
 
 
 def view(base: Any, place: Place, items: Any = None) -> Any:
@@ -121,13 +111,14 @@ def masked(kind: type, items: Any, attributes: dict[str, Any]) -> Any:
     return made
 
 
+def _items(array: Any) -> Call:
+    """Pickles as a copy of an array's items."""
+    return Call(array.__reduce__())
+
+
 def _layout(array: Any) -> tuple[Any, ...]:
-    offset = _address(array) - _address(root(array))
+    offset = address(array) - address(root(array))
     return array.dtype.str, array.shape, array.strides, offset, root(array).nbytes
-
-
-def _address(array: Any) -> int:
-    return int(array.__array_interface__["data"][0])
 
 
 def _flat(base: Any) -> Any:

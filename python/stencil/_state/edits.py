@@ -8,14 +8,15 @@ from __future__ import annotations
 
 import hashlib
 import types
+from collections import deque
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
 
-from stencil._capture import code_names
 from stencil._capture.origin import is_users_class, is_users_file
 from stencil._shipping.fingerprints import without_lines
+from stencil._state.saved_code import members
 
 _ITEMS_MAX = 2000
 _DEPTH_MAX = 4
@@ -83,17 +84,8 @@ def digest(data: bytes) -> str:
 
 
 def _members(path: str, item: Any) -> Iterator[tuple[str, Any]]:
-    if isinstance(item, types.FunctionType):
-        if is_users_file(item.__code__.co_filename):
-            names = sorted(item.__globals__.keys() & code_names.names(item.__code__).globals)
-            yield from ((name, item.__globals__[name]) for name in names)
-    elif isinstance(item, dict | list | tuple):
-        if len(item) <= _ITEMS_MAX // 10:
-            members = item.items() if isinstance(item, dict) else enumerate(item)
-            yield from ((f"{path}[{k!r}]", it) for k, it in members if isinstance(k, int | str))
-    elif isinstance(item, types.ModuleType) and not is_users_file(getattr(item, "__file__", None)):
-        return
-    elif str(type(item).__module__).partition(".")[0] != "stencil":
-        members = getattr(item, "__dict__", {}).items()
-        yield from ((f"{path}.{name}", it) for name, it in members if name[:1] != "_")
+    is_long = isinstance(item, dict | list | tuple | deque) and len(item) > _ITEMS_MAX // 10
+    # What a function reads is among the variables already.
+    if not (is_long or isinstance(item, types.FunctionType)):
+        yield from (it for it in members(path, item) if not it[0].startswith(f"{path}._"))
         yield from ((it.__name__, it) for it in type(item).__mro__ if is_users_class(it))

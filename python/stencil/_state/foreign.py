@@ -14,7 +14,7 @@ from zipfile import ZipFile
 
 import numpy as np
 
-from stencil._capture import datasets, interrupts
+from stencil._capture import datasets, fortran, interrupts
 from stencil._capture.descriptions import PART, Description, attributes, namespace
 from stencil._capture.origin import is_listed
 
@@ -37,6 +37,9 @@ def describe(thing: Any) -> Description:
         return Description(None)
     if (contents := datasets.contents(thing)) is not None:
         return made_of(None, contents)
+    if fortran.is_fortran(thing):
+        found = fortran.variables(thing).items()
+        return Description(None, attributes({name: fortran.bits(it) for name, it in found}))
     # Pickling an iterator of `itertools` is deprecated.
     if kind.__module__ != "itertools":
         with interrupts.IgnoringFailure():

@@ -15,17 +15,26 @@ from stencil.errors import Refused
 _NAMES_MAX = 1000
 
 
-def names(table: Table, positioned: Iterable[Any]) -> dict[str, list[str]]:
-    """By path, each of the script's collections of names that is as long as one of `positioned`.
+def lengths(things: Iterable[Any]) -> set[int]:
+    """Those of the lists and tuples, and of the axes of the arrays."""
+    found: set[int] = set()
+    for it in things:
+        is_sequence = isinstance(it, list | tuple)
+        found.update(it.shape if isinstance(it, np.ndarray) else [len(it)] if is_sequence else ())
+    return found
+
+
+def names(table: Table, sizes: set[int]) -> dict[str, list[str]]:
+    """By path, each of the script's collections of names that has one of these `sizes`.
 
     It gives their digests, since a string may be a secret.
     """
-    return {path: [*it] for path, it in _collections(table, positioned)}
+    return {path: [*it] for path, it in _collections(table, sizes)}
 
 
 def check_names(then: dict[str, list[str]], table: Table) -> None:
     """Refuses a script in which one of its `names` has the same members in another order."""
-    for path, now in _collections(table, then.values()):
+    for path, now in _collections(table, lengths(then.values())):
         if now.keys() == {*then.get(path, ())} and [*now] != then[path]:
             raise Refused(
                 f"`{path}` had the order {[now[it] for it in then[path]]} when the state was "
@@ -34,17 +43,13 @@ def check_names(then: dict[str, list[str]], table: Table) -> None:
             )
 
 
-def _collections(table: Table, positioned: Iterable[Any]) -> Iterator[tuple[str, dict[str, Any]]]:
-    lengths: set[int] = set()
-    for it in positioned:
-        is_sequence = isinstance(it, list | tuple)
-        lengths.update(it.shape if isinstance(it, np.ndarray) else [len(it)] if is_sequence else ())
+def _collections(table: Table, sizes: set[int]) -> Iterator[tuple[str, dict[str, Any]]]:
     for row, it in enumerate(table.things):
         is_labels = isinstance(it, np.ndarray) and it.ndim == 1 and it.dtype.kind in "iOU"
         # Declared objects and scratch show only a path, or nothing.
         is_shown = not isinstance(table.rows[row].own, str | None)
         is_collection = is_labels or isinstance(it, list | tuple | set | frozenset | dict)
-        if is_shown and is_collection and len(it) in lengths and 1 < len(it) <= _NAMES_MAX:
+        if is_shown and is_collection and len(it) in sizes and 1 < len(it) <= _NAMES_MAX:
             members = it.tolist() if is_labels else it
             if all(isinstance(name, str | int | PurePath) for name in members):
                 digests = {digest(repr(name).encode()): name for name in members}

@@ -45,6 +45,7 @@ class Codec:
         self._declared, describer = Declared(state), around.describer
         describer.declared = {id(state): "state"} | self._declared.paths()
         self._first = inside = around.inside()
+        self._first_lengths = order.lengths(inside.things)
         suspects = [it for it in inside.things[2:] if may_change(it)]
         shared = set(map(id, self._held_elsewhere(suspects)))
         shared |= Table(around.roots(), describer.outlined).numbers.keys()
@@ -123,10 +124,14 @@ class Codec:
             np.random.set_state(numpy)
         return saved
 
+    def forget_first(self) -> None:
+        """Lets go of the first state, which only `restore` needs, and the loop may replace."""
+        del self._first, self._declared.first, self._declared.restorable
+
     def _encode(self, step: int, table: Table, more: dict[str, Any]) -> tuple[Point, list[Any]]:
         """Also returns what will come back as a copy."""
         describer, generators = self._around.describer, _global_generators()
-        saved = {
+        saved: dict[str, Any] = {
             "step": step,
             "inputs": self._inputs,
             saved_code.MARK: True,
@@ -151,9 +156,10 @@ class Codec:
         shared = {
             row: (show(table.path(row)), table.rows[row].kind, self._digests[row]) for row in rows
         }
-        positioned = self._first.things + [table.things[row] for *_, row in edges]
-        positioned += *pickler.copied.values(), *self._declared.in_place.values()
-        saved |= {"ties": (edges, shared), "names": order.names(table, positioned)}
+        passed = (table.things[row] for *_, row in edges)
+        held = *passed, *pickler.copied.values(), *self._declared.in_place.values()
+        saved["names"] = order.names(table, self._first_lengths | order.lengths(held))
+        saved["ties"] = edges, shared
         point = _packed(saved | more, pickler.file.getvalue()), pickler.scalars
         return point, [*(pickler.copied | pickler.arrays.owners).values()]
 

@@ -9,6 +9,7 @@ import gc
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterable
+from itertools import chain
 from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
@@ -44,12 +45,11 @@ def held_elsewhere(
 
 def _walk(pending: list[Any]) -> tuple[dict[int, Any], Counter[int]]:
     """By id, all that can be reached, and how many references each has from among those."""
-    known, counts = {}, Counter[int]()
-    while pending:
-        if type(thing := pending.pop()) not in ATOMS and id(thing) not in known:
-            known[id(thing)] = thing
-            pending += (held := _referents(thing))
-            counts.update(map(id, held))
+    known, counts = dict[int, Any](), Counter[int]()
+    while new := {id(it): it for it in pending if type(it) not in ATOMS and id(it) not in known}:
+        known |= new
+        pending = [*chain.from_iterable(map(_referents, new.values()))]
+        counts.update(map(id, pending))
     return known, counts
 
 

@@ -115,10 +115,11 @@ def _compiled(variables: Variables) -> Iterator[tuple[str, Any]]:
             yield path, item
         elif id(item) not in seen and not isinstance(item, int | float | str):
             seen[id(item)] = item
-            queue.extend(_members(path, item))
+            queue.extend(members(path, item))
 
 
-def _members(path: str, item: Any) -> Variables:
+def members(path: str, item: Any) -> Variables:
+    """What the object at `path` holds. Exports have these paths."""
     named: dict[str, Any] = {}
     if isinstance(item, dict):
         keys = (key if isinstance(key, int | str) else at for at, key in enumerate(item))
