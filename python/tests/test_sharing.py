@@ -344,6 +344,12 @@ UNSEEN = {
         "keeper.Registry.held[0] = 7",
         "held[0]",
     ),
+    "from the start": (
+        KEEPER + "; state.held = {0.5: keeper.Registry.held}",
+        "state.held",
+        "keeper.Registry.held[0] = 7",
+        "held[0.5][0]",
+    ),
     "given to a package": (
         KEEPER,
         "keeper.Registry.held = np.ones(2)",

@@ -79,7 +79,8 @@ class Codec:
 
     def without_state(self, more: dict[str, Any]) -> Point:
         """A first point from which a new driver goes on with its own first state."""
-        saved: dict[str, Any] = {"step": 0, "generators": None, "ties": ([], {}), "names": {}}
+        saved: dict[str, Any] = {"step": 0, "generators": None}
+        saved |= {"declared": [], "ties": ([], {}), "names": {}}
         return _packed(saved | more, pickle.dumps({"variables": {}, "contents": {}}, PROTOCOL)), []
 
     def restore(self, data: bytes, scalars: list[Any]) -> dict[str, Any]:
