@@ -60,6 +60,7 @@ def test_so_do_its_outputs(cluster: Cluster, tmp_path: Path) -> None:
     ("fixture", "number", "answer"),
     [
         ("format-1-sweep", 2, "5\n500"),
+        ("c052d20-cache", 1, str([20.0] * 4)),
         ("c052d20-roll", 1, str([0.0, 90.0, 180.0, 270.0])),
     ],
 )
@@ -73,6 +74,21 @@ def test_an_older_export_waits_to_be_told_what_it_lacks(
     script = tmp_path / "model.py"
     script.write_text(script.read_text().replace("else 180", "else 0"))
     assert resume(cluster, fixture, tmp_path, "--same-script", "--job-number", number)[0] == answer
+
+
+def test_its_job_may_be_exported_again_within_the_step(cluster: Cluster, tmp_path: Path) -> None:
+    shutil.copytree(HERE / "exports/c052d20-cache", tmp_path, dirs_exist_ok=True)
+    script, end = tmp_path / "model.py", "        if step == 2 and"
+    more = "        if step == 2: job.launch(add, stencil.write(u), 1.0); job.wait()\n"
+    text = script.read_text().replace(end, more + end)
+    # Only the first resume fills its cache before the loop.
+    script.write_text(text.replace("with stencil.Job", "rate()\nwith stencil.Job"))
+    resume(cluster, "filled", tmp_path, *SAME, "--", "die", code=9)
+    shutil.rmtree(tmp_path / "exports")
+    cluster.run("export", "filled", tmp_path / "exports")
+    cluster.run("cancel", "filled")
+    script.write_text(text)
+    assert resume(cluster, "unfilled", tmp_path)[0] == str([21.0] * 4)
 
 
 def test_a_submitted_script_is_told_too(cluster: Cluster, tmp_path: Path) -> None:
