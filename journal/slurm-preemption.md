@@ -27,3 +27,7 @@ On 32 cores with a load average of 60 to 100, they took 221 s, with Slurm's inst
 One test failed in that run, and failed alike without Slurm. It kills a driver that has asked to finish while its last kernel still runs.
 A driver now waits for the first launch of a kernel, so it was killed before it had asked, and the job rightly waited for another.
 The test now lingers in the kernel's second launch. Its limits and expected exit codes are the same.
+
+In a second full run that test passed, and `test_a_requeued_job_that_lacks_its_checkpoint_goes_on_from_its_export` failed.
+Slurm 22.05.8's own `slurmd` died on the batch host, with "malloc(): unaligned tcache chunk detected", as two steps were launched there at once.
+The script had set its stores aside by then, and ended with 141. We have not found the cause inside Slurm, so this can recur.
