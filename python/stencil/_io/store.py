@@ -36,6 +36,7 @@ from stencil._io.manifest import (
 from stencil._io.ownership import Claim, Staged
 from stencil._io.workspace import CHANGING, PREFIX, STAMP, deposit_name, workspaces
 from stencil._native import zarr_group
+from stencil._shipping.files import unobserved
 from stencil.errors import BadInput, Error
 
 
@@ -384,7 +385,9 @@ class Store:
     @contextmanager
     def _explained(self) -> Iterator[None]:
         try:
-            yield
+            # These are not the script's files, which a restart point would save and put back.
+            with unobserved():
+                yield
         except OSError as error:
             raise BadInput(
                 f"cannot write the output folder {self._root}: {error.strerror}"
