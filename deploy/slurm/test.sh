@@ -379,13 +379,13 @@ import os, sys, time, stencil
 
 is_first, when = not os.path.exists("opened"), sys.argv[1]
 if not is_first and when == "finishing":
-    open("go", "w").close()
+    open(".stencil-go", "w").close()
     os.system(f"{os.environ['STENCIL']} wait mortal")
 
 def linger(is_last):
     if is_last:
         open("lingering", "w").close()
-    while is_last and when == "finishing" and not os.path.exists("go"):
+    while is_last and when == "finishing" and not os.path.exists(".stencil-go"):
         time.sleep(0.1)
 
 with stencil.Job() as job:
