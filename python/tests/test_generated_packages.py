@@ -18,20 +18,20 @@ SEEDS = range(FIRST, FIRST + int(os.environ.get("GENERATED_COUNT", 20)))
 BATCHES = [SEEDS[at : at + 4] for at in range(0, len(SEEDS), 4)]
 
 SCRIPT = """
-import ocean, stencil
+import ocean, re, stencil
 from ocean import measure
 
 pairs = []
 def compare(kernel): pairs.append((job.launch(kernel, reduce="max"), kernel()))
 
-with stencil.Job() as job:
-    job.graph(1)
-    try:
+try:
+    with stencil.Job() as job:
+        job.graph(1)
 {}
-    except stencil.BadInput as error:
-        assert "job.setup" in str(error), error
-        print(seed)
-    assert [float(it) for it, _ in pairs] == [it for _, it in pairs]
+        assert [float(it) for it, _ in pairs] == [it for _, it in pairs]
+except stencil.Error as error:
+    assert "job.setup" in str(error), error
+    print(re.search(r"`tools._?(?:g|extra)([0-9]+)", str(error))[1])
 """
 
 
@@ -39,7 +39,7 @@ def write_case(seed, with_remedy):
     """Its part of the package, and its lines of the script."""
     graph, chance, owner = Graph(seed, own_pickling=True), random.Random(seed), "ocean.tools."
     held, extra = f"held{seed}", f"{owner}extra{seed}"
-    lines = [f"seed, {held} = {seed}, [{graph.alias(owner)}]"]
+    lines = [f"{held} = [{graph.alias(owner)}]"]
     kernels = graph.reading(owner, extra), graph.reading(owner, extra, held)
     for _ in range(4):
         changes = [graph.change(owner) for _ in range(chance.randint(0, 3))]

@@ -811,22 +811,27 @@ class River:
         return len(getattr(os, "rivers"))
 """
 REBUILDS = {
-    "made before the setting": ("ocean.Column(3.0); ocean.GRAVITY = 2.0", "pressure"),
-    "notes what its process has read": ("ocean.Forcing(); it.at(2.0)", "at(2.0)"),
-    "registers itself": ("ocean.River()", "count()"),
+    "made before the setting": ("Column(3.0)", "ocean.GRAVITY = 2.0", "pressure", "`pressure`"),
+    "notes what its process has read": ("Forcing()", "it.at(2.0)", "at(2.0)", "`ocean._table`"),
+    "registers itself": ("River()", "", "count()", "`opened`"),
 }
-
-
-@pytest.mark.parametrize("kind", REBUILDS)
-def test_a_packages_object_that_rebuilds_itself_gives_pythons_answer(lab, kind):
-    made, used = REBUILDS[kind]
-    text = f"""
-import ocean, stencil
+USES_ONE = """
+import functools, ocean, stencil
 with stencil.Job() as job:
     job.graph(1)
-    it = {made}
-    kernel = lambda: ocean.GRAVITY + it.{used}
+    {}
+    kernel = lambda: ocean.GRAVITY + {}
     got = float(job.launch(kernel, reduce="max"))
     assert got == kernel(), (got, kernel())
 """
-    lab(text, ocean=REBUILT)
+
+
+@pytest.mark.parametrize("kind", REBUILDS)
+def test_an_object_that_would_be_rebuilt_differently_must_be_made_by_the_kernel(lab, kind):
+    made, then, used, name = REBUILDS[kind]
+    captured = USES_ONE.format(f"it = ocean.{made}; {then}", f"it.{used}")
+    assert name in lab(captured, code=2 if "ocean" in name else 1, ocean=REBUILT)
+    lab(
+        USES_ONE.format(f"it = functools.cache(lambda: ocean.{made})", f"it().{used}"),
+        ocean=REBUILT,
+    )

@@ -7,6 +7,8 @@ import zlib
 from collections.abc import Callable, Collection, Iterable
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from stencil._capture.descriptions import ATTRIBUTE, CELL, Step
 from stencil._capture.packages import view
 from stencil._capture.packages.assigning import OWN
@@ -94,7 +96,9 @@ def overlapping(paths: Iterable[Path]) -> Callable[[Path], bool]:
 def shown(holder: Any, step: Step, children: dict[Step, Any]) -> list[Any]:
     """What to compare of one place in an object that has these children."""
     if step == OWN:
-        return [repr(view.describe(holder).own)]
+        own = view.describe(holder).own
+        # The memory behind a copied view may have another shape, so only its bytes count.
+        return [repr(own[1] if type(holder) is np.ndarray else own)]
     return [children[step]] if step in children else []
 
 

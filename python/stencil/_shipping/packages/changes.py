@@ -47,7 +47,8 @@ class Changes:
         self.left_out = {it for it in paths if messages.is_left_out(paths[it], scratch.variables)}
         cached = {it for it in paths if self._is_cached(it)}
         self._unpicklable = self._unpicklable_among(paths.keys() - cached)
-        partial = {paths[it][0][1].partition(".")[0] for it in self._unpicklable}
+        lacking = (it for it in self._unpicklable if survey.key(it) not in survey.set_up.unsent)
+        partial = {paths[it][0][1].partition(".")[0] for it in lacking}
         # A private variable may say that something has been made which only this process has.
         self._guarded = survey.stateful | survey.rows_of(partial) if paths else set()
         flags = {it for it in paths.keys() - cached if it[0] in self._guarded}
@@ -175,8 +176,10 @@ class Changes:
             calls = dict(enumerate(assigning.calls(held)))
             if not self._can_pickle(calls):
                 calls = {rank: it for rank, it in calls.items() if self._can_pickle(it)}
-            repeated += [] if is_sent else [(function, *it) for it in calls.values()]
-            steps = (it for it in held if it[0] == CALL and not (is_sent and it[1][0] in calls))
+            # A host has made some of them already, in an import or a set-up function.
+            kept = {at for at, it in calls.items() if is_sent or id(it[2]) in self.survey.partners}
+            repeated += [(function, *it) for at, it in calls.items() if at not in kept]
+            steps = (it for it in held if it[0] == CALL and it[1][0] not in kept)
             dropped += ((number, step) for step in steps)
         return dropped, repeated
 
