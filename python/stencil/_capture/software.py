@@ -85,7 +85,7 @@ def importable() -> frozenset[str]:
 def index(names: frozenset[str], path: tuple[str, ...]) -> dict[str, tuple[list[Path], Package]]:
     """The places and a quick description of each of these packages that `path` has."""
     places = ((name, find(name, path)) for name in sorted(names))
-    return {name: (it, describe(name, it, reads_source=False)) for name, it in places if it}
+    return {name: (it, describe(name, it, False)) for name, it in places if it}
 
 
 def find(name: str, path: Sequence[str] | None = None) -> list[Path]:

@@ -156,7 +156,7 @@ def _identity(used: frozenset[str]) -> Identity:
     index = software.index(software.importable(), tuple(sys.path))
     packages = {name: package for name, (_, package) in index.items()}
     for name in used & index.keys():
-        packages[name] = software.describe(name, index[name][0], reads_source=True)
+        packages[name] = software.describe(name, index[name][0], True)
     libraries = (it for it in software.loaded_libraries() if software.package_of(it) is None)
     return Identity(
         platform.facts(),
