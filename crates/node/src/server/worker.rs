@@ -89,7 +89,10 @@ impl Run {
         let (child, socket) = self.spawn(&setup.name).await?;
         let mut watch =
             Watch { board, death_watch, vitals: Vitals::new(child.id().unwrap_or_default()) };
+        let group = child.id().and_then(|pid| Pid::from_raw(pid as i32));
         let status = self.supervise(child, socket, &setup, directives, &mut watch).await?;
+        // The programs of native kernels must not change files beside the replay of their tasks.
+        _ = group.map(|group| rustix::process::kill_process_group(group, Signal::KILL));
         let (mut suspects, is_marked) = scoreboard::suspects(&watch.board, cores);
         let death = watch.death_watch.examine(status, is_marked, watch.vitals.memory_evidence());
         suspects.retain(|_| death.self_inflicted);
@@ -126,6 +129,7 @@ impl Run {
         let mut command = config.own_command();
         startup::prepare(command.as_std_mut())?;
         command.arg("worker").arg(name.to_string()).env("STENCIL_WORKER", name.to_string());
+        command.process_group(0);
         // A config file that has gone bad since the node started must not keep workers down.
         command.env("STENCIL_CONFIG", "").stdin(OwnedFd::from(theirs)).kill_on_drop(true);
         let path = config.data_dir.join(format!("logs/worker-{}.out", self.index));
