@@ -53,6 +53,7 @@ class Admission:
         self._seen, self._loads = software.loaded_libraries(), _native.libraries_loaded()
         self._libraries: dict[str, tuple[str, str]] = {}
         """By their paths, the libraries to compare, as they were when they were loaded."""
+        self._loaded_for: dict[str, Identity] = {}
         self._opened: set[str] = set()
         """The paths of those that no import has loaded, until they have been admitted."""
         self._is_opening = self._has_opened = False
@@ -139,11 +140,12 @@ class Admission:
 
     def _check_library(self, path: str, drivers: Identity) -> None:
         name, _ = loaded = self._libraries[path]
+        first = self._loaded_for.setdefault(path, drivers)
         if loaded in drivers.libraries:
             return
         if any(name == other for other, _ in drivers.libraries):
-            software.forget()
-            if software.describe_library(path) in drivers.libraries:
+            # It may have been rebuilt since an earlier driver's kernel loaded it.
+            if first is not drivers:
                 raise Outdated
             raise UnlikeMachine(f"the code of {name}")
         if path in self._opened:
