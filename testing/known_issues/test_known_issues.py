@@ -24,10 +24,9 @@ class StillBroken(Exception):
 
 
 def expected_to_fail(name, case):
-    is_racy = case.get("racy", False)
     reports = ", ".join(case["reports"])
-    mark = pytest.mark.xfail(reason=reports, raises=StillBroken, strict=not is_racy)
-    return pytest.param(name, case["reason"], is_racy, id=name, marks=mark)
+    mark = pytest.mark.xfail(reason=reports, raises=StillBroken, strict=True)
+    return pytest.param(name, case["reason"], id=name, marks=mark)
 
 
 def run(name, folder):
@@ -53,14 +52,12 @@ def run(name, folder):
 
 
 @pytest.mark.timeout(2 * PATIENCE_S)
-@pytest.mark.parametrize("name, reason, is_racy", [expected_to_fail(*it) for it in CASES.items()])
-def test_the_promise_holds(name, reason, is_racy, tmp_path):
+@pytest.mark.parametrize("name, reason", [expected_to_fail(*it) for it in CASES.items()])
+def test_the_promise_holds(name, reason, tmp_path):
     output = run(name, tmp_path)
     verdict = "".join(re.findall(r"^(?:BROKEN|HELD):.*", output, re.MULTILINE)[-1:])
     if verdict.startswith("BROKEN:") and re.search(reason, verdict):
         raise StillBroken(verdict)
-    if is_racy and not verdict.startswith("HELD:"):
-        pytest.skip(f"{name} did not get as far as its bug: {output[-300:]}")
     assert verdict.startswith("HELD:"), output
 
 
