@@ -26,7 +26,7 @@ mod transfer;
 
 pub use copysets::Copysets;
 pub use disk::{Disk, Folder};
-pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Safety};
+pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Reread, Safety};
 pub use manifest::Manifest;
 pub use schedule::{Demand, Load, Policy, Schedule, binding_cap_ms, span};
 pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError, mark_folder};

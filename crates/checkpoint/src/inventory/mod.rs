@@ -21,6 +21,7 @@ use self::copies::{Copies, GroupId};
 pub use self::reconcile::Owner;
 use self::reconcile::Repair;
 use self::stalls::Backlog;
+pub use self::verify::Reread;
 use self::verify::Verification;
 use crate::manifest::without_page_bit;
 use crate::{COPIES, Copysets, Manifest};

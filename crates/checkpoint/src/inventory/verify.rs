@@ -26,11 +26,35 @@ pub(super) struct Verification {
     pub is_passed: bool,
 }
 
+/// Which of the pending checkpoint's packs are read again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reread {
+    /// Those that it writes and those that it inherits. Only then may it be called saved.
+    #[default]
+    All,
+    /// Those that it writes. It shares the others with the saved checkpoint, and so is as safe.
+    Written,
+}
+
+impl Reread {
+    fn packs(self, manifest: &Manifest) -> impl Iterator<Item = PackId> {
+        let is_read =
+            move |it: &PackId| self == Self::All || Some(it.checkpoint) == manifest.pending();
+        manifest.pending_packs().filter(is_read)
+    }
+}
+
 impl Inventory {
-    /// Begins a round of verification, and returns the pending checkpoint's packs. What was read
+    /// The size of one copy of those packs. It costs O(packs).
+    pub fn bytes_to_reread(&self, manifest: &Manifest, reread: Reread) -> u64 {
+        let entries = reread.packs(manifest).filter_map(|pack| self.copies.get(pack));
+        entries.map(|entry| entry.bytes).fold(0, u64::saturating_add)
+    }
+
+    /// Begins a round of verification, and returns the packs to read. What was read
     /// before counts no longer, but a read that is under way is not asked for twice. It costs O(packs).
-    pub fn begin_verification(&mut self, manifest: &Manifest) -> Vec<PackId> {
-        let packs: Vec<_> = manifest.pending_packs().collect();
+    pub fn begin_verification(&mut self, manifest: &Manifest, reread: Reread) -> Vec<PackId> {
+        let packs: Vec<_> = reread.packs(manifest).collect();
         for &pack in &packs {
             for name in self.copies.get(pack).into_iter().flat_map(|entry| &entry.holders) {
                 let Some(machine) = self.machines.get_mut(name) else { continue };
@@ -101,10 +125,10 @@ impl Inventory {
         }
     }
 
-    /// Whether every pack of the pending checkpoint has enough verified copies. It costs O(packs).
-    pub fn is_verified(&self, manifest: &Manifest) -> bool {
+    /// Whether each of those packs has enough verified copies. It costs O(packs).
+    pub fn is_verified(&self, manifest: &Manifest, reread: Reread) -> bool {
         let status = |pack| self.verification_status(manifest, pack);
-        manifest.pending_packs().all(|pack| matches!(status(pack), ConfirmationStatus::Enough(_)))
+        reread.packs(manifest).all(|pack| matches!(status(pack), ConfirmationStatus::Enough(_)))
     }
 
     /// Whether some pack of the saved checkpoint is on no connected machine. It costs O(fields).

@@ -167,6 +167,8 @@ pub enum AttemptOp {
     Hung(Iteration, String),
     /// One of its workers was killed, by all signs for lack of memory. The reason says which.
     OutOfMemory { reason: String },
+    /// The job now rolls back to the pending checkpoint, but keeps the saved one too.
+    AcknowledgeProvisionally(Box<Acknowledgement>),
 }
 
 /// How far ahead of the committed position blocks are sequenced.

@@ -290,10 +290,15 @@ impl Checkpointer {
         if is_unreportable && is_history_short && !is_for_export {
             return Err("a part of the job's record is lost, so no driver could continue from it");
         }
+        // A driver may wait in every step, and one checkpoint in each interval has the whole proof.
+        let is_extra = self.is_for_files
+            && job.checkpoints.not_saved.is_none()
+            && job.checkpoints.has_replicated();
+        let trust_ms = if is_extra { schedule.policy().interval_ms } else { 0 };
         let safety = match pending.is_provisional {
             _ if !may_save => None,
             true => inventory.provisional_safety(&job.checkpoints.manifest),
-            false => self.proof.poll(job, inventory, registry, now.ms, out),
+            false => self.proof.poll(job, trust_ms, inventory, registry, now.ms, out),
         };
         if safety.is_none() && schedule.is_overdue(now.ms) {
             return Err("its copies did not reach three machines in time");
@@ -320,7 +325,7 @@ impl Checkpointer {
         let pending = job.checkpoints.pending.as_ref()?;
         let is_hopeless = inventory.staying().count() <= COPIES
             || self.is_failing()
-            || job.checkpoints.is_provisional();
+            || (job.checkpoints.is_provisional() && job.checkpoints.not_saved.is_some());
         if !(is_hopeless && now.has_heard_all()) {
             return None;
         }
@@ -364,7 +369,11 @@ impl Checkpointer {
             advance,
             task_times,
         });
-        self.proposal = out.propose_for_attempt(job, AttemptOp::Acknowledge(saved));
+        let op = match self.proof.has_read_all() {
+            true => AttemptOp::Acknowledge(saved),
+            false => AttemptOp::AcknowledgeProvisionally(saved),
+        };
+        self.proposal = out.propose_for_attempt(job, op);
         self.acknowledgement = self.proposal;
     }
 

@@ -1,6 +1,6 @@
 //! Gathers the evidence that a pending checkpoint may be called saved.
 
-use stencil_checkpoint::{ConfirmationStatus, Inventory, ReplicaConfirmation, Safety};
+use stencil_checkpoint::{ConfirmationStatus, Inventory, ReplicaConfirmation, Reread, Safety};
 use stencil_protocol::node::ToNode;
 use stencil_protocol::{CheckpointId, ConfirmationId, PackId};
 
@@ -11,6 +11,8 @@ use crate::state::Job;
 /// for so long. One batch is always read.
 const PAGES_TIME_DIVISOR: u64 = 10;
 const PAGES_TIME_MAX_MS: u64 = 5_000;
+/// To read this much of what a checkpoint inherits costs less than its syncs.
+const INHERITED_BYTES_SMALL: u64 = 16 << 20;
 
 /// The evidence comes in the steps of [`Step`]. It covers the checkpoint's packs, and the pages of
 /// the record that a new driver would need with it. If a failure undoes a step, all are taken again,
@@ -21,6 +23,9 @@ const PAGES_TIME_MAX_MS: u64 = 5_000;
 pub(super) struct Proof {
     checkpoint: Option<CheckpointId>,
     step: Step,
+    reread: Reread,
+    /// When a proof that read every pack last ended.
+    read_all_at_ms: Option<u64>,
     /// No further batch of pages begins after this. It is set when the packs have first been read,
     /// so that a disk with many bad pages does not put one checkpoint off again and again.
     pages_until_ms: Option<u64>,
@@ -83,10 +88,19 @@ impl Proof {
         matches!(&self.step, Step::Reading { unverified, .. } if unverified.last() == Some(&pack))
     }
 
+    /// Whether the latest proof has read every pack, so that its checkpoint may be called saved.
+    pub fn has_read_all(&self) -> bool {
+        self.reread == Reread::All
+    }
+
     /// Takes the next step if it can, and is `None` until the evidence is complete.
+    ///
+    /// If inherited packs are most of the checkpoint, and were read within `trust_ms`, they are not
+    /// read again (`journal/cheap-waits.md`).
     pub fn poll(
         &mut self,
         job: &Job,
+        trust_ms: u64,
         inventory: &mut Inventory,
         registry: &Registry,
         now_ms: u64,
@@ -104,13 +118,17 @@ impl Proof {
                         *page = short;
                         return None;
                     }
-                    inventory.safety(manifest)?;
+                    let Safety { bytes, .. } = inventory.safety(manifest)?;
                     // An earlier page may have lost a copy while a later one was waited for.
                     if std::mem::take(page) > 0 {
                         continue;
                     }
+                    let written = inventory.bytes_to_reread(manifest, Reread::Written);
+                    let is_spared = bytes - written > written.max(INHERITED_BYTES_SMALL)
+                        && self.read_all_at_ms.is_some_and(|at_ms| now_ms - at_ms < trust_ms);
+                    self.reread = if is_spared { Reread::Written } else { Reread::All };
                     let (mut unverified, mut turn) =
-                        (inventory.begin_verification(manifest), Turn::default());
+                        (inventory.begin_verification(manifest, self.reread), Turn::default());
                     unverified.extend(turn.next_batch(job, self.next_page, inventory));
                     registry.tell_nodes(out, inventory.request_verification(manifest, &unverified));
                     Step::Reading { unverified, turn, has_new_copy: false }
@@ -144,7 +162,7 @@ impl Proof {
                         }
                         self.next_page = turn.last.map_or(0, |last| last + 1);
                         self.turn_ended_ms = Some(now_ms);
-                        match safety(job, inventory) {
+                        match safety(job, inventory, self.reread) {
                             Some(_) => begin_confirming(job, inventory, registry, out),
                             None => Step::default(),
                         }
@@ -153,9 +171,12 @@ impl Proof {
                 Step::Confirming { call, .. } => match inventory.confirmation_status(call) {
                     ConfirmationStatus::Waiting => return None,
                     ConfirmationStatus::Enough(present)
-                        if let Some(safety) = safety(job, inventory) =>
+                        if let Some(safety) = safety(job, inventory, self.reread) =>
                     {
                         self.step = Step::default();
+                        if self.has_read_all() {
+                            self.read_all_at_ms = Some(now_ms);
+                        }
                         let machines_min = safety.machines_min.min(present);
                         return Some(Safety { machines_min, ..safety });
                     }
@@ -181,9 +202,10 @@ fn begin_confirming(
 }
 
 /// The evidence so far, unless a pack has too few verified copies or a page too few reported ones.
-fn safety(job: &Job, inventory: &Inventory) -> Option<Safety> {
+fn safety(job: &Job, inventory: &Inventory, reread: Reread) -> Option<Safety> {
     let manifest = &job.checkpoints.manifest;
-    let is_whole = inventory.is_verified(manifest) && first_short_page(job, 0, inventory).is_none();
+    let is_whole =
+        inventory.is_verified(manifest, reread) && first_short_page(job, 0, inventory).is_none();
     inventory.safety(manifest).filter(|_| is_whole)
 }
 

@@ -290,7 +290,8 @@ impl Job {
                 above.into_iter().for_each(|id| manifest.skip_ids_below(id.next()));
                 self.checkpoint(&copysets, deadline_ms, is_whole, cx)
             }
-            AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, cx),
+            AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, true, cx),
+            AttemptOp::AcknowledgeProvisionally(it) => self.acknowledge(*it, false, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
             AttemptOp::Hung(iteration, reason) => {
                 self.events.push(cx.time_ms, iteration, EventKind::Hung { reason })

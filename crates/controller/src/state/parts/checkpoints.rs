@@ -18,9 +18,9 @@ pub(crate) struct CheckpointPosition {
     pub until: Position,
     /// When it was ordered, by the wall clock.
     pub began_ms: u64,
-    /// Whether it was written to fewer than three machines. A job takes such a one when its input
-    /// files may change, or when its history grows too large to keep. It is never
-    /// reported as saved, and one that was is then kept as the [`Fallback`].
+    /// Whether it was written to fewer than three machines, or what it inherits was not read again. A
+    /// job takes such a one when its input files may change, or when its history grows too large to keep.
+    /// It is never reported as saved, and one that was is then kept as the [`Fallback`].
     pub is_provisional: bool,
 }
 

@@ -48,7 +48,13 @@ impl Job {
         self.close_batch(batch);
     }
 
-    pub fn acknowledge(&mut self, acknowledgement: Acknowledgement, cx: &mut Applying) {
+    /// `has_read_all` says that the holders have read again what the checkpoint inherits.
+    pub fn acknowledge(
+        &mut self,
+        acknowledgement: Acknowledgement,
+        has_read_all: bool,
+        cx: &mut Applying,
+    ) {
         let Acknowledgement { checkpoint, machines_min, bytes, policy, advance, mut task_times } =
             acknowledgement;
         let pending = self.checkpoints.pending.as_ref().filter(|it| it.id == checkpoint);
@@ -59,7 +65,7 @@ impl Job {
         }
         self.run.unsaved.since_saved_ms = self.run.unsaved.since_pending_ms;
         let is_short = (machines_min as usize) < COPIES;
-        if is_provisional || is_short {
+        if is_provisional || is_short || !has_read_all {
             self.checkpoints.make_provisional(self.export_contents().ok());
         }
         if is_short && !is_provisional && self.checkpoints.give_up(None, NO_THIRD_COPY) {
