@@ -170,6 +170,8 @@ pub enum AttemptOp {
     OutOfMemory { reason: String },
     /// What the tasks before this place in the record have done with files. Their commit follows.
     Files(u64, Vec<FileUse>),
+    /// The job now rolls back to the pending checkpoint, but keeps the saved one too.
+    AcknowledgeProvisionally(Box<Acknowledgement>),
 }
 
 /// How far ahead of the committed position blocks are sequenced.
