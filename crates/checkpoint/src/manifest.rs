@@ -215,10 +215,19 @@ impl Manifest {
         self.drop_unused_cuts();
     }
 
-    /// A manifest whose saved checkpoint is the fallback, from which that can be exported.
+    /// Makes the fallback the saved checkpoint, if there is one, and lets go of all later ones.
+    pub fn fall_back(&mut self) {
+        if let Some((saved, sources)) = self.fallback.take() {
+            (self.saved, self.sources) = (Some(saved), sources);
+            self.roll_back();
+        }
+    }
+
+    /// This manifest as it would be after [`Self::fall_back`].
     pub fn of_fallback(&self) -> Option<Self> {
-        let (saved, sources) = self.fallback.clone()?;
-        Some(Self { saved: Some(saved), sources, ..self.clone() })
+        let mut earlier = self.fallback.is_some().then(|| self.clone())?;
+        earlier.fall_back();
+        Some(earlier)
     }
 
     /// Gives up this checkpoint for good. Does nothing, and returns false, unless it is pending.

@@ -172,6 +172,8 @@ pub enum AttemptOp {
     Files(u64, Vec<FileUse>),
     /// The job now rolls back to the pending checkpoint, but keeps the saved one too.
     AcknowledgeProvisionally(Box<Acknowledgement>),
+    /// The provisional checkpoint is out of reach, so the job rolls back to the saved one.
+    FallBack,
 }
 
 /// How far ahead of the committed position blocks are sequenced.

@@ -19,7 +19,7 @@ pub use command::{
     Quarantine, QuarantineEnd, Rollback, TaskTimes, Unsaved, WrittenExport,
 };
 pub(crate) use command::{Applying, Effect};
-pub(crate) use job::{Batch, Job, Phase};
+pub(crate) use job::{Batch, HISTORY_BYTES_MAX, Job, Phase};
 pub(crate) use keys::Answer;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Owner;

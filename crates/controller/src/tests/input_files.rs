@@ -1,22 +1,23 @@
 //! Checkpoints that a driver waits for, so that it can change the files which kernels have read.
 
+use stencil_model::{Change, Declaration, Dtype, Field, FieldId, Layout, PartitionId, Slice, Statement};
 use stencil_protocol::client::{FromDriver, Reply, Request};
 use stencil_protocol::status::JobState;
 
 use super::*;
 
-fn is_saved(world: &mut World, driver: &mut Driver, ms: u64) -> bool {
+pub fn is_saved(world: &mut World, driver: &mut Driver, ms: u64) -> bool {
     world.run(ms);
     driver.listen(world);
     driver.progress.saved == driver.next()
 }
 
-fn step_and_ask(world: &mut World, driver: &mut Driver) {
+pub fn step_and_ask(world: &mut World, driver: &mut Driver) {
     driver.iterate(world, 1);
     driver.say(world, FromDriver::AwaitSave(driver.next()));
 }
 
-fn seldom_saving() -> (World, Driver) {
+pub fn seldom_saving() -> (World, Driver) {
     running(3, |spec| (spec.checkpoint_every_ms, spec.work_lost_max_ms) = (Some(1 << 30), None))
 }
 
@@ -140,4 +141,32 @@ fn the_work_of_a_silent_driver_is_saved_before_another_may_begin() {
     late.into_iter().for_each(|pack| world.store_pack(2, pack));
     world.run(500);
     assert!(!world.job("job").needs_input_files && world.job("job").checkpoint > first);
+}
+
+#[test]
+fn large_fields_that_have_not_changed_are_read_again_once_in_each_interval() {
+    let (mut world, mut driver) = running(3, |spec| {
+        (spec.checkpoint_every_ms, spec.work_lost_max_ms) = (Some(60_000), None)
+    });
+    world.machines.iter_mut().for_each(|machine| machine.pack_bytes = 8 << 20);
+    for id in 1..4 {
+        let field = Field::new(format!("depth{id}"), Layout::List(Dtype::F64));
+        let slice = Slice { partition: PartitionId(0), offset: 0, bytes: vec![0; 8].into() };
+        let declare = Statement::Change(Change::Declare(Declaration::Field(field)));
+        driver.issue(&mut world, vec![declare, Statement::Upload(FieldId(id), vec![slice])]);
+    }
+    let mut wait = |world: &mut World| {
+        step_and_ask(world, &mut driver);
+        assert!(is_saved(world, &mut driver, 500));
+        (std::mem::take(&mut world.machines[0].reads), world.job("job").checkpoint)
+    };
+    let (all, first) = wait(&mut world);
+    let packs = world.machines[0].packs.clone();
+    for _ in 0..3 {
+        assert_eq!(wait(&mut world), (all / 4, first));
+        assert!(world.machines[0].packs.is_superset(&packs));
+    }
+
+    driver.run(&mut world, 70_000);
+    assert!(world.machines[0].reads >= all && world.job("job").checkpoint > first);
 }

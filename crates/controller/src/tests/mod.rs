@@ -5,6 +5,7 @@ mod commits;
 mod confirmation;
 mod driver;
 mod exports;
+mod falling_back;
 mod faults;
 mod forgetting;
 pub mod fuzzing;

@@ -157,7 +157,7 @@ fn begin(
         return Some(end_with(job, JobOp::Exported(Exported { request, outcome }), out));
     };
     // If a provisional checkpoint is out of reach, the last one on three machines is exported.
-    if let Some(fallback) = job.checkpoints.fallback.as_deref()
+    if let Some(fallback) = job.checkpoints.fallback.get()
         && !inventory.can_restore(manifest)
     {
         request.filter(|_| now.has_heard_all())?;

@@ -25,12 +25,10 @@ use self::proof::Proof;
 use super::job::{Notices, Ranks, Topic};
 use super::{Clock, Output, Proposal, Registry};
 use crate::State;
-use crate::state::{Acknowledgement, Advance, AttemptOp, Job, JobOp, TaskTimes, Unsaved};
+use crate::state::{Acknowledgement, Advance, AttemptOp, HISTORY_BYTES_MAX, Job, JobOp, TaskTimes, Unsaved};
 
 /// A history this large is worth even a provisional checkpoint, if there are too few machines.
 const HISTORY_BYTES_PROVISIONAL: u64 = 512 << 20;
-/// The driver is held back while this much of its history awaits a checkpoint.
-const HISTORY_BYTES_MAX: u64 = if cfg!(test) { 16 << 20 } else { 1 << 30 };
 const OBSERVE_EVERY_MS: u64 = 100;
 
 /// The leader's side of one job's checkpoints.
@@ -104,7 +102,7 @@ impl Checkpointer {
     pub fn count_progress(&mut self, job: &Job, ranks: &Ranks, now: Clock) {
         let Some(schedule) = &mut self.schedule else { return };
         schedule.count_progress(now.ms, now.wall_ms, ranks.watermark().is_some());
-        if std::mem::replace(&mut self.saved, job.checkpoints.manifest.saved()) != self.saved {
+        if std::mem::replace(&mut self.saved, job.checkpoints.manifest.saved()) < self.saved {
             schedule.on_saved(now.ms);
             self.cut_off.clear();
         }
@@ -158,13 +156,13 @@ impl Checkpointer {
     /// saved one, and whose few machines cannot even store a provisional one, would wait for ever.
     pub fn is_history_full(&self, job: &Job) -> bool {
         let is_hopeless = self.has_too_few_machines && self.is_failing();
-        job.history.bytes() > HISTORY_BYTES_MAX
+        job.history_bytes() > HISTORY_BYTES_MAX
             && (job.checkpoints.has_replicated() || !is_hopeless)
     }
 
     /// Whether the driver waits for that, and only a provisional checkpoint can be expected.
     pub fn is_stuck_on_history(&self, job: &Job) -> bool {
-        job.history.bytes() > HISTORY_BYTES_MAX && self.lacks_stores()
+        job.history_bytes() > HISTORY_BYTES_MAX && self.lacks_stores()
     }
 
     /// Says why the job's work is not being saved, or is held back.
@@ -285,7 +283,7 @@ impl Checkpointer {
         // not replace one that was. The exceptions are a job that needs it to shorten its history,
         // and an export that would need no record.
         let is_for_export = job.exports.request.is_some() && job.history.is_at_point(pending.mark);
-        let is_history_short = job.history.bytes() <= Demand::HISTORY_BYTES_EARLY;
+        let is_history_short = job.history_bytes() <= Demand::HISTORY_BYTES_EARLY;
         let is_unreportable = job.checkpoints.needs_lost_pages(&job.history, pending.mark);
         if is_unreportable && is_history_short && !is_for_export {
             return Err("a part of the job's record is lost, so no driver could continue from it");

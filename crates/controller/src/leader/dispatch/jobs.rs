@@ -157,7 +157,7 @@ impl Leader {
             is_suspending: led.driver.absence().wants_checkpoint(job),
             is_exporting: job.is_export_checkpoint_due(led.driver.conn().is_some(), now.wall_ms),
             is_for_files: led.driver.wants_checkpoint_for_files(job, now),
-            history_bytes: job.history.bytes(),
+            history_bytes: job.history_bytes(),
         };
         let Some(pending) = &job.checkpoints.pending else {
             if ranks.is_sound() && !checkpoints.is_leaving_cut_off(state, job) {

@@ -138,7 +138,7 @@ impl Driver {
         let logged = Logged {
             accepted: job.history.head.statement,
             committed: job.committed.statement,
-            saved: job.history.base.statement,
+            saved: job.history.base.statement.max(job.checkpoints.abandoned_at()),
             withheld_page: needs_pages.then(|| record.first_withheld_page()),
         };
         let opened = Opened {
@@ -234,7 +234,7 @@ impl Driver {
             || (unstored > UNSTORED_RECORD_BYTES_MAX && !job.is_driver_catching_up());
         // Room may depend on the driver's withheld pages, so it is then trusted to hold itself back.
         let is_trusted =
-            !record.withheld().is_empty() && job.history.bytes() + unstored < TRUSTED_BYTES_MAX;
+            !record.withheld().is_empty() && job.history_bytes() + unstored < TRUSTED_BYTES_MAX;
         let full = session.unlogged.iter().map(|issue| issue.1).sum::<usize>() > UNLOGGED_BYTES_MAX
             || (session.is_full && !is_trusted)
             || head.bytes - job.committed.bytes > UNCOMMITTED_BYTES_MAX

@@ -49,7 +49,7 @@ pub(super) struct Recovery {
     since_ms: Option<u64>,
     /// When to look again, after a look at the checkpoint's packs.
     next_try_ms: u64,
-    /// The latest proposal to say which machines the job waits for.
+    /// The latest proposal to say which machines the job waits for, or to do without them.
     waiting: Proposal,
     /// The rank that complained of each broken link, and the rank to which it led.
     broken_links: BTreeSet<(RankId, RankId)>,
@@ -283,7 +283,8 @@ impl Recovery {
         Need::Rollback { lost }
     }
 
-    /// Whether every pack can be read. If not, says which machines the job waits for.
+    /// Whether every pack can be read. If not, takes the job back to an earlier checkpoint that can,
+    /// or says which machines it waits for.
     pub fn has_checkpoint(
         &mut self,
         job: &Job,
@@ -293,9 +294,20 @@ impl Recovery {
         out: &mut Output,
     ) -> bool {
         self.next_try_ms = now.ms + RETRY_MS;
-        let needed = inventory.needed(&job.checkpoints.manifest);
+        let manifest = &job.checkpoints.manifest;
+        let needed = inventory.needed(manifest);
         let is_readable = needed.is_empty();
         let is_known = is_readable || now.has_heard_all();
+        if is_known
+            && !is_readable
+            && job.can_fall_back()
+            && manifest.of_fallback().is_some_and(|it| inventory.can_restore(&it))
+        {
+            if out.is_applied(self.waiting) {
+                self.waiting = out.propose_for_attempt(job, AttemptOp::FallBack);
+            }
+            return false;
+        }
         let text = format!("the job waits for a copy of its checkpoint, from {}", list(&needed));
         notices.set(Topic::Machines, (is_known && !is_readable).then_some(&text));
         if is_known && needed != job.waiting && out.is_applied(self.waiting) {

@@ -19,7 +19,7 @@ use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::attempt::Batch;
+pub(crate) use self::attempt::{Batch, HISTORY_BYTES_MAX};
 use self::attempt::Run;
 use super::parts::allocation::Allocation;
 use super::parts::blame::Blame;
@@ -284,7 +284,7 @@ impl Job {
         match op {
             AttemptOp::Commit(until, advance) => self.commit(until, advance, cx),
             AttemptOp::Files(until, uses) => {
-                let (base, head_structure) = (self.history.base, &self.history.head_structure);
+                let (base, head_structure) = (self.oldest_mark(), &self.history.head_structure);
                 let ledger = self.files.ledger_mut();
                 let judged = ledger.on_tasks(uses, (base.record, until), head_structure.schema());
                 judged.unwrap_or_else(|why| self.fail(Failure::Files(why), cx));
@@ -300,6 +300,7 @@ impl Job {
             AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, true, cx),
             AttemptOp::AcknowledgeProvisionally(it) => self.acknowledge(*it, false, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
+            AttemptOp::FallBack => self.fall_back(cx),
             AttemptOp::Hung(iteration, reason) => {
                 self.events.push(cx.time_ms, iteration, EventKind::Hung { reason })
             }

@@ -4,9 +4,11 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Manifest;
+use stencil_model::StatementId;
 use stencil_protocol::export::Contents;
 use stencil_protocol::{CheckpointId, JobId, Position};
 
+use super::fallback::{Fallback, Reserve};
 use super::history::{History, Mark};
 
 /// Where a checkpoint lies in the job.
@@ -24,15 +26,6 @@ pub(crate) struct CheckpointPosition {
     pub is_provisional: bool,
 }
 
-/// The last checkpoint on three machines, while the job rolls back to a provisional one. The work
-/// after it cannot be repeated, since its statements are gone, but it can be exported.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Fallback {
-    pub position: CheckpointPosition,
-    /// What that export would hold, if one could be made.
-    pub contents: Option<Contents>,
-}
-
 const RECORD_LOST: &str = "no checkpoint counts as saved, since neither a connected machine nor the \
     driver has all of the job's record. The job can still finish and survive lost workers, but no new \
     driver could continue it; keep this driver running, and bring back the machines that are away";
@@ -45,7 +38,7 @@ pub(crate) struct Checkpoints {
     pub saved: Option<CheckpointPosition>,
     /// The size of one copy of it.
     pub saved_bytes: u64,
-    pub fallback: Option<Box<Fallback>>,
+    pub fallback: Reserve,
     pub pending: Option<CheckpointPosition>,
     /// Why the last checkpoint failed, or none can begin, if none was saved since.
     pub not_saved: Option<String>,
@@ -73,12 +66,12 @@ impl Checkpoints {
 
     /// Whether any checkpoint of the job is on three machines, be it only the fallback.
     pub fn has_replicated(&self) -> bool {
-        self.replicated().is_some() || self.fallback.is_some()
+        self.replicated().is_some() || self.fallback.get().is_some()
     }
 
     /// The checkpoint that counts as saved: it is on three machines, and a driver can continue from it.
     pub fn reported(&self) -> Option<&CheckpointPosition> {
-        let fallback = self.fallback.as_ref().map(|it| &it.position);
+        let fallback = self.fallback.get().map(|it| &it.position);
         self.replicated().or(fallback).filter(|_| self.lost_pages.is_none())
     }
 
@@ -114,10 +107,11 @@ impl Checkpoints {
 
     /// Notes that the pending checkpoint is to be acknowledged with too few copies. `contents` are
     /// those of an export of the saved one.
-    pub fn make_provisional(&mut self, contents: Option<Contents>) {
+    pub fn make_provisional(&mut self, contents: Option<Contents>, history: &History) {
         self.pending.iter_mut().for_each(|pending| pending.is_provisional = true);
         if let Some(position) = self.replicated().cloned() {
-            self.fallback = Some(Box::new(Fallback { position, contents }));
+            let fallback = Box::new(Fallback { position, contents });
+            self.fallback = Reserve::ForReplay(fallback, history.base().into(), self.saved_bytes);
             self.manifest.keep_as_fallback();
         }
     }
@@ -129,10 +123,12 @@ impl Checkpoints {
         };
         history.advance_base(saved.mark);
         if !saved.is_provisional {
-            self.fallback = None;
+            if self.abandoned_at() <= saved.mark.statement {
+                self.fallback = Reserve::None;
+            }
             self.manifest.drop_fallback();
         }
-        if self.fallback.is_none() {
+        if self.fallback.get().is_none() {
             self.manifest.skip_pages(history.skipped_pages());
         }
         if !self.needs_lost_pages(history, saved.mark) {
@@ -143,6 +139,25 @@ impl Checkpoints {
         }
         (self.saved, self.saved_bytes) = (Some(saved), bytes);
         true
+    }
+
+    /// Notes that the work since the fallback can no longer be repeated.
+    pub fn keep_fallback_only_for_export(&mut self) {
+        self.fallback.keep_only_for_export();
+    }
+
+    /// Gives up the provisional checkpoint, and makes the fallback the base of `history` again.
+    pub fn fall_back(&mut self, history: &mut History) {
+        let Reserve::ForReplay(fallback, base, bytes) = self.fallback.clone() else { return };
+        self.fallback = Reserve::Used(history.base.statement);
+        (self.saved, self.saved_bytes, self.pending) = (Some(fallback.position), bytes, None);
+        self.manifest.fall_back();
+        history.return_to(*base);
+    }
+
+    /// Where the provisional checkpoint lay that the job has given up, until it has saved as much.
+    pub fn abandoned_at(&self) -> StatementId {
+        if let Reserve::Used(statement) = self.fallback { statement } else { StatementId(0) }
     }
 
     /// Abandons the checkpoint with this id, or with none notes why none can begin. Returns whether

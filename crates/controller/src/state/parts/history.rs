@@ -73,6 +73,14 @@ struct Kept {
     is_change: bool,
 }
 
+/// What a [`History`] needs to begin at an earlier place again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Base {
+    pub mark: Mark,
+    structure: Arc<Structure>,
+    saved_point: Option<(Arc<LoggedPoint>, Option<StatementId>)>,
+}
+
 /// The statements since the saved checkpoint, and the end of the job's record.
 #[readonly::make]
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -253,11 +261,6 @@ impl History {
         ValueId(self.values.end())
     }
 
-    /// The size of the statements that are kept.
-    pub fn bytes(&self) -> u64 {
-        self.head.bytes - self.base.bytes
-    }
-
     /// Where the first restart point ends.
     pub fn first_point(&self) -> Option<Bookmark> {
         self.first_point
@@ -312,7 +315,23 @@ impl History {
         start..start.max(newest / self.record.page_bytes())
     }
 
-    /// Drops the statements before `mark`, which are committed, and which no rollback will need again.
+    pub fn base(&self) -> Base {
+        let (structure, saved_point) = (self.base_structure.clone(), self.saved_point.clone());
+        Base { mark: self.base, structure, saved_point }
+    }
+
+    /// Makes an earlier base the present one. The statements since must not have been forgotten.
+    pub fn return_to(&mut self, base: Base) {
+        Base { mark: self.base, structure: self.base_structure, saved_point: self.saved_point } = base;
+        self.points.clear();
+        let mut mark = self.base;
+        while let Some((statement, next)) = self.read(mark) {
+            self.points.extend(matches!(statement, Statement::RestartPoint(_)).then_some(mark));
+            mark = next;
+        }
+    }
+
+    /// Moves the base on to `mark`. The statements before that are committed.
     pub fn advance_base(&mut self, mark: Mark) {
         let passed = self.points.partition_point(|point| point.statement < mark.statement);
         let newest = self.points.drain(..passed).next_back();
@@ -322,8 +341,13 @@ impl History {
         }
         let structure = std::mem::take(&mut self.base_structure);
         self.base_structure = self.advanced(structure, mark);
-        self.statements.forget_before(mark.statement.0);
         self.base = mark;
+    }
+
+    /// Drops the statements before the base, which no rollback will need again.
+    pub fn forget_before_base(&mut self) {
+        let mark = self.base;
+        self.statements.forget_before(mark.statement.0);
         // A driver gives as a literal every value that is older than its run-ahead.
         self.earlier_bases.push_back((mark.statement, mark.value));
         let is_old = |(base, _): &mut (StatementId, _)| base.0 + RUN_AHEAD_MAX <= mark.statement.0;

@@ -9,6 +9,7 @@ pub(super) mod checkpoints;
 pub(super) mod drivers;
 pub(super) mod events;
 pub(super) mod exports;
+pub(super) mod fallback;
 pub(super) mod files;
 pub(super) mod history;
 pub(super) mod record;

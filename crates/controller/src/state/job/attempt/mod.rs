@@ -18,6 +18,7 @@ use stencil_protocol::worker::{Entry, Grant, Order, Secured};
 use stencil_protocol::{Assignment, Epoch, Position, RankId};
 use stencil_template::{Cache, CurrentHalos, Template};
 
+pub(crate) use self::saving::HISTORY_BYTES_MAX;
 use crate::state::parts::allocation::Rank;
 use crate::state::parts::history::Mark;
 use crate::state::{Horizon, Unsaved};

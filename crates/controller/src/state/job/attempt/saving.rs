@@ -5,12 +5,42 @@ use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::Order;
 
 use crate::state::parts::checkpoints::CheckpointPosition;
-use crate::state::{Acknowledgement, Applying, Job};
+use crate::state::parts::history::Mark;
+use crate::state::{Acknowledgement, Applying, Job, Rollback};
 
 const NO_THIRD_COPY: &str = "no checkpoint can be saved, since no third machine has stored the last; \
     the job goes on with provisional ones, so that its driver need not wait";
 
+/// The driver is held back while the controllers keep this much of its history.
+pub(crate) const HISTORY_BYTES_MAX: u64 = if cfg!(test) { 16 << 20 } else { 1 << 30 };
+/// A provisional checkpoint keeps no more of it than this, so that the driver has room to go on.
+const FALLBACK_HISTORY_BYTES_MAX: u64 = HISTORY_BYTES_MAX / 4;
+
 impl Job {
+    /// Where its oldest statement that may be repeated lies.
+    pub fn oldest_mark(&self) -> Mark {
+        self.checkpoints.fallback.base().map_or(self.history.base, |base| base.mark)
+    }
+
+    /// The size of the statements that are kept.
+    pub fn history_bytes(&self) -> u64 {
+        self.history.head.bytes - self.oldest_mark().bytes
+    }
+
+    /// Whether it rolls back to a provisional checkpoint, but could repeat all since the saved one.
+    pub fn can_fall_back(&self) -> bool {
+        let base = self.checkpoints.fallback.base();
+        base.is_some_and(|base| self.files.ledger().can_repeat_from(base.mark.record))
+    }
+
+    pub fn fall_back(&mut self, cx: &mut Applying) {
+        if self.can_fall_back() {
+            self.checkpoints.fall_back(&mut self.history);
+            let reason = "its provisional checkpoint is out of reach".into();
+            self.roll_back(Rollback { lost: [].into(), new_workers: Vec::new(), reason }, cx);
+        }
+    }
+
     pub fn checkpoint(
         &mut self,
         copysets: &Copysets,
@@ -66,7 +96,7 @@ impl Job {
         self.run.unsaved.since_saved_ms = self.run.unsaved.since_pending_ms;
         let is_short = (machines_min as usize) < COPIES;
         if is_provisional || is_short || !has_read_all {
-            self.checkpoints.make_provisional(self.export_contents().ok());
+            self.checkpoints.make_provisional(self.export_contents().ok(), &self.history);
         }
         if is_short && !is_provisional && self.checkpoints.give_up(None, NO_THIRD_COPY) {
             self.note(EventKind::CheckpointFailed { reason: NO_THIRD_COPY.into() }, cx);
@@ -79,6 +109,10 @@ impl Job {
             let saved =
                 EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
             self.events.push(cx.time_ms, iteration, saved);
+        }
+        if !self.can_fall_back() || self.history_bytes() > FALLBACK_HISTORY_BYTES_MAX {
+            self.checkpoints.keep_fallback_only_for_export();
+            self.history.forget_before_base();
         }
         // A retry may give the ids of later kernels to others.
         let declared = self.history.base_structure.schema().kernels.len();
