@@ -8,7 +8,7 @@ use stencil_protocol::status::JobState;
 
 use super::input_files::{is_saved, seldom_saving, step_and_ask};
 use super::*;
-use crate::state::{AttemptOp, Command};
+use crate::state::{AttemptOp, Command, Op};
 
 /// Saves on three machines, does `work` and saves on two, and then keeps only the third.
 fn lose_the_provisional_holders(work: fn(&mut World, &mut Driver)) -> (World, Driver) {
@@ -31,7 +31,7 @@ fn lose_the_provisional_holders(work: fn(&mut World, &mut Driver)) -> (World, Dr
 }
 
 fn let_a_task_use_a_file(world: &mut World, change: Option<FileChange>) {
-    let job = &world.state().live[&JobId(0)];
+    let job = &world.controller.state().live[&JobId(0)];
     let (attempt, block) = (job.attempt, job.committed.record - 1);
     let used = FileUse {
         serial: Serial { block, launch: 0 },
@@ -42,8 +42,8 @@ fn let_a_task_use_a_file(world: &mut World, change: Option<FileChange>) {
         change,
         set_up: None,
     };
-    let op = AttemptOp::Files(block + 1, vec![used]);
-    world.apply_unproposed(Command::Attempt(JobId(0), attempt, op));
+    let op = Op::Attempt(JobId(0), attempt, AttemptOp::Files(block + 1, vec![used]));
+    world.apply_unproposed(Command { time_ms: world.now_ms, incarnation: <_>::default(), op });
 }
 
 #[test]

@@ -1,0 +1,52 @@
+# Going back to the saved checkpoint when a provisional one is lost
+
+## The problem
+
+A job that has saved on three machines can go on to a provisional checkpoint on two, or on one. That
+happens when its driver may change an input file, or when its history passes 1 GiB. The provisional
+one became the base of the history, and the statements before it were dropped at once. If its holders
+were then lost, the job waited for them, although a third machine was up with the saved checkpoint.
+The promise is that recovery resumes from the newest acknowledged checkpoint.
+
+It was found by reading the promises against the code. `tests/falling_back.rs` in the controller shows it.
+
+## Options
+
+1. **Take no provisional checkpoint after a saved one.** The driver then waits for a third machine,
+   perhaps for good. That was the [earlier bug](bugs/saved-28-uploads-with-two-machines.md).
+2. **Keep the whole history.** This was [tried](bugs/saved-28-too-few-disks-for-a-long-history.md): a
+   controller grew from 0.1 GB to 4.5 GB after 1.6 GiB of uploads, with no bound.
+3. **Export the saved checkpoint and resume it, with no operator.** That takes back iterations that
+   clients have seen, and needs a shared folder.
+4. **Keep the history while it is short and can be repeated.** Chosen.
+
+## How it works
+
+A provisional checkpoint moves the history's base, but the statements since the saved one stay while
+they are under 256 MiB. They count towards the 1 GiB at which a driver is held, so that bound stands.
+The quarter leaves the driver room: with the whole 1 GiB kept, the checkpoint that is meant to free it
+would free nothing.
+
+Before the ledger of files, nobody could know whether those statements might be repeated, since the
+driver had been told that it could change its inputs. Now it is a fact in the log. The job goes back
+only if, since the saved checkpoint, no task has changed a file, and the driver has changed none that a
+task has used. If a change was not noted in time, the repeated task finds another version and the job
+fails with the file's name, so the answer is never wrong.
+
+The job goes back as soon as the leader has heard from every machine that is up. We weighed waiting as
+long as the replay would take, in case the holders return. But the work can be recomputed, and a wait
+of hours would need an operator to understand it.
+
+## What was nearly missed
+
+A driver that reconnects refuses a log that lacks a checkpoint of which it has heard, since that is the
+sign of a log recovered from an old copy. A job that has gone back looks just like that until it saves
+again. So the state remembers where the abandoned checkpoint lay, and the driver is told that place.
+
+The field was an `Option`. It is now an enum whose first two variants have the same bytes, so stored
+logs need no migration. A fallback in such a log can only be exported, as its statements are gone.
+
+## What remains
+
+If files have changed or the history is longer, the job still waits for a holder, and `stencil export`
+writes the saved checkpoint. [No rule avoids that](bugs/saved-28-too-few-disks-for-a-long-history.md).
