@@ -1,6 +1,7 @@
 """Tells the worker about a task's files, where the preloaded library cannot know enough."""
 
 import functools
+import inspect
 import linecache
 import os
 import sys
@@ -13,7 +14,12 @@ from stencil._native import Host
 
 Path = str | bytes | os.PathLike[str] | os.PathLike[bytes]
 
-_CACHE_VARIABLES = ("XDG_CACHE_HOME", "MPLCONFIGDIR", "NUMBA_CACHE_DIR", "JAX_COMPILATION_CACHE_DIR")
+_CACHE_VARIABLES = (
+    "XDG_CACHE_HOME",
+    "MPLCONFIGDIR",
+    "NUMBA_CACHE_DIR",
+    "JAX_COMPILATION_CACHE_DIR",
+)
 _CACHE_SETTINGS = (("numba", "CACHE_DIR"), ("jax", "jax_compilation_cache_dir"))
 
 
@@ -28,11 +34,6 @@ def uses(paths: Path | Iterable[Path], *, read_only: bool = False) -> None:
     Host.declare_paths([os.path.abspath(os.fsdecode(it)) for it in listed], read_only)
 
 
-def has_changed_files() -> bool:
-    """Whether the current task has so far written, renamed or removed a file."""
-    return Host.has_changed_files()
-
-
 def lack_folder(why: str) -> None:
     """Says why this process is not in the driver's working directory, and what to do."""
     Host.lack_folder(why)
@@ -41,6 +42,7 @@ def lack_folder(why: str) -> None:
 @contextmanager
 def setting_up(number: int) -> Iterator[None]:
     """Lets the job's set-up function of this number find its files as it first did on a worker."""
+    exempt_caches()
     Host.begin_set_up(number)
     was_paused = Host.pause_notes(False)
     try:
@@ -78,6 +80,8 @@ def hide_imports() -> None:
         (machinery.FileFinder, "find_spec"),
         (machinery.ExtensionFileLoader, "create_module"),
         (loader, "get_code"),
+        (inspect, "getmodule"),
+        (inspect, "getsourcefile"),
         (linecache, "updatecache"),
         (linecache, "checkcache"),
     ]

@@ -78,7 +78,7 @@ class Codec:
 
     def without_state(self, more: dict[str, Any]) -> Point:
         """A first point from which a new driver goes on with its own first state."""
-        saved = {"step": 0, "generators": None, "ties": ([], {}), "names": {}}
+        saved: dict[str, Any] = {"step": 0, "generators": None, "ties": ([], {}), "names": {}}
         return _packed(saved | more, pickle.dumps({"variables": {}, "contents": {}}, PROTOCOL)), []
 
     def restore(self, data: bytes, scalars: list[Any]) -> dict[str, Any]:
@@ -150,6 +150,7 @@ class Codec:
             row: (show(table.path(row)), table.rows[row].kind, self._digests[row]) for row in rows
         }
         positioned = self._first.things + [table.things[row] for *_, row in edges]
+        positioned += *pickler.copied.values(), *self._declared.in_place.values()
         saved |= {"ties": (edges, shared), "names": order.names(table, positioned)}
         point = _packed(saved | more, pickler.file.getvalue()), pickler.scalars
         return point, [*(pickler.copied | pickler.arrays.owners).values()]
