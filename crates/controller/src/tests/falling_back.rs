@@ -42,7 +42,7 @@ fn let_a_task_use_a_file(world: &mut World, change: Option<FileChange>) {
         change,
         set_up: None,
     };
-    let op = Op::Attempt(JobId(0), attempt, AttemptOp::Files(block + 1, vec![used]));
+    let op = Op::Attempt { job: JobId(0), attempt, op: AttemptOp::Files(block + 1, vec![used]) };
     world.apply_unproposed(Command { time_ms: world.now_ms, incarnation: <_>::default(), op });
 }
 
