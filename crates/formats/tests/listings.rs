@@ -198,8 +198,10 @@ fn extends(new: &str, old: &str) -> bool {
 }
 
 /// Fields whose new type is an enum that begins with the old one's variants. Each has a test of that.
-const WIDENED_FIELDS: [(&str, &str); 2] =
-    [(" files: Files", " input_files: InputFiles"), ("fallback: Reserve", "fallback: Option<Box<Fallback>>")];
+const WIDENED_FIELDS: [(&str, &str); 2] = [
+    (" files: Files", " input_files: InputFiles"),
+    ("fallback: Reserve", "fallback: Option<Box<Fallback>>"),
+];
 
 #[test]
 fn the_types_of_the_earlier_log_have_only_gained_variants() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use stencil_checkpoint::{Reread, ConfirmationStatus, Inventory, Owner, Safety};
+use stencil_checkpoint::{ConfirmationStatus, Inventory, Owner, Reread, Safety};
 use stencil_model::FieldId;
 use stencil_protocol::PackId;
 use stencil_protocol::node::{FromNode, StoreOrder, ToNode};
@@ -293,7 +293,10 @@ fn copies_are_verified_afresh_for_each_checkpoint() {
         earlier = answers;
     }
     world.connect(0);
-    assert!(!world.inventory.is_verified(&world.manifest, Reread::All), "its disk may have changed");
+    assert!(
+        !world.inventory.is_verified(&world.manifest, Reread::All),
+        "its disk may have changed"
+    );
 }
 
 #[test]

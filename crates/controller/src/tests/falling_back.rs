@@ -23,15 +23,16 @@ fn lose_the_provisional_holders(work: fn(&mut World, &mut Driver)) -> (World, Dr
     work(&mut world, &mut driver);
     step_and_ask(&mut world, &mut driver);
     assert!(is_saved(&mut world, &mut driver, 30_000));
-    for (index, machine) in world.machines.iter_mut().enumerate() {
-        machine.is_up = index == 2;
-    }
+    world.machines.iter_mut().for_each(|machine| machine.is_up = false);
+    world.run(10_000);
+    world.machines[2].is_up = true;
     world.run(30_000);
     (world, driver)
 }
 
-fn let_a_task_use_a_file(world: &mut World, change: Option<FileChange>) {
-    let job = &world.controller.state().live[&JobId(0)];
+fn let_a_task_use_a_file(world: &mut World, driver: &mut Driver, change: Option<FileChange>) {
+    let state = world.controller.snapshot();
+    let job = &state.live[&JobId(0)];
     let (attempt, block) = (job.attempt, job.committed.record - 1);
     let used = FileUse {
         serial: Serial { block, launch: 0 },
@@ -44,12 +45,14 @@ fn let_a_task_use_a_file(world: &mut World, change: Option<FileChange>) {
     };
     let op = Op::Attempt { job: JobId(0), attempt, op: AttemptOp::Files(block + 1, vec![used]) };
     world.apply_unproposed(Command { time_ms: world.now_ms, incarnation: <_>::default(), op });
+    world.run(100);
+    driver.connect(world);
 }
 
 #[test]
 fn it_goes_on_from_the_saved_checkpoint() {
     let works: [fn(&mut World, &mut Driver); 2] =
-        [|_, _| (), |world, _| let_a_task_use_a_file(world, None)];
+        [|_, _| (), |world, driver| let_a_task_use_a_file(world, driver, None)];
     for work in works {
         let (mut world, mut driver) = lose_the_provisional_holders(work);
         let saved = world.job("job").checkpoint.unwrap();
@@ -73,11 +76,11 @@ fn it_goes_on_from_the_saved_checkpoint() {
 #[test]
 fn it_waits_if_the_work_since_cannot_be_repeated() {
     let works: [fn(&mut World, &mut Driver); 3] = [
-        |world, _| let_a_task_use_a_file(world, Some(FileChange::Removed)),
+        |world, driver| let_a_task_use_a_file(world, driver, Some(FileChange::Removed)),
         |world, driver| {
-            let_a_task_use_a_file(world, None);
+            let_a_task_use_a_file(world, driver, None);
             let (path, how) = ("/sea/wind".into(), DriverUse::Written(None));
-            let note = FileNote::Used { path, how, known: u64::MAX };
+            let note = FileNote::Used { path, how, known: u64::MAX, is_lasting: false };
             driver.issue(world, vec![Statement::Files(vec![note])]);
         },
         |world, driver| {

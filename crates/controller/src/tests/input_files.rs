@@ -1,6 +1,8 @@
 //! Checkpoints that a driver waits for, so that it can change the files which kernels have read.
 
-use stencil_model::{Change, Declaration, Dtype, Field, FieldId, Layout, PartitionId, Slice, Statement};
+use stencil_model::{
+    Change, Declaration, Dtype, Field, FieldId, Layout, PartitionId, Slice, Statement,
+};
 use stencil_protocol::client::{FromDriver, Reply, Request};
 use stencil_protocol::status::JobState;
 
@@ -145,9 +147,8 @@ fn the_work_of_a_silent_driver_is_saved_before_another_may_begin() {
 
 #[test]
 fn large_fields_that_have_not_changed_are_read_again_once_in_each_interval() {
-    let (mut world, mut driver) = running(3, |spec| {
-        (spec.checkpoint_every_ms, spec.work_lost_max_ms) = (Some(60_000), None)
-    });
+    let (mut world, mut driver) =
+        running(3, |spec| (spec.checkpoint_every_ms, spec.work_lost_max_ms) = (Some(60_000), None));
     world.machines.iter_mut().for_each(|machine| machine.pack_bytes = 8 << 20);
     for id in 1..4 {
         let field = Field::new(format!("depth{id}"), Layout::List(Dtype::F64));

@@ -25,7 +25,9 @@ use self::proof::Proof;
 use super::job::{Notices, Ranks, Topic};
 use super::{Clock, Output, Proposal, Registry};
 use crate::State;
-use crate::state::{Acknowledgement, Advance, AttemptOp, HISTORY_BYTES_MAX, Job, JobOp, TaskTimes, Unsaved};
+use crate::state::{
+    Acknowledgement, Advance, AttemptOp, HISTORY_BYTES_MAX, Job, JobOp, TaskTimes, Unsaved,
+};
 
 /// A history this large is worth even a provisional checkpoint, if there are too few machines.
 const HISTORY_BYTES_PROVISIONAL: u64 = 512 << 20;

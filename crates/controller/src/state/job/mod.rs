@@ -19,8 +19,8 @@ use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::attempt::{Batch, HISTORY_BYTES_MAX};
 use self::attempt::Run;
+pub(crate) use self::attempt::{Batch, HISTORY_BYTES_MAX};
 use super::parts::allocation::Allocation;
 use super::parts::blame::Blame;
 use super::parts::checkpoints::Checkpoints;

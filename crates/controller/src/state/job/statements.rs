@@ -216,7 +216,7 @@ impl Job {
             if let Statement::Files(notes) = &statement { Some(notes.clone()) } else { None };
         self.history.append(statement).map_err(|error| Failure::Invalid(error.to_string()))?;
         let Some(notes) = notes else { return Ok(()) };
-        let places = (self.history.base.record, self.history.head.record);
+        let places = (self.oldest_mark().record, self.history.head.record);
         let is_in_loop = self.history.first_point().is_some();
         self.files.ledger_mut().on_driver(notes, places, is_in_loop).map_err(Failure::Files)
     }

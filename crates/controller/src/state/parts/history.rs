@@ -322,7 +322,8 @@ impl History {
 
     /// Makes an earlier base the present one. The statements since must not have been forgotten.
     pub fn return_to(&mut self, base: Base) {
-        Base { mark: self.base, structure: self.base_structure, saved_point: self.saved_point } = base;
+        Base { mark: self.base, structure: self.base_structure, saved_point: self.saved_point } =
+            base;
         self.points.clear();
         let mut mark = self.base;
         while let Some((statement, next)) = self.read(mark) {

@@ -110,7 +110,9 @@ impl Job {
                 EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
             self.events.push(cx.time_ms, iteration, saved);
         }
-        if !self.can_fall_back() || self.history_bytes() > FALLBACK_HISTORY_BYTES_MAX {
+        let is_too_long = self.history_bytes() > FALLBACK_HISTORY_BYTES_MAX
+            || self.files.ledger().is_full(self.oldest_mark().record, self.history.base.record);
+        if is_too_long || !self.can_fall_back() {
             self.checkpoints.keep_fallback_only_for_export();
             self.history.forget_before_base();
         }

@@ -238,7 +238,6 @@ impl Ledger {
     }
 
     /// Whether the tasks from `place` on can run again with the files as they are now.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn can_repeat_from(&self, place: u64) -> bool {
         self.paths.histories().all(|history| history.can_repeat_from(place))
     }
