@@ -1,7 +1,7 @@
 """The job that fault tests harm: nested loops on the workers, and output on uneven tiles.
 
-It crawls while the file `slow` exists, so that it outlasts the faults on any machine. It fails at
-a given step while the file `broken` exists.
+It crawls while the file `.stencil-slow` exists, so that it outlasts the faults on any machine. It
+fails at a given step while `.stencil-broken` exists. Files with such names are no inputs of a job.
 """
 
 import hashlib
@@ -18,9 +18,9 @@ FOLDER, STEPS, BREAKS_AT = Path(sys.argv[1]), 400, 350
 
 
 def force(u, task, strength):
-    if (FOLDER / "slow").exists():
+    if (FOLDER / ".stencil-slow").exists():
         time.sleep(0.2)
-    if task.iteration == BREAKS_AT and (FOLDER / "broken").exists():
+    if task.iteration == BREAKS_AT and (FOLDER / ".stencil-broken").exists():
         raise OSError("the forcing is missing")
     u += np.sin(strength + task.iteration + task.partition)
 

@@ -6,24 +6,27 @@
 //! fail the job if that turns out to have been a race, so no wait is needed for safety.
 
 mod known;
+mod notes;
 mod watch;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stencil_model::files::{FileUse, Version};
-use stencil_model::{DriverUse, FileNote, KernelId, Schema, Statement, StatementId, folder_of};
+use stencil_model::{FileNote, KernelId, Schema, StatementId, folder_of};
 use stencil_protocol::Attempt;
 use stencil_protocol::client::{InputFiles, KernelFiles, Refusal, TaskUses};
 
 use self::known::Known;
+use self::watch::changes_names;
 pub use self::watch::{FileAccess, FileWatch};
-use self::watch::{Stamp, changes_names};
 use crate::session::{Cause, Session};
 use crate::{Error, Job, Launch, Result, Value};
 
 /// While no task has used a file, the driver waits before it uses only this many new paths.
 const FRUITLESS_WAITS_MAX: usize = 16;
+/// Bounds the sets of paths that only save work.
+const REMEMBERED_MAX: usize = 4096;
 
 /// What a job needs from the crates that know about files.
 #[derive(Clone, Copy)]
@@ -53,6 +56,9 @@ pub(super) struct Files {
     ordered_until: u64,
     /// The kernels of the open block that the driver is to wait for.
     awaited: Vec<KernelId>,
+    /// The kernels that this driver has launched only while it caught up. They may never have run
+    /// in this job, if that was resumed from an export.
+    unproven: BTreeSet<String>,
     /// What the kernels of the open block are known to do.
     in_block: KernelFiles,
     /// No later statement is known to read files, or to write any.
@@ -63,6 +69,12 @@ pub(super) struct Files {
     may_be_running: bool,
     /// The paths that the driver has waited for, each with whether it was to change it.
     waited: BTreeSet<(String, bool)>,
+    /// How often each use has been stated since the last wait or restart point.
+    repeats: BTreeMap<(String, FileAccess), u32>,
+    /// The paths that the script has read before its resumable loop.
+    read_in_set_up: BTreeSet<String>,
+    /// The files of tasks that this driver has replaced or removed while it caught up.
+    rewritten: BTreeSet<String>,
     /// Whether the script has been free to change its inputs since the last launch.
     is_released: bool,
     /// Whether it has changed an input by other means than those that the driver is told of first.
@@ -81,27 +93,33 @@ impl Job {
     /// Begins to follow the driver's files, and returns the watch to tell of them. Call it as soon as
     /// the job is open, with the paths that the process has changed, each with whether it has
     /// destroyed a file there. It may then write earlier contents to its inputs as it catches up.
+    /// A process that may have changed others unobserved gives the time at which it began.
     pub fn watch_files(
         &mut self,
         tools: FileTools,
         changed: &[(String, bool)],
+        unobserved_since_ms: Option<u64>,
     ) -> Result<Arc<FileWatch>> {
         let (past, watch) = (self.backend()?.past(), self.files.watch.clone());
         self.files.tools = tools;
         watch.protect(past.results.clone());
-        if let Some((path, _)) = changed.iter().find(|(it, is_lost)| *is_lost && watch.protects(it))
-        {
+        let mut lost =
+            changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
+        if self.is_catching_up() {
+            self.backend()?.wait_until(|session| session.has_heard())?;
+            if let (None, Some(time_ms)) = (&lost, unobserved_since_ms) {
+                lost = self.destroyed_since(time_ms)?;
+            }
+        } else {
+            changed.iter().for_each(|(path, _)| watch.note(path, FileAccess::Replace));
+        }
+        if let Some(path) = lost {
             return self.refuse(format!(
-                "the script has removed or emptied `{path}`, which holds results of this job that a \
+                "the script has removed or replaced `{path}`, which holds results of this job that a \
                  rerun does not write again. Clear results before the first run, and not in the \
                  script; `stencil run --name` protects them. Restore the file if you can, and run \
                  the mended script again"
             ));
-        }
-        if self.is_catching_up() {
-            self.backend()?.wait_until(|session| session.has_heard())?;
-        } else {
-            changed.iter().for_each(|(path, _)| watch.note(path, FileAccess::Replace));
         }
         if past.input_files == InputFiles::Changing {
             self.session().iter_mut().for_each(|it| it.require_saved(past.logged));
@@ -111,14 +129,37 @@ impl Job {
         Ok(watch)
     }
 
+    /// A result that has been destroyed since that time, and not by a task.
+    fn destroyed_since(&mut self, time_ms: u64) -> Result<Option<String>> {
+        let find = |job: &mut Self| {
+            job.learn_of_files();
+            let Files { known, watch, .. } = &job.files;
+            known.destroyed_since(time_ms).find(|path| watch.protects(path)).cloned()
+        };
+        if find(self).is_none() {
+            return Ok(None);
+        }
+        self.backend()?.wait_until(|session| session.is_idle())?;
+        Ok(find(self))
+    }
+
     /// Like [`Job::launch`], for a kernel that can use files. Call [`Job::wait_for_writers`] next.
     /// `is_first` says that this driver has not launched the kernel's code before.
     pub fn launch_with_files(&mut self, launch: &Launch, is_first: bool) -> Result<Vec<Value>> {
         self.state_uses()?;
         self.learn_of_files();
         let kernel = launch.kernel.id_in(self.owner)?;
-        let does = self.files.known.kernel(&self.structure.schema().kernel(kernel).name);
-        let is_awaited = is_first || does.changes;
+        self.follow_record(Cause::NextOp)?;
+        let is_repeated = self.is_repeating();
+        let (files, name) = (&mut self.files, &self.structure.schema().kernel(kernel).name);
+        if is_first && is_repeated {
+            files.unproven.insert(name.clone());
+        }
+        let does = files.known.kernel(name);
+        let is_awaited = !is_repeated && files.unproven.remove(name) || is_first || does.changes;
+        if is_awaited {
+            self.end_lasting_uses()?;
+        }
         if is_awaited && self.files.known.has_uses() {
             self.cut_if_free(Cause::Unasked)?;
             self.note(FileNote::Barrier);
@@ -134,6 +175,10 @@ impl Job {
         files.in_block.add(does);
         files.awaited.extend(is_awaited.then_some(kernel));
         Ok(values)
+    }
+
+    fn is_repeating(&self) -> bool {
+        self.on_cluster.is_some() && self.session().is_some_and(|it| it.has_entries_ahead())
     }
 
     /// Waits for the launches that may write files, unless a loop is open. The reference run runs
@@ -173,8 +218,15 @@ impl Job {
         {
             self.wait_for_tasks(Cause::File)?;
             self.files.waited.insert(key);
+            if self.files.waited.len() > REMEMBERED_MAX || self.on_cluster.is_some() {
+                self.files.waited.clear();
+            }
         } else {
             self.follow_record(Cause::File)?;
+        }
+        if self.on_cluster.is_some() {
+            self.state_uses()?;
+            self.check_not_outdated(path, access)?;
         }
         // A rollback would have tasks read the path again, or put it back and write it again.
         let (is_read, is_written, _) = uses(&self.files);
@@ -204,6 +256,11 @@ impl Job {
         self.files.notes.push(FileNote::Output(folder));
     }
 
+    /// Notes that the next restart point holds the file at this absolute path.
+    pub fn note_restorable(&mut self, path: String) -> Result<()> {
+        self.end_lasting_uses().map(|()| self.note(FileNote::Restorable(path)))
+    }
+
     /// Whether a task is known to have changed what is at this absolute path.
     pub fn is_changed_by_tasks(&mut self, path: &str) -> bool {
         self.learn_of_files();
@@ -223,6 +280,7 @@ impl Job {
     pub(super) fn wait_for_tasks(&mut self, cause: Cause) -> Result<()> {
         self.state_uses()?;
         self.cut_if_free(cause)?;
+        self.issue_file_notes()?;
         self.backend()?.wait()?;
         if self.files.known.has_uses() {
             // The tasks of an earlier driver may still be using them.
@@ -234,7 +292,7 @@ impl Job {
 
     /// Notes that every task so far has run.
     pub(super) fn on_tasks_done(&mut self) -> Result<()> {
-        self.state_uses()?;
+        self.end_lasting_uses()?;
         self.learn_of_files();
         let files = &mut self.files;
         files.may_be_running = false;
@@ -262,130 +320,6 @@ impl Job {
             let attempt = self.session().and_then(|it| it.steady_attempt());
             self.files.before_uses = Knowledge { until: self.files.known.until, attempt };
         }
-    }
-
-    /// Takes the uses that the watch has been told of. They come after all that has been launched.
-    pub(super) fn state_uses(&mut self) -> Result<()> {
-        if self.files.watch.is_empty() || self.block.is_in_loop() {
-            return Ok(());
-        }
-        self.cut_if_free(Cause::Unasked)?;
-        if self.files.watch.take_unobserved_code() {
-            self.files.is_unobserved = true;
-            self.note(FileNote::Unobserved {
-                known: self.files.before_uses.until,
-                is_lasting: true,
-            });
-        }
-        let (mut has_changed_input, mut read_result) = (false, None);
-        let place = self.session().and_then(|it| it.replayed_place());
-        for ((path, access), before) in self.files.watch.take() {
-            let uses = self.files.known.path(&path);
-            let is_change = access > FileAccess::Update
-                || access == FileAccess::Update && Stamp::of(&path) != before;
-            // A script may well look for old results as it starts.
-            let is_compared = access > FileAccess::Look || self.files.has_launched;
-            if access <= FileAccess::Update
-                && is_compared
-                && place.is_some()
-                && uses.changed >= place
-            {
-                return self.refuse(format!(
-                    "this driver is catching up with an earlier one, and looks at `{path}`, which \
-                     later launches have changed since. Give each version of a file a name of its \
-                     own, or return what the script needs as a value. To go on with this job, look \
-                     at it only `if not job.is_catching_up`"
-                ));
-            }
-            if is_change && place.is_none() && self.id().is_some() {
-                // To hash a log each time would cost ever more.
-                let is_stated = access != FileAccess::Add || uses.is_read;
-                let version = is_stated.then(|| {
-                    self.files.known.on_stated(&path);
-                    (self.files.tools.version)(&path)
-                });
-                let how =
-                    if access == FileAccess::Add { DriverUse::Added } else { DriverUse::Written };
-                has_changed_input |= uses.is_read || uses.is_written;
-                self.state_use(path, how(version.flatten()));
-            } else if !is_change {
-                read_result = read_result.or(uses.is_written.then(|| path.clone()));
-                if self.files.may_be_running || self.session().is_some_and(|it| !it.is_idle()) {
-                    self.state_use(path, DriverUse::Read);
-                }
-            }
-        }
-        read_result.map_or(Ok(()), |path| self.check_no_replay(&path))?;
-        self.save_after_change(has_changed_input)
-    }
-
-    /// Refuses to go on if tasks may have been writing `path` again while the script read it.
-    fn check_no_replay(&mut self, path: &str) -> Result<()> {
-        if self.session().is_none_or(|it| it.is_saved(self.files.writers)) {
-            return Ok(());
-        }
-        self.confirm_driver()?;
-        let attempt = self.session().and_then(|it| it.steady_attempt());
-        if attempt.is_some() && attempt == self.files.before_uses.attempt {
-            return Ok(());
-        }
-        self.refuse(format!(
-            "the job was rolled back while the script read `{path}`, so tasks may have been writing \
-             that again. The job is kept; run the script again under the same name"
-        ))
-    }
-
-    fn state_use(&mut self, path: String, how: DriverUse) {
-        self.note(FileNote::Used { path, how, known: self.files.before_uses.until });
-    }
-
-    fn note(&mut self, note: FileNote) {
-        // A driver that is catching up issues nothing, so its notes add up.
-        if !(self.on_cluster.is_some() && self.files.notes.contains(&note)) {
-            self.files.notes.push(note);
-        }
-    }
-
-    fn release_inputs(&mut self) {
-        self.files.known.look_at_inputs();
-        self.files.is_released = true;
-    }
-
-    fn state_changed_inputs(&mut self) -> Result<()> {
-        if self.id().is_none() || self.is_catching_up() {
-            return Ok(());
-        }
-        let (changed, is_certain) = self.files.known.changed_inputs(self.files.tools.version);
-        let is_read = changed.iter().any(|(path, _)| self.files.known.path(path).is_read);
-        for (path, version) in changed {
-            self.state_use(path, DriverUse::Written(version));
-        }
-        self.save_after_change(is_certain && is_read)
-    }
-
-    /// Saves at once if the script has changed a file that a rollback would have tasks use again.
-    /// Until then, such a rollback fails the job.
-    fn save_after_change(&mut self, has_changed: bool) -> Result<()> {
-        let is_late =
-            has_changed && self.session().is_some_and(|it| !it.is_saved(self.files.readers));
-        self.files.changes_unannounced |= is_late;
-        self.save(has_changed, has_changed)
-    }
-
-    /// Issues the notes that must precede the next block or other statement.
-    pub(super) fn issue_file_notes(&mut self) -> Result<()> {
-        if self.files.notes.is_empty() && self.files.awaited.is_empty() {
-            return Ok(());
-        }
-        self.make_room()?;
-        let awaited = std::mem::take(&mut self.files.awaited);
-        if self.is_catching_up() {
-            return Ok(());
-        }
-        let mut notes = std::mem::take(&mut self.files.notes);
-        notes.extend((!awaited.is_empty()).then_some(FileNote::Awaited(awaited)));
-        // The reference run has no races.
-        if self.id().is_none() { Ok(()) } else { self.backend()?.issue(Statement::Files(notes)) }
     }
 
     pub(super) fn on_block_issued(&mut self) {
