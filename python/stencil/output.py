@@ -261,7 +261,8 @@ class Output:
 
     def _note_settled(self) -> None:
         # An export's record may have ended within the launches since the last call.
-        self._begin()
+        if not self._job._native.is_open_block_recorded():
+            self._begin()
         self._settled = self._written
         self._due.append((self._job.iteration, self._settled))
 

@@ -510,11 +510,12 @@ eval(compile(code, f"{os.path.dirname(os.__file__)}/site-packages/tidy.py", "eva
 def test_a_script_that_is_run_again_after_its_job_cannot_clear_away_its_files(
     cluster, name, tmp_path, start
 ):
-    setting = f"import os, shutil\nout, log = {str(tmp_path / 'out')!r}, {str(tmp_path / 'runs')!r}"
+    setting = f"import os, shutil\nout = {str(tmp_path / 'out')!r}\nlog = out + '/zarr.json'"
     Path("model.py").write_text(f"{setting}\n{start}{EPILOGUE}")
     line = "submit", "model.py", "--name", name, "--wait", "--", tmp_path, 1, "declared"
-    assert "cannot be run again" in cluster.run(*line, code=1)[1]
-    assert Path("runs").read_text() == "21.0 6.0\n"
+    raises = start.startswith(("os.path", "open"))
+    assert ("may not remove or overwrite" in cluster.run(*line, code=int(raises))[1]) == raises
+    assert Path("runs").read_text() == "21.0 6.0\n" * (1 if raises else 2)
     assert xarray.open_zarr("out", chunks=None).u.values[:, 0, 0].tolist() == [*range(1, 7)]
 
 

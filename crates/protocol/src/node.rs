@@ -7,11 +7,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::{FieldId, PartitionId, Place};
 
-use crate::client::UNDONE;
 use crate::environment::Variables;
 use crate::export::Contents;
 use crate::record::DIVERGED;
 use crate::*;
+
+/// How the error begins that a driver prints when the log has lost what it was told.
+pub const UNDONE: &str = "the cluster has gone back to an older log";
 
 /// From a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -620,6 +620,10 @@ impl Job {
         Ok(())
     }
 
+    fn is_open_block_recorded(&self) -> PyResult<bool> {
+        self.call(client::Job::is_open_block_recorded)
+    }
+
     fn wait_for_issued(&self) -> PyResult<()> {
         self.call(client::Job::wait_for_issued)
     }

@@ -183,6 +183,11 @@ impl Job {
     pub fn is_next_recorded(&mut self) -> Result<bool> {
         // The record may end at a cut that this driver would make only in its next launch.
         self.follow_record(Cause::NextOp)?;
+        self.is_open_block_recorded()
+    }
+
+    /// The same for the launches since the last cut, after which the record may end.
+    pub fn is_open_block_recorded(&mut self) -> Result<bool> {
         self.make_room()?;
         let will_skip = !self.has_resumable_loop && self.backend()?.past().newest_point.is_some();
         Ok(will_skip || self.is_catching_up())

@@ -62,8 +62,7 @@ pub struct Opened {
     pub logged: Logged,
 }
 
-/// How the error begins that a driver prints when the log has lost what it was told.
-pub const UNDONE: &str = "the cluster has gone back to an older log";
+pub use crate::node::UNDONE;
 
 /// How far a job has come, by a leader that a quorum has just confirmed. Unless the log has lost
 /// commits, that is at least as far as any earlier [`Progress`] said.

@@ -187,7 +187,9 @@ impl Job {
         let outcome = if self.block.is_in_loop() {
             Ok(())
         } else if !self.files.awaited.is_empty() {
+            // Unobserved code may change those files next, and a rollback would undo that.
             self.wait_for_tasks(Cause::Unasked)
+                .and_then(|()| self.save(false, self.files.is_unobserved))
         } else if self.id().is_none() {
             self.cut_if_free(Cause::Unasked)
         } else {

@@ -117,8 +117,7 @@ impl Ledger {
         let (history, does) = (self.paths.entry(path), KernelFiles::of(used));
         history.forget_versions_before(saved);
         let is_repeated = serial.block < self.until;
-        // What a repeated task changes has been put back for it, but not with its old time.
-        let is_compared = change.is_none() || does.changes && !is_repeated;
+        let is_compared = change.is_none() || does.changes;
         if let Some(found) = found.filter(|_| is_compared) {
             history.compare(*serial, found).map_err(|it| other_version(kernel, path, it, found))?;
         }
