@@ -186,6 +186,22 @@ def test_a_kernel_may_restore_an_input_for_a_later_driver(drive, tmp_path):
     assert drive("run", script)[0] == "1.0"
 
 
+def test_an_input_that_a_rerun_has_reset_unobserved_is_named(drive):
+    script = """
+    os.system("mkdir -p in; echo 1 >in/rate")
+    u = begin()
+    for step in job.steps(6, stencil.State()):
+        job.wait()
+        if step == 1:
+            os.system("echo 100 >in/rate")
+        job.launch(lambda u: np.copyto(u, np.loadtxt("in/rate")), write(u))
+        if step == 3:
+            die()
+    """
+    drive("python", script, "die", code=9)
+    assert "in/rate`" in drive("python", script, code=1)[1]
+
+
 LOGS = """
 log = stencil.scratch(open("steps.log", "a" if is_mended else "w", buffering=1))
 open("status", "w").write("begun")

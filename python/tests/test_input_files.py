@@ -249,7 +249,7 @@ def test_only_the_drivers_changes_to_inputs_stop_restart_points(tmp_path, monkey
     monkeypatch.setattr("stencil.state._Pacer.is_due", lambda *_: True)
     (folder := tmp_path / "data").mkdir()
     (tmp_path / "force.c").write_text(READS_A_NUMBER.replace("number.txt", "data/number.txt"))
-    save_unheard(folder / "number.txt", 1)
+    (folder / "number.txt").write_text("1")
 
     def force(u):
         u += np.loadtxt(folder / "number.txt")
@@ -265,7 +265,7 @@ def test_only_the_drivers_changes_to_inputs_stop_restart_points(tmp_path, monkey
             assert not any("log.txt" in str(each.message) for each in heard)
             job.wait()
             if step == 3:
-                subprocess.run("seq 50000 >data/number.txt", shell=True, check=True)
+                save_unheard(folder / "number.txt", "0" * 200_000 + "20")
             job.launch(kernel, write(u))
 
 

@@ -17,6 +17,8 @@ const UNREAD_INPUTS_MAX: usize = 1024;
 pub(super) struct Known {
     /// Every use before this place in the record is here.
     pub until: u64,
+    /// When the driver's process began, if it may have rewritten any input unobserved.
+    pub unobserved_since_ms: Option<u64>,
     kernels: BTreeMap<String, KernelFiles>,
     paths: BTreeMap<String, TaskUses>,
     /// What tasks may have done with any other path below these folders.
@@ -167,7 +169,12 @@ impl Known {
             {
                 is_certain |= is_read;
                 changed.push((path.clone(), DriverUse::Written(version(path))));
-            } else if before.inherited.is_some_and(|it| it != Version::Folder && !is_same(it)) {
+            } else if before.inherited.is_some_and(|it| it != Version::Folder && !is_same(it))
+                && self
+                    .unobserved_since_ms
+                    .and_then(|it| Stamp::len_if_changed_after(path, it))
+                    .is_none()
+            {
                 changed.push((path.clone(), DriverUse::Written(None)));
             }
             true

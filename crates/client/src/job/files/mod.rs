@@ -102,6 +102,7 @@ impl Job {
     ) -> Result<Arc<FileWatch>> {
         let (past, watch) = (self.backend()?.past(), self.files.watch.clone());
         self.files.tools = tools;
+        self.files.known.unobserved_since_ms = unobserved_since_ms;
         watch.protect(past.results.clone());
         let mut lost =
             changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
