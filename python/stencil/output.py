@@ -337,7 +337,7 @@ def take_inheritance(job: JobCore) -> None:
 
 def _is_repeating(job: JobCore) -> bool:
     """Whether the driver only does what an earlier one, or its export's, has done."""
-    return job._native.is_next_recorded() or job._native.is_before_restart_point()
+    return job._native.is_open_block_recorded() or job._native.is_before_restart_point()
 
 
 def _newcomer(job: JobCore, overwrite: bool) -> Newcomer:

@@ -139,8 +139,9 @@ def _children() -> set[str]:
 
 
 def _process_began() -> float:
+    """Rounded up, so that what was written just before is not taken for the script's work."""
     with open("/proc/self/stat", "rb") as status:
-        ticks = int(status.read().rpartition(b")")[2].split()[19])
+        ticks = int(status.read().rpartition(b")")[2].split()[19]) + 1
     return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
 
 
@@ -160,6 +161,9 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
             _on_import(*details[:2])
         elif event.startswith("ctypes."):
             _on_foreign_function(caller)
+            if _files.is_observed and "libc.so" in str(getattr(details[0], "_name", "")):
+                # The C library's own handle would lead past the preloaded one.
+                details[0]._handle = sys.modules["ctypes"].CDLL(None)._handle
         elif event not in _PROGRAMS:
             for path, access in file_events.uses(event, details):
                 _on_use(path, access, event in ("os.rename", "os.remove"), caller)
