@@ -1,6 +1,8 @@
 """Packages are compared with a fresh import, so it does not matter how the script changed them."""
 
+import os
 import subprocess
+import sys
 
 import pytest
 from laboratory import Laboratory
@@ -211,6 +213,24 @@ def test_a_package_cannot_overlook_an_attribute_that_was_not_sent(tmp_path):
     assert_refused_until_mended(Laboratory(tmp_path, ocean=ocean), text, mended, "_ = 'heat'")
 
 
+UNITS = """
+class Unit:
+    def __init__(self): self._hash = None
+    def __eq__(self, other): return hash(self) == hash(other)
+    def __hash__(self):
+        self._hash = self._hash or hash("metre")
+        return self._hash
+METRE = Unit()
+"""
+
+
+def test_a_hash_that_the_driver_has_cached_stays_behind(tmp_path):
+    text = script("hash(ocean.METRE); compare(lambda: ocean.METRE == ocean.Unit(), 1)")
+    variables = {"PYTHONHASHSEED": "77", "PYTHONPATH": Laboratory(tmp_path, ocean=UNITS).path}
+    line = sys.executable, "-c", text.replace("Job()", "Job(reference=True)")
+    subprocess.run(line, env=os.environ | variables, check=True)
+
+
 CLOCKS = """
 import time, numpy as np
 clock, month, name, _started = 0.0, 1, "first run", time.time()
@@ -231,7 +251,6 @@ EVERY_STEP = """from stencil._shipping import snapshots
         compare(ocean.read, ocean.read())
         updated += [step] * (look().updates > 0)
         first, look().updates = mark(), -1
-        kept = look()
         assert mark() == first, step
     assert updated == [3, 4, 6, 301], updated"""
 

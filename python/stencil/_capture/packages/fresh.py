@@ -38,7 +38,7 @@ def summaries(modules: Modules, hash_seed: int) -> dict[str, listed_imports.Summ
 
 
 def forget() -> None:
-    """Lets a new job see packages that have been edited, or that read another environment."""
+    """Drops the answers about packages that are not listed."""
     for key in [key for key in _answers if not key[1]]:
         del _answers[key]
 

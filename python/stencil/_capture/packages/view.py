@@ -81,7 +81,16 @@ def describe(thing: Any) -> Description:
         digest = hashlib.sha1(ascii(inside.rows).encode(), usedforsecurity=False).digest()
         parts = [((PART, at), it) for at, it in enumerate(filter(_has_a_row, inside.things[2:]))]
         return Description(digest, [*parts, *attributes(namespace(thing))])
-    return descriptions.describe(thing)
+    own, children = descriptions.describe(thing)
+    return Description(own, [it for it in children if not _keeps_hash(thing, *it)])
+
+
+def _keeps_hash(thing: Any, step: Step, value: Any) -> bool:
+    """Whether an object remembers its hash there. That of a string differs between processes."""
+    if step[0] != ATTRIBUTE or is_public(step) or "hash" not in step[1] or step[1] == "__hash__":
+        return False
+    is_hashable = type(type(thing).__hash__) is FunctionType
+    return is_hashable and (value is None or (type(value) is int and value == hash(thing)))
 
 
 def table_of(roots: Mapping[str, Any], describe: Describe = describe) -> Table:

@@ -26,6 +26,7 @@ from stencil._shipping.packages.pairing import Partners, Place
 COMPUTED_IMPORTS = frozenset({"import_module", "__import__"})
 _ONLY_BUILTINS = [Row("", None, {(ATTRIBUTE, "builtins"): 1}), Row("module", "builtins", {})]
 _HANDLES = frozenset({"getpid", "O_RDONLY", "O_WRONLY", "O_RDWR"})
+_SURVEYS_KEPT = 8
 _HASH_SEEDS = 6
 """How many fresh imports are tried before an order counts as the script's choice."""
 
@@ -306,14 +307,31 @@ class Survey:
 
 
 _surveys: WeakValues[Any, Survey] = WeakValues()
+_recent: dict[Any, Survey] = {}
+"""Keeps a survey from one snapshot of a kernel to the next."""
+
+
+def forget() -> None:
+    """Lets a new job see packages that have been edited, or that read another environment."""
+    _recent.clear()
+    fresh.forget()
 
 
 def survey(packages: Collection[str], words: Collection[str], set_up: SetUp) -> Survey:
     """A current survey for code that refers to these packages, and has these words."""
     unlisted = frozenset(it for it in packages if it and not is_listed(it))
     key = unlisted, frozenset(changed_builtins()).intersection(words), id(set_up)
+    # One that began with fewer packages, and has reached the others, is the same.
+    alike = (
+        it for it in _recent if it[1:] == key[1:] and it[0] <= unlisted <= _recent[it].packages
+    )
+    key = next(alike, key)
     if (found := _surveys.get(key)) is None or found.version() < 0:
         found = _surveys[key] = Survey(*key[:2], set_up, is_after_call=False)
+    _recent.pop(key, None)
+    _recent[key] = found
+    if len(_recent) > _SURVEYS_KEPT:
+        del _recent[next(iter(_recent))]
     return found
 
 
