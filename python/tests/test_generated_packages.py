@@ -18,7 +18,7 @@ SEEDS = range(FIRST, FIRST + int(os.environ.get("GENERATED_COUNT", 20)))
 BATCHES = [SEEDS[at : at + 4] for at in range(0, len(SEEDS), 4)]
 
 SCRIPT = """
-import ocean, re, stencil
+import ocean, stencil
 from ocean import measure
 
 pairs = []
@@ -31,7 +31,7 @@ try:
         assert [float(it) for it, _ in pairs] == [it for _, it in pairs]
 except stencil.Error as error:
     assert "job.setup" in str(error), error
-    print(re.search(r"`tools._?(?:g|extra)([0-9]+)", str(error))[1])
+    print(error)
 """
 
 
@@ -63,6 +63,8 @@ def test_a_graph_in_a_package_is_right_or_refused_with_a_remedy(tmp_path, seeds,
         laboratory = Laboratory(tmp_path, tools=PRELUDE + package, ocean=ocean)
         if not (printed := laboratory.run(SCRIPT.format(lines))[0]):
             break
-        assert int(printed) not in refused, "the remedy was refused too"
-        refused.add(int(printed))
+        # A refusal that names a class, and no variable, may be that of any case.
+        named = {*map(int, re.findall(r"`tools\._?(?:g|extra)(\d+)", printed)[:1])} or {*seeds}
+        assert not named <= refused, f"the remedy was refused too: {printed}"
+        refused |= named
     record_property("refused", len(refused))
