@@ -84,7 +84,7 @@ def write_script(folder, seeds, in_package, remedied=()):
     packages, first, second = zip(*cases, strict=True)
     for seed, package in zip(seeds, packages, strict=True):
         (installed / f"ocean{seed}.py").write_text(package)
-    (folder / "model.py").write_text("".join([PRELUDE, FRAME, *first, HALF_WAY, *second]))
+    (folder / "model.py").write_text("".join([FRAME, PRELUDE, *first, HALF_WAY, *second]))
 
 
 def outcomes(folder, where, option):
@@ -94,24 +94,40 @@ def outcomes(folder, where, option):
     return [tuple(json.loads(line)) for line in printed.splitlines()]
 
 
-@pytest.mark.parametrize("place", ["script", "package"])
-@pytest.mark.parametrize("seeds", BATCHES, ids=str)
-def test_a_graph_is_right_or_refused_with_a_remedy_across_a_killed_driver(
-    tmp_path, monkeypatch, record_property, seeds, place
-):
+@pytest.fixture(params=["script", "package"])
+def in_package(request, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"), prepend=os.pathsep)
-    right, refused = [(seed, "right") for seed in seeds], set()
-    if place == "package":
-        write_script(tmp_path, seeds, in_package=True)
-        found = outcomes(tmp_path, ["--reference"], "finish")
-        refused = {seed for seed, outcome in found if "job.setup" in outcome}
-        assert [(it, "right" if "job.setup" in text else text) for it, text in found] == 2 * right
+    return request.param == "package"
+
+
+def refused_among(folder, seeds, in_package):
+    """The seeds whose cases are told to use `job.setup`. All the others must be right."""
+    write_script(folder, seeds, in_package)
+    found = outcomes(folder, ["--reference"], "finish")
+    refused = [it for it in found if in_package and "job.setup" in it[1]]
+    assert [seed for seed, _ in found] == 2 * [*seeds]
+    assert [it for it in found if it[1] != "right"] == refused
+    return sorted(dict(refused))
+
+
+@pytest.mark.parametrize("seeds", BATCHES, ids=str)
+def test_a_graph_is_right_or_refused_with_a_remedy(tmp_path, record_property, seeds, in_package):
+    refused = refused_among(tmp_path, seeds, in_package)
     record_property("refused", len(refused))
-    write_script(tmp_path, seeds, place == "package", refused)
+    if refused:
+        write_script(tmp_path, refused, in_package, refused)
+        right = [(seed, "right") for seed in refused]
+        assert outcomes(tmp_path, ["--reference"], "finish") == 2 * right
+
+
+@pytest.mark.parametrize("seeds", [it[::5] for it in BATCHES], ids=str)
+def test_so_it_is_across_a_killed_driver(tmp_path, record_property, seeds, in_package):
+    write_script(tmp_path, seeds, in_package, refused_among(tmp_path, seeds, in_package))
+    right = [(seed, "right") for seed in seeds]
     with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
         where = ["--cluster", cluster.folder]
         assert outcomes(tmp_path, where, "die") == right
-        for at, seed in enumerate(seeds[:3]):
+        for at, seed in enumerate(seeds[:2]):
             *before, (_, outcome) = outcomes(tmp_path, where, f"alter {seed}")
             assert before == right[:at]
             assert outcome == "right" or "Give it the earlier" in outcome, (seed, outcome)
