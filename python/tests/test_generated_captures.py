@@ -111,18 +111,14 @@ def refused_among(folder, seeds, in_package):
 
 
 @pytest.mark.parametrize("seeds", BATCHES, ids=str)
-def test_a_graph_is_right_or_refused_with_a_remedy(tmp_path, record_property, seeds, in_package):
-    refused = refused_among(tmp_path, seeds, in_package)
-    record_property("refused", len(refused))
-    if refused:
-        write_script(tmp_path, refused, in_package, refused)
-        right = [(seed, "right") for seed in refused]
-        assert outcomes(tmp_path, ["--reference"], "finish") == 2 * right
+def test_a_graph_of_the_scripts_own_is_copied_exactly(tmp_path, seeds):
+    assert refused_among(tmp_path, seeds, in_package=False) == []
 
 
 @pytest.mark.parametrize("seeds", [it[::5] for it in BATCHES], ids=str)
-def test_so_it_is_across_a_killed_driver(tmp_path, record_property, seeds, in_package):
-    write_script(tmp_path, seeds, in_package, refused_among(tmp_path, seeds, in_package))
+def test_a_graph_is_right_across_a_killed_driver(tmp_path, record_property, seeds, in_package):
+    record_property("refused", refused := refused_among(tmp_path, seeds, in_package))
+    write_script(tmp_path, seeds, in_package, refused)
     right = [(seed, "right") for seed in seeds]
     with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
         where = ["--cluster", cluster.folder]

@@ -38,7 +38,7 @@ with stencil.Job(reference=True) as job:
     assert job.launch(kernel, reduce="sum") == 3.5
 library = stencil.build("kernels.c", "kernels.f90")
 image, _ = snapshots.image_of("kernel", kernel, pickler.Reach(), lambda m: m.copy)
-_folder, settings, objects = pickle.loads(image.data)
+_folder, settings, objects, _ = pickle.loads(image.data)
 print(hashlib.sha256(settings + objects + library.any.code).hexdigest())
 """
 
