@@ -121,7 +121,7 @@ def test_a_graph_is_right_across_a_killed_driver(tmp_path, record_property, seed
     write_script(tmp_path, seeds, in_package, refused)
     right = [(seed, "right") for seed in seeds]
     with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
-        where = ["--cluster", cluster.folder]
+        where = ["--cluster", cluster.folder, "--name", "graphs"]
         assert outcomes(tmp_path, where, "die") == right
         for at, seed in enumerate(seeds[:2]):
             *before, (_, outcome) = outcomes(tmp_path, where, f"alter {seed}")
