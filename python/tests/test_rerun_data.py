@@ -166,6 +166,27 @@ def test_a_refusal_names_what_differs_and_an_export_lets_the_job_go_on(cluster, 
     assert drive(2) == 14
 
 
+@pytest.mark.parametrize(
+    ("onset", "blamed"), [(0, "first launch is `rate` in"), (1, "may differ, is `rate`, `step` in")]
+)
+def test_what_varies_in_every_run_is_not_said_to_differ(cluster, onset, blamed):
+    def drive(other):
+        job = stencil.Job("blamed", cluster=cluster.folder)
+        try:
+            u = job.grid((4,), (2,)).field("u")
+            for step in range(3):
+                rate = other if step >= onset else "1"
+                job.launch(lambda u: add(u, int(rate) * step), write(u))  # noqa: B023
+            job.wait()
+        finally:
+            job._launcher.close()
+            abandon(job)
+
+    drive("1")
+    with pytest.raises(stencil.Error, match=blamed):
+        drive("2")
+
+
 def test_a_declared_buffer_and_an_unseeded_global_generator_are_not_compared(cluster):
     for steps in 1, 2:
         np.random.set_bit_generator(np.random.MT19937())

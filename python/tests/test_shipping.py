@@ -90,3 +90,19 @@ def test_a_kernel_may_use_a_jitclass():
         u = job.grid((4,), (2,)).field("u", 1.0)
         job.launch(kernel, stencil.write(u))
         assert u.fetch()[0] == 2.0
+
+
+def test_a_changing_number_beside_shared_tuples_needs_no_new_snapshot(monkeypatch):
+    cells, rate, taken, take = [(i, 1) for i in range(50)], 0.5, [], snapshots.image_of
+    numbers = {cell: cell for cell in cells}
+    monkeypatch.setattr(snapshots, "image_of", lambda *given: taken.append(1) or take(*given))
+
+    def kernel():
+        return rate * (numbers[5, 1] is cells[5])
+
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        for _ in range(5):
+            rate += 0.013
+            assert job.launch(kernel, reduce="max") == rate
+    assert len(taken) == 1

@@ -58,12 +58,16 @@ class Variables:
 
     def __init__(self, job: _native.Job) -> None:
         self._job, self._room = job, _PATHS_MAX
-        self._differences: dict[bytes, str] = {}
+        self._met: set[bytes] = set()
+        self._differing: dict[bytes, str] = {}
+        self._changed: dict[bytes, str] = {}
+        """What differs only at a later launch, as it may have for the earlier drivers too."""
 
     def compare(self, kernel: str, pickler: Pickler, trace: list[Any]) -> None:
         """Marks the variables in `trace`, or tells the job which differ, for a refusal to name."""
         job, key = self._job, _hash(kernel, sorted({str(name) for name, _ in pickler.variables}))
-        is_known = job.has_piece(key)
+        is_known, found = job.has_piece(key), self._changed if key in self._met else self._differing
+        self._met.add(key)
         if is_known != job.is_catching_up() or not (is_known or self._room):
             return
         marks = {path: _hash(key, path, it) for path, it in fingerprints.by_path(trace).items()}
@@ -72,9 +76,11 @@ class Variables:
             for mark in (*marks.values(), key) if self._room else ():
                 job.ship(mark)
         elif paths := [f"`{path}`" for path, mark in marks.items() if not job.has_piece(mark)]:
-            self._differences[key] = f"{', '.join(paths[:_NAMED_MAX])} in the kernel `{kernel}`"
+            found[key] = f"{', '.join(paths[:_NAMED_MAX])} in the kernel `{kernel}`"
+            verb = "differs from the first launch" if self._differing else "varies, and may differ,"
+            named = "; ".join((self._differing or self._changed).values())
             job.note_difference(
-                f"What differs from the first launch is {'; '.join(self._differences.values())}. "
+                f"What {verb} is {named}. "
                 "Give it the earlier value, or export the job and resume it. If it is an array "
                 "whose items do not matter, as from np.empty, declare it with stencil.scratch. If "
                 "its bytes differ in each run, as a KDTree's do, make it in a function under "
