@@ -118,7 +118,8 @@ def test_a_graph_of_the_scripts_own_is_copied_exactly(tmp_path, seeds):
 @pytest.mark.parametrize("seeds", [it[::5] for it in BATCHES], ids=str)
 def test_a_graph_is_right_across_a_killed_driver(tmp_path, record_property, seeds, in_package):
     record_property("refused", refused := refused_among(tmp_path, seeds, in_package))
-    write_script(tmp_path, seeds, in_package, refused)
+    # Refusals are rare, so the last case in a package takes the remedy in any event.
+    write_script(tmp_path, seeds, in_package, refused + [seeds[-1]] * in_package)
     right = [(seed, "right") for seed in seeds]
     with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
         where = ["--cluster", cluster.folder, "--name", "graphs"]

@@ -174,7 +174,7 @@ def test_what_varies_in_every_run_is_not_said_to_differ(cluster, onset, blamed):
         job = stencil.Job("blamed", cluster=cluster.folder)
         try:
             u = job.grid((4,), (2,)).field("u")
-            for step in range(3):
+            for step in job.steps(3):
                 rate = other if step >= onset else "1"
                 job.launch(lambda u: add(u, int(rate) * step), write(u))  # noqa: B023
             job.wait()
