@@ -12,6 +12,8 @@ import os
 import random
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -179,9 +181,13 @@ def inject(fault: str, mark: Path, job: stencil.Job) -> None:
     if fault == "driver":
         os._exit(9)
     cluster = Cluster(os.environ["STENCIL_CLUSTER"], machines=3, cores=1)
-    workers = wait_for(lambda: cluster.pids("worker"))
+    # The driver's own thread would save a checkpoint before it started a program.
+    with ThreadPoolExecutor() as pool:
+        workers = pool.submit(wait_for, lambda: cluster.pids("worker")).result()
     for pid in workers if fault == "workers" else workers[:1]:
-        os.kill(pid, signal.SIGKILL)
+        # The last fault may have killed it.
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
 
 
 def run_together(

@@ -26,6 +26,7 @@ FIRST = int(os.environ.get("GENERATED_FIRST", 0))
 COUNT = int(os.environ.get("GENERATED_COUNT", 60))
 BATCH, TRACED_BATCH = 20, 100
 REMEDIES = ("job.wait()", "partition in the file's name", "name of its own", "its own name")
+RUN = ["-m", "stencil", "run"]
 KILLED = 9
 
 
@@ -84,13 +85,17 @@ def test_programs_that_use_files(harmed, fortran, tmp_path, record_property, fir
     draw, number = random.Random(f"{first} {not is_alone}"), first // BATCH
     kinds = ["worker", "workers", "driver"][: 2 + (number % 3 == 2)]
     faults = dict(zip(draw.sample(range(programs.STEPS), len(kinds)), kinds, strict=True))
-    command = draw.choice([[], ["-m", "stencil", "run"]])
+    command = draw.choice([[], RUN])
     remedy = programs.name_each_version if "driver" in kinds else programs.follow_guide
     seeds = [first] if is_alone else range(first + 1, first + BATCH)
 
     def run(mend):
         batch = {it: mend(programs.generate(it)) for it in seeds}
-        return refusal(batch, faults, command, harmed, fortran, tmp_path)
+        error = refusal(batch, faults, command, harmed, fortran, tmp_path)
+        # Plain Python does not show the driver's Fortran and shells, so it allows no late writer.
+        if error and not command and "Start the script with `stencil run`" in error:
+            return refusal(batch, faults, RUN, harmed, fortran, tmp_path)
+        return error
 
     if is_alone or number % 3 == 1:
         if not (error := run(list if is_alone else partial(programs.follow_guide, waits=False))):
