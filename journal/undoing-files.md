@@ -1,0 +1,29 @@
+# A replay starts from the files of its checkpoint
+
+## The problem
+
+A kernel added 1 to a sum in a NetCDF file. After a kill, the replay added to what the lost attempt
+had left, and an earlier prototype's script got 7 for 4.
+
+## The options
+
+- **Refuse updates in place.** Adding a record to a NetCDF file is one, and so is most of what
+  Fortran writes, since it opens a file without emptying it.
+- **Save a checkpoint after each launch that writes.** A kill between the write and the checkpoint
+  still repeats the update.
+- **Keep copies in the checkpoint, or on the worker's disk.** The first sends whole files through the
+  network, and the second loses them with the machine.
+- **Copy a file on its own file system,** before its first change after each checkpoint. Every machine
+  that sees the file sees the copy. This was chosen. The others were not built or timed.
+
+The first task of a replay that uses a path puts it back, so no process needs a list of all paths.
+That must include the folders and links that lead to the path. At first it did not: a replay could
+not write in a folder that a later step had removed, and followed a link that one had changed.
+
+## The costs
+
+A file that grows in place is copied once for each checkpoint, unless its file system shares blocks.
+Logs are not copied, so their lines can repeat. Copies lie in `.stencil-undo-JOB`, in the outermost
+folder that the user can write, and workers delete them when the job ends. They stay while a failed
+job can be retried, and nothing deletes them if its workers are gone by the time that it is cancelled.
+An export holds no copies.
