@@ -19,8 +19,8 @@ use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::attempt::Batch;
 use self::attempt::Run;
+pub(crate) use self::attempt::{Batch, HISTORY_BYTES_MAX};
 use super::parts::allocation::Allocation;
 use super::parts::blame::Blame;
 use super::parts::checkpoints::Checkpoints;
@@ -284,7 +284,7 @@ impl Job {
         match op {
             AttemptOp::Commit(until, advance) => self.commit(until, advance, cx),
             AttemptOp::Files(until, uses) => {
-                let (base, head_structure) = (self.history.base, &self.history.head_structure);
+                let (base, head_structure) = (self.oldest_mark(), &self.history.head_structure);
                 let ledger = self.files.ledger_mut();
                 ledger.logged_ms = cx.time_ms;
                 let judged = ledger.on_tasks(uses, (base.record, until), head_structure.schema());
@@ -298,8 +298,10 @@ impl Job {
                 above.into_iter().for_each(|id| manifest.skip_ids_below(id.next()));
                 self.checkpoint(&copysets, deadline_ms, is_whole, cx)
             }
-            AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, cx),
+            AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, true, cx),
+            AttemptOp::AcknowledgeProvisionally(it) => self.acknowledge(*it, false, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
+            AttemptOp::FallBack => self.fall_back(cx),
             AttemptOp::Hung(iteration, reason) => {
                 self.events.push(cx.time_ms, iteration, EventKind::Hung { reason })
             }
