@@ -15,13 +15,17 @@ read every pack again, the inherited ones too. A script that rewrote a 400-byte 
 3. **Read only what it wrote, and do not call it saved.** Chosen. The job rolls back to it, as to any
    provisional checkpoint, and the last one with the whole proof is kept and reported.
 
-The shortcut applies only when the checkpoint inherits more than it wrote, and more than 16 MiB. Below
+The shortcut applies only when the checkpoint inherits more than 16 MiB. Below
 that the reading costs less than the syncs, and users see each such checkpoint as saved, as before. One
 checkpoint in each interval still has the whole proof, so the reported one is no older than in a job
 that changes no files.
+
+The first rule also asked only that it inherit more than it wrote. An independent reading found that
+three such waits could leave it sharing nothing with the saved checkpoint, so that a disk needed room
+for three. Now all that is newer than the saved one is read, and may be a sixth of the whole at most.
 
 ## Measured
 
 That script's 59 later waits took 12 s together, after a first checkpoint that cost 12 s. This was one
 run of a debug build, on a host with a load of about 90 on 32 cores. In the controller's test, a holder
-reads one pack in four for each wait.
+reads one pack in eight for each wait.

@@ -39,6 +39,12 @@ of hours would need an operator to understand it.
 
 ## What was nearly missed
 
+The first version asked only whether a file had changed. An independent reading showed that a driver
+which has heard of the provisional checkpoint may change one at any moment, even during the replay, so a
+short outage could fail a job that used to wait and go on. Now a job whose tasks have used files goes
+back only if one has also done so after the provisional checkpoint. Its driver must then wait for a new
+checkpoint before it changes any.
+
 A driver that reconnects refuses a log that lacks a checkpoint of which it has heard, since that is the
 sign of a log recovered from an old copy. A job that has gone back looks just like that until it saves
 again. So the state remembers where the abandoned checkpoint lay, and the driver is told that place.
@@ -48,5 +54,5 @@ logs need no migration. A fallback in such a log can only be exported, as its st
 
 ## What remains
 
-If files have changed or the history is longer, the job still waits for a holder, and `stencil export`
+If files have changed, or the driver is free to change them, or the history is longer, the job still waits for a holder, and `stencil export`
 writes the saved checkpoint. [No rule avoids that](bugs/saved-28-too-few-disks-for-a-long-history.md).

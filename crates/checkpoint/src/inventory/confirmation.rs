@@ -69,7 +69,8 @@ impl Inventory {
     pub fn confirmation_status(&self, call: &ReplicaConfirmation) -> ConfirmationStatus {
         let asked = |name| {
             let machine = self.machines.get(name)?;
-            let is_given_up = machine.answered < call.id && self.is_replaced(name);
+            let is_given_up = (machine.answered < call.id && self.is_replaced(name))
+                || self.drained.contains(name);
             (Some(machine.session) == call.sessions[name] && !is_given_up).then_some(machine)
         };
         let mut fewest = usize::MAX;

@@ -32,14 +32,14 @@ pub enum Reread {
     /// Those that it writes and those that it inherits. Only then may it be called saved.
     #[default]
     All,
-    /// Those that it writes. It shares the others with the saved checkpoint, and so is as safe.
+    /// Those written since the last one that was called saved, with which it shares the others.
     Written,
 }
 
 impl Reread {
     fn packs(self, manifest: &Manifest) -> impl Iterator<Item = PackId> {
         let is_read =
-            move |it: &PackId| self == Self::All || Some(it.checkpoint) == manifest.pending();
+            move |it: &PackId| self == Self::All || Some(it.checkpoint) > manifest.oldest_kept();
         manifest.pending_packs().filter(is_read)
     }
 }

@@ -337,7 +337,8 @@ fn packs_and_pages_leave_drained_machines_before_those_are_called_unneeded() {
     assert!(drained.iter().all(|holder| is_needed(&world, holder)));
     world.deliver(0);
     assert!(!world.acknowledge(), "its copies on drained machines do not count");
-    assert!(drained.iter().all(|holder| is_needed(&world, holder)));
+    let owner = |_| Owner::Live(&world.manifest);
+    assert!(drained.iter().all(|it| world.inventory.relies_on(&machine(*it), owner)));
 
     world.settle(0);
     assert!(world.acknowledge());

@@ -10,8 +10,12 @@ use super::input_files::{is_saved, seldom_saving, step_and_ask};
 use super::*;
 use crate::state::{AttemptOp, Command, Op};
 
-/// Saves on three machines, does `work` and saves on two, and then keeps only the third.
-fn lose_the_provisional_holders(work: fn(&mut World, &mut Driver)) -> (World, Driver) {
+type Work = fn(&mut World, &mut Driver);
+const NOTHING: Work = |_, _| ();
+const READING: Work = |world, driver| let_a_task_use_a_file(world, driver, None);
+
+/// Saves on three machines, does `work`, saves on two, does `later`, and then keeps only the third.
+fn lose_the_provisional_holders(work: Work, later: Work) -> (World, Driver) {
     let (mut world, mut driver) = seldom_saving();
     step_and_ask(&mut world, &mut driver);
     assert!(is_saved(&mut world, &mut driver, 500));
@@ -23,6 +27,9 @@ fn lose_the_provisional_holders(work: fn(&mut World, &mut Driver)) -> (World, Dr
     work(&mut world, &mut driver);
     step_and_ask(&mut world, &mut driver);
     assert!(is_saved(&mut world, &mut driver, 30_000));
+    driver.iterate(&mut world, 1);
+    world.run(100);
+    later(&mut world, &mut driver);
     world.machines.iter_mut().for_each(|machine| machine.is_up = false);
     world.run(10_000);
     world.machines[2].is_up = true;
@@ -51,10 +58,8 @@ fn let_a_task_use_a_file(world: &mut World, driver: &mut Driver, change: Option<
 
 #[test]
 fn it_goes_on_from_the_saved_checkpoint() {
-    let works: [fn(&mut World, &mut Driver); 2] =
-        [|_, _| (), |world, driver| let_a_task_use_a_file(world, driver, None)];
-    for work in works {
-        let (mut world, mut driver) = lose_the_provisional_holders(work);
+    for work in [NOTHING, READING] {
+        let (mut world, mut driver) = lose_the_provisional_holders(work, work);
         let saved = world.job("job").checkpoint.unwrap();
         let rollbacks = world.rollbacks("job");
         let fallen = rollbacks.iter().find(|(_, why)| why.contains("provisional"));
@@ -75,7 +80,7 @@ fn it_goes_on_from_the_saved_checkpoint() {
 
 #[test]
 fn it_waits_if_the_work_since_cannot_be_repeated() {
-    let works: [fn(&mut World, &mut Driver); 3] = [
+    let works: [Work; 3] = [
         |world, driver| let_a_task_use_a_file(world, driver, Some(FileChange::Removed)),
         |world, driver| {
             let_a_task_use_a_file(world, driver, None);
@@ -89,8 +94,10 @@ fn it_waits_if_the_work_since_cannot_be_repeated() {
             driver.issue(world, vec![Statement::Upload(FieldId(0), vec![slice]); 10]);
         },
     ];
-    for (index, work) in works.into_iter().enumerate() {
-        let (mut world, mut driver) = lose_the_provisional_holders(work);
+    // In the last, the driver is free to change the file without a word.
+    let cases = works.into_iter().map(|work| (work, READING)).chain([(READING, NOTHING)]);
+    for (index, (work, later)) in cases.enumerate() {
+        let (mut world, mut driver) = lose_the_provisional_holders(work, later);
         assert!(matches!(world.job("job").state, JobState::WaitingForMachines(_)), "{index}");
         world.machines[0].is_up = true;
         world.run(10_000);

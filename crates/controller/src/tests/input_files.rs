@@ -150,7 +150,7 @@ fn large_fields_that_have_not_changed_are_read_again_once_in_each_interval() {
     let (mut world, mut driver) =
         running(3, |spec| (spec.checkpoint_every_ms, spec.work_lost_max_ms) = (Some(60_000), None));
     world.machines.iter_mut().for_each(|machine| machine.pack_bytes = 8 << 20);
-    for id in 1..4 {
+    for id in 1..8 {
         let field = Field::new(format!("depth{id}"), Layout::List(Dtype::F64));
         let slice = Slice { partition: PartitionId(0), offset: 0, bytes: vec![0; 8].into() };
         let declare = Statement::Change(Change::Declare(Declaration::Field(field)));
@@ -164,7 +164,7 @@ fn large_fields_that_have_not_changed_are_read_again_once_in_each_interval() {
     let (all, first) = wait(&mut world);
     let packs = world.machines[0].packs.clone();
     for _ in 0..3 {
-        assert_eq!(wait(&mut world), (all / 4, first));
+        assert_eq!(wait(&mut world), (all / 8, first));
         assert!(world.machines[0].packs.is_superset(&packs));
     }
 

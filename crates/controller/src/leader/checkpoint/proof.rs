@@ -13,6 +13,8 @@ const PAGES_TIME_DIVISOR: u64 = 10;
 const PAGES_TIME_MAX_MS: u64 = 5_000;
 /// To read this much of what a checkpoint inherits costs less than its syncs.
 const INHERITED_BYTES_SMALL: u64 = 16 << 20;
+/// It must also inherit so many times what is new, since that takes room beside the saved checkpoint.
+const INHERITED_FACTOR_MIN: u64 = 5;
 
 /// The evidence comes in the steps of [`Step`]. It covers the checkpoint's packs, and the pages of
 /// the record that a new driver would need with it. If a failure undoes a step, all are taken again,
@@ -124,7 +126,8 @@ impl Proof {
                         continue;
                     }
                     let written = inventory.bytes_to_reread(manifest, Reread::Written);
-                    let is_spared = bytes - written > written.max(INHERITED_BYTES_SMALL)
+                    let is_spared = bytes - written
+                        > (INHERITED_FACTOR_MIN * written).max(INHERITED_BYTES_SMALL)
                         && self.read_all_at_ms.is_some_and(|at_ms| now_ms - at_ms < trust_ms);
                     self.reread = if is_spared { Reread::Written } else { Reread::All };
                     let (mut unverified, mut turn) =

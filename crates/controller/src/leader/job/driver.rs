@@ -142,7 +142,7 @@ impl Driver {
         let logged = Logged {
             accepted: job.history.head.statement,
             committed: job.committed.statement,
-            saved: job.history.base.statement.max(job.checkpoints.abandoned_at()),
+            saved: job.history.base.statement.max(job.files.ledger().abandoned_save),
             withheld_page: needs_pages.then(|| record.first_withheld_page()),
         };
         let opened = Opened {

@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Manifest;
-use stencil_model::StatementId;
 use stencil_protocol::export::Contents;
 use stencil_protocol::{CheckpointId, JobId, Position};
 
@@ -123,9 +122,7 @@ impl Checkpoints {
         };
         history.advance_base(saved.mark);
         if !saved.is_provisional {
-            if self.abandoned_at() <= saved.mark.statement {
-                self.fallback = Reserve::None;
-            }
+            self.fallback = Reserve::None;
             self.manifest.drop_fallback();
         }
         if self.fallback.get().is_none() {
@@ -149,15 +146,10 @@ impl Checkpoints {
     /// Gives up the provisional checkpoint, and makes the fallback the base of `history` again.
     pub fn fall_back(&mut self, history: &mut History) {
         let Reserve::ForReplay(fallback, base, bytes) = self.fallback.clone() else { return };
-        self.fallback = Reserve::Used(history.base.statement);
+        self.fallback = Reserve::None;
         (self.saved, self.saved_bytes, self.pending) = (Some(fallback.position), bytes, None);
         self.manifest.fall_back();
         history.return_to(*base);
-    }
-
-    /// Where the provisional checkpoint lay that the job has given up, until it has saved as much.
-    pub fn abandoned_at(&self) -> StatementId {
-        if let Reserve::Used(statement) = self.fallback { statement } else { StatementId(0) }
     }
 
     /// Abandons the checkpoint with this id, or with none notes why none can begin. Returns whether

@@ -2,7 +2,6 @@
 //! (`journal/falling-back.md`).
 
 use serde::{Deserialize, Serialize};
-use stencil_model::StatementId;
 use stencil_protocol::export::Contents;
 
 use super::checkpoints::CheckpointPosition;
@@ -25,15 +24,13 @@ pub(crate) enum Reserve {
     ForExport(Box<Fallback>),
     /// The history still reaches back to it. The number is the size of one copy.
     ForReplay(Box<Fallback>, Box<Base>, u64),
-    /// The job has gone back to it, from a provisional checkpoint at this statement.
-    Used(StatementId),
 }
 
 impl Reserve {
     pub fn get(&self) -> Option<&Fallback> {
         match self {
             Self::ForExport(fallback) | Self::ForReplay(fallback, ..) => Some(fallback),
-            Self::None | Self::Used(_) => None,
+            Self::None => None,
         }
     }
 

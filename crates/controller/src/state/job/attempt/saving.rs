@@ -29,12 +29,19 @@ impl Job {
 
     /// Whether it rolls back to a provisional checkpoint, but could repeat all since the saved one.
     pub fn can_fall_back(&self) -> bool {
+        let (oldest, saved) = (self.oldest_mark().record, self.history.base.record);
+        self.are_files_as_at_fallback() && !self.files.ledger().has_released_since(oldest, saved)
+    }
+
+    fn are_files_as_at_fallback(&self) -> bool {
         let base = self.checkpoints.fallback.base();
         base.is_some_and(|base| self.files.ledger().can_repeat_from(base.mark.record))
     }
 
     pub fn fall_back(&mut self, cx: &mut Applying) {
         if self.can_fall_back() {
+            let ledger = self.files.ledger_mut();
+            ledger.abandoned_save = ledger.abandoned_save.max(self.history.base.statement);
             self.checkpoints.fall_back(&mut self.history);
             let reason = "its provisional checkpoint is out of reach".into();
             self.roll_back(Rollback { lost: [].into(), new_workers: Vec::new(), reason }, cx);
@@ -112,7 +119,7 @@ impl Job {
         }
         let is_too_long = self.history_bytes() > FALLBACK_HISTORY_BYTES_MAX
             || self.files.ledger().is_full(self.oldest_mark().record, self.history.base.record);
-        if is_too_long || !self.can_fall_back() {
+        if is_too_long || !self.are_files_as_at_fallback() {
             self.checkpoints.keep_fallback_only_for_export();
             self.history.forget_before_base();
         }

@@ -15,7 +15,7 @@ use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 use stencil_model::files::{FileChange, FileUse, Version, conflict};
-use stencil_model::{DriverUse, FileNote, KernelId, Schema, folder_of};
+use stencil_model::{DriverUse, FileNote, KernelId, Schema, StatementId, folder_of};
 use stencil_protocol::client::{FileNews, InputFiles, KernelFiles, Results};
 
 use self::path::Deed;
@@ -86,6 +86,8 @@ pub(crate) struct Ledger {
     late_change: Option<(u64, String, String)>,
     /// When a task's use was last logged.
     pub logged_ms: u64,
+    /// The furthest provisional checkpoint that the job has given up. A driver may have heard of it.
+    pub abandoned_save: StatementId,
 }
 
 impl Ledger {
@@ -240,6 +242,13 @@ impl Ledger {
     /// Whether the tasks from `place` on can run again with the files as they are now.
     pub fn can_repeat_from(&self, place: u64) -> bool {
         self.paths.histories().all(|history| history.can_repeat_from(place))
+    }
+
+    /// Whether tasks have used files since `place`, but none since `saved`. The driver is then free
+    /// to change those at any moment, and may have done so.
+    pub fn has_released_since(&self, place: u64, saved: u64) -> bool {
+        let last_use = self.paths.histories().filter_map(|history| history.last_task).max();
+        last_use.is_some_and(|it| (place..saved).contains(&it))
     }
 
     /// Whether the job must save all before `sequenced` before it goes on, so as to forget paths.
