@@ -50,6 +50,8 @@ class Step:
     number: int
     waits: bool
     """Whether the driver calls `job.wait()` before it."""
+    is_repeated: bool = True
+    """Whether a driver that is catching up takes it again."""
 
     def __repr__(self) -> str:
         return " ".join(map(str, vars(self).values()))
@@ -93,7 +95,10 @@ def name_each_version(steps: list[Step]) -> list[Step]:
             newest[path.replace("#", "0")] = own.replace("#", "0")
             tool = "netcdf" if path.endswith(".nc") else step.tool
             step = replace(step, tool=tool, verb="write", path=own)
-        elif step.verb != "log":
+        elif step.verb == "log":
+            # Fortran looks at a file as it opens it.
+            step = replace(step, is_repeated=step.tool != "fortran")
+        else:
             verb = "look" if step.verb == "list" and not step.tiles else step.verb
             step = replace(step, verb=verb, path=newest.get(path, path))
         mended.append(step)
@@ -198,6 +203,8 @@ def run_together(
     with stencil.Job(Path.cwd().name) as job:
         grid = job.grid((TILES, len(programs)), (TILES, 1))
         sums, subsets = grid.field("sums"), [job.subset([it]) for it in range(TILES)]
+        # Until its first launch, a rerun sees what earlier runs have left, as any script does.
+        job.launch(lambda it: None, sums, over=subsets[0])
         for turn, steps in enumerate(zip(*programs, strict=True)):
             if any(step.waits for step in steps):
                 job.wait()
@@ -205,7 +212,9 @@ def run_together(
             for row, step in sorted(enumerate(steps), key=lambda it: bool(it[1].tiles)):
                 over = subsets[step.tiles[0]] if len(step.tiles) == 1 else None
                 if not step.tiles:
-                    found[row] = 3 * found[row] + act_here(step, TILES, library)
+                    found[row] *= 3
+                    if step.is_repeated or not job.is_catching_up:
+                        found[row] += act_here(step, TILES, library)
                 elif step.tool == "fortran":
                     codes = f"{step.path} {step.other}".encode().ljust(48, b"\0")
                     given = np.array([row, VERBS.index(step.verb), step.number, *codes], float)
