@@ -196,7 +196,9 @@ def test_a_static_program_must_be_declared():
 
 
 def test_a_native_kernel_that_opens_nothing_works_in_the_drivers_folder(job):
-    source = '#include <stdio.h>\n#include <stencil.h>\nint k() { return rename("a", "b"); }'
+    source = """#include <stdio.h>
+    #include <stencil.h>
+    int k() { return rename("a", "b") ? 1 : STENCIL_OK; }"""
     for name in "k.c", "a":
         Path(name).write_text(source)
     job.launch(stencil.build("k.c").k, job.grid((1,), (1,)).field("u"))

@@ -1,5 +1,6 @@
 """Tells the worker about a task's files, where the preloaded library cannot know enough."""
 
+import ctypes
 import functools
 import inspect
 import linecache
@@ -70,7 +71,7 @@ def _exempt(folder: str) -> None:
 
 
 def hide_imports() -> None:
-    """Keeps Python's own searches for modules and their source out of the notes.
+    """Keeps Python's own searches for modules, libraries and source out of the notes.
 
     Which task makes those is a matter of chance, and packages are compared in another way.
     """
@@ -79,6 +80,7 @@ def hide_imports() -> None:
     owners: list[tuple[Any, str]] = [
         (machinery.FileFinder, "find_spec"),
         (machinery.ExtensionFileLoader, "create_module"),
+        (ctypes, "_dlopen"),
         (loader, "get_code"),
         (inspect, "getmodule"),
         (inspect, "getsourcefile"),
