@@ -60,3 +60,13 @@ clock to a step, as it did before.
 The figures in brackets, and the rows without any, are from before two changes that were measured
 only together. The table of the first state kept its objects alive, so the cheap count always failed
 and a wider one followed. That table is now dropped. And the count walks a level at a time.
+
+## A refusal lost the newest points
+
+Under load, a refused driver once left before its last statements had been sent, so the mended
+script began again. It now waits for them first.
+
+## Planted bugs
+
+With ties to lists switched off, 150 seeds still passed: the counts found the other holder, and the
+steps were repeated. With the counts off too, 6 of the first 100 were wrong.

@@ -132,15 +132,21 @@ class _Loop:
             return str(error)
         except BadInput:
             # The state cannot be pickled, or is too large. A mended script can continue the job.
-            native.leave(None)
+            self._leave()
             raise
         return None
 
     def _refuse(self, why: str) -> None:
         """Leaves the job for a mended script, unless an earlier version began it."""
         if not self._codec.is_lenient:
-            self._job._native.leave(None)
+            self._leave()
             raise Refused(f"{why}. The mended script can continue the job") from None
+
+    def _leave(self) -> None:
+        """First lets the job have the points that were made, since the next driver needs them."""
+        if not self._job._native.is_catching_up():
+            self._job._native.wait_for_issued()
+        self._job._native.leave(None)
 
     def _of_job(self) -> dict[str, Any]:
         """What a point holds beside the state."""
