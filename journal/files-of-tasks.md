@@ -34,5 +34,11 @@ workers to kill from another thread. It fails if files are not put back for a re
 library does not note listings. Two milder planted bugs passed its first 20 seeds: a comparison of
 checkpoints that was off by one, and a missing replacement for `unlink`.
 
-It found that a rerun could read a task's file which the earlier driver had since replaced, and print
-312 for 207.
+Its first run of 500 seeds took 551 core-seconds, and five tests failed. In two, the test had to begin
+with a launch or to apply a remedy. The others were wrong answers:
+
+- Seed 140: a replayed task found a file that the driver had since made, and renamed it. A repeated
+  task that changed a path was not compared.
+- Seed 441: under plain `python`, a rollback undid what the driver's Fortran had written.
+- Seed 160: the driver's Fortran renames a file over a task's, and the driver dies before it has told
+  the job. Its rerun reads the later file, and prints 312 for 207. This one has no fix yet.

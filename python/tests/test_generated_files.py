@@ -73,6 +73,9 @@ def refusal(batch, faults, command, cluster, library, parent):
         while (done := subprocess.run(line, **options)).returncode == KILLED:
             pass
         if done.returncode:
+            # The job would keep its workers for a mended driver.
+            cancel = [sys.executable, "-m", "stencil", "cancel", Path.cwd().name]
+            subprocess.run(cancel, **options)
             return f"{done.stderr[-1500:]}\n{faults} {command}"
         for seed, sums in zip(batch, json.loads(done.stdout), strict=True):
             assert (sums, programs.files_of(seed)) == wanted[seed], (batch[seed], faults, command)
