@@ -337,7 +337,8 @@ def test_a_driver_that_reads_a_kernels_setting(breach):
             job.wait()
             u.upload(float(os.environ.get("GAIN", 1)))
     """
-    breach(script, kernel="upload", field="u", variables=["the environment variable `GAIN`"])
+    message = breach(script, run="isolated")
+    assert "`choose`" in message and "`GAIN`" in message
 
 
 def test_the_order_of_a_set_of_strings(breach):
@@ -351,23 +352,61 @@ def test_the_order_of_a_set_of_strings(breach):
     assert "order of a set" in breach(script, run="isolated", kernel="digits", partition=0)
 
 
-def test_an_input_file_that_changes_before_the_driver_waits(check, breach):
-    script = """
-        body = 'FILE *file = fopen("forcing", "r"); fscanf(file, "%lf", x); fclose(file)'
-        force = stencil.build(c_source("", force=body)).force
+@pytest.mark.parametrize(
+    "change",
+    [
+        '__import__("subprocess").run("sh", input=b"echo %d > forcing" % step)',
+        'Path("forcing").write_text(str(step))',
+    ],
+)
+def test_the_driver_waits_by_itself_before_it_changes_an_input_file(check, change):
+    script = f"""
+        body = 'FILE *file = fopen("forcing", "r"); fscanf(file, "%lf", x + 1); fclose(file)'
+        force = stencil.build(c_source("", force=body + "; *x = 10 * *x + x[1]")).force
         with stencil.Job() as job:
-            u = field(job)
-            for step in job.steps(2):
-                {}
+            u = field(job, initial=1.0)
+            for step in job.steps(3):
+                {change}
                 job.launch(force, write(u))
-                {}
+            assert u.fetch()[0, 0] == 1012
     """
-    unheard = '__import__("subprocess").run("sh", input=b"echo %d > forcing" % step)'
-    early = script.format(unheard, "")
-    assert "job.wait()" in breach(early, kernel="force", iteration=0, partition=0)
-    check(script.format(unheard, "job.wait()"), code=0)
-    # The driver waits by itself before its own write.
-    check(script.format('Path("forcing").write_text(str(step))', ""), code=0)
+    check(script, code=0)
+
+
+def test_kernels_and_the_driver_may_exchange_files(check, tmp_path):
+    script = """
+        def save(u, task):
+            u += float(Path("gain").read_text())
+            np.save(f"tile{task.partition}", u)
+
+        with stencil.Job() as job:
+            u = field(job, initial=0.0)
+            for step in job.steps(4, stencil.State()):
+                Path("gain").write_text(str(step))
+                for loop in job.repeat(1):
+                    job.launch(save, write(u), TASK)
+                    loop.until(u.max() >= 0)
+                assert np.load("tile3.npy").max() == sum(range(step + 1))
+    """
+    assert "restarted" in runs(check(script, code=0))
+    assert os.listdir(tmp_path) == ["script.py"]
+
+
+def test_tiles_that_write_one_file(breach):
+    assert "last.npy" in breach("steps(lambda u: np.save('last', u), 1)", run="lasting")
+
+
+def test_an_installed_package_that_the_driver_has_changed(check, breach, tmp_path, monkeypatch):
+    (site := tmp_path.parent / f"{tmp_path.name}-lib/site-packages").mkdir(parents=True)
+    (site / "seawater.py").write_text(
+        "GAIN, seen = 1.0, []\n"
+        "def scale(u): u *= GAIN\n"
+        "def count(u): seen.append(1); u += len(seen)\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(site), prepend=os.pathsep)
+    check("import seawater\nseawater.GAIN = 2.0\nsteps(seawater.scale, 2)", code=0)
+    script = "import seawater\nstencil.scratch(seawater)\nsteps(seawater.count, 1)"
+    breach(script, run="isolated", kernel="count", partition=1)
 
 
 @pytest.mark.parametrize("kernel", ["scale", "stencil.Library('k.so').scale"])
@@ -422,7 +461,7 @@ def test_land_in_a_count(breach, kernel):
 def test_land_in_a_subtotal_of_a_kernel_that_takes_its_task(breach, subtotal, reduce):
     script = f"""
         def total(u, task):
-            return {subtotal}
+            return stencil.subtotal({subtotal})
 
         with stencil.Job() as job:
             job.launch(total, field(job, initial=START * SEA, mask=SEA), TASK, reduce="{reduce}")
@@ -438,7 +477,7 @@ def test_land_in_a_minimum_over_levels_in_any_order(breach, dims):
             grid = job.grid(SEA.shape, (2, 2), mask=SEA, dims=("y", "x"))
             levels = np.stack([(1 + abs(START)) * SEA] * 23, axis={dims.index("z")})
             t = grid.field("t", levels, dims={dims})
-            job.launch(lambda t, task: t.min(), t, TASK, reduce="min")
+            job.launch(lambda t, task: stencil.subtotal(t.min()), t, TASK, reduce="min")
     """
     assert "includes land" in breach(script, run="isolated")
 
@@ -449,7 +488,8 @@ def test_land_in_a_minimum_beside_an_array_or_on_a_cubic_tile(breach, levels, we
         with stencil.Job() as job:
             grid = job.grid(SEA.shape, (2, 2), mask=SEA, dims=("y", "x"))
             t = grid.field("t", np.stack([5.0 * SEA] * ({levels})), dims=("z", "y", "x"))
-            job.launch(lambda t, task, w: t.min() * np.max(w), t, TASK, {weights}, reduce="min")
+            coldest = lambda t, task, w: stencil.subtotal(t.min() * np.max(w))
+            job.launch(coldest, t, TASK, {weights}, reduce="min")
     """
     assert "includes land" in breach(script, run="isolated")
 
@@ -461,7 +501,8 @@ def test_land_in_a_native_minimum_that_is_given_cell_by_cell(check, skips_land):
             "stencil_array u = stencil_write(task, 0, STENCIL_F64, 2);"
             "for (int j = 0; j < u.shape[0]; j++) for (int i = 0; i < u.shape[1]; i++) {{"
             "  double own = STENCIL_AT2(double, u, j, i);"
-            "  if (own || !{int(skips_land)}) stencil_contribute(task, 0, own); }}"
+            "  if (own || !{int(skips_land)})"
+            "    stencil_subtotal(task), stencil_contribute(task, 0, own); }}"
         )
         library = stencil.build(c_source("", coldest=body))
         with stencil.Job() as job:
@@ -491,7 +532,7 @@ def test_land_in_a_native_minimum_of_a_field_with_halos_or_faces(check, given, t
         body = (
             "stencil_array u = stencil_write(task, 0, STENCIL_F64, 2);"
             "for (int j = 0; j < u.shape[0]; j++) for (int i = 0; i < u.shape[1]; i++)"
-            "  if ({counts}) stencil_contribute(task, 0, {term});"
+            "  if ({counts}) stencil_subtotal(task), stencil_contribute(task, 0, {term});"
         ).replace("AT(", "STENCIL_AT2(double, u, ")
         library = stencil.build(c_source("", coldest=body))
         sea = np.ones((9, 9), bool)
@@ -514,7 +555,8 @@ def test_land_in_a_python_minimum_of_a_field_with_halos(check, cells):
         sea[2:7, 2:7] = False
         with stencil.Job() as job:
             u = job.grid(sea.shape, (1, 1), mask=sea, periodic=True).field("u", 5.0 * sea)
-            job.launch(lambda u, task: u[1:-1, 2:][{cells}].min(), halo(u), TASK, reduce="min")
+            coldest = lambda u, task: stencil.subtotal(u[1:-1, 2:][{cells}].min())
+            job.launch(coldest, halo(u), TASK, reduce="min")
     """
     verdict = check(script, code=int(cells == "..."))[-1]
     assert cells != "..." or "gives to the min includes land" in verdict["message"]
@@ -524,7 +566,8 @@ def test_subtotals_that_leave_land_out_may_round_differently_on_other_tiles(chec
     script = """
         def totals(u, sea, task):
             chosen = u[task.sea].sum(), u[SEA[task.index]].sum(), (u * sea).sum()
-            return *chosen, abs(u).max(), np.where(u > 0, u, np.inf).min()
+            extremes = abs(u).max(), np.where(u > 0, u, np.inf).min()
+            return *chosen, *map(stencil.subtotal, extremes)
 
         def shift(u, by):
             u -= by
@@ -539,17 +582,18 @@ def test_subtotals_that_leave_land_out_may_round_differently_on_other_tiles(chec
     assert "retiled" in runs(check(script, code=0))
 
 
-def test_transposed_terms_are_followed_in_every_run(check):
+def test_transposed_terms_need_a_label_which_every_run_follows(check, breach):
     script = """
         sea = np.triu(np.ones((4, 4), bool))
         with stencil.Job() as job:
             u = job.grid(sea.shape, (1, 1), mask=sea).field("u", 5.0 * sea)
-            assert float(job.launch(lambda by, u: (by * u).T, 2, u, reduce="sum")) == 100
+            assert float(job.launch(lambda by, u: {}, 2, u, reduce="sum")) {}
     """
-    check(script, code=0)
+    assert "stencil.terms" in breach(script.format("(by * u).T", ""), run="lasting")
+    check(script.format("stencil.terms((by * u).T, (1, 0))", "== 100"), code=0)
 
 
-def test_an_object_that_loses_its_identity_in_a_restart(breach):
+def test_state_of_the_driver_that_a_restart_loses(check, breach):
     script = """
         def add(u, amount):
             u += amount
@@ -562,10 +606,13 @@ def test_an_object_that_loses_its_identity_in_a_restart(breach):
         with stencil.Job() as job:
             u = field(job)
             for step in job.steps(6, state):
-                state.scheme = state.scheme or scheme("upwind")
-                job.launch(add, write(u), float(state.scheme is scheme("upwind")))
+                {}
+                job.launch(add, write(u), float({}))
     """
-    breach(script, run="restarted", kernel="add", iteration=3, partition=0, field="u")
+    shared = 'state.scheme = state.scheme or scheme("upwind")', 'state.scheme is scheme("upwind")'
+    check(script.format(*shared), code=2, error="copy.deepcopy")
+    unseen = script.format("", "ctypes.CDLL(None).rand()")
+    breach(unseen, run="restarted", kernel="add", iteration=3, partition=0, field="u")
 
 
 @pytest.mark.parametrize(

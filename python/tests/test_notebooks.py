@@ -135,9 +135,15 @@ def test_repr_never_waits(job):
     assert "not read" in repr(variable)
 
 
-def test_a_second_interrupt_cancels_a_job_whose_task_does_not_end(notebook, cluster):
+@pytest.mark.parametrize("is_first_launch", [False, True])
+def test_a_second_interrupt_cancels_a_job_whose_task_does_not_end(
+    notebook, cluster, is_first_launch
+):
+    notebook.run("" if is_first_launch else "job.launch(count, stencil.write(u), 0)")
     notebook.start("job.launch(count, stencil.write(u), 1e6)\nprint('issued', flush=True)")
-    notebook.wait(lambda it: "issued" in it.get("text", ""))
+    # The driver waits for a kernel's first launch, to learn whether it writes files.
+    if not is_first_launch:
+        notebook.wait(lambda it: "issued" in it.get("text", ""))
     wait_for(lambda: "is running `count`" in cluster.run("why", notebook.name)[0])
     notebook.manager.interrupt_kernel()
     notebook.wait(lambda it: "Interrupt again" in it.get("text", ""))

@@ -163,6 +163,8 @@ BODIES = {
     "job.launch(add, write(a), large[5] + series[0] + len(seen))": None,
     "total = a.sum(); job.launch(add, write(a), total)": None,
     "k = 3; k += 1": None,
+    "job.launch(add, write(a), k := 3); k += 1": None,
+    "first or (k := 3); k += 1": "`k`",
     "for k in range(2): job.launch(add, write(a), k)": None,
     "job.launch(add, write(a), sum([k for k in range(3)]))": None,
     "sizes = [k for k in range(3)]; k = 3; k += 1": None,

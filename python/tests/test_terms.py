@@ -4,6 +4,7 @@ The fields have as many levels as some of these tiles have rows, columns or cell
 """
 
 import re
+import subprocess
 
 import numpy as np
 import pytest
@@ -351,6 +352,15 @@ static int contribute(stencil_task *task, int is_transposed, int has_shape, int 
   return STENCIL_OK;
 }
 int sound(stencil_task *task) { return puts("ran"), contribute(task, 0, 1, 0); }
+int saves(stencil_task *task) {
+  stencil_array h = stencil_write(task, 0, STENCIL_I64, 2);
+  if (stencil_integer(task, 1) || h.shape[0] != h.shape[1]) {
+    FILE *file = fopen("saved", "w");
+    fprintf(file, "%d", (int)(h.shape[0] * h.shape[1]));
+    fclose(file);
+  }
+  return contribute(task, 0, 1, stencil_integer(task, 2));
+}
 int flat(stencil_task *task) { return contribute(task, 1, 0, 0); }
 int transposed(stencil_task *task) { return contribute(task, 1, 1, 0); }
 int labelled(stencil_task *task) { return contribute(task, 1, 1, 1); }
@@ -409,6 +419,39 @@ def test_native_terms_that_are_transposed_or_flat_need_a_label(venue, tried):
         with pytest.raises(stencil.JobFailed, match=f"{why}.*stencil_grid_axes"):
             on_coast(venue, tiles, kernel, stencil.write)
         assert on_coast(venue, tiles, tried.labelled, stencil.write) == (DATA["h"] + 1)[SEA].sum()
+
+
+def saves(h, is_always, is_labelled):
+    h += 1
+    if is_always or h.shape[0] != h.shape[1]:
+        subprocess.run(f"echo {h.size} > saved", shell=True, check=False, capture_output=True)
+    return terms(h, (0, 1)) if is_labelled else h.copy()
+
+
+@pytest.mark.parametrize("is_native", [False, True])
+@pytest.mark.parametrize("is_always", [0, 1])
+def test_a_trial_writes_no_file(venue, tried, is_native, is_always, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    how = venue, (1, 1), tried.saves if is_native else saves, stencil.write, is_always
+    with pytest.raises(stencil.JobFailed, match=f"writes a file.*({REMEDY})"):
+        on_coast(*how, 0)
+    assert {int(it.read_text()) for it in tmp_path.glob("saved")} <= {SEA.size}
+    assert on_coast(*how, 1) == (DATA["h"] + 1)[SEA].sum()
+    assert [int(it.read_text()) for it in tmp_path.glob("saved")] == [SEA.size] * is_always
+
+
+def test_nor_does_it_add_to_an_open_log(tmp_path):
+    opened = stencil.scratch([])
+
+    def logs(h):
+        opened[:] = opened or [(tmp_path / "log").open("a")]
+        print(h.size, file=opened[0])
+        return h + 1
+
+    with pytest.raises(stencil.JobFailed, match=r"writes a file.*stencil\.terms"):
+        reduced(logs, "h", (1, 1), SEA)
+    reduced(lambda h: terms(logs(h), (0, 1)), "h", (1, 1), SEA)
+    assert (tmp_path / "log").read_text().split() == [str(SEA.size)] * 2
 
 
 def test_flattened_terms_must_keep_their_axes_only_on_a_coast():

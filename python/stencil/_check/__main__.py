@@ -40,7 +40,7 @@ _CAUSES = {
     "outside the working directory (rule 5).",
     "isolated": "So a result depends on something that workers do not share with the driver or "
     "with each other: what an earlier task left (rule 3), state in compiled code or a library "
-    "(rule 4), an input file that changes before job.wait(), or the order of a set (rule 5).",
+    "(rule 4), or the order of a set (rule 5).",
     "repeated": "So a result depends on what the same task left when it ran before, as it does if "
     "a work array is read before it is written (rules 3 and 6).",
     "shuffled": "So a result depends on which task ran before it (rule 3).",

@@ -1,80 +1,115 @@
-"""Lets the serial run call a kernel later than its launch, with what it captured at the launch."""
+"""Lets the serial run call a kernel later than its launch, with what it captured at the launch.
 
+The driver's own objects get their earlier contents back, since scratch may refer to them too.
+"""
+
+import array
 import copy
-import weakref
-from collections.abc import Callable, Iterator, Sequence
+import itertools
+import operator
+from collections import deque
+from collections.abc import Iterator
 from contextlib import contextmanager
-from types import FunctionType
-from typing import Any, NamedTuple
+from types import CellType, FunctionType, ModuleType
+from typing import Any
 
-from stencil._capture import code_names, descriptions, interrupts, introspect, scratch
-from stencil._capture.descriptions import Description
+import numpy as np
+
+from stencil._capture import code_names, descriptions, introspect, scratch
+from stencil._capture.descriptions import PART, Description
 from stencil._capture.introspect import ABSENT
 from stencil._capture.origin import is_users_file
 from stencil._capture.table import Table
 from stencil._lints.reach import is_handle
 
-Variables = Sequence[tuple[Any, str, Any]]
-"""Each as its module's dictionary or its cell, its name, and a value."""
+Place = tuple[Any, str | None]
+"""An object, and the name of one of its variables; or None for all its items."""
+
+_CONTAINERS = (dict, list, set, deque)
+_BUFFERS = (np.ndarray, bytearray, array.array)
 
 
-class Captured(NamedTuple):
-    """A kernel, and the outer variables of the user's functions that it reaches."""
+class Captured:
+    """What some kernels capture now, apart from scratch."""
 
-    kernel: Callable[..., Any]
-    variables: Variables = ()
+    def __init__(self, *kernels: Any) -> None:
+        self._saved: list[tuple[Place, Any]] = []
+        Table({"kernels": kernels}, self._visit)
+
+    def _visit(self, thing: Any) -> Description:
+        kind = type(thing)
+        if kind is FunctionType and is_users_file(thing.__code__.co_filename):
+            places = [*_outer_variables(thing)]
+            held = [_read(*it) for it in places], thing.__defaults__, thing.__kwdefaults__
+            found = Description(None, [((PART, 0), held)])
+        elif scratch.is_declared(thing) or is_handle(kind) or introspect.is_compiled(thing):
+            return Description(None)
+        else:
+            places, found = [*_own_places(thing)], descriptions.describe(thing)
+        self._saved += [(it, _read(*it)) for it in places]
+        return found
+
+    def drop_unchanged(self) -> None:
+        """Call it when the driver will change nothing more before the kernels run."""
+        self._saved = [it for it in self._saved if not _are_same(it[1], _read(*it[0]))]
 
     @contextmanager
     def in_place(self) -> Iterator[None]:
-        """Gives the variables these values for a while."""
-        before = _assign(self.variables)
+        """Puts the saved contents back for a while."""
+        later = [(place, _read(*place)) for place, _ in self._saved]
         try:
+            for place, contents in self._saved:
+                _write(*place, contents)
             yield
         finally:
-            _assign(before)
+            for place, contents in later:
+                _write(*place, contents)
 
 
-def versions(kernel: Callable[..., Any]) -> list[Captured]:
-    """First with the driver's own objects. Then, in case those change, with copies of them that
-    still share the driver's scratch."""
-    variables: list[tuple[Any, str, Any]] = []
-    declared = (it() if type(it) is weakref.ref else it for it in [*scratch.objects.values()])
-    shared = {id(it): it for it in declared}
-
-    def describe(thing: Any) -> Description:
-        if type(thing) is FunctionType and is_users_file(thing.__code__.co_filename):
-            variables.extend(own := [*_outer_variables(thing)])
-            return Description(None, [((descriptions.PART, name), it) for _, name, it in own])
-        if scratch.is_declared(thing) or is_handle(type(thing)) or introspect.is_compiled(thing):
-            shared[id(thing)] = thing
-            return Description(None)
-        return descriptions.describe(thing)
-
-    Table({"kernel": kernel}, describe)
-    found = [Captured(kernel, variables)]
-    with interrupts.IgnoringFailure():
-        copies = [(owner, name, copy.deepcopy(it, shared)) for owner, name, it in variables]
-        found.append(Captured(copy.deepcopy(kernel, shared), copies))
-    return found
-
-
-def _outer_variables(function: FunctionType) -> Iterator[tuple[Any, str, Any]]:
+def _outer_variables(function: FunctionType) -> Iterator[Place]:
     space = function.__globals__
     owners = dict.fromkeys(code_names.names(function.__code__).globals, space)
     for name, owner in (owners | introspect.cells(function)).items():
-        value = introspect.read(owner, name)
-        if value is not ABSENT and (space.get("__name__"), name) not in scratch.variables:
-            yield owner, name, value
+        if (space.get("__name__"), name) not in scratch.variables:
+            yield owner, "cell_contents" if type(owner) is CellType else name
 
 
-def _assign(variables: Variables) -> Variables:
-    """Sets those that are still set, and returns them all as they were."""
-    before = [(owner, name, introspect.read(owner, name)) for owner, name, _ in variables]
-    for (owner, name, value), (*_, was) in zip(variables, before, strict=True):
-        if ABSENT is was or ABSENT is value:
-            continue
-        if type(owner) is dict:
-            owner[name] = value
-        else:
-            owner.cell_contents = value
-    return before
+def _own_places(thing: Any) -> Iterator[Place]:
+    kind = type(thing)
+    if issubclass(kind, type | ModuleType):
+        return
+    if kind.__dictoffset__:
+        yield descriptions.namespace(thing), None
+    yield from ((thing, name) for name in introspect.slots(kind))
+    is_fixed = issubclass(kind, np.ndarray) and not thing.flags.writeable
+    if issubclass(kind, (*_CONTAINERS, *_BUFFERS)) and not is_fixed:
+        yield thing, None
+
+
+def _read(owner: Any, name: str | None) -> Any:
+    """A tuple of the objects in a place, or a copy of a buffer."""
+    if name:
+        return (introspect.read(owner, name),)
+    if isinstance(owner, dict):
+        return tuple(itertools.chain.from_iterable(owner.items()))
+    return tuple(owner) if isinstance(owner, _CONTAINERS) else copy.copy(owner)
+
+
+def _are_same(first: Any, second: Any) -> bool:
+    if type(first) is tuple:
+        return len(first) == len(second) and all(map(operator.is_, first, second))
+    return np.asarray(first).tobytes() == np.asarray(second).tobytes()
+
+
+def _write(owner: Any, name: str | None, contents: Any) -> None:
+    if name and contents[0] is ABSENT:
+        (operator.delitem if type(owner) is dict else delattr)(owner, name)
+    elif name:
+        (operator.setitem if type(owner) is dict else object.__setattr__)(owner, name, contents[0])
+    elif isinstance(owner, _BUFFERS):
+        owner[... if isinstance(owner, np.ndarray) else slice(None)] = contents
+    else:
+        owner.clear()
+        if isinstance(owner, dict):
+            contents = dict(zip(contents[::2], contents[1::2], strict=True))
+        (owner.extend if isinstance(owner, list | deque) else owner.update)(contents)

@@ -17,7 +17,7 @@ import numpy as np
 
 from stencil import _native
 from stencil._check import trace, without_first
-from stencil._check.captured import Captured, versions
+from stencil._check.captured import Captured
 from stencil._driver import run, venue
 from stencil._driver.core import JobCore
 from stencil._hosting import host
@@ -151,12 +151,11 @@ class _InDriver(NativeKernel):
 
 @dataclass
 class _Call:
-    captured: Captured
+    kernel: Callable[..., Any]
     arguments: tuple[Any, ...]
-    known: Any = None
-    """What the launcher knew of the kernel, if it was shipped."""
-    versions: Sequence[Captured] = ()
-    """Of these, the first that would be shipped alike is called."""
+    captured: Captured
+    fingerprint: Any = None
+    """That of the kernel's snapshot, if it was shipped."""
 
 
 class SerialLauncher(Launcher):
@@ -172,7 +171,6 @@ class SerialLauncher(Launcher):
     def __init__(self, job: _native.Job) -> None:
         super().__init__(job)
         self._host: _native.Host | None = None
-        self._latest: Any = None
         self._calls: list[_Call] = []
         """The launches that have not run to their end. Each has its index as its first argument."""
 
@@ -185,44 +183,40 @@ class SerialLauncher(Launcher):
         return values
 
     def _launch_python(self, kernel: Any, arguments: tuple[Any, ...], *options: Any) -> Any:
-        number = len(self._calls)
-        self._calls.append(call := _Call(Captured(kernel), arguments))
-        if self._job.is_in_loop():
+        is_deferred = self._job.is_in_loop()
+        # A number that no parameter can hold would become part of the kernel.
+        sent = len(self._calls), *(0 if _kind(type(it)) is Number else it for it in arguments)
+        self._calls.append(call := _Call(kernel, arguments, Captured(*[kernel] * is_deferred)))
+        if is_deferred:
             # Earlier tasks may have left in scratch what cannot be shipped. Whether the script
             # itself has done so shows in the isolated run.
             with suppress(BadInput):
-                shipped = Adapted(without_first, kernel)
-                values = super().launch(shipped, (number, *arguments), *options)
-                call.known, call.versions = self._latest, versions(kernel)
-                return values
-        arguments = tuple(0 if _is_number(each) else each for each in arguments)
-        return super().launch(_InDriver(name_of(kernel), b""), (number, *arguments), *options)
+                call.fingerprint = self._fingerprint(kernel)
+        if call.fingerprint:
+            return super().launch(Adapted(without_first, kernel), sent, *options)
+        return super().launch(_InDriver(name_of(kernel), b""), sent, *options)
 
-    def _snapshot(self, kernel: Kernel) -> Any:
-        self._latest = super()._snapshot(kernel)
-        return self._latest
+    def _fingerprint(self, kernel: Callable[..., Any]) -> Any:
+        snapshot = self._snapshot(Adapted(without_first, kernel)).snapshot
+        return snapshot and snapshot.image.fingerprint
 
     def on_end_of_scope(self) -> None:
         if self._job.is_in_loop():
             return
         try:
             for call in self._calls:
-                call.captured = self._as_at_launch(call) if call.known else call.captured
+                call.captured.drop_unchanged()
+                with call.captured.in_place():
+                    if call.fingerprint and call.fingerprint != self._fingerprint(call.kernel):
+                        raise BadInput(
+                            f"the check cannot run `{name_of(call.kernel)}` as plain Python would, "
+                            "because its loop or branch goes on to change a class, a module, a "
+                            "setting or an object in compiled code, which that kernel captures; "
+                            "pass what changes as an argument"
+                        )
             self._job.wait()
         finally:
             self._calls.clear()
-
-    def _as_at_launch(self, call: _Call) -> Captured:
-        for version in call.versions:
-            with version.in_place(), suppress(BadInput):
-                now = self._snapshot(Adapted(without_first, version.kernel)).snapshot.image
-                if now.fingerprint == call.known.snapshot.image.fingerprint:
-                    return version
-        raise BadInput(
-            f"the check cannot run `{call.known.name}` as plain Python would, because its loop or "
-            "branch goes on to change a class, a module, a setting or an object that cannot be "
-            "copied, which that kernel captures; pass what changes as an argument"
-        )
 
     def bookmark(self, scope: int) -> Any:
         return super().bookmark(scope), len(self._calls)
@@ -240,19 +234,11 @@ class SerialLauncher(Launcher):
 
     def load(self, _: bytes, given: Sequence[Any]) -> tuple[Any, list[Any]]:
         call = self._calls[given[0]]
-        # A number that no parameter can hold is part of a shipped kernel, and is not given.
-        rest = iter(given[1:])
-        kinds: list[Any] = [*map(type, call.arguments)]
-        is_given = [not call.known or _kind(it) is not Number for it in kinds]
-        pairs = zip(call.arguments, (next(rest) if it else None for it in is_given), strict=True)
-        return call.captured.kernel, [own if _is_number(own) else it for own, it in pairs]
+        pairs = zip(call.arguments, given[1:], strict=False)
+        return call.kernel, [own if isinstance(own, Number | np.bool_) else it for own, it in pairs]
 
     def run(self, kernel: Callable[..., Any], arguments: list[Any]) -> Any:
         return kernel(*arguments)
-
-
-def _is_number(argument: Any) -> bool:
-    return isinstance(argument, Number | np.bool_)
 
 
 if __name__ == "__main__":

@@ -155,7 +155,13 @@ def _through(parts: Iterable[ast.AST | None], live: Names) -> Names:
     """What is live before these simple statements or expressions, if `live` is after them."""
     for part in reversed([*filter(None, parts)]):
         # An assignment expression may be skipped, and a bare annotation assigns nothing.
-        unsure = {it.target.id for it in ast.walk(part) if isinstance(it, ast.NamedExpr)}
+        optional = (each for it in ast.walk(part) if _may_skip_parts(it) for each in ast.walk(it))
+        unsure = {it.target.id for it in optional if isinstance(it, ast.NamedExpr)}
         is_bare = isinstance(part, ast.AnnAssign) and not part.value
         live = live - (_NONE if is_bare else assigns(part) - unsure) | reads(part)
     return live
+
+
+def _may_skip_parts(node: ast.AST) -> bool:
+    kinds = (ast.BoolOp, ast.IfExp, ast.Assert, ast.AnnAssign, *_COMPREHENSIONS)
+    return isinstance(node, kinds) or (isinstance(node, ast.Compare) and len(node.ops) > 1)

@@ -44,18 +44,19 @@ class Reach:
         """`words` are the block's own. `identify` describes an object of Stencil's."""
         self._words, self._identify = {*words}, identify
         self._imports: list[str] | None = None
-        self._has_met_a_module = False
+        self._partial: list[tuple[dict[str, Any], int]] = []
+        """The variables of each installed module in the latest table, and how many it shows."""
         self.copies: list[_native.Memory] = []
         """While these live, the next table need not read the same large arrays again."""
 
     def table(self, variables: Mapping[str, Any]) -> Table:
         """That of these variables, and of the state that any code can reach."""
         while True:
-            count = len(self._words)
+            self._partial.clear()
             imports = self._named_modules() if self._imports is None else self._imports
             roots = {f"sys.modules[{it!r}]": sys.modules.get(it) for it in imports}
             table = Table({**variables, **roots, **_surroundings()}, self._describe)
-            is_whole = count == len(self._words) or not self._has_met_a_module
+            is_whole = all(len(self._words & it.keys()) == shown for it, shown in self._partial)
             if self._imports is not None or (is_whole and imports == self._named_modules()):
                 self._imports = imports
                 return table
@@ -109,8 +110,8 @@ class Reach:
         space = descriptions.namespace(module)
         name = space.get("__name__")
         if not is_users(module):
-            self._has_met_a_module = True
-            space = {it: space[it] for it in self._words & space.keys()}
+            self._partial.append((space, len(shown := self._words & space.keys())))
+            space = {it: space[it] for it in shown}
         if is_listed(name):
             kinds = (*ATOMS, ModuleType)
             space = {key: it for key, it in space.items() if type(it) in kinds}
