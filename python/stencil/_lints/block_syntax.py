@@ -9,6 +9,7 @@ from functools import lru_cache
 from types import FrameType
 from typing import Any, NamedTuple
 
+from stencil._capture.code_names import nested
 from stencil._lints import frames, syntax
 from stencil._lints.liveness import Liveness, Names, assigns, reads
 from stencil.errors import BadInput
@@ -90,7 +91,7 @@ def check_is_direct(frame: FrameType, loop: object, iterator: object) -> None:
 def _whole(frame: FrameType) -> Block:
     """Stands for a block that could be any part of the frame's code."""
     code = frame.f_code
-    words = frozenset(word for it in syntax.nested(code) for word in it.co_names)
+    words = frozenset(word for it in nested(code) for word in it.co_names)
     names = words.union(code.co_varnames, code.co_cellvars, code.co_freevars)
     return Block(names, words, needed=names, has_source=False)
 

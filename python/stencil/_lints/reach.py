@@ -21,6 +21,7 @@ from stencil._capture.guards import copy_of
 from stencil._capture.interrupts import WeakKeys
 from stencil._capture.origin import is_listed, is_users
 from stencil._capture.table import Table
+from stencil._lints import syntax
 from stencil.values import Vector
 
 GLOBAL = "global"
@@ -99,9 +100,10 @@ class Reach:
         space = function.__globals__
         own, children = descriptions.describe(function)
         if not is_listed(module := space.get("__name__")):
-            names = code_names.names(function.__code__)
-            self._words.update(names.words if self._imports is None else ())
-            named = (((GLOBAL, it), space[it]) for it in names.globals if it in space)
+            code = function.__code__
+            self._words.update(code_names.names(code).words if self._imports is None else ())
+            names = syntax.global_names(code, code.co_filename)
+            named = (((GLOBAL, it), space[it]) for it in names if it in space)
             children = [*children, *named]
         declared = {(it, name) for at, name in scratch.variables if at == module for it in OUTER}
         return Description(own, [it for it in children if it[0] not in declared])
