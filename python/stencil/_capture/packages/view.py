@@ -100,7 +100,7 @@ def modules_named(names: Iterable[str]) -> dict[str, ModuleType]:
 
 
 def has_identity(atom: Any) -> bool:
-    """Whether `is` can tell it from an equal one. Python shares names and small integers at will."""
+    """Whether `is` can tell it from an equal one. Python shares names and small integers."""
     kind = type(atom)
     if kind is str:
         return len(atom) > 1 and not atom.replace("_", "a").replace(".", "a").isalnum()
@@ -128,7 +128,7 @@ def public_rows(rows: Sequence[Row]) -> set[int]:
 
 
 def is_users_code(thing: Any) -> bool:
-    """Whether it is a function, class or module of the user's, of which each snapshot has a copy."""
+    """Whether it is a function, class or module of the user's, which each snapshot copies."""
     kind = type(thing)
     if kind is FunctionType:
         scope = thing.__globals__
@@ -183,7 +183,9 @@ def _guard_part(thing: Any, guards: Guards) -> list[Any]:
     elif kind is CellType:
         guards.inline_state(thing, parts=introspect.read(thing))
     elif issubclass(kind, dict | list | set | collections.deque):
-        guards.items(thing)
+        # A plain dictionary may be an instance's, whose version Python does not always keep.
+        has_a_version = issubclass(kind, dict) and kind is not dict
+        (guards.namespace if has_a_version else guards.items)(thing)
         if issubclass(kind, collections.OrderedDict | collections.defaultdict):
             guards.inline_state(thing)
     elif issubclass(kind, np.ndarray):
@@ -195,7 +197,8 @@ def _guard_part(thing: Any, guards: Guards) -> list[Any]:
         guards.returns(thing, lambda: thing.get(introspect.ABSENT) is value, True)
     elif is_compiled_data(kind) or issubclass(kind, random.Random):
         guards.inline_state(thing)
-    guards.attributes(thing, *introspect.slots(kind))
+    if names := introspect.slots(kind):
+        guards.inline_state(thing, parts=[introspect.read(thing, it) for it in names])
     if scope is namespace(thing):
         guards.items(scope)
     return [thing, scope]
@@ -265,7 +268,7 @@ def is_stream(thing: Any) -> bool:
 
 
 def _inside(thing: Any) -> Table:
-    """The table of an object in compiled code, as far as the objects that have rows of their own."""
+    """The table of an object in compiled code, up to the objects that have rows of their own."""
 
     def describe_part(part: Any) -> Description:
         if part is thing:
