@@ -610,7 +610,7 @@ def test_state_of_the_driver_that_a_restart_loses(check, breach):
                 job.launch(add, write(u), float({}))
     """
     shared = 'state.scheme = state.scheme or scheme("upwind")', 'state.scheme is scheme("upwind")'
-    check(script.format(*shared), code=2, error="copy.deepcopy")
+    check(script.format(*shared), code=3, error="copy.deepcopy")
     unseen = script.format("", "ctypes.CDLL(None).rand()")
     breach(unseen, run="restarted", kernel="add", iteration=3, partition=0, field="u")
 

@@ -14,9 +14,6 @@ use stencil_reference::{Observer, Reference, Saved, Schedule};
 use crate::convert::{BadInput, number};
 use crate::start_threads;
 
-/// How many statements the isolated run holds back at most, as a cluster's run-ahead is bounded too.
-const HELD_STATEMENTS_MAX: usize = 10_000;
-
 /// Each thread of the isolated run has a Python process.
 const THREADS_MAX: usize = 8;
 
@@ -36,17 +33,17 @@ pub fn job(run: &str, recorder: Py<PyAny>, saved: Option<&[u8]>) -> PyResult<cli
         "shuffled" => Schedule::Shuffled,
         _ => Schedule::Sampled,
     };
-    let (loader, lag) = match schedule {
-        Schedule::Concurrent => (Loader::for_isolated_run(builtins), HELD_STATEMENTS_MAX),
-        Schedule::Sampled => (Loader::for_reference(builtins), 0),
-        _ => (Loader::for_serial_run(builtins, Box::new(serve)), 0),
+    let loader = match schedule {
+        Schedule::Concurrent => Loader::for_isolated_run(builtins),
+        Schedule::Sampled => Loader::for_reference(builtins),
+        _ => Loader::for_serial_run(builtins, Box::new(serve)),
     };
     let loader = Arc::new(loader);
     let reporter = Reporter { recorder, loader: loader.clone() };
     let saved = saved.map(postcard::from_bytes::<(Saved, RestartPoint)>).transpose();
     let saved = saved.map_err(|error| BadInput::new_err(error.to_string()))?;
     let reference = Reference::observed(loader, schedule, Box::new(reporter));
-    Ok(client::Job::over(Box::new(ReferenceBackend::for_check(reference, lag, saved))))
+    Ok(client::Job::over(Box::new(ReferenceBackend::for_check(reference, 0, saved))))
 }
 
 struct Reporter {

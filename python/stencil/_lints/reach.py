@@ -99,8 +99,9 @@ class Reach:
     def _function(self, function: FunctionType) -> Description:
         space = function.__globals__
         own, children = descriptions.describe(function)
-        if not is_listed(module := space.get("__name__")):
-            code = function.__code__
+        module, code = space.get("__name__"), function.__code__
+        # `dataclasses` writes methods that have the class's module, but use none of its variables.
+        if not (is_listed(module) or code.co_qualname.startswith("__create_fn__.")):
             self._words.update(code_names.names(code).words if self._imports is None else ())
             names = syntax.global_names(code, code.co_filename)
             named = (((GLOBAL, it), space[it]) for it in names if it in space)
