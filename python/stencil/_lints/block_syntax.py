@@ -6,10 +6,11 @@ import gc
 import itertools
 from collections.abc import Iterator
 from functools import lru_cache
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
 from stencil._capture.code_names import nested
+from stencil._capture.origin import is_users_file
 from stencil._lints import frames, syntax
 from stencil._lints.liveness import Liveness, Names, assigns, reads
 from stencil.errors import BadInput
@@ -86,6 +87,17 @@ def check_is_direct(frame: FrameType, loop: object, iterator: object) -> None:
             is_direct = False
     if not is_direct:
         raise BadInput(_INDIRECT)
+
+
+@lru_cache(maxsize=1 << 16)
+def global_names(code: CodeType) -> list[str]:
+    """The names in a function's code, less those that the user's source has only as attributes."""
+    functions = syntax.definitions(code) if is_users_file(code.co_filename) else []
+    nodes = [it for function in functions for it in ast.walk(function)]
+    declared = (it.names for it in nodes if isinstance(it, ast.Global))
+    attributes = {it.attr for it in nodes if isinstance(it, ast.Attribute)}
+    names = {name for it in nested(code) for name in it.co_names}
+    return sorted(names - attributes.difference(*map(reads, functions), *declared))
 
 
 def _whole(frame: FrameType) -> Block:

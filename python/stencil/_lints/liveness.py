@@ -8,12 +8,11 @@ import ast
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
-from stencil._lints.syntax import walk_scope
+from stencil._lints.syntax import FUNCTIONS, walk_scope
 
 Names = frozenset[str]
 
 _NONE: Names = frozenset()
-_FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 _COMPREHENSIONS = (ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp)
 
 
@@ -114,7 +113,7 @@ def reads(node: ast.AST) -> Names:
     if isinstance(node, _COMPREHENSIONS):
         own = _NONE.union(*(assigns(it.target) for it in node.generators))
         return found - own | reads(node.generators[0].iter)
-    if isinstance(node, _FUNCTIONS):
+    if isinstance(node, FUNCTIONS):
         inner = [*walk_scope(node)]
         outer = (it.names for it in inner if isinstance(it, ast.Global | ast.Nonlocal))
         header = node.args, *getattr(node, "decorator_list", ())
@@ -124,7 +123,7 @@ def reads(node: ast.AST) -> Names:
 
 def assigns(node: ast.AST) -> Names:
     """The variables of the scope around `node` that it may assign."""
-    is_scope = isinstance(node, (*_FUNCTIONS, ast.ClassDef))
+    is_scope = isinstance(node, (*FUNCTIONS, ast.ClassDef))
     return _bound([node] if is_scope else [node, *walk_scope(node)])
 
 

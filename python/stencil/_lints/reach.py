@@ -21,7 +21,7 @@ from stencil._capture.guards import copy_of
 from stencil._capture.interrupts import WeakKeys
 from stencil._capture.origin import is_listed, is_users
 from stencil._capture.table import Table
-from stencil._lints import syntax
+from stencil._lints.block_syntax import global_names
 from stencil.values import Vector
 
 GLOBAL = "global"
@@ -103,8 +103,7 @@ class Reach:
         # `dataclasses` writes methods that have the class's module, but use none of its variables.
         if not (is_listed(module) or code.co_qualname.startswith("__create_fn__.")):
             self._words.update(code_names.names(code).words if self._imports is None else ())
-            names = syntax.global_names(code, code.co_filename)
-            named = (((GLOBAL, it), space[it]) for it in names if it in space)
+            named = (((GLOBAL, it), space[it]) for it in global_names(code) if it in space)
             children = [*children, *named]
         declared = {(it, name) for at, name in scratch.variables if at == module for it in OUTER}
         return Description(own, [it for it in children if it[0] not in declared])

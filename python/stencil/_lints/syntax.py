@@ -15,13 +15,13 @@ from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
 from types import CodeType, FrameType
-from typing import Any
 
 from stencil._capture.code_names import nested
-from stencil._capture.origin import is_users, is_users_file, users_frames
+from stencil._capture.origin import is_users, users_frames
 from stencil._lints import frames
 
 SCOPES = (ast.Module, ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef)
+FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 
 _remembered: dict[str, str] = {}
 """By its path, what each of the user's files held when it was first seen."""
@@ -55,22 +55,16 @@ def walk_scope(node: ast.AST) -> Iterator[ast.AST]:
             yield from walk_scope(child)
 
 
-@lru_cache(maxsize=1 << 16)
-def global_names(code: CodeType, path: str) -> list[str]:
-    """The names in `code`, less those that the user's file at `path` has only as attributes."""
-    names = {name for it in nested(code) for name in it.co_names}
-    if is_users_file(path) and (source := _source(code, path)) and (tree := _parse(source)):
-        first = code.co_firstlineno
-        last = max(line or 0 for it in nested(code) for *_, line in it.co_lines())
-
-        def is_there(node: Any) -> bool:
-            return getattr(node, "end_lineno", 0) >= first and node.lineno <= last
-
-        nodes = [it for top in filter(is_there, tree.body) for it in ast.walk(top) if is_there(it)]
-        variables = {it.id for it in nodes if isinstance(it, ast.Name)}
-        variables.update(*(it.names for it in nodes if isinstance(it, ast.Global)))
-        names -= {it.attr for it in nodes if isinstance(it, ast.Attribute)} - variables
-    return sorted(names)
+def definitions(code: CodeType) -> list[ast.AST]:
+    """The functions that begin on the lines of `code`. There are none if its source is not known."""
+    tree = _parse(_source(code, code.co_filename) or "")
+    first = code.co_firstlineno
+    last = max(line or 0 for it in nested(code) for *_, line in it.co_lines())
+    around = (
+        it for it in getattr(tree, "body", ()) if it.lineno <= last and first <= it.end_lineno
+    )
+    nodes = (it for statement in near for it in ast.walk(statement))
+    return [it for it in nodes if isinstance(it, FUNCTIONS) and first <= it.lineno <= last]
 
 
 @lru_cache(maxsize=4096)
