@@ -50,7 +50,7 @@ OTHERS = (
     *("found.clear()", "x = top"),
 )
 AFTERWARDS = ("x", "y", "top", "previous(rows)", "found.get('top', -1)", "rows[0] is None")
-REMEDY = r"job\.variable|job\.swap|variable from before|assign it to a variable"
+REMEDY = r"job\.variable|job\.swap|make a variable before|cannot read a value.*do it afterwards"
 
 
 class Case:

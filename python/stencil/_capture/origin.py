@@ -63,7 +63,7 @@ def is_users(module: object) -> bool:
     scope = vars(module)
     if SHIPPED in scope or module is sys.modules.get("__main__"):
         return True
-    if path := scope.get("__file__"):
+    if path := str(scope.get("__file__") or ""):
         return path.endswith(".py") and is_users_file(path)
     folders = scope.get("__path__")
     is_namespace = folders is not None and not isinstance(folders, list)

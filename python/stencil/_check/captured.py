@@ -106,8 +106,10 @@ def _write(owner: Any, name: str | None, contents: Any) -> None:
         (operator.delitem if type(owner) is dict else delattr)(owner, name)
     elif name:
         (operator.setitem if type(owner) is dict else object.__setattr__)(owner, name, contents[0])
+    elif isinstance(owner, np.ndarray):
+        owner[...] = contents
     elif isinstance(owner, _BUFFERS):
-        owner[... if isinstance(owner, np.ndarray) else slice(None)] = contents
+        owner[:] = contents
     else:
         owner.clear()
         if isinstance(owner, dict):

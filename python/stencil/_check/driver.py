@@ -185,7 +185,7 @@ class SerialLauncher(Launcher):
     def _launch_python(self, kernel: Any, arguments: tuple[Any, ...], *options: Any) -> Any:
         is_deferred = self._job.is_in_loop()
         # A number that no parameter can hold would become part of the kernel.
-        sent = len(self._calls), *(0 if _kind(type(it)) is Number else it for it in arguments)
+        sent = len(self._calls), *(0 if _kind(it.__class__) is Number else it for it in arguments)
         self._calls.append(call := _Call(kernel, arguments, Captured(*[kernel] * is_deferred)))
         if is_deferred:
             # Earlier tasks may have left in scratch what cannot be shipped. Whether the script

@@ -30,7 +30,8 @@ _remembered: dict[str, str] = {}
 def remember_sources() -> None:
     """Reads the user's files now, so that they may be edited while a long job runs."""
     paths = [vars(it).get("__file__") for it in [*sys.modules.values()] if is_users(it)]
-    for path in filter(None, (*paths, *(it.f_code.co_filename for it in users_frames()))):
+    paths += (it.f_code.co_filename for it in users_frames())
+    for path in map(str, filter(None, paths)):
         if path not in _remembered:
             _remembered[path] = _read(path)
 
@@ -56,13 +57,11 @@ def walk_scope(node: ast.AST) -> Iterator[ast.AST]:
 
 
 def definitions(code: CodeType) -> list[ast.AST]:
-    """The functions that begin on the lines of `code`. There are none if its source is not known."""
+    """The functions that begin on the lines of `code`. Without its source, there are none."""
     tree = _parse(_source(code, code.co_filename) or "")
     first = code.co_firstlineno
     last = max(line or 0 for it in nested(code) for *_, line in it.co_lines())
-    around = (
-        it for it in getattr(tree, "body", ()) if it.lineno <= last and first <= it.end_lineno
-    )
+    near = (it for it in getattr(tree, "body", ()) if it.lineno <= last and first <= it.end_lineno)
     nodes = (it for statement in near for it in ast.walk(statement))
     return [it for it in nodes if isinstance(it, FUNCTIONS) and first <= it.lineno <= last]
 
