@@ -36,8 +36,23 @@ names. All else is compared in a table of objects, so reading code can only caus
 
 ## The cost
 
-COST
+This is the driver's CPU time for a block of two launches, in ms: the median of five batches of 20, and their range.
+The machine was heavily loaded.
+
+| The block reaches | `with`, 2c8e4fa | `with` | `for` |
+|---|---|---|---|
+| A few objects | 0.49 (0.40 to 0.59) | 0.57 (0.46 to 1.31) | 0.81 (0.73 to 1.12) |
+| An array of 80 MB too | 1.08 (0.96 to 1.23) | 1.10 (1.06 to 1.20) | 1.49 (1.25 to 2.14) |
+| 2,000 small objects too | 0.70 (0.66 to 0.92) | 43 (38 to 54) | 60 (57 to 71) |
+
+So each object costs about 20 µs, whether or not the block reads it. That is the price of not guessing which it
+reads. A block was at first tabled three times, which took 0.91 ms for the first row, and 74 ms with both the array
+and the objects. The first table is now made again only if it has left out part of a module. Keeping a table under
+guards was not built: it would help only while nothing that the block reaches changes between steps.
 
 ## The generated test
 
-GENERATED
+Of 2,000 generated blocks, `with` gave plain Python's answer for 1,057 and `for` for 1,178. The rest were refused,
+and none was wrong. Two bugs were planted. Taking every assigned name for a temporary failed at seed 33. Comparing
+nothing at a `break_if` passed the default 150 seeds, and first failed in the batch from 550, so a written test in
+`test_branches.py` guards that.
