@@ -54,5 +54,5 @@ guards was not built: it would help only while nothing that the block reaches ch
 
 Of 2,000 generated blocks, `with` gave plain Python's answer for 1,057 and `for` for 1,178. The rest were refused,
 and none was wrong. Two bugs were planted. Taking every assigned name for a temporary failed at seed 33. Comparing
-nothing at a `break_if` passed the default 150 seeds, and first failed in the batch from 550, so a written test in
+nothing at a `break_if` passed the default 150 seeds, and first failed at seed 553, so a written test in
 `test_branches.py` guards that.
