@@ -450,7 +450,7 @@ def test_settings_in_an_installed_package(folder, monkeypatch):
     (folder / "site-packages").mkdir()
     (folder / "site-packages/seamodel.py").write_text(INSTALLED)
     monkeypatch.syspath_prepend(folder / "site-packages")
-    monkeypatch.setenv("PYTHONPATH", str(folder / "site-packages"))
+    monkeypatch.setenv("PYTHONPATH", str(folder / "site-packages"), prepend=":")
     import seamodel
 
     def kernels():

@@ -1,9 +1,9 @@
 """Makes a host like the driver of each kernel, and holds each task to that."""
 
+import ctypes
 import functools
 import importlib
 import importlib.util
-import os
 import pickle
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -150,7 +150,8 @@ def _load_extension(name: str, code: Any) -> None:
     if name in sys.modules:
         return
     # The file stays open, since the dynamic linker knows libraries by their paths.
-    with open(os.memfd_create(name), "wb", closefd=False) as file:
+    # Some builds of Python, such as those for old systems, lack `os.memfd_create`.
+    with open(ctypes.CDLL(None).memfd_create(name.encode(), 1), "wb", closefd=False) as file:
         file.write(code)
         loader = ExtensionFileLoader(name, f"/proc/self/fd/{file.fileno()}")
     # One that needs files from beside itself is left to be imported from this machine's path.
