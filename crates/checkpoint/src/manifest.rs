@@ -106,6 +106,11 @@ impl Manifest {
         self.saved
     }
 
+    /// The fallback, or else the saved checkpoint.
+    pub(crate) fn oldest_kept(&self) -> Option<CheckpointId> {
+        self.fallback.as_ref().map(|(id, _)| *id).or(self.saved)
+    }
+
     /// The checkpoint that is being written.
     pub fn pending(&self) -> Option<CheckpointId> {
         self.pending.as_ref().map(|(id, _)| *id)
@@ -215,10 +220,19 @@ impl Manifest {
         self.drop_unused_cuts();
     }
 
-    /// A manifest whose saved checkpoint is the fallback, from which that can be exported.
+    /// Makes the fallback the saved checkpoint, if there is one, and lets go of all later ones.
+    pub fn fall_back(&mut self) {
+        if let Some((saved, sources)) = self.fallback.take() {
+            (self.saved, self.sources) = (Some(saved), sources);
+            self.roll_back();
+        }
+    }
+
+    /// This manifest as it would be after [`Self::fall_back`].
     pub fn of_fallback(&self) -> Option<Self> {
-        let (saved, sources) = self.fallback.clone()?;
-        Some(Self { saved: Some(saved), sources, ..self.clone() })
+        let mut earlier = self.fallback.is_some().then(|| self.clone())?;
+        earlier.fall_back();
+        Some(earlier)
     }
 
     /// Gives up this checkpoint for good. Does nothing, and returns false, unless it is pending.

@@ -170,6 +170,10 @@ pub enum AttemptOp {
     OutOfMemory { reason: String },
     /// What the tasks before this place in the record have done with files. Their commit follows.
     Files(u64, Vec<FileUse>),
+    /// The job now rolls back to the pending checkpoint, but keeps the saved one too.
+    AcknowledgeProvisionally(Box<Acknowledgement>),
+    /// The provisional checkpoint is out of reach, so the job rolls back to the saved one.
+    FallBack,
 }
 
 /// How far ahead of the committed position blocks are sequenced.
