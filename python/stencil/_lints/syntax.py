@@ -16,10 +16,12 @@ from functools import lru_cache
 from pathlib import Path
 from types import CodeType, FrameType
 
+from stencil._capture.code_names import nested
 from stencil._capture.origin import is_users, users_frames
 from stencil._lints import frames
 
 SCOPES = (ast.Module, ast.FunctionDef, ast.AsyncFunctionDef, ast.ClassDef)
+FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 
 _remembered: dict[str, str] = {}
 """By its path, what each of the user's files held when it was first seen."""
@@ -28,7 +30,8 @@ _remembered: dict[str, str] = {}
 def remember_sources() -> None:
     """Reads the user's files now, so that they may be edited while a long job runs."""
     paths = [vars(it).get("__file__") for it in [*sys.modules.values()] if is_users(it)]
-    for path in filter(None, (*paths, *(it.f_code.co_filename for it in users_frames()))):
+    paths += (it.f_code.co_filename for it in users_frames())
+    for path in map(str, filter(None, paths)):
         if path not in _remembered:
             _remembered[path] = _read(path)
 
@@ -53,12 +56,14 @@ def walk_scope(node: ast.AST) -> Iterator[ast.AST]:
             yield from walk_scope(child)
 
 
-def nested(code: CodeType) -> Iterator[CodeType]:
-    """`code`, and the code of every function and class that is defined in it."""
-    yield code
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from nested(constant)
+def definitions(code: CodeType) -> list[ast.AST]:
+    """The functions that begin on the lines of `code`. Without its source, there are none."""
+    tree = _parse(_source(code, code.co_filename) or "")
+    first = code.co_firstlineno
+    last = max(line or 0 for it in nested(code) for *_, line in it.co_lines())
+    near = (it for it in getattr(tree, "body", ()) if it.lineno <= last and first <= it.end_lineno)
+    nodes = (it for statement in near for it in ast.walk(statement))
+    return [it for it in nodes if isinstance(it, FUNCTIONS) and first <= it.lineno <= last]
 
 
 @lru_cache(maxsize=4096)
