@@ -40,6 +40,7 @@ _files = _native.Files()
 _thread = _Thread()
 _jobs: dict[_native.Job, int] = {}
 """The open jobs, each with the thread that drives it."""
+_outputs: dict[_native.Job, tuple[str, ...]] = {}
 _has_unheard_code = False
 _children_before: set[str] | None = None
 """The process's children before it started a program unobserved, until the next launch."""
@@ -78,6 +79,7 @@ def follow(job: _native.Job, name: str) -> None:
 def close(job: _native.Job) -> None:
     """Notes that `job` has ended."""
     _jobs.pop(job, None)
+    _outputs.pop(job, None)
     _files.forget_losses()
     if not _jobs:
         file_events.unwrap_silent_functions()
@@ -96,6 +98,12 @@ def note_output(job: _native.Job, folder: str) -> None:
     """Call it before `job` writes an output in `folder`."""
     if path := _files.resolve(folder, True):
         job.note_output(path)
+        _outputs[job] = *_outputs.get(job, ()), os.path.join(path, "")
+
+
+def is_in_output(path: str) -> bool:
+    """Whether it lies in the folder of an open job's output."""
+    return any(map(path.startswith, [*_outputs.values()]))
 
 
 def note_log(path: str) -> None:

@@ -64,7 +64,7 @@ class PreparedFiles:
         """Why a driver that skipped the steps so far would find other files than this one."""
         for path, first in self._first.items():
             now = _status(path)
-            if self._job.is_changed_by_tasks(path):
+            if files.is_in_output(path) or self._job.is_changed_by_tasks(path):
                 self._replaced.discard(path)
             elif not now or path in self._replaced or self._is_replaced(path, now):
                 self._replaced.add(path)
