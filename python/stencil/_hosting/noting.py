@@ -9,6 +9,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from importlib import machinery
+from multiprocessing.resource_tracker import ResourceTracker
 from typing import Any
 
 from stencil._native import Host
@@ -86,6 +87,8 @@ def hide_imports() -> None:
         (inspect, "getsourcefile"),
         (linecache, "updatecache"),
         (linecache, "checkcache"),
+        # Since Python 3.14, a mere lock starts this lasting program, which uses no files of a job.
+        (ResourceTracker, "_send"),
     ]
     for owner, name in owners:
         setattr(owner, name, _hidden(getattr(owner, name)))
