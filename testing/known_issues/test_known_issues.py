@@ -61,10 +61,9 @@ def test_the_promise_holds(name, reason, tmp_path):
     assert verdict.startswith("HELD:"), output
 
 
-def test_each_script_is_listed_and_each_bug_is_in_the_readme():
+def test_each_script_is_listed_and_each_bug_is_documented():
     scripts = {f"{it.parent.name}/{it.stem}" for it in HERE.glob("*/[a-z]*.py")}
     assert scripts == {name.split()[0] for name in CASES}
-    section = (HERE.parents[1] / "README.md").read_text().partition("\n## Known issues\n")[2]
-    section = section.partition("\n## ")[0]
+    page = (HERE.parents[1] / "docs/known-issues.md").read_text()
     reports = {report for case in CASES.values() for report in case["reports"]}
-    assert not {it for it in reports if not re.search(rf"\b{it}\b", section)}
+    assert not {it for it in reports if not re.search(rf"\b{it}\b", page)}

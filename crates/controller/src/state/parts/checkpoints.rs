@@ -5,25 +5,10 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Manifest;
 use stencil_protocol::export::Contents;
-use stencil_protocol::{CheckpointId, JobId, Position};
+use stencil_protocol::{CheckpointId, JobId};
 
 use super::fallback::{Fallback, Reserve};
-use super::history::{History, Mark};
-
-/// Where a checkpoint lies in the job.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct CheckpointPosition {
-    pub id: CheckpointId,
-    pub mark: Mark,
-    /// The end of its order.
-    pub until: Position,
-    /// When it was ordered, by the wall clock.
-    pub began_ms: u64,
-    /// Whether it was written to fewer than three machines, or what it inherits was not read again. A
-    /// job takes such a one when its input files may change, or when its history grows too large to keep.
-    /// It is never reported as saved, and one that was is then kept as the [`Fallback`].
-    pub is_provisional: bool,
-}
+use super::history::{CheckpointPosition, History, Mark};
 
 const RECORD_LOST: &str = "no checkpoint counts as saved, since neither a connected machine nor the \
     driver has all of the job's record. The job can still finish and survive lost workers, but no new \

@@ -4,8 +4,7 @@
 use serde::{Deserialize, Serialize};
 use stencil_protocol::export::Contents;
 
-use super::checkpoints::CheckpointPosition;
-use super::history::Base;
+use super::history::{Base, CheckpointPosition};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Fallback {

@@ -16,6 +16,7 @@ use stencil_model::{
 };
 use stencil_protocol::client::{Bookmark, Fetch, LoggedPoint, RUN_AHEAD_MAX};
 use stencil_protocol::record::Entry;
+use stencil_protocol::{CheckpointId, Position};
 
 use super::record::Record;
 use super::rope::Rope;
@@ -63,6 +64,21 @@ impl Mark {
     pub fn bookmark(self) -> Bookmark {
         Bookmark { iteration: self.iteration, value: self.value, record: self.record }
     }
+}
+
+/// Where a checkpoint lies in the job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CheckpointPosition {
+    pub id: CheckpointId,
+    pub mark: Mark,
+    /// The end of its order.
+    pub until: Position,
+    /// When it was ordered, by the wall clock.
+    pub began_ms: u64,
+    /// Whether it was written to fewer than three machines, or what it inherits was not read again. A
+    /// job takes such a one when its input files may change, or when its history grows too large to keep.
+    /// It is never reported as saved, and one that was is then kept as a fallback.
+    pub is_provisional: bool,
 }
 
 /// A statement, encoded: a tenth of the memory, and one allocation.

@@ -4,8 +4,7 @@ use stencil_checkpoint::{COPIES, Copysets};
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::Order;
 
-use crate::state::parts::checkpoints::CheckpointPosition;
-use crate::state::parts::history::Mark;
+use crate::state::parts::history::{CheckpointPosition, Mark};
 use crate::state::{Acknowledgement, Applying, Job, Rollback};
 
 const NO_THIRD_COPY: &str = "no checkpoint can be saved, since no third machine has stored the last; \
