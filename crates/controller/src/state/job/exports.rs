@@ -13,8 +13,7 @@ use stencil_protocol::record::{decode_scalars, encode_scalars};
 use stencil_protocol::status::EventKind;
 
 use super::attempt::Run;
-use crate::state::parts::checkpoints::CheckpointPosition;
-use crate::state::parts::history::{History, Mark};
+use crate::state::parts::history::{CheckpointPosition, History, Mark};
 use crate::state::parts::record::Record;
 use crate::state::{Applying, Exported, Job, Phase, WrittenExport};
 
