@@ -327,7 +327,7 @@ def survey(packages: Collection[str], words: Collection[str], set_up: SetUp) -> 
     )
     key = next(alike, key)
     if (found := _surveys.get(key)) is None or found.version() < 0:
-        found = _surveys[key] = Survey(*key[:2], set_up, is_after_call=False)
+        found = _surveys[key] = Survey(key[0], key[1], set_up, is_after_call=False)
     _recent.pop(key, None)
     _recent[key] = found
     if len(_recent) > _SURVEYS_KEPT:
