@@ -60,3 +60,7 @@ Two losses were cut:
 - The generative test found that a host made a cached result again although its import had made one,
   which broke an alias (seed 126). It also found needless refusals, of a copied view (seed 58) and of
   private variables beside what a set-up function had made (seed 126).
+
+Seeds 0 to 999 of `test_generated_packages.py` then gave no wrong answer. In 246 of their 250 scripts,
+179 cases were refused, and right once their changes were made in `job.setup`. In the other four, the
+refusal of an object with its own pickling did not name that remedy. Now it does, and the remedy works.

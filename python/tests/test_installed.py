@@ -676,7 +676,7 @@ def test_a_driver_that_is_run_again_brings_its_rebuilt_code(tmp_path, monkeypatc
     (tmp_path / "site-packages").mkdir()
     (tmp_path / "built.c").write_text(MODULE)
     (tmp_path / "model.py").write_text(RERUN.format(IMPORTS[kind]))
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"), prepend=":")
     monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")
     build = ["cc", "-shared", "-fPIC", f"-I{sysconfig.get_path('include')}", "built.c", "-o", "new"]
     with Cluster(tmp_path / "cluster", machines=1, cores=2) as cluster:
