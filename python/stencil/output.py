@@ -261,7 +261,8 @@ class Output:
 
     def _note_settled(self) -> None:
         # An export's record may have ended within the launches since the last call.
-        self._begin()
+        if not self._job._native.is_open_block_recorded():
+            self._begin()
         self._settled = self._written
         self._due.append((self._job.iteration, self._settled))
 
@@ -336,7 +337,7 @@ def take_inheritance(job: JobCore) -> None:
 
 def _is_repeating(job: JobCore) -> bool:
     """Whether the driver only does what an earlier one, or its export's, has done."""
-    return job._native.is_next_recorded() or job._native.is_before_restart_point()
+    return job._native.is_open_block_recorded() or job._native.is_before_restart_point()
 
 
 def _newcomer(job: JobCore, overwrite: bool) -> Newcomer:

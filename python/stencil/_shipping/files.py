@@ -40,6 +40,7 @@ _files = _native.Files()
 _thread = _Thread()
 _jobs: dict[_native.Job, int] = {}
 """The open jobs, each with the thread that drives it."""
+_outputs: dict[_native.Job, tuple[str, ...]] = {}
 _has_unheard_code = False
 _children_before: set[str] | None = None
 """The process's children before it started a program unobserved, until the next launch."""
@@ -78,6 +79,7 @@ def follow(job: _native.Job, name: str) -> None:
 def close(job: _native.Job) -> None:
     """Notes that `job` has ended."""
     _jobs.pop(job, None)
+    _outputs.pop(job, None)
     _files.forget_losses()
     if not _jobs:
         file_events.unwrap_silent_functions()
@@ -96,6 +98,12 @@ def note_output(job: _native.Job, folder: str) -> None:
     """Call it before `job` writes an output in `folder`."""
     if path := _files.resolve(folder, True):
         job.note_output(path)
+        _outputs[job] = *_outputs.get(job, ()), os.path.join(path, "")
+
+
+def is_in_output(path: str) -> bool:
+    """Whether it lies in the folder of an open job's output."""
+    return any(map(path.startswith, [*_outputs.values()]))
 
 
 def note_log(path: str) -> None:
@@ -139,8 +147,9 @@ def _children() -> set[str]:
 
 
 def _process_began() -> float:
+    """Rounded up, so that what was written just before is not taken for the script's work."""
     with open("/proc/self/stat", "rb") as status:
-        ticks = int(status.read().rpartition(b")")[2].split()[19])
+        ticks = int(status.read().rpartition(b")")[2].split()[19]) + 1
     return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
 
 
@@ -160,6 +169,9 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
             _on_import(*details[:2])
         elif event.startswith("ctypes."):
             _on_foreign_function(caller)
+            if _files.is_observed and "libc.so" in str(getattr(details[0], "_name", "")):
+                # The C library's own handle would lead past the preloaded one.
+                details[0]._handle = sys.modules["ctypes"].CDLL(None)._handle
         elif event not in _PROGRAMS:
             for path, access in file_events.uses(event, details):
                 _on_use(path, access, event in ("os.rename", "os.remove"), caller)
@@ -194,12 +206,14 @@ def _driven_here() -> list[_native.Job]:
 
 
 def _is_scripts(frame: FrameType | None) -> bool:
-    """Whether `frame` works for the script, and not for an import or for Stencil itself."""
+    """Whether `frame` works for the script, and not for an import, a notebook or Stencil."""
+    is_notebooks = False
     while frame and not is_users_file(source := frame.f_code.co_filename):
         if source.startswith(_OWN_CODE) and source != file_events.__file__:
             return False
+        is_notebooks |= frame.f_globals.get("__name__") == "IPython.core.interactiveshell"
         frame = frame.f_back
-    return True
+    return frame is not None or not is_notebooks
 
 
 def _on_import(name: str, source: object) -> None:
