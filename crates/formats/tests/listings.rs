@@ -135,10 +135,14 @@ fn listing(all: &[Definition], is_root: impl Fn(&Definition) -> bool) -> String 
     while let Some(definition) = next.pop() {
         if found.insert(definition) {
             for word in mentions(&definition.text) {
-                // The replicated log knows nothing of the protocols, which have several of its names.
+                // The replicated log knows nothing of the protocol, nor the controller of the hosts'
+                // messages, though they share several names.
                 let is_known = |each: &&Definition| {
-                    definition.krate != "consensus"
-                        || !matches!(&*each.krate, "protocol" | "kernels")
+                    let pair = (&*definition.krate, &*each.krate);
+                    !matches!(
+                        pair,
+                        ("consensus", "protocol") | ("consensus" | "controller", "kernels")
+                    )
                 };
                 let named = all.iter().filter(|each| each.name == word).filter(is_known);
                 let is_local = named.clone().any(|each| each.file == definition.file);
