@@ -1,4 +1,4 @@
-"""The scripts of trials.py: python trial.py count RATE STEPS [OUTPUT], or python trial.py KERNEL STOP_FILE [STEPS]"""
+"""The scripts of trials.py: python trial.py count RATE STEPS [OUTPUT], python trial.py tally FOLDER STEPS, or python trial.py KERNEL STOP_FILE [STEPS]"""
 
 import os
 import sys
@@ -40,6 +40,20 @@ def count(job, x, rate, steps, path=None):
     print("result", *np.unique(x.fetch()))
 
 
+def carry(task, x, folder):
+    with open(f"{folder}/tally-{task.partition}", "r+") as file:
+        x[...] = total = int(file.read()) + 1
+        file.seek(0)
+        file.write(str(total))
+
+
+def tally(job, x, folder, steps):
+    for _ in job.steps(int(steps), stencil.State()):
+        job.launch(carry, stencil.TASK, write(x), folder)
+        time.sleep(0.04)
+    print("result", *np.unique(x.fetch()))
+
+
 def add_up(job, x, kernel, stop, steps=10**6):
     told, more = 0, [stencil.random(1)] * (kernel is draw)
     for _ in job.steps(int(steps)):
@@ -56,5 +70,7 @@ if __name__ == "__main__":
         field = job.grid((8, 8), (2, 2), dims=("lat", "lon")).field("x", dtype=np.int64)
         if sys.argv[1] == "count":
             count(job, field, *sys.argv[2:])
+        elif sys.argv[1] == "tally":
+            tally(job, field, *sys.argv[2:])
         else:
             add_up(job, field, {"gamble": gamble, "draw": draw, "crash": crash}[sys.argv[1]], *sys.argv[2:])

@@ -45,7 +45,7 @@ class Trials:
         self.lab, self.load, self.rng = lab, load, random.Random(f"trials {seed}")
 
     def run(self):
-        for trial in itertools.cycle([self.checks, self.strangers, self.branches, self.replay, self.draws, self.crash, self.branches]):
+        for trial in itertools.cycle([self.checks, self.strangers, self.tallies, self.branches, self.replay, self.draws, self.crash, self.branches]):
             wait_for(lambda: not self.load.is_held, PATIENCE_S)
             if self.load.is_ending:
                 return
@@ -128,6 +128,21 @@ class Trials:
             chunk.write_bytes(bytes([(data := chunk.read_bytes())[0] ^ 1]) + data[1:])
         code, result, said = self.finish(self.start(job := name + "-damaged", ["count", 1, steps], "--resume-from", damaged))
         self.note("resume from a damaged export", job, code, said, result, None if code else str(original[-1]), "damaged/")
+
+    def tallies(self, name):
+        """Tasks count their steps in files, and go on beyond an export, which is then resumed."""
+        for partition in range(4):
+            (self.folder / f"tally-{partition}").write_text("0")
+        driver = self.start(name, ["tally", self.folder, 10**6])
+        try:
+            export, iteration = self.export(name, 6)
+            self.reach(name, iteration + 5)
+        finally:
+            any(self.load.request("cancel", name, name) for _ in range(30))
+            self.finish(driver)
+        steps = iteration + 12
+        code, result, said = self.finish(self.start(job := name + "-resumed", ["tally", self.folder, steps], "--resume-from", export))
+        self.note("resume beside later files", job, code, said, result, None if code else str(steps), "tally-")
 
     def lose_worker(self, name, kernel):
         """The result is the field's sum less the sum of the values that the driver was told."""
