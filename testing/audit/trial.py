@@ -1,5 +1,6 @@
 """The scripts of trials.py: python trial.py count RATE STEPS [OUTPUT], python trial.py tally FOLDER STEPS, or python trial.py KERNEL STOP_FILE [STEPS]"""
 
+import functools
 import os
 import sys
 import time
@@ -49,7 +50,7 @@ def carry(task, x, folder):
 
 def tally(job, x, folder, steps):
     for _ in job.steps(int(steps), stencil.State()):
-        job.launch(carry, stencil.TASK, write(x), folder)
+        job.launch(functools.partial(carry, folder=folder), stencil.TASK, write(x))
         time.sleep(0.04)
     print("result", *np.unique(x.fetch()))
 

@@ -131,9 +131,10 @@ class Trials:
 
     def tallies(self, name):
         """Tasks count their steps in files, and go on beyond an export, which is then resumed."""
+        (files := self.lab.folder / "shared" / name).mkdir()
         for partition in range(4):
-            (self.folder / f"tally-{partition}").write_text("0")
-        driver = self.start(name, ["tally", self.folder, 10**6])
+            (files / f"tally-{partition}").write_text("0")
+        driver = self.start(name, ["tally", files, 10**6])
         try:
             export, iteration = self.export(name, 6)
             self.reach(name, iteration + 5)
@@ -141,7 +142,7 @@ class Trials:
             any(self.load.request("cancel", name, name) for _ in range(30))
             self.finish(driver)
         steps = iteration + 12
-        code, result, said = self.finish(self.start(job := name + "-resumed", ["tally", self.folder, steps], "--resume-from", export))
+        code, result, said = self.finish(self.start(job := name + "-resumed", ["tally", files, steps], "--resume-from", export))
         self.note("resume beside later files", job, code, said, result, None if code else str(steps), "tally-")
 
     def lose_worker(self, name, kernel):
