@@ -8,7 +8,7 @@ import sys
 import _kit as kit
 
 SCRIPT = """
-import time, stencil
+import os, signal, time, stencil
 
 def talk(u, task):
     time.sleep(0.05)
@@ -16,8 +16,12 @@ def talk(u, task):
 
 with stencil.Job() as job:
     u = job.grid((4,), (1,)).field("u")
-    for step in job.steps(200):
+    for step in job.steps(1000):
         job.launch(talk, stencil.write(u), stencil.TASK)
+        if step == 20:
+            total = u.sum()
+    float(total)
+    os.kill(os.getpid(), signal.SIGSTOP)
 """
 
 
@@ -28,18 +32,17 @@ def kill_leader(cluster):
 with kit.folder() as root, kit.Cluster(root) as cluster:
     kit.write("model.py", SCRIPT)
     driver = cluster.start("run", "model.py", "--name", "sea")
-    kit.wait_for(lambda: "step 50" in cluster("logs", "sea").stdout, what="step 50")
+    os.waitid(os.P_PID, driver.pid, os.WSTOPPED)
     kill_leader(cluster)
-    driver.send_signal(signal.SIGSTOP)
     kit.wait_for(lambda: "step" in cluster("logs", "sea").stdout, what="a new leader's first lines")
     if "--control" not in sys.argv:
         cluster("up")
         kill_leader(cluster)
     driver.send_signal(signal.SIGCONT)
-    said = "".join(driver.communicate(timeout=200))
+    said = "".join(driver.communicate(timeout=150))
     if driver.returncode != 0:
         kit.cannot(said)
-lost = 200 - len({*re.findall(r"step (\d+)", said)})
+lost = 1000 - len({*re.findall(r"step (\d+)", said)})
 kit.verdict(
-    bool(lost) * [f"{lost} of 200 lines never reached the driver"], "every line reached the driver"
+    bool(lost) * [f"{lost} of 1000 lines never reached the driver"], "every line reached the driver"
 )

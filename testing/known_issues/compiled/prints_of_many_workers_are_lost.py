@@ -13,7 +13,7 @@ def talk():
 
 with stencil.Job(balance=False) as job:
     job.grid((12,), (12,)).field("u")
-    for step in job.steps(4):
+    for step in job.steps(20):
         job.launch(talk)
         job.wait()
         time.sleep(2.5)
@@ -26,7 +26,7 @@ with kit.folder() as root, kit.Cluster(root, machines=12) as cluster:
     said = got.stdout + got.stderr
     if got.returncode != 0 or "cut short" in said:
         kit.cannot(said[-500:])
-lost = 4 * 12 * size - said.count("#")
+lost = 20 * 12 * size - said.count("#")
 kit.verdict(
     (lost > 0) * [f"{lost} bytes never reached the driver"], "everything reached the driver"
 )

@@ -1,14 +1,6 @@
-"""In this seed of the simulator, one machine of several has a lasting delay of 249 ms.
+"""One of five machines gets a delay of 240 ms, so that an iteration takes over 12 s."""
 
-A seed plays differently after a change to the system, so one that holds shows nothing.
-"""
+from _cargo import judge
 
-import re
-import subprocess
-import sys
-
-trace = subprocess.run(["target/debug/stencil-sim", "77996476"], capture_output=True, text=True)
-pattern = r"(?s)with round trips of.*Resumed[^\n]*too slow to hand over"
-is_broken = re.search(pattern, trace.stdout) is not None
-print("BROKEN: a slow network cost a rollback" if is_broken else "HELD: it cost none")
-sys.exit(is_broken)
+TEST = "a_machine_with_a_slow_network_costs_no_rollback_though_iterations_are_long"
+judge(TEST, "a slow network cost a rollback", "--test=sim")

@@ -15,7 +15,7 @@ def case():
         c.kill(*c.controllers)
         c.restore("c0", "c1")
         c.start("c0", "c1", *c.nodes)
-        lost = bool(until(lambda: c.status()["leader"], 15)) and not c.job("sea")
+        lost = bool(until(lambda: c.status()["leader"], 120)) and not c.job("sea")
         return not lost, "the accepted submission is gone" if lost else "it was kept, or the cluster waits"
 
 

@@ -1,4 +1,4 @@
-"""`stencil wait` is started while every controller is down, and that lasts for 80 s.
+"""`stencil wait` is started while every controller is down, and that lasts for up to 110 s.
 
 With --control, it is started first, and so has found its job when the outage begins.
 """
@@ -15,7 +15,7 @@ def case():
         if CONTROL:
             time.sleep(5)
             c.kill("c0", "c1", "c2")
-        time.sleep(80)
+        until(lambda: waiter.poll() is not None, 110)
         c.start("c0", "c1", "c2")
         if not c.advances("sea", 90):
             raise NoSetUp("the job did not go on")

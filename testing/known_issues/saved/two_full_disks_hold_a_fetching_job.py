@@ -21,10 +21,13 @@ def case():
         mount("-t", "tmpfs", "-o", "size=256k", "none", lab.store(machine))
     time.sleep(4)
     driver = lab.start(script("model.py", MODEL), "sea")
-    if driver.wait(30) is None:
-        at = lab.job("sea")["iteration"]
-        if driver.wait(70) is None and lab.job("sea")["iteration"] == at:
+    at, since = 0, time.monotonic()
+    while driver.wait(1) is None:
+        if (now := lab.job("sea").get("iteration", at)) > at:
+            at, since = now, time.monotonic()
+        if at and time.monotonic() > since + 70:
             return f"the job stood at iteration {at} of 200 for 70 s: {driver.text.splitlines()[-1]}"
+    need(driver.wait() == 0, driver.text)
 
 
 main(case)

@@ -12,6 +12,7 @@ pub mod fuzzing;
 mod hostile;
 mod input_files;
 mod jobs;
+mod known_issues;
 mod lifecycle;
 mod machine;
 mod memory;

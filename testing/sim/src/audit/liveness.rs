@@ -23,8 +23,10 @@ pub(super) struct Obligation {
     paused: Micros,
     paused_until: Micros,
     looked_at: Micros,
-    /// How often the simulator has made it start again. What that undoes still counts as computing.
-    pub forced_starts: u32,
+    /// The attempts for which the simulator has turned a leader's patch into a new start.
+    forced_proposals: BTreeSet<Attempt>,
+    /// How many attempts that has ended. What they had computed still counts as computing.
+    forced_starts: u32,
     /// The machines on which any look has found one of its partitions.
     tried: BTreeSet<MachineName>,
 }
@@ -67,17 +69,27 @@ impl World {
         }
     }
 
+    /// Notes a new start that was proposed in `attempt`, and has ended it. The leader answers for one
+    /// that it chose itself, as for a rollback (`journal/liveness-excuses.md`).
+    pub(super) fn note_new_start(&mut self, job: JobId, attempt: Attempt) {
+        let obligation = &mut self.audit.jobs[job.index()].obligation;
+        obligation.forced_starts += u32::from(obligation.forced_proposals.contains(&attempt));
+    }
+
+    /// Notes that the simulator has turned a patch that was proposed in `attempt` into a new start.
+    pub(crate) fn note_forced_proposal(&mut self, job: JobId, attempt: Attempt) {
+        self.audit.jobs[job.index()].obligation.forced_proposals.insert(attempt);
+    }
+
     /// How slow the machines are that this job has to use, if it has computed since `began`. A job
-    /// that may be balanced can use the quickest of its machines. If it has too few partitions for
-    /// them all, only those that have had one count, since only tasks show a machine's speed.
+    /// that may be balanced can use the quickest of its machines. Any other waits for the slowest
+    /// that has had one of its partitions.
     fn unavoidable_slowness(&self, job: &JobStatus, began: Micros) -> Option<u64> {
         let obligation = &self.audit.jobs[job.id.index()].obligation;
         let balances = self.jobs[&job.name].spec.balance;
-        let partitions: usize = job.workers.iter().map(|it| it.1 as usize).sum();
-        let can_try_all = balances && partitions >= job.workers.len();
         let is_used = |host: &Host| {
             let name = host.machine_name();
-            (can_try_all || obligation.tried.contains(&name))
+            (balances || obligation.tried.contains(&name))
                 && job.workers.iter().any(|it| it.0.machine == name)
         };
         let used = self.machines.iter().filter(|(host, _)| is_used(host));
@@ -129,31 +141,60 @@ impl World {
 #[cfg(test)]
 mod tests {
     use stencil_client::job_spec;
-    use stencil_protocol::client::JobSpec;
+    use stencil_protocol::client::{JobSpec, Request};
 
     use super::*;
-    use crate::{Setup, ring};
+    use crate::{START_AGAIN_SEEDS, Setup, ring};
 
-    /// No sound leader leaves a worker of such a job empty for long, so the status is doctored.
     #[test]
-    fn a_balanced_job_with_a_partition_for_each_worker_is_expected_to_find_the_quickest() {
-        let slowness = |balance, partitions| {
+    fn a_balanced_job_is_expected_to_find_its_quickest_machine() {
+        let slowness = |balance, at_home, elsewhere| {
             let small = Setup { machines: 2, workers_max: 1, task_time: SECOND, ..Setup::new(0) };
             let mut world = World::new(small);
             world.run_for(5 * SECOND);
             world.add_job(JobSpec { balance, ..job_spec("ring") }, ring(1, 100), false);
             world.run_calmly(10 * SECOND);
-            let mut job = world.status().jobs.swap_remove(0);
+            let job = world.status().jobs.swap_remove(0);
             assert_eq!(job.workers.len(), 2);
-            let (home, held) = job.workers.iter_mut().find(|it| it.1 > 0).expect("the job runs");
-            *held = partitions;
+            let (home, _) = job.workers.iter().find(|it| it.1 > 0).expect("the job runs");
             for host in world.machine_hosts() {
-                world.slow_down(host, if host.machine_name() == home.machine { 4 } else { 1 });
+                let is_home = host.machine_name() == home.machine;
+                world.slow_down(host, if is_home { at_home } else { elsewhere });
             }
             world.unavoidable_slowness(&job, 0)
         };
-        assert_eq!(slowness(true, 2), Some(1));
-        assert_eq!(slowness(true, 1), Some(4), "it has no partition to try the other with");
-        assert_eq!(slowness(false, 2), Some(4), "it may not move");
+        assert_eq!(slowness(true, 4, 1), Some(1));
+        assert_eq!(slowness(false, 4, 1), Some(4), "it may not move");
+        assert_eq!(slowness(false, 1, 4), Some(1), "an empty machine delays nothing");
+    }
+
+    /// Simulated partitions are too small for a leader to choose a new start, so the simulator is made
+    /// to forget that it chose these.
+    #[test]
+    fn work_that_a_leaders_own_new_start_undoes_is_a_stall() {
+        let mut world = World::new(Setup {
+            machines: 2,
+            workers_max: 1,
+            cores_max: 1,
+            task_time: 100 * MS,
+            think_time: 0,
+            has_hot_spots: false,
+            ..Setup::new(START_AGAIN_SEEDS)
+        });
+        world.run_for(5 * SECOND);
+        world.add_job(JobSpec { balance: false, ..job_spec("ring") }, ring(4, 700), false);
+        world.run_calmly(100 * SECOND);
+        for (drained, calm) in [(true, 80 * SECOND), (false, 300 * SECOND)] {
+            let machine = world.machine_hosts()[0].machine_name();
+            world.request(|key| Request::Drain { key, machine, drained });
+            let attempt = world.status().jobs[0].attempt;
+            assert!(world.run_until(10 * SECOND, |world| {
+                world.audit.jobs[0].obligation.forced_proposals.clear();
+                world.status().jobs[0].attempt > attempt
+            }));
+            world.run_calmly(calm);
+        }
+        let problems = world.conclude().problems;
+        assert!(problems.iter().any(|it| it.contains("stalled")), "{problems:?}");
     }
 }

@@ -9,7 +9,7 @@ mod liveness;
 use std::collections::BTreeMap;
 
 use stencil_checker::{Fact, JobFact};
-use stencil_controller::state::Op;
+use stencil_controller::state::{AttemptOp, Op};
 use stencil_controller::{Action, Command, ConnId, Controller, Outgoing};
 use stencil_model::Iteration;
 use stencil_protocol::client::{Reply, Request, RetryKey};
@@ -18,7 +18,7 @@ use stencil_protocol::{Assignment, Attempt, JobId};
 
 use self::input_monitor::InputMonitor;
 use crate::cluster::new_controller;
-use crate::{Host, Micros, Moment, Pid, START_AGAIN_SEEDS, World};
+use crate::{Host, Micros, Moment, Pid, World};
 
 pub(crate) struct Audit {
     pub input_monitor: InputMonitor,
@@ -159,6 +159,15 @@ impl World {
                     u32::from(before.iter().zip(&after).any(|(a, b)| a.epoch < b.epoch));
             }
             after.iter().skip(before.len()).for_each(|job| self.watch(job));
+        } else if let Op::Attempt { job, attempt, op: AttemptOp::StartAgain(_) } = command.op {
+            let current = |world: &mut Self| {
+                world.status().jobs.iter().find(|it| it.id == job).map(|it| it.attempt)
+            };
+            let before = current(self);
+            self.audit.observer.on_apply(command);
+            if current(self) > before {
+                self.note_new_start(job, attempt);
+            }
         } else {
             self.audit.observer.on_apply(command);
         }
@@ -216,11 +225,6 @@ impl World {
         job.next_event = event.index + 1;
         job.work.note_event(&event);
         job.has_ended |= matches!(event.kind, EventKind::Finished | EventKind::Failed { .. });
-        if self.setup.seed >= START_AGAIN_SEEDS
-            && matches!(&event.kind, EventKind::Patched { reason, .. } if reason.contains("starts again"))
-        {
-            job.obligation.forced_starts += 1;
-        }
         let label = job_label(&job.name, id);
         self.trace(
             Pid(0),

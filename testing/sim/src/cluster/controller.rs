@@ -152,10 +152,11 @@ impl World {
                     *drained |= self.now < self.forced_drains_at;
                 }
                 if self.setup.seed >= START_AGAIN_SEEDS
-                    && let Op::Attempt { op, .. } = &mut command.op
+                    && let Op::Attempt { job, attempt, op } = &mut command.op
                     && let AttemptOp::Patch(patch) = op
                 {
                     *op = AttemptOp::StartAgain(patch.clone());
+                    self.note_forced_proposal(*job, *attempt);
                 }
                 self.propose(pid, term, &command);
             }

@@ -24,27 +24,28 @@ fn fails_with(words: &str, world: World) -> bool {
     !problems.is_empty()
 }
 
+/// Whether a job of one partition is late, once the machine that holds it is four times slower.
+fn is_late_on_a_slow_machine(iterations: u64, balance: bool) -> bool {
+    let mut world = World::new(Setup { task_time: SECOND, cores_max: 1, ..setup(0, 2) });
+    world.run_for(2 * SECOND);
+    world.add_job(JobSpec { balance, ..spec(NAME) }, ring(1, iterations), false);
+    world.run_calmly(2 * SECOND);
+    let host = home(&mut world);
+    world.slow_down(host, 4);
+    fails_with("never came to rest", world)
+}
+
 #[test]
-fn a_job_is_not_expected_to_know_that_a_machine_which_it_never_used_is_quicker() {
-    let is_late = |iterations, has_used_both| {
-        let mut world = World::new(Setup { task_time: SECOND, cores_max: 1, ..setup(0, 2) });
-        world.run_for(2 * SECOND);
-        world.add_job(JobSpec { balance: true, ..spec(NAME) }, ring(1, iterations), false);
-        world.run_calmly(2 * SECOND);
-        if has_used_both {
-            let first = home(&mut world);
-            for drained in [true, false] {
-                drain(&mut world, first, drained);
-                world.run_calmly(20 * SECOND);
-            }
-        }
-        let host = home(&mut world);
-        world.slow_down(host, 4);
-        fails_with("never came to rest", world)
-    };
-    assert!(!is_late(500, false));
-    assert!(is_late(1300, false), "it would be late on a healthy machine too");
-    assert!(is_late(500, true), "it has been on the quick one");
+fn only_a_job_that_may_not_move_is_excused_for_a_slow_machine_beside_a_quick_one() {
+    assert!(!is_late_on_a_slow_machine(500, false));
+    assert!(is_late_on_a_slow_machine(1300, false), "it would be late on a healthy machine too");
+    assert!(is_late_on_a_slow_machine(500, true), "the other machine is quicker");
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_job_with_one_partition_leaves_a_slow_machine_for_an_empty_one() {
+    assert!(!is_late_on_a_slow_machine(500, true), "it stayed on the slow machine");
 }
 
 /// Two machines save nothing, so the job is set back twice before it has made up 100 s of work.

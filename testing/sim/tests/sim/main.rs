@@ -1,5 +1,6 @@
 //! The simulator's tests: random seeds, named scenarios, costs, and bugs that seeds once found.
 
+mod caps;
 mod commit_rules;
 mod costs;
 mod excuses;

@@ -3,7 +3,7 @@
 use stencil_model::Statement;
 use stencil_programs::Call;
 use stencil_protocol::client::Request;
-use stencil_sim::{Micros, Mishap, ring_of_several_kernels};
+use stencil_sim::{Micros, Mishap, START_AGAIN_SEEDS, ring_of_several_kernels};
 
 use crate::*;
 
@@ -1010,4 +1010,45 @@ fn a_replay_that_is_well_under_way_gives_up_on_a_slow_network_in_time() {
     assert!(within(&mut world, 50 * SECOND, |world| !has_work(world, host)));
     assert!(within(&mut world, 30 * SECOND, |world| world.status().jobs[0].iteration > reached));
     conclude(world);
+}
+
+/// Each iteration has a hundred exchanges, so at the slow network's pace it takes over 12 s.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_machine_with_a_slow_network_costs_no_rollback_though_iterations_are_long() {
+    let mut world = World::new(Setup { cores_max: 1, ..setup(0, 5) });
+    world.run_for(2 * SECOND);
+    let (mut calls, mut blocks) = (ring(10, 3000), 0);
+    for call in &mut calls {
+        if let Call::Issue(Statement::Block(block)) = call {
+            blocks += 1;
+            block.ends_iteration = blocks % 100 == 0;
+        }
+    }
+    world.add_job(spec(NAME), calls, false);
+    wait_for_task(&mut world, 5);
+    let host = world.machine_hosts()[0];
+    world.slow_network(host, 240 * MS);
+    assert!(within(&mut world, 900 * SECOND, |world| !has_work(world, host)));
+    let rollback = world.events(JOB).into_iter().find(|event| is_resumed(&event.kind));
+    assert!(rollback.is_none(), "{rollback:?}");
+}
+
+/// The simulator forces the new start, which a leader chooses only for larger partitions.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_job_that_starts_again_on_a_slow_network_commits_within_the_bound() {
+    let problems = |seed| {
+        let mut world = World::new(Setup { task_time: 5 * MS, cores_max: 1, ..setup(seed, 1) });
+        world.run_for(2 * SECOND);
+        world.add_job(JobSpec { balance: true, ..spec(NAME) }, ring(4, 3000), false);
+        wait_for_task(&mut world, 500);
+        let hosts = [world.machine_hosts()[0], world.add_machine()];
+        hosts.into_iter().for_each(|host| world.slow_network(host, 157 * MS));
+        world.run_calmly(200 * SECOND);
+        world.conclude().problems
+    };
+    assert!(problems(0).is_empty(), "a plain patch fails too");
+    let problems = problems(START_AGAIN_SEEDS);
+    assert!(problems.is_empty(), "{problems:?}");
 }

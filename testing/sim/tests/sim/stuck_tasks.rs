@@ -192,3 +192,55 @@ fn a_step_that_is_long_on_all_workers_but_one_is_left_alone() {
     assert_eq!(rollbacks(&world), 0);
     conclude(world);
 }
+
+/// Lets the tasks that have stuck run normally next time, and expects the job to pass `iteration`.
+fn expect_to_pass_within_the_bound(mut world: World, iteration: u64) {
+    world.run_for(4 * SECOND);
+    stick(&mut world, 0, 1);
+    world.run_for(90 * SECOND);
+    assert!(world.status().jobs[0].iteration > Iteration(iteration), "no commit for 90 s");
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_task_that_sticks_in_its_first_launch_keeps_the_bound() {
+    let mut world = started(0);
+    stick(&mut world, 1, 1);
+    wait_for_task(&mut world, 0);
+    expect_to_pass_within_the_bound(world, 0);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_task_that_sticks_in_its_second_launch_keeps_the_bound() {
+    // The third kernel has the iterations 2, 5 and so on.
+    let mut world = started_with(0, ring_of_several_kernels(3, 20, 150));
+    wait_for_task(&mut world, 3);
+    stick(&mut world, 1, 5);
+    wait_for_task(&mut world, 5);
+    expect_to_pass_within_the_bound(world, 5);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn tasks_that_stick_on_most_workers_keep_the_bound() {
+    let mut world = started(0);
+    wait_for_task(&mut world, 30);
+    stick(&mut world, 16, 50);
+    wait_for_task(&mut world, 50);
+    expect_to_pass_within_the_bound(world, 50);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_task_that_sticks_after_a_rollback_keeps_the_bound_though_a_set_up_was_slow() {
+    let mut world = started_with(0, ring_of_several_kernels(2, 20, 150));
+    world.afflict_tasks(Mishap::Long { partitions: 1, every: Iteration(1000), time: 40 * SECOND });
+    world.run_for(40 * SECOND);
+    wait_for_task(&mut world, 30);
+    kill_a_worker(&mut world);
+    wait_for_event(&mut world, is_resumed);
+    stick(&mut world, 1, 1);
+    let reached = world.status().jobs[0].iteration;
+    expect_to_pass_within_the_bound(world, reached.0);
+}

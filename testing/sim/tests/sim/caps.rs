@@ -1,0 +1,46 @@
+//! Jobs with a cap on lost work, where it is hard to keep both the cap and the bound on stalls.
+
+use stencil_sim::Mishap;
+
+use crate::*;
+
+/// A grant may happen to end between the two long steps, so they begin at several places.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_failure_undoes_no_more_than_the_cap_after_steps_slow_down() {
+    for quick in [500, 510, 520] {
+        let mut world = World::new(Setup { cores_max: 1, ..setup(0, 4) });
+        world.run_for(2 * SECOND);
+        let spec = JobSpec { work_lost_max_ms: Some(5_000), ..job_spec(NAME) };
+        world.add_job(spec, ring(1, 1000), false);
+        let worker = wait_for_task(&mut world, quick - 1);
+        world.afflict_tasks(Mishap::Long { partitions: 1, every: Iteration(1), time: 4 * SECOND });
+        wait_for_task(&mut world, quick + 1);
+        world.run_for(3 * SECOND);
+        world.kill(worker);
+        let resumed = wait_for_event(&mut world, is_resumed);
+        assert!(resumed.iteration > Iteration(quick), "one failure undid 7 s, with a cap of 5 s");
+    }
+}
+
+/// The holder has no rank. It keeps returning, but too briefly to read its pages of the record again.
+#[test]
+#[ignore = "a known issue, which testing/known_issues runs"]
+fn a_capped_job_commits_within_the_bound_while_a_holders_link_to_the_leader_flaps() {
+    for (rhythm_ms, delay_ms) in [([5000, 500], 100), ([4000, 1000], 100), ([3200, 100], 20)] {
+        let slow = Setup { task_time: 50 * MS, cores_max: 1, sync_time: 20 * MS, ..setup(0, 4) };
+        let mut world = World::new(slow);
+        world.run_for(2 * SECOND);
+        let spec = JobSpec { work_lost_max_ms: Some(2_000), workers: Some(3), ..job_spec(NAME) };
+        world.add_job(JobSpec { record_page_bytes: 512, ..spec }, ring(6, 2000), false);
+        world.run_for(20 * SECOND);
+        let workers = world.status().jobs.swap_remove(0).workers;
+        let is_idle = |host: &Host| workers.iter().all(|it| it.0.machine != host.machine_name());
+        let idle = world.machine_hosts().into_iter().find(is_idle).unwrap();
+        world.slow_network(idle, delay_ms * MS);
+        world.flicker(idle, vec![leader_host(&world)], rhythm_ms.map(|ms| ms * MS), 150 * SECOND);
+        world.run_calmly(150 * SECOND);
+        let problems = world.conclude().problems;
+        assert!(problems.is_empty(), "{rhythm_ms:?}: {problems:?}");
+    }
+}
