@@ -21,6 +21,7 @@ from stencil._capture.guards import copy_of
 from stencil._capture.interrupts import WeakKeys
 from stencil._capture.origin import is_listed, is_users
 from stencil._capture.table import Table
+from stencil._lints.block_syntax import global_names
 from stencil.values import Vector
 
 GLOBAL = "global"
@@ -44,18 +45,19 @@ class Reach:
         """`words` are the block's own. `identify` describes an object of Stencil's."""
         self._words, self._identify = {*words}, identify
         self._imports: list[str] | None = None
-        self._has_met_a_module = False
+        self._partial: list[tuple[dict[str, Any], int]] = []
+        """The variables of each installed module in the latest table, and how many it shows."""
         self.copies: list[_native.Memory] = []
         """While these live, the next table need not read the same large arrays again."""
 
     def table(self, variables: Mapping[str, Any]) -> Table:
         """That of these variables, and of the state that any code can reach."""
         while True:
-            count = len(self._words)
+            self._partial.clear()
             imports = self._named_modules() if self._imports is None else self._imports
             roots = {f"sys.modules[{it!r}]": sys.modules.get(it) for it in imports}
             table = Table({**variables, **roots, **_surroundings()}, self._describe)
-            is_whole = count == len(self._words) or not self._has_met_a_module
+            is_whole = all(len(self._words & it.keys()) == shown for it, shown in self._partial)
             if self._imports is not None or (is_whole and imports == self._named_modules()):
                 self._imports = imports
                 return table
@@ -97,10 +99,11 @@ class Reach:
     def _function(self, function: FunctionType) -> Description:
         space = function.__globals__
         own, children = descriptions.describe(function)
-        if not is_listed(module := space.get("__name__")):
-            names = code_names.names(function.__code__)
-            self._words.update(names.words if self._imports is None else ())
-            named = (((GLOBAL, it), space[it]) for it in names.globals if it in space)
+        module, code = space.get("__name__"), function.__code__
+        # `dataclasses` writes methods that have the class's module, but use none of its variables.
+        if not (is_listed(module) or code.co_qualname.startswith("__create_fn__.")):
+            self._words.update(code_names.names(code).words if self._imports is None else ())
+            named = (((GLOBAL, it), space[it]) for it in global_names(code) if it in space)
             children = [*children, *named]
         declared = {(it, name) for at, name in scratch.variables if at == module for it in OUTER}
         return Description(own, [it for it in children if it[0] not in declared])
@@ -109,8 +112,8 @@ class Reach:
         space = descriptions.namespace(module)
         name = space.get("__name__")
         if not is_users(module):
-            self._has_met_a_module = True
-            space = {it: space[it] for it in self._words & space.keys()}
+            self._partial.append((space, len(shown := self._words & space.keys())))
+            space = {it: space[it] for it in shown}
         if is_listed(name):
             kinds = (*ATOMS, ModuleType)
             space = {key: it for key, it in space.items() if type(it) in kinds}
