@@ -31,7 +31,7 @@ def case():
         if not CONTROL:
             (c.root / "slow").touch()
         c.start(joiner)
-        need((c.data_of(joiner) / "log.redb").exists, 60, "the joiner to start")
+        need(lambda: any(c.data_of(joiner).rglob("log.redb")), 60, "the joiner to start")
         time.sleep(15)
         c.kill(*voters, *list(c.nodes)[1:])
         (c.root / "slow").unlink(missing_ok=True)
