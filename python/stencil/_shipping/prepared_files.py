@@ -1,7 +1,7 @@
 """The files that a script writes in its set-up, and changes in its resumable loop.
 
 A driver that is run again writes their first contents once more, and may then skip steps. So a
-restart point holds the files that those steps have replaced, and none is made if they are too large.
+restart point holds the files that those steps have replaced, and none is made if they are large.
 Of a log, to which steps have only added, it holds the length.
 """
 
@@ -64,7 +64,7 @@ class PreparedFiles:
         """Why a driver that skipped the steps so far would find other files than this one."""
         for path, first in self._first.items():
             now = _status(path)
-            if self._job.is_changed_by_tasks(path):
+            if files.is_in_output(path) or self._job.is_changed_by_tasks(path):
                 self._replaced.discard(path)
             elif not now or path in self._replaced or self._is_replaced(path, now):
                 self._replaced.add(path)
