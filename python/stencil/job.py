@@ -87,6 +87,11 @@ class Job(JobCore):
             raise BadInput(
                 "`work_lost_max`, `checkpoint_every` and `driver_grace` cannot be negative"
             )
+        for earlier in unfinished.jobs():
+            if earlier._is_held:
+                earlier.finish()
+        self._is_held = False
+        """Whether it stays open until the script ends, since no disk would take what it fetched."""
         named = naming.name_job(name, reference)
         self.name = named.name
         """What the cluster calls it."""
@@ -449,6 +454,9 @@ class Job(JobCore):
             self._flush_outputs()
             for output in self._outputs:
                 output._finish()
+            if not (self._is_held or self._native.store_answers()):
+                self._is_held = True
+                return self._native.wait()
             self._native.finish()
         except BaseException as error:
             self._leave(error)

@@ -23,9 +23,9 @@ def die():
         job.wait()
         os._exit(9)
 
-def begin(tiles=1):
+def begin(tiles=1, **options):
     global job
-    job = stencil.Job(os.environ["NAME"], workers=1)
+    job = stencil.Job(os.environ["NAME"], workers=1, **options)
     return job.grid((4,), (tiles,)).field("u")
 """
 
@@ -282,3 +282,168 @@ def test_a_script_that_is_killed_after_its_job_keeps_the_output_and_ends(drive, 
     assert (tmp_path / "results").read_text() == "[7. 7.]\n"
     assert [*tmp_path.glob("out/u/c/*")]
     subprocess.run(["diff", "-r", "out/u", "killed/u"], cwd=tmp_path, check=True)
+
+
+SKIPS = """
+%s
+u = begin()
+for step in job.steps(6, stencil.State()):
+    job.launch(lambda u: None, u)
+    job.wait()
+    if step == 1:
+        %s
+    if step == 3:
+        die()
+print(open("now").read())
+"""
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+@pytest.mark.parametrize("link", ["symlink", "link"])
+def test_a_restart_point_does_not_write_through_a_link(drive, tmp_path, how, link):
+    point = f'os.{link}("%s", "next"); os.replace("next", "now")'
+    script = SKIPS % (point % "winter", point % "summer")
+    for season in "winter", "summer":
+        (tmp_path / season).write_text(season)
+    drive(how, script, "die", code=9)
+    assert drive(how, script)[0] == "summer"
+    assert (tmp_path / "winter").read_text() == "winter"
+    assert (tmp_path / "now").is_symlink() == (link == "symlink")
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+@pytest.mark.parametrize("change", ['open("now", "w").write("warm")', 'os.remove("now")'])
+def test_it_leaves_alone_a_file_that_the_set_up_has_not_reset(drive, tmp_path, how, change):
+    script = SKIPS % ('os.path.exists("now") or open("now", "w").write("cold")', change)
+    drive(how, script, "die", code=9)
+    (tmp_path / "now").write_text("edited")
+    assert drive(how, script)[0] == "edited"
+
+
+def test_it_keeps_a_copy_of_one_that_the_set_up_has_written_otherwise(drive, tmp_path):
+    script = SKIPS % ('os.system(f"echo {len(sys.argv)} >now")', 'os.system("echo warm >now")')
+    drive("python", script, "die", code=9)
+    assert "with `stencil run`" in drive("python", script, code=1)[1]
+    assert (tmp_path / "now").read_text() == "1\n"
+    assert drive("run", script)[0] == "warm"
+    assert [it.read_text() for it in tmp_path.glob(".stencil-replaced-*")] == ["1\n"]
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+def test_no_step_is_skipped_that_changes_a_file_which_stays_open(drive, how):
+    script = """
+    import netCDF4
+
+    file = stencil.scratch(netCDF4.Dataset("series.nc", "w"))
+    file.createDimension("time")
+    file.createVariable("x", "i4", "time")
+    file.sync()
+    begin()
+    for step in job.steps(5, stencil.State()):
+        file["x"][step] = step
+        file.sync()
+        if step == 3:
+            die()
+    file.close()
+    print(*netCDF4.Dataset("series.nc")["x"][:])
+    """
+    assert "while it is open" in drive(how, script, "die", code=9)[1]
+    assert drive(how, script)[0] == "0 1 2 3 4"
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+@pytest.mark.parametrize("place", ["before", "1", "3"])
+def test_a_rerun_does_not_count_twice_in_a_file(drive, tmp_path, how, place):
+    script = """
+    def count(place):
+        if place in sys.argv:
+            number = 0 if is_mended else int(open("count").read())
+            open("count", "w").write(str(number + 1))
+
+    count("before")
+    u = begin()
+    for step in job.steps(5):
+        job.launch(lambda u: None, u)
+        count(str(step))
+        if step == 3:
+            die()
+    print(open("count").read())
+    """
+    (tmp_path / "count").write_text("0")
+    drive(how, script, place, "die", code=9)
+    errors = drive(how, script, place, code=1 + 2 * (how == "run"))[1]
+    assert "count`, which its earlier run read" in errors
+    assert place == "before" or (tmp_path / "count").read_text() == "1"
+    assert drive(how, script, place, "mended")[0] == "1"
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+@pytest.mark.parametrize("state", ["None", "stencil.State()"])
+def test_it_may_read_a_cache_or_a_file_that_it_resets_or_leaves_alike(drive, tmp_path, how, state):
+    script = f"""
+    os.path.exists("cache.npy") or np.save("cache.npy", 2)
+    rate, settings = int(np.load("cache.npy")), open("settings").read()
+    open("settings", "w").write(settings.upper())
+    open("count", "w").write("0")
+    u = begin()
+    for step in job.steps(5, {state}):
+        job.launch(lambda u: None, u)
+        np.savetxt("count", [np.loadtxt("count") + rate], "%d")
+        if step == 3:
+            die()
+    print(open("count").read())
+    """
+    (tmp_path / "settings").write_text("FAST")
+    drive(how, script, "die", code=9)
+    assert drive(how, script)[0] == "10"
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+def test_it_may_not_read_a_later_file_of_tasks_before_its_job(drive, tmp_path, how):
+    script = """
+    first = 0 if is_mended else int(np.loadtxt("now"))
+    begin()
+    job.launch(lambda: np.savetxt("now", [7]))
+    die()
+    print(first)
+    """
+    (tmp_path / "now").write_text("0")
+    drive(how, script, "die", code=9)
+    assert "now`, which later steps" in drive(how, script, code=1 + 2 * (how == "run"))[1]
+    assert drive(how, script, "mended")[0] == "0"
+
+
+def test_compiled_code_that_takes_no_path_costs_nothing(drive, cluster, tmp_path):
+    script = """
+    print(ctypes.CDLL("./twice.so").twice(1))
+    u = begin(checkpoint_every=1e6)
+    for step in job.steps(4):
+        job.launch(lambda u, step: np.save("dump.npy", step) if step else None, u, step)
+        job.wait()
+    print(np.load("dump.npy"))
+    """
+    (tmp_path / "twice.c").write_text("int twice(int x) { return 2 * x; }")
+    subprocess.run(["cc", "-shared", "twice.c", "-o", "twice.so"], cwd=tmp_path, check=True)
+    assert drive("python", script)[0] == "2\n3"
+    assert not cluster.events(tmp_path.name, "checkpoint_saved")
+
+
+@pytest.mark.parametrize("end", ["u.fetch()[0]", "float(u.max())"])
+def test_other_captured_data_is_refused_at_the_wait_that_follows(drive, end):
+    script = f"""
+    def add(u):
+        u += rate[0]
+
+    u, rate = begin(), np.ones(100)
+    job.launch(add, write(u))
+    rate = np.full(100, float(sys.argv[1]))
+    job.launch(add, write(u))
+    job.wait()
+    print("passed")
+    die()
+    print({end})
+    """
+    drive("run", script, "2", "die", code=9)
+    out, errors = drive("run", script, "3", code=3)
+    assert not out and "`rate` in the kernel `add`" in errors
+    assert drive("run", script, "2")[0] == "passed\n3.0"

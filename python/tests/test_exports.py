@@ -504,16 +504,17 @@ eval(compile(code, f"{os.path.dirname(os.__file__)}/site-packages/tidy.py", "eva
         f"{AS_A_PACKAGE}(['rm', '-rf', out])",
         f"{AS_A_PACKAGE}(f'rm -rf {{out}}/*', shell=True)",
         "os.path.exists(out) and os.rename(out, f'{out}.old')",
-        "os.path.exists(log) and open(log, 'w').close()",
+        "open(log, 'w').close()",
+        "os.path.exists(out) and open(f'{out}/zarr.json', 'w').close()",
     ],
 )
 def test_a_script_that_is_run_again_after_its_job_cannot_clear_away_its_files(
     cluster, name, tmp_path, start
 ):
-    setting = f"import os, shutil\nout = {str(tmp_path / 'out')!r}\nlog = out + '/zarr.json'"
+    setting = f"import os, shutil\nout, log = {str(tmp_path / 'out')!r}, {str(tmp_path / 'runs')!r}"
     Path("model.py").write_text(f"{setting}\n{start}{EPILOGUE}")
     line = "submit", "model.py", "--name", name, "--wait", "--", tmp_path, 1, "declared"
-    raises = start.startswith("os.path")
+    raises = start.startswith(("os.path", "open"))
     assert ("may not remove or overwrite" in cluster.run(*line, code=int(raises))[1]) == raises
     assert Path("runs").read_text() == "21.0 6.0\n" * (1 if raises else 2)
     assert xarray.open_zarr("out", chunks=None).u.values[:, 0, 0].tolist() == [*range(1, 7)]

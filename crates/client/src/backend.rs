@@ -48,6 +48,11 @@ pub trait Backend: Send {
         None
     }
 
+    /// See [`Job::store_answers`](crate::Job::store_answers).
+    fn store_answers(&mut self) -> Result<bool> {
+        Ok(true)
+    }
+
     /// Waits until `is_done` holds of that session, if there is one.
     fn wait_until(&mut self, _is_done: fn(&mut Session) -> bool) -> Result<()> {
         Ok(())

@@ -1,10 +1,12 @@
 //! The files that a driver's process uses, as the preloaded library or Python's own hooks show them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use pyo3::prelude::*;
+use stencil_client::protocol::client::{ResultKind, Results};
 use stencil_client::{self as client, FileAccess, FileTools, FileWatch};
 use stencil_model::files::Version;
 use stencil_paths::{Access, Answer, Call, Observer, Versions, is_exempt, resolve, set_paused};
@@ -13,6 +15,10 @@ use crate::convert::{BadInput, blocking};
 
 /// So many of the paths that the process has changed last are remembered.
 const CHANGES_MAX: usize = 1024;
+/// And so many of the files that it has read first.
+const READS_MAX: usize = 1 << 16;
+/// A larger file is not hashed as the script reads it, so any rewrite counts as a change.
+const COMPARED_BYTES_MAX: u64 = 1 << 20;
 
 static VERSIONS: LazyLock<Versions> = LazyLock::new(Versions::default);
 
@@ -45,29 +51,94 @@ struct Uses {
     /// Protects the results of the job that the script has yet to open.
     before_job: Arc<FileWatch>,
     jobs: Vec<Weak<FileWatch>>,
-    /// Each has whether a file there was destroyed.
-    changes: VecDeque<(String, bool)>,
+    /// The results of a job that had finished before this run, until the script has finished it again.
+    /// Nothing recorded what the earlier run wrote after that, so any other file may be a result too.
+    finished: Option<Results>,
+    has_opened_protected_job: bool,
+    changes: VecDeque<(String, Change)>,
+    reads: BTreeMap<String, Read>,
     /// The folders whose next listing is no use of the script's, such as that by an import.
     excused: BTreeSet<String>,
     has_explained: bool,
 }
 
+/// What the process has done to a path.
+#[derive(Clone, Copy, Default)]
+struct Change {
+    /// Whether it has destroyed a file there.
+    is_lost: bool,
+    /// Whether it has made or replaced that, and not only added to an older one or updated it.
+    is_made: bool,
+}
+
+/// What the process found when it first read a file.
+struct Read {
+    version: Option<Version>,
+    /// When the file had last changed, in milliseconds since 1970, unless the process had made it.
+    inherited_ms: Option<u64>,
+    is_overwritten: bool,
+}
+
 impl Uses {
+    fn has_made(&self, path: &str) -> bool {
+        self.changes.iter().rev().any(|(it, change)| change.is_made && it == path)
+    }
+
+    /// Whether the script may have written what is at `path` after its job had finished.
+    fn may_follow_job(&self, path: &str) -> bool {
+        let Some(results) = &self.finished else { return false };
+        let is_new =
+            |(it, change): &(String, Change)| change.is_made && Path::new(path).starts_with(it);
+        let is_as_left = |it| (TOOLS.version)(path).map(ResultKind::Rewritten).as_ref() == Some(it);
+        !(self.changes.iter().any(is_new)
+            || self.jobs.iter().filter_map(Weak::upgrade).any(|it| it.is_in_output(path))
+            || results.get(path).is_some_and(is_as_left))
+    }
+
+    fn note_read(&mut self, path: &str) {
+        if self.reads.len() < READS_MAX
+            && !self.reads.contains_key(path)
+            && let Some(status) = std::fs::metadata(path).ok().filter(|it| it.is_file())
+        {
+            let version =
+                (status.len() <= COMPARED_BYTES_MAX).then(|| (TOOLS.version)(path)).flatten();
+            let changed_ms = status.ctime() * 1000 + status.ctime_nsec() / 1_000_000;
+            let inherited_ms = (!self.has_made(path)).then_some(changed_ms as u64);
+            self.reads.insert(path.into(), Read { version, inherited_ms, is_overwritten: false });
+        }
+    }
+
     fn is_denied(&self, path: &str, access: FileAccess) -> bool {
         let mut watches =
             self.jobs.iter().filter_map(Weak::upgrade).chain([self.before_job.clone()]);
         matches!(access, FileAccess::Update | FileAccess::Replace | FileAccess::Remove)
-            && watches.any(|watch| watch.protects(path))
+            && (watches.any(|watch| watch.protects(path))
+                || access != FileAccess::Update && self.may_follow_job(path))
             && exists(path)
     }
 
     fn note(&mut self, path: &str, access: FileAccess) {
+        if access == FileAccess::Read {
+            self.note_read(path);
+        } else if let Some(read) =
+            self.reads.get_mut(path).filter(|_| access == FileAccess::Replace)
+        {
+            // Only the first replacement is known to be of the version that was read.
+            let found = read.version.filter(|_| !read.is_overwritten);
+            read.is_overwritten = true;
+            self.jobs
+                .iter()
+                .filter_map(Weak::upgrade)
+                .for_each(|it| it.note_overwritten(path, found));
+        }
         self.jobs.retain(|it| it.upgrade().inspect(|watch| watch.note(path, access)).is_some());
         if access >= FileAccess::Update {
             let earlier = self.changes.iter().rposition(|(it, _)| it == path);
-            let was_lost = earlier.and_then(|at| self.changes.remove(at)).is_some_and(|it| it.1);
-            let is_lost = was_lost || access >= FileAccess::Replace && exists(path);
-            self.changes.push_back((path.into(), is_lost));
+            let (_, mut change) =
+                earlier.and_then(|at| self.changes.remove(at)).unwrap_or_default();
+            change.is_lost |= access >= FileAccess::Replace && exists(path);
+            change.is_made = change.is_made || access >= FileAccess::Replace || !exists(path);
+            self.changes.push_back((path.into(), change));
             self.changes.drain(..self.changes.len().saturating_sub(CHANGES_MAX));
         }
     }
@@ -137,8 +208,20 @@ impl Files {
         let mut uses = self.shared.lock();
         uses.jobs.push(Arc::downgrade(watch));
         if was_protected {
-            uses.before_job = Arc::default();
+            (uses.before_job, uses.has_opened_protected_job) = (Arc::default(), true);
         }
+        for (path, read) in uses.reads.iter().filter(|it| it.1.is_overwritten) {
+            watch.note_overwritten(path, read.version);
+        }
+    }
+
+    /// The files that the process has read and had not made, and those that it has made.
+    pub fn earlier_uses(&self, unobserved_since_ms: Option<u64>) -> (Vec<String>, Vec<String>) {
+        let uses = self.shared.lock();
+        let is_older = |time_ms| unobserved_since_ms.is_none_or(|since_ms| time_ms <= since_ms);
+        let read = uses.reads.iter().filter(|it| it.1.inherited_ms.is_some_and(is_older));
+        let made = uses.changes.iter().filter(|it| it.1.is_made);
+        (read.map(|it| it.0.clone()).collect(), made.map(|it| it.0.clone()).collect())
     }
 }
 
@@ -197,7 +280,9 @@ impl Files {
             cluster.with_interrupt(crate::convert::on_signal()).results(name, is_repeated)
         };
         let results = blocking(ask)?;
-        self.shared.lock().before_job.protect(results);
+        let mut uses = self.shared.lock();
+        uses.finished = is_repeated.then(|| results.clone());
+        uses.before_job.protect(results);
         Ok(())
     }
 
@@ -214,10 +299,11 @@ impl Files {
 
     /// Tells the open jobs that the script has code which only the library could have observed.
     fn note_unheard_code(&self) {
-        if !self.is_observed() {
-            let uses = self.shared.lock();
-            uses.jobs.iter().filter_map(Weak::upgrade).for_each(|it| it.note_unobserved_code());
-        }
+        let (uses, is_observed) = (self.shared.lock(), self.is_observed());
+        uses.jobs
+            .iter()
+            .filter_map(Weak::upgrade)
+            .for_each(|it| it.note_compiled_code(is_observed));
     }
 
     fn excuse_listing(&self, folder: String) {
@@ -226,11 +312,21 @@ impl Files {
 
     /// The paths that the process has changed last, each with whether it has destroyed a file there.
     fn changes(&self) -> Vec<(String, bool)> {
-        self.shared.lock().changes.clone().into()
+        self.shared.lock().changes.iter().map(|(path, it)| (path.clone(), it.is_lost)).collect()
     }
 
-    /// Keeps the next job from being refused for what was destroyed before now.
+    /// Whether the process has made or replaced one of those.
+    fn has_made(&self, path: &str) -> bool {
+        self.shared.lock().has_made(path)
+    }
+
+    /// Keeps the next job from being refused for what was destroyed or read before now.
     fn forget_losses(&self) {
-        self.shared.lock().changes.iter_mut().for_each(|(_, is_lost)| *is_lost = false);
+        let mut uses = self.shared.lock();
+        uses.changes.iter_mut().for_each(|(_, change)| change.is_lost = false);
+        uses.reads.clear();
+        if uses.has_opened_protected_job {
+            uses.finished = None;
+        }
     }
 }

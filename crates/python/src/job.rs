@@ -646,7 +646,8 @@ impl Job {
         let watch =
             self.call(|job| job.watch_files(files::TOOLS, &changed, unobserved_since_ms))?;
         files.add_job(&watch, was_protected);
-        Ok(())
+        let (read, made) = files.earlier_uses(unobserved_since_ms);
+        self.call(|job| job.check_earlier_uses(&read, made))
     }
 
     fn note_restorable(&self, path: String) -> PyResult<()> {
@@ -673,6 +674,10 @@ impl Job {
 
     fn refuse(&self, why: String) -> PyResult<()> {
         self.call(|job| job.refuse(why))
+    }
+
+    fn store_answers(&self) -> PyResult<bool> {
+        self.call(client::Job::store_answers)
     }
 
     fn finish(&self) -> PyResult<()> {

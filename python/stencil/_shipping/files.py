@@ -11,15 +11,17 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from functools import cache
+from functools import cache, lru_cache
 from itertools import islice
+from pathlib import Path
 from types import FrameType
 from typing import Any
 
 from stencil import _native
 from stencil._capture.origin import PACKAGE_FOLDER, is_listed, is_users_file
+from stencil._libraries.linking import dependencies
 from stencil._shipping import file_events
-from stencil.errors import Refused
+from stencil.errors import Error, Refused
 
 _PROGRAMS = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"}
 _HEARD = file_events.EVENTS | _PROGRAMS | {"import", "ctypes.dlopen", "ctypes.dlsym"}
@@ -38,6 +40,7 @@ class _Thread(threading.local):
 
 _files = _native.Files()
 _thread = _Thread()
+_is_users_file = lru_cache(4096)(is_users_file)
 _jobs: dict[_native.Job, int] = {}
 """The open jobs, each with the thread that drives it."""
 _outputs: dict[_native.Job, tuple[str, ...]] = {}
@@ -106,9 +109,14 @@ def is_in_output(path: str) -> bool:
     return any(map(path.startswith, [*_outputs.values()]))
 
 
-def note_log(path: str) -> None:
-    """Notes that the script has added to one of its `changes`."""
-    _files.note(path, "add")
+def note_change(path: str, access: file_events.Access) -> None:
+    """Notes a change to one of the script's `changes` that nothing has announced."""
+    _files.note(path, access)
+
+
+def has_made(path: str) -> bool:
+    """Whether the process is known to have made or replaced it, and not only changed an old one."""
+    return _files.has_made(path)
 
 
 def changes(are_unheard_lost: bool = False) -> dict[str, bool]:
@@ -168,7 +176,7 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
         if event == "import":
             _on_import(*details[:2])
         elif event.startswith("ctypes."):
-            _on_foreign_function(caller)
+            _on_foreign_library(getattr(details[0], "_name", details[0]), caller)
             if _files.is_observed and "libc.so" in str(getattr(details[0], "_name", "")):
                 # The C library's own handle would lead past the preloaded one.
                 details[0]._handle = sys.modules["ctypes"].CDLL(None)._handle
@@ -183,13 +191,13 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
 
 
 def _on_use(given: str, access: file_events.Access, is_of_link: bool, by: FrameType | None) -> None:
-    if not (_jobs or access not in ("look", "list", "read")):
-        return
-    if not (path := _files.resolve(given, not is_of_link)):
+    if not _jobs and access in ("look", "list"):
         return
     if not _is_scripts(by):
-        if access == "list" and _files.is_observed:
+        if access == "list" and _files.is_observed and (path := _files.resolve(given, True)):
             _files.excuse_listing(path)
+        return
+    if not (path := _files.resolve(given, not is_of_link)):
         return
     if access not in ("list", "remove") and os.path.isdir(path) and not os.path.islink(path):
         return
@@ -208,7 +216,7 @@ def _driven_here() -> list[_native.Job]:
 def _is_scripts(frame: FrameType | None) -> bool:
     """Whether `frame` works for the script, and not for an import, a notebook or Stencil."""
     is_notebooks = False
-    while frame and not is_users_file(source := frame.f_code.co_filename):
+    while frame and not _is_users_file(source := frame.f_code.co_filename):
         if source.startswith(_OWN_CODE) and source != file_events.__file__:
             return False
         is_notebooks |= frame.f_globals.get("__name__") == "IPython.core.interactiveshell"
@@ -218,14 +226,27 @@ def _is_scripts(frame: FrameType | None) -> bool:
 
 def _on_import(name: str, source: object) -> None:
     if str(source).endswith(".so") and not (is_listed(name) or name.startswith("cftime.")):
-        _note_unheard_code()
+        _on_compiled_code(source)
 
 
-def _on_foreign_function(frame: FrameType | None) -> None:
+def _on_foreign_library(source: object, frame: FrameType | None) -> None:
     while frame and str(frame.f_globals.get("__name__")).startswith(("ctypes", "numpy.ctypeslib")):
         frame = frame.f_back
     if frame and not is_listed(frame.f_globals.get("__name__")):
-        _note_unheard_code()
+        _on_compiled_code(source)
+
+
+@cache
+@unobserved()
+def _on_compiled_code(source: object) -> None:
+    """A library is harmless if, like a kernel's, it links to no function that takes a path."""
+    with suppress(OSError, Error):
+        if os.sep in str(source) and not _has_unheard_code:
+            shipped, compared = dependencies(path := Path(str(source)), ())
+            parts = [(path.name, path.read_bytes()), *shipped.items()]
+            if not _native.pack_library(parts, compared, False)[2]:
+                return
+    _note_unheard_code()
 
 
 def _note_unheard_code() -> None:

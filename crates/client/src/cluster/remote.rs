@@ -24,7 +24,7 @@ const BATCH: u64 = 64;
 const REFILL: u64 = 16 * BATCH;
 /// How long a driver that fails its job waits to hear that the job has ended.
 const FAREWELL: Duration = Duration::from_secs(5);
-/// A job finishes without its last answers in the record if the stores take nothing for this long.
+/// A driver gives up storing its last answers if the stores take nothing for this long.
 const STORING_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 pub(super) struct Remote {
@@ -92,19 +92,6 @@ impl Remote {
         }
     }
 
-    /// Leaves in the record all that another driver would need once the workers have gone.
-    fn store_answers(&mut self) -> Result<()> {
-        self.link.session.lock().record_fetch();
-        let (mut left, mut since) = (0, Instant::now());
-        self.wait_for(|session| {
-            if std::mem::replace(&mut left, session.unstored_answers()) != left {
-                since = Instant::now();
-            }
-            (left == 0 || session.is_finished() || since.elapsed() > STORING_PAUSE_MAX)
-                .then_some(())
-        })
-    }
-
     fn error(&self, end: &End) -> Error {
         if let End::Refused(Refusal::Invalid(why)) = end
             && let Some(refusal) = DriverRefusal::of(why)
@@ -131,8 +118,25 @@ impl Backend for Remote {
         })
     }
 
+    fn store_answers(&mut self) -> Result<bool> {
+        if !self.keeps_last_fetch {
+            return Ok(true);
+        }
+        self.link.session.lock().record_fetch();
+        let (mut left, mut since) = (0, Instant::now());
+        let is_stored = self.wait_for(|session| {
+            if std::mem::replace(&mut left, session.unstored_answers()) != left {
+                since = Instant::now();
+            }
+            let is_stored = left == 0 || session.is_finished();
+            (is_stored || since.elapsed() > STORING_PAUSE_MAX).then_some(is_stored)
+        })?;
+        self.keeps_last_fetch = is_stored;
+        Ok(is_stored)
+    }
+
     fn issue(&mut self, statement: Statement) -> Result<()> {
-        if self.keeps_last_fetch && statement == Statement::Finish {
+        if statement == Statement::Finish {
             self.store_answers()?;
         }
         self.is_finishing = statement == Statement::Finish;

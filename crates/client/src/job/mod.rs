@@ -225,6 +225,12 @@ impl Job {
         self.backend()?.traffic()
     }
 
+    /// Stores the fetched data that a rerun would need once the job has finished. Returns false if
+    /// the disks take no more, so that only a job which is still open could answer that rerun.
+    pub fn store_answers(&mut self) -> Result<bool> {
+        self.backend().map_or(Ok(true), |backend| backend.store_answers())
+    }
+
     /// Waits for everything so far, and ends the job. Its data is then gone, so fetch first.
     pub fn finish(&mut self) -> Result<()> {
         if !self.finishing {

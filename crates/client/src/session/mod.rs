@@ -102,6 +102,8 @@ pub struct Session {
     past: Option<Arc<Past>>,
     /// The comparison with the job's record, until the driver has caught up.
     replay: Option<Replay>,
+    /// Where that ended, unless the driver has issued a block since.
+    caught_up_at: Option<u64>,
     /// Whether the job has finished. The session goes on until the driver has caught up.
     has_job_finished: bool,
     is_counting: bool,
@@ -280,6 +282,7 @@ impl Session {
         if statement != Statement::Finish {
             self.record_fetch();
         }
+        self.caught_up_at.take_if(|_| matches!(statement, Statement::Block(_)));
         self.stream.push(statement);
     }
 
@@ -443,6 +446,11 @@ impl Session {
         self.replay.as_ref().map(Replay::place)
     }
 
+    /// The same, until this driver issues a block of its own. The other may have gone on that far.
+    pub(crate) fn repeated_until(&self) -> Option<u64> {
+        self.replayed_place().or(self.caught_up_at)
+    }
+
     /// Whether that driver ended a block after the ops of `body`. Call it when there is room.
     pub(crate) fn recorded_cut(
         &mut self,
@@ -558,6 +566,7 @@ impl Session {
     ) -> Option<T> {
         let outcome = step(self.replay.as_mut().filter(|_| self.end.is_none())?, &mut self.values);
         let caught_up = self.replay.take_if(|replay| outcome.is_ok() && replay.is_over());
+        self.caught_up_at = caught_up.as_ref().map(Replay::place);
         if caught_up.is_some() && self.has_job_finished {
             self.close(End::Job(Outcome::Finished));
         }

@@ -162,7 +162,7 @@ impl Replay {
             let fits = !body.ops.is_empty() && entry.scalars().len() == body.registers as usize;
             if fits
                 && entry.writers().is_none_or(|writers| writers == body.writers())
-                && entry.fingerprint().data == fingerprint().data
+                && self.is_whole(entry.fingerprint(), fingerprint(), cause)
             {
                 Some(RecordedCut::Here)
             } else if self.imported.is_some() {
@@ -183,6 +183,13 @@ impl Replay {
             self.look_ahead()?;
         }
         Ok(cut)
+    }
+
+    /// Whether the open block has all the launches of the recorded one. A script that waits for the
+    /// same kernels with other data is to be refused there.
+    fn is_whole(&self, theirs: Fingerprint, ours: Fingerprint, cause: Cause) -> bool {
+        theirs.data == ours.data
+            || theirs.code == ours.code && cause == Cause::Asked && self.imported.is_none()
     }
 
     pub fn confirm_cut(&mut self, body: &Body) {

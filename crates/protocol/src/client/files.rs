@@ -68,6 +68,8 @@ pub struct TaskUses {
     pub changed: Option<u64>,
     /// The place just after a driver last stated a change to it, or zero.
     pub changed_by_driver: u64,
+    /// The same for a change that replaced what the driver had read there.
+    pub outdated_by_driver: u64,
     /// What the next task must find there, if that is known.
     pub version: Option<Version>,
 }
@@ -88,6 +90,8 @@ pub enum ResultKind {
     Forgotten,
     /// It lies below such a folder, but is known to be no result.
     Exempt,
+    /// It is no result, and the driver of a job that has ended left this version there.
+    Rewritten(Version),
 }
 
 /// The folders that an absolute path lies below, from the root down.

@@ -103,7 +103,7 @@ impl Known {
             is_written: one.is_written || other.is_written,
             changed: one.changed.max(other.changed),
             changed_by_driver: one.changed_by_driver.max(other.changed_by_driver),
-            version: None,
+            ..TaskUses::default()
         };
         let above = folders_above(path).filter_map(|folder| self.forgotten.get(folder));
         self.paths.get(path).copied().unwrap_or_else(|| above.fold(TaskUses::default(), merge))

@@ -73,14 +73,12 @@ pub(super) struct Files {
     repeats: BTreeMap<(String, FileAccess), u32>,
     /// The paths that the script has read before its resumable loop.
     read_in_set_up: BTreeSet<String>,
-    /// The files of tasks that this driver has replaced or removed while it caught up.
+    /// The files of earlier drivers and their tasks that this driver has replaced or removed.
     rewritten: BTreeSet<String>,
     /// Whether the script has been free to change its inputs since the last launch.
     is_released: bool,
     /// Whether it has changed an input by other means than those that the driver is told of first.
     changes_unannounced: bool,
-    /// Whether it has code that uses files unobserved.
-    is_unobserved: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -188,9 +186,9 @@ impl Job {
         let outcome = if self.block.is_in_loop() {
             Ok(())
         } else if !self.files.awaited.is_empty() {
-            // Unobserved code may change those files next, and a rollback would undo that.
+            // Compiled code may change those files next, and a rollback would undo that.
             self.wait_for_tasks(Cause::Unasked)
-                .and_then(|()| self.save(false, self.files.is_unobserved))
+                .and_then(|()| self.save(false, self.files.watch.has_compiled_code()))
         } else if self.id().is_none() {
             self.cut_if_free(Cause::Unasked)
         } else {
@@ -227,9 +225,12 @@ impl Job {
         } else {
             self.follow_record(Cause::File)?;
         }
-        if self.on_cluster.is_some() {
+        let is_rerun = self.session().is_some_and(|it| it.repeated_until().is_some());
+        if self.on_cluster.is_some()
+            || is_rerun && self.files.known.path(path).outdated_by_driver > 0
+        {
             self.state_uses()?;
-            self.check_not_outdated(path, access)?;
+            self.check_not_outdated(path, access, false)?;
         }
         // A rollback would have tasks read the path again, or put it back and write it again.
         let (is_read, is_written, _) = uses(&self.files);
@@ -244,7 +245,7 @@ impl Job {
         self.learn_of_files();
         if self.files.known.has_uses() && !self.block.is_in_loop() {
             self.wait_for_tasks(Cause::File)?;
-            self.save(self.files.changes_unannounced, !is_observed)?;
+            self.save(self.files.changes_unannounced, true)?;
         } else if !is_observed && self.files.may_be_running {
             self.cut_if_free(Cause::File)?;
             self.note(FileNote::Unobserved { known: self.files.known.until, is_lasting: false });
@@ -275,7 +276,7 @@ impl Job {
     pub fn wait_for_files(&mut self) -> Result<()> {
         self.outside_loops("wait")?;
         self.wait_for_tasks(Cause::Asked)?;
-        self.save(true, self.files.is_unobserved)?;
+        self.save(true, self.files.watch.has_compiled_code())?;
         self.release_inputs();
         Ok(())
     }

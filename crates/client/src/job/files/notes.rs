@@ -26,7 +26,6 @@ impl Job {
         }
         self.cut_if_free(Cause::Unasked)?;
         if self.files.watch.take_unobserved_code() {
-            self.files.is_unobserved = true;
             self.note(FileNote::Unobserved {
                 known: self.files.before_uses.until,
                 is_lasting: true,
@@ -38,9 +37,17 @@ impl Job {
             let uses = self.files.known.path(&path);
             let is_change = access > FileAccess::Update
                 || access == FileAccess::Update && Stamp::of(&path) != before;
-            self.check_not_outdated(&path, access)?;
-            if access >= FileAccess::Replace && place.is_some() && uses.changed.is_some() {
-                self.files.rewritten.insert(path.clone());
+            self.check_not_outdated(&path, access, false)?;
+            if access >= FileAccess::Replace {
+                if place.is_some() && uses.changed.is_some() || uses.outdated_by_driver > 0 {
+                    self.files.rewritten.insert(path.clone());
+                }
+                if let Some(found) = self.files.watch.take_overwritten(&path)
+                    && place.is_none()
+                    && found.is_none_or(|it| Some(it) != (self.files.tools.version)(&path))
+                {
+                    self.note(FileNote::Outdated(path.clone()));
+                }
             }
             if is_change && place.is_none() && self.id().is_some() {
                 // To hash a log each time would cost ever more.
@@ -82,9 +89,39 @@ impl Job {
         self.save_after_change(has_changed_input)
     }
 
-    /// Refuses a driver that is catching up, if it would find a later version of a file of tasks.
-    pub(super) fn check_not_outdated(&mut self, path: &str, access: FileAccess) -> Result<()> {
-        let TaskUses { changed, changed_by_driver, .. } = self.files.known.path(path);
+    /// Call it after [`Job::watch_files`], with the files that the process has read before then and
+    /// had not made itself, and with those that it has made.
+    pub fn check_earlier_uses(&mut self, read: &[String], made: Vec<String>) -> Result<()> {
+        read.iter().try_for_each(|path| self.check_not_outdated(path, FileAccess::Read, true))?;
+        self.files.rewritten.extend(made);
+        Ok(())
+    }
+
+    /// Refuses a driver that is run again, if it would find a later version than its predecessor did.
+    pub(super) fn check_not_outdated(
+        &mut self,
+        path: &str,
+        access: FileAccess,
+        is_inherited: bool,
+    ) -> Result<()> {
+        let TaskUses { changed, changed_by_driver, outdated_by_driver, .. } =
+            self.files.known.path(path);
+        let since_ms = self.files.known.unobserved_since_ms.filter(|_| !is_inherited);
+        if access == FileAccess::Read
+            && changed.is_none()
+            && self
+                .session()
+                .and_then(|it| it.repeated_until())
+                .is_some_and(|it| it < outdated_by_driver)
+            && !self.files.rewritten.contains(path)
+            && since_ms.and_then(|it| Stamp::len_if_changed_after(path, it)).is_none()
+        {
+            return self.refuse(format!(
+                "the script is being run again, and reads `{path}`, which its earlier run read and \
+                 then replaced. Give each version of a file a name of its own, or keep what changes \
+                 in a variable and only write it. The mended script can continue the job"
+            ));
+        }
         // A script may well look for old results as it starts.
         let is_compared = access > FileAccess::Look || self.files.has_launched;
         if let Some(changed) = changed.filter(|_| is_compared && access <= FileAccess::Update)

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
+use stencil_model::files::Version;
 use stencil_model::{DriverUse, folder_of};
 use stencil_protocol::client::{ResultKind, Results, folders_above};
 
@@ -69,8 +70,11 @@ pub struct FileWatch {
     uses: Mutex<BTreeMap<(String, FileAccess), Stamp>>,
     /// The uses that the job expects to be repeated, and need not be told of.
     lasting: Mutex<BTreeSet<(String, FileAccess)>>,
+    /// The files that were replaced after they had been read, each with that version if it is known.
+    overwritten: Mutex<BTreeMap<String, Option<Version>>>,
     results: Mutex<Results>,
     outputs: Mutex<Vec<String>>,
+    has_compiled_code: AtomicBool,
     has_new_unobserved_code: AtomicBool,
 }
 
@@ -83,11 +87,26 @@ impl FileWatch {
         let stamp = if access == FileAccess::Update { Stamp::of(path) } else { Stamp::default() };
         let folder = changes_names(path, access).then(|| (folder_of(path).into(), FileAccess::Add));
         let (mut uses, lasting) = (self.uses.lock(), self.lasting.lock());
+        // The uses lose their order, and this read would seem to be of the earlier contents.
+        if access == FileAccess::Read && uses.contains_key(&(path.into(), FileAccess::Replace)) {
+            return;
+        }
         for used in folder.into_iter().chain([(path.into(), access)]) {
             if !lasting.contains(&used) {
                 uses.entry(used).or_insert(stamp);
             }
         }
+    }
+
+    /// Notes that a file is about to be replaced in which the process has read this version.
+    pub fn note_overwritten(&self, path: &str, found: Option<Version>) {
+        if !self.is_in_output(path) {
+            self.overwritten.lock().entry(path.into()).or_insert(found);
+        }
+    }
+
+    pub(super) fn take_overwritten(&self, path: &str) -> Option<Option<Version>> {
+        self.overwritten.lock().remove(path)
     }
 
     pub(super) fn make_lasting(&self, path: String, access: FileAccess) {
@@ -110,9 +129,15 @@ impl FileWatch {
         uses.extend(std::mem::take(&mut *lasting).into_iter().map(|it| (it, Stamp::default())));
     }
 
-    /// Notes that the process has code whose uses of files nothing tells this watch of.
-    pub fn note_unobserved_code(&self) {
-        self.has_new_unobserved_code.store(true, Ordering::Relaxed);
+    /// Notes that the process has code which uses files without letting the job wait or save first.
+    /// Unless that is observed, this watch is not told of its uses either.
+    pub fn note_compiled_code(&self, is_observed: bool) {
+        self.has_compiled_code.store(true, Ordering::Relaxed);
+        self.has_new_unobserved_code.store(!is_observed, Ordering::Relaxed);
+    }
+
+    pub(super) fn has_compiled_code(&self) -> bool {
+        self.has_compiled_code.load(Ordering::Relaxed)
     }
 
     pub(super) fn take_unobserved_code(&self) -> bool {
@@ -131,10 +156,11 @@ impl FileWatch {
             return false;
         }
         let is_below = |kind| folders_above(path).any(|it| results.get(it) == Some(&kind));
+        let is_result = |it: &_| !matches!(it, ResultKind::Exempt | ResultKind::Rewritten(_));
         let inside = format!("{path}/");
         let later = results.range::<str, _>((Bound::Included(&*inside), Bound::Unbounded));
         let below = later.take_while(|it| it.0.starts_with(&inside)).map(|it| it.1);
-        results.get(path).into_iter().chain(below).any(|&kind| kind != ResultKind::Exempt)
+        results.get(path).into_iter().chain(below).any(is_result)
             || is_below(ResultKind::Tree)
             || is_below(ResultKind::Forgotten) && !results.contains_key(path)
     }
@@ -148,7 +174,8 @@ impl FileWatch {
         self.outputs.lock().push(folder);
     }
 
-    pub(super) fn is_in_output(&self, path: &str) -> bool {
+    /// Whether `path` lies in the folder of an output that this driver writes.
+    pub fn is_in_output(&self, path: &str) -> bool {
         self.outputs.lock().iter().any(|folder| std::path::Path::new(path).starts_with(folder))
     }
 

@@ -2,7 +2,9 @@
 
 use stencil_model::{Failure, ModelError, Statement, StatementId, Structure};
 use stencil_protocol::MachineName;
-use stencil_protocol::client::{Fetch, InputFiles, JobSpec, Past, Refusal, Results, RetryKey};
+use stencil_protocol::client::{
+    Fetch, InputFiles, JobSpec, Past, Refusal, ResultKind, Results, RetryKey,
+};
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::ScriptState;
 
@@ -69,7 +71,14 @@ impl Job {
 
     /// The files that a new driver would not make again.
     pub fn results(&self) -> Results {
-        self.files.ledger().results(self.history.newest_point().map(|it| it.at.record))
+        let ledger = self.files.ledger();
+        let mut results = ledger.results(self.history.newest_point().map(|it| it.at.record));
+        if self.outcome().is_some() {
+            for (path, version) in ledger.left_by_drivers() {
+                results.entry(path).or_insert(ResultKind::Rewritten(version));
+            }
+        }
+        results
     }
 
     /// Whether it orders nothing more until it has saved, since it has used so many paths.

@@ -182,6 +182,10 @@ impl Ledger {
                     self.paths.pin(&path);
                 }
                 FileNote::Restorable(path) => self.paths.entry(&path).on_restorable(),
+                FileNote::Outdated(path) => {
+                    self.paths.entry(&path).outdated = place;
+                    self.paths.pin(&path);
+                }
                 FileNote::Unobserved { known, is_lasting } => {
                     let until = if is_lasting { u64::MAX } else { place };
                     self.unobserved_until = self.unobserved_until.max(until);
@@ -282,6 +286,13 @@ impl Ledger {
     /// The job's results, for a driver that will skip to the restart point at `point`.
     pub fn results(&self, point: Option<u64>) -> Results {
         self.paths.results(point)
+    }
+
+    /// The files that drivers have changed, each with the last version that one has stated.
+    pub fn left_by_drivers(&self) -> impl Iterator<Item = (String, Version)> {
+        let changed =
+            self.paths.uses_since(None).into_iter().filter(|it| it.1.changed_by_driver > 0);
+        changed.filter_map(|(path, uses)| Some((path, uses.version?)))
     }
 }
 

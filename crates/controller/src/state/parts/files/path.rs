@@ -66,6 +66,8 @@ pub(super) struct PathHistory {
     by_driver: [u64; 3],
     /// That place for the oldest change in the resumable loop that no later one has replaced.
     changed_in_loop: Option<u64>,
+    /// That place for the last change which replaced what the driver had read, or zero.
+    pub outdated: u64,
 }
 
 impl PathHistory {
@@ -198,6 +200,7 @@ impl PathHistory {
         self.versions.retain(|(from, _)| *from < end || *from == end && is_stated);
         self.end_driver_at(place);
         self.changed_in_loop.take_if(|it| *it > place);
+        self.outdated = self.outdated.min(place);
         for last in self.by_tasks.iter_mut().flatten() {
             last.serial.block = last.serial.block.min(before);
         }
@@ -215,7 +218,14 @@ impl PathHistory {
         let [is_read, is_written] = [Deed::Read, Deed::Write].map(|it| self.place_of(it).is_some());
         let [_, added, written] = self.by_driver;
         let (changed, changed_by_driver) = (self.changed_by_task(), added.max(written));
-        TaskUses { is_read, is_written, changed, changed_by_driver, version }
+        TaskUses {
+            is_read,
+            is_written,
+            changed,
+            changed_by_driver,
+            outdated_by_driver: self.outdated,
+            version,
+        }
     }
 
     /// Why a driver that will skip to the restart point at `point` may not destroy it.
