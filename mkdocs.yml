@@ -52,10 +52,20 @@ not_in_nav: |
 
 nav:
   - Stencil: README.md
-  - Learn:
-      - Tutorial: docs/tutorial.ipynb
+  - Start:
       - docs/guide.md
-      - docs/kernel-contract.md
+      - Tutorial: docs/tutorial.ipynb
+  - Guide:
+      - docs/launches.md
+      - docs/python-kernels.md
+      - docs/fields.md
+      - docs/control-flow.md
+      - docs/files.md
+      - docs/restarting.md
+      - docs/native-kernels.md
+      - docs/tuning.md
+      - docs/reproducibility.md
+      - docs/checking.md
       - docs/debugging.md
   - Operate:
       - docs/operations.md
@@ -64,18 +74,19 @@ nav:
       - docs/balancing.md
       - docs/threat-model.md
   - Reference:
+      - docs/kernel-contract.md
+      - docs/promises.md
+      - docs/known-issues.md
       - Python: reference/python.md
       - C: reference/c.md
       - Fortran: reference/fortran.md
       - Command line: reference/command-line.md
-      - CHANGELOG.md
-  - Evidence:
-      - docs/promises.md
       - docs/performance.md
-      - docs/benchmarks.md
-      - docs/testing.md
-  - Contribute:
+      - CHANGELOG.md
+  - Develop:
       - ARCHITECTURE.md
+      - docs/testing.md
+      - docs/benchmarks.md
       - CONTRIBUTING.md
       - SECURITY.md
       - Journal: journal/README.md

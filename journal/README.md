@@ -61,6 +61,9 @@ An entry describes the code as it was then, so it may name files that have since
 - [inherited-copies.md](inherited-copies.md): copies of unchanged fields are read again before a checkpoint is called saved.
 - [dead-fields.md](dead-fields.md): leaving scratch fields and outputs out of checkpoints, without betting on statements that could be taken back.
 - [lost-work-cap.md](lost-work-cap.md): the cap is kept by holding back commits, which the late checkpoint then makes.
+- [drained-copies.md](drained-copies.md): copies on machines that are being drained do not count towards a save.
+- [falling-back.md](falling-back.md): when a job whose provisional checkpoint is lost can go back to the saved one.
+- [cheap-waits.md](cheap-waits.md): a checkpoint that a driver waits for reads again only what is new, and is not called saved.
 
 ## Faults
 
@@ -79,7 +82,7 @@ An entry describes the code as it was then, so it may name files that have since
 ## Kernels and output
 
 - [native-kernels.md](native-kernels.md): calls that do not return on a mistake, so C and Fortran need no error handling.
-- [hunt-native-restart.md](hunt-native-restart.md): a stranger's hunt for wrong answers in native kernels and restarts; set-up calls, and exports that lack a field.
+- [hunt-native-restart.md](hunt-native-restart.md): an independent hunt for wrong answers in native kernels and restarts; set-up calls, and exports that lack a field.
 - [native-state.md](native-state.md): a copy of each library for each core, audits against a fresh copy, and new worker processes after each job.
 - [native-crashes.md](native-crashes.md): backtraces from a signal handler, a jump out of `STOP`, and a cache of object files that cannot go stale.
 - [checking-scripts.md](checking-scripts.md): `stencil run --check`; serial and isolated runs both missed the bug that they were built for; audits with no clock.
@@ -90,13 +93,33 @@ An entry describes the code as it was then, so it may name files that have since
 - [kernel-contract.md](kernel-contract.md): guessing whether a kernel's change matters corrupted files and erred both ways; refuse every undeclared change instead.
 - [snapshots.md](snapshots.md): what a Python kernel sees; guards from the pickler, written pages against comparing, and changed words as parameters.
 - [zarr-output.md](zarr-output.md): gather shards by messages, stage, settle, then publish; one Zarr library for output and exports.
+- [cf-conventions.md](cf-conventions.md): xarray's own coders replace our decoding and encoding.
 - [arrays-and-vectors.md](arrays-and-vectors.md): a vector is many scalars; bins instead of axes; constant arrays go in the template.
 - [north-fold.md](north-fold.md): three links that each supply what they hold, so tiles need not be symmetric; points on the fold are left alone.
 - [global-ocean.md](global-ocean.md): a whole model against MPI; the compiler flag that halved its speed, and where the rest of the time goes.
 
+## Comparing in place of guessing
+
+These replace much of what the entries above say about capture, machines and files.
+
+- [packages.md](packages.md): installed packages are compared with a fresh import, sent, and compared again.
+- [exact-copies.md](exact-copies.md): copies keep their identity, and reading what was not sent fails the task.
+- [captured-data-in-reruns.md](captured-data-in-reruns.md): a rerun compares all captured data and cached results.
+- [one-table-of-settings.md](one-table-of-settings.md): all settings travel, and all count in a rerun.
+- [machine-identity.md](machine-identity.md): machines are admitted by what they are and what they load.
+- [job-environment.md](job-environment.md): a job keeps its first driver's variables, and only digests of its secrets.
+- [blocks-change-only-temporaries.md](blocks-change-only-temporaries.md): what a loop on the workers may change, and the `for` form that runs twice.
+- [terms-on-square-tiles.md](terms-on-square-tiles.md): a second run on a shorter tile finds transposed terms.
+- [state-sharing.md](state-sharing.md): a `State` may share what had a path as its loop began.
+- [preloaded-library.md](preloaded-library.md): a preloaded library notes the paths that tasks use.
+- [files-of-tasks.md](files-of-tasks.md): a task closes its files, and shares none that it writes.
+- [undoing-files.md](undoing-files.md): a replay starts from the files of its checkpoint.
+- [ledger-of-files.md](ledger-of-files.md): the controllers compare the driver's uses of files with those of tasks.
+
 ## Operating
 
 - [authentication.md](authentication.md): two certificates, no host names, no clock; default curves made handshakes five times slower.
+- [slurm-preemption.md](slurm-preemption.md): a preempted batch job exports during its grace, and a requeued one goes on from what it finds.
 - [formats.md](formats.md): versions are hashes of listings of the types, since nobody raised them by hand.
 - [blow-ups.md](blow-ups.md): a second run saves the task that made the first NaN, failed or crashed, for a debugger.
 - [notebooks.md](notebooks.md): an interrupt stops the work and keeps the job, because the driver stays only a second ahead.
@@ -120,4 +143,4 @@ An entry describes the code as it was then, so it may name files that have since
 - [names.md](names.md): standard terms replaced our own, by a script that open branches could apply too. It lists the old words, which earlier entries use.
 - [controller-structure.md](controller-structure.md): components in place of one shared context, a job in parts, and the mechanisms that we weighed deleting and kept.
 - [hosts-size.md](hosts-size.md): libraries and removed copies saved 700 lines of the client, the command and the hosts, not 1,500; what stayed, and why.
-- [strangers-review.md](strangers-review.md): a newcomer followed a launch, a halo, a checkpoint and a patch through the code; where the map misled, and the names that still do.
+- [strangers-review.md](strangers-review.md): a model that was new to the code followed a launch, a halo, a checkpoint and a patch through the code; where the map misled, and the names that still do.

@@ -293,7 +293,7 @@ It added edited, stray and interrupted drivers, changing input files, moved and 
 **No answer was wrong, no checkpoint was lost, and no commit was undone.** In the first set, 96 finished jobs, 58,414 values and 421 exports were NumPy's, and 3,061 checkpoints were on three disks.
 
 - Trial runs found that the first fix for input files let an unproved checkpoint replace the saved one, and stalled on a hung disk. Both were mended before these runs.
-- Promises 40, 44, 45, 48 and 50 were broken by [known issues](../README.md#known-issues). Two cases were new: a capped job stalled for 72 s while one disk of three hung, and a job stayed queued as long behind a quarantine.
+- Promises 40, 44, 45, 48 and 50 were broken by [known issues](../docs/known-issues.md). Two cases were new: a capped job stalled for 72 s while one disk of three hung, and a job stayed queued as long behind a quarantine.
   Neither has a test of its own yet. Two smaller imitations of the hung disk did not show the first.
 - Seed 20272 stopped for good after two controllers lost their disks. The fault had killed the third first, so it had probably destroyed every log that held some commits, and waiting was right. That was not proved.
   The fault now makes sure that the third has every commit, so it no longer tries one that lags.
@@ -327,7 +327,7 @@ makes that call, and the guide warns of the other. **One message is wrong:** res
 The repair of `test_a_record_that_lacks_a_file_is_not_shown` was read, and is as strict as before. Both of its cases fail once the store's two checks for a missing file are removed.
 
 It had no separate machines, real power losses, full disks, wrong clocks, pinned cores, submitted drivers, notebooks or Slurm, and only Python 3.11. It did not run the directed scenarios or `--check`, and did not measure promises 5 and 6.
-The NumPy model of the layouts is the one in `python/tests`, and the ocean's output was compared with the reference run's. Exports of those two were opened but not compared. The reviewer's own scripts are not in the repository.
+The NumPy model of the layouts is the one in `python/tests`, and the ocean's output was compared with the reference run's. Exports of those two were opened but not compared. The audit's own scripts are not in the repository.
 
 ## The seventh audit
 
@@ -336,7 +336,7 @@ would, on one busy host. **No answer was wrong and nothing saved was lost. Promi
 
 | Last pass | Faults | Result |
 |---|---|---|
-| The reviewer's own C and Python jobs, judged by plain NumPy: land, automatic and many small tiles, fused launches, loops and branches | 198, of which 66 in a save and 47 at a patch | 40 jobs, 8,504 values, 35 exports and 200 records of output were right. There were 894 checkpoints, 53 rollbacks, 128 patches by the balancer, 5 undone, and 8 machines drained and wiped |
+| The audit's own C and Python jobs, judged by plain NumPy: land, automatic and many small tiles, fused launches, loops and branches | 198, of which 66 in a save and 47 at a patch | 40 jobs, 8,504 values, 35 exports and 200 records of output were right. There were 894 checkpoints, 53 rollbacks, 128 patches by the balancer, 5 undone, and 8 machines drained and wiped |
 | Striped checkpoints of 1 GiB on eight machines | 24, such as two holders wiped in a save or at its acknowledgement | Right, and always resumed from the newest |
 | Three soaks, with dead fields, and among them branches and Python jobs | 300 | Passed, after two repairs to the tests (below) |
 | Eleven faults that had been reported against 46e52b2, and provisional checkpoints | 16 scenarios | Ten are fixed. In the eleventh `why` is now truthful, but the job still waits |
@@ -362,11 +362,11 @@ would, on one busy host. **No answer was wrong and nothing saved was lost. Promi
 the disk's watcher had read it, and the check blamed the system; the fault now waits for the watcher. And the new check of copies had no list of dead fields for the Python model, so it reported 266 false violations. With
 the list, the same records have none. The new check for seed 22803698 was read, and judged as strict as the old.
 
-It had no separate machines, real power losses, full disks, wrong clocks, Fortran under faults, submitted drivers or Slurm, and only Python 3.11. The reviewer's own scripts are not in the repository.
+It had no separate machines, real power losses, full disks, wrong clocks, Fortran under faults, submitted drivers or Slurm, and only Python 3.11. The audit's own scripts are not in the repository.
 
 ## Four checks, reviewed
 
-The reviewer had written neither the system of commit 46e52b2 nor these checks. The sixth audit had weakened the first three.
+The model that ran it had written neither the system of commit 46e52b2 nor these checks. The sixth audit had weakened the first three.
 
 | Check | How it was weaker | Now |
 |---|---|---|
@@ -579,7 +579,7 @@ It could also have raised two false alarms. No run is known to have failed throu
 - **A Python job that is opened while no controller leads** is rightly refused after 10 s. The recorder meant to run that driver again, but
   looked for exit codes that only `stencil run` gives. The solver now repeats the opening itself, and nothing else.
 
-A second reviewer checked both replacements, the soaks' coverage, and the tests changed in aaf49e9, 55ca780, 33a766e, a303db5, f30dfe2 and ad7c6f0. Only the first was weaker than it had to be: it also let off a worker that had not stalled at all, as a made-up record showed. That is mended.
+A second model checked both replacements, the soaks' coverage, and the tests changed in aaf49e9, 55ca780, 33a766e, a303db5, f30dfe2 and ad7c6f0. Only the first was weaker than it had to be: it also let off a worker that had not stalled at all, as a made-up record showed. That is mended.
 
 The fourth auditor checked that mend, 23c859b: it lets off only some of those that were let off before. They also checked 83dcb75, whose test of Ctrl-C now
 waits until the driver sleeps. That avoids a race of Python's own: with no Stencil, 4 of 3,000 signals were lost without the wait, and none with it.
@@ -607,7 +607,7 @@ fault takes a controller and a third of the workers at once, and 45 of 145 recov
 It is weaker in others. Every machine holds every pack, so no copy is ever rebuilt elsewhere. None could be destroyed and
 replaced. No witness saw the first tasks of the three local recoveries. Controllers exited five times, once for each full disk.
 
-**Changed tests,** checked by someone who did not change them.
+**Changed tests,** checked by a model that did not change them.
 
 - ae6e60e lets the export test's workers die with their nodes. It is as strict: they still die by `SIGKILL`, must be
   alive before, and must now be dead before the next cluster starts. What is asserted of the export is the same.
@@ -661,7 +661,7 @@ On one host its soaks had 373 faults and 196,673 comparisons with seed 202, and 
 
 ## The first audit
 
-Of commit 635c3ff, by someone who wrote neither the system nor these tests, on one busy host.
+Of commit 635c3ff, by a model that wrote neither the system nor these tests, on one busy host.
 
 | Run | Result |
 |---|---|
@@ -675,7 +675,7 @@ named only an absent machine that had been meant to hold a copy, and never got o
 present go unnamed only if an absent one was seen to have the pack. No seed gave a
 wrong answer or lost a saved checkpoint.
 
-A second reviewer repeated the check on that mend, e7ff4ca: the 36 scenarios with rollback, the three soaks with the new
+A second model repeated the check on that mend, e7ff4ca: the 36 scenarios with rollback, the three soaks with the new
 seed 97 and 48 faults each, and 16,000 new seeds from 800,000 all passed. Seed 631583 passes, and fails without the mend.
 It is now kept as a scenario in `testing/sim/tests/sim/regressions.rs`.
 
@@ -727,7 +727,7 @@ waited too long. Two seeds had more work than the simulator allowed time for. It
 
 ### The fourth audit's counts
 
-The fourth was the last on separate machines. It was of commit 8dc1902, by someone who wrote none of the system. **No promise was broken** on that commit, and nothing panicked. But
+The fourth was the last on separate machines. It was of commit 8dc1902, by a model that wrote none of the system. **No promise was broken** on that commit, and nothing panicked. But
 two passes just before it each found a bug. Every figure here is of 8dc1902, unless it names another commit.
 
 - **One busy host** ran the 37 scenarios, and the four soaks with seed 206. The counts are the soaks'.

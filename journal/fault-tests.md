@@ -1,7 +1,7 @@
 # Fault tests on real processes
 
 The simulator replaces sockets, threads, disks and Raft with stand-ins. These tests have the real
-ones, and were written by someone who wrote none of the system. [The promises](../docs/promises.md)
+ones, and were written by a model that wrote none of the system. [The promises](../docs/promises.md)
 says what each holds.
 
 ## Decisions

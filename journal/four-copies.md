@@ -63,7 +63,7 @@ is within the noise, but points the same way as the six earlier pairs, so sharin
 
 ## What the review found
 
-A reviewer who had not written the code attacked it (`crates/net/src/tests/attacks.rs`), and found no reuse of a nonce and no forgery. The faults were all in what a receiver forgets.
+A model that had not written the code attacked it (`crates/net/src/tests/attacks.rs`), and found no reuse of a nonce and no forgery. The faults were all in what a receiver forgets.
 
 - A goodbye discarded a half-received frame but left its link open. Late records from an older connection were then parsed from the middle of that frame.
 - A link was forgotten after four minutes, so a sender that had been paused for longer resent from the start, and a frame arrived twice. A closed link is now remembered for good.

@@ -37,7 +37,7 @@ such program on one machine, in single short runs, the ring gave 0.60 before and
 at the cores 25 times a second, while the worker has a job. One that wants its CPU and gets under a fifth of it is let onto the others,
 and the session's priority is restored, for a time that doubles while the trouble lasts. That gives **0.85**.
 
-A reviewer found what the warden could not see. While a worker reads a checkpoint its cores want no CPU, so none looks
+An independent reading found what the warden could not see. While a worker reads a checkpoint its cores want no CPU, so none looks
 starved, yet the thread that reads is in the same session. With a busy program on its one CPU, restoring 256 MiB took
 27, 28 and 47 s, against 4.6-6.6 s unpinned (real, development build, a host at load 130). Now the session is low only while
 some core has had its share in the last 0.4 s, and the same took 3.6-4.2 s.

@@ -1,6 +1,6 @@
 # A hunt for wrong answers in native kernels and restarts
 
-A reviewer who had written none of it ran 63 new scripts, just after [native state](native-state.md) and [restart](restart.md) were rewritten.
+A model that had written none of it ran 63 new scripts, just after [native state](native-state.md) and [restart](restart.md) were rewritten.
 
 - 38 had C, C++ or Fortran kernels, on two workers of three cores, against what the same code gives serially.
 - 25 were drivers that were killed and run again, or exported and resumed, or both: 66 runs, against the same script left alone in the reference run.

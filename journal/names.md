@@ -2,7 +2,7 @@
 
 ## The problem
 
-We had coined our own words: seat, crew, errand, conductor, vigil. A reviewer from outside needed the glossary for nearly every
+We had coined our own words: seat, crew, errand, conductor, vigil. A model that was new to the code needed the glossary for nearly every
 function. Later code said *rank* where earlier code said *member*, so `rank: MemberId` was common, and several words had two or three meanings.
 
 ## The options

@@ -1,6 +1,6 @@
 # When C or Fortran crashes or stops
 
-**The problem.** Someone who ported two real codes found that a segmentation fault gave no line, even with `-g -fbacktrace`. A deliberate
+**The problem.** Porting two real codes showed that a segmentation fault gave no line, even with `-g -fbacktrace`. A deliberate
 `STOP` killed a worker three times before the job failed. Both, and bounds errors too, were blamed on "variables that another kernel sets",
 which was a guess. And `stencil.build` compiled everything at each run.
 

@@ -87,7 +87,7 @@ and a write to a large array was missed. A check that has ever been quick is now
 
 ## A third hunt
 
-Another reviewer wrote 160 scripts for what the second had not covered. Each of 140 states its own answer, from NumPy, SciPy or xarray, and ran in the reference run and on a cluster;
+Another model wrote 160 scripts for what the second had not covered. Each of 140 states its own answer, from NumPy, SciPy or xarray, and ran in the reference run and on a cluster;
 39 of them gave another with no error, and 14 still do. The other 20 fail or exit in various ways under `python`, `run`, `submit` and `wait`, and no failure was reported as a success.
 Nothing was wrong in corners (one to three axes, depth 2, masks, automatic tiles), unlike tilings, messages with subsets and edits, `out` and scratch fields, or
 `stencil.random` and `noise`, even after a rollback. Nearly every mistake lay where two features meet that had each been tested alone.

@@ -1,9 +1,9 @@
-# A stranger's review
+# A first reading of the code
 
 ## What was asked
 
-An engineer who had never seen Stencil was to explain four things from the tree alone: one launch, one halo between machines, one checkpoint
-and one balancing patch. The reviewer read the code, and built and ran nothing. Every path in [ARCHITECTURE.md](../ARCHITECTURE.md) was checked, and all exist.
+A model that had never seen Stencil was to explain four things from the tree alone: one launch, one halo between machines, one checkpoint
+and one balancing patch. It read the code, and built and ran nothing. Every path in [ARCHITECTURE.md](../ARCHITECTURE.md) was checked, and all exist.
 
 ## Where the reader stumbled, and what was fixed
 

@@ -40,7 +40,7 @@ They now take 10 files and 55 MiB, or 27 MiB in single precision (reference run,
 **Has this shard been written?** Any core takes any task, so the process that wrote it cannot remember. Each
 writer has a note on the shared disk instead, written after the sync. Losing a note costs only a rewrite.
 
-**Is this record whole?** The driver first moved whatever a listing of the workspace showed. A reviewer saw that a
+**Is this record whole?** The driver first moved whatever a listing of the workspace showed. An independent reading showed that a
 stale listing would then publish a record with holes. A record's stamp now names its shards.
 
 **An old driver** could rename shorter metadata over longer. A lock would let a paused driver stall its successor.

@@ -1,7 +1,10 @@
 # Bugs
 
 One file for each bug that was fixed after commit c052d20: how it showed, its cause, its fix, what that cost, and its test. Bugs whose fix failed have one too, which says what was tried.
-Reviews of that commit named each report by an area and a number. [The known issues](../../README.md#known-issues) are those still open.
+The first column has the name under which each was reported. [The known issues](../../docs/known-issues.md) are those still open, under names that describe them.
+
+These files describe the code up to commit 2c8e4fa. Most of the fixes for capture, loops, state and files were guesses, which [later rules replaced](../README.md#comparing-in-place-of-guessing).
+So a case that a file says remains may have ended, and a script that it names in `testing/known_issues` may now be a test in `python/tests`. That commit has all the scripts.
 
 | Reports | Bug |
 |---|---|

@@ -14,4 +14,4 @@ The failed run's folder is gone, so this fits and is not proved. Another guess, 
 **Cost.** None.
 
 **Test.** The same, in `python/tests/test_reruns.py`. It passes with that pause, and the old one does not.
-A reviewer planted four bugs, and both tests failed for each: the loss is never logged, it is not announced, the checkpoint still counts as saved, and the export counts as whole.
+An independent check planted four bugs, and both tests failed for each: the loss is never logged, it is not announced, the checkpoint still counts as saved, and the export counts as whole.

@@ -3,7 +3,6 @@
 import ast
 import types
 from contextlib import suppress
-from dataclasses import dataclass
 from functools import cache
 from importlib import import_module
 from pathlib import Path
@@ -30,11 +29,6 @@ def tiny(*_):
     return 1e-12
 
 
-@dataclass
-class Parameters:
-    rate: float
-
-
 @cache
 def grid():
     return job.grid(SHAPE, (2, 2), dims=("lat", "lon"))
@@ -52,7 +46,6 @@ CONSTANTS = {
     "sea": np.ones(SHAPE, bool),
     "lengths": np.ones(SHAPE),
     "initial": np.ones((2, LEVELS, *SHAPE)),
-    "Parameters": Parameters,
     "radiation": types.SimpleNamespace(read_tables=nothing),
 }
 
@@ -72,7 +65,7 @@ def assumed(name, text):
             return grid()
         case "job":
             return job
-        case "jax" | "stencil" | "xarray":
+        case "stencil" | "xarray":
             return import_module(name)
     return getattr(stencil, name) if name in stencil.__all__ else CONSTANTS[name]
 

@@ -104,6 +104,11 @@ def test_commands_exist_and_have_the_options_that_are_shown(document):
             assert re.search(rf"{option}\b", shown), line
 
 
+def test_the_readme_counts_the_known_issues():
+    count = (ROOT / "docs/known-issues.md").read_text().count("\n- **")
+    assert f"[{count} known issues]" in (ROOT / "README.md").read_text()
+
+
 def test_the_site_builds_and_its_references_are_whole(cluster, tmp_path):
     """A strict build fails on a broken link or anchor, and on an error in the tutorial."""
     command = [sys.executable, "-m", "mkdocs", "build", "--strict", "--site-dir", tmp_path]
