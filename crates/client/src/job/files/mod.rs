@@ -102,6 +102,7 @@ impl Job {
     ) -> Result<Arc<FileWatch>> {
         let (past, watch) = (self.backend()?.past(), self.files.watch.clone());
         self.files.tools = tools;
+        self.files.known.unobserved_since_ms = unobserved_since_ms;
         watch.protect(past.results.clone());
         let mut lost =
             changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
@@ -187,7 +188,9 @@ impl Job {
         let outcome = if self.block.is_in_loop() {
             Ok(())
         } else if !self.files.awaited.is_empty() {
+            // Unobserved code may change those files next, and a rollback would undo that.
             self.wait_for_tasks(Cause::Unasked)
+                .and_then(|()| self.save(false, self.files.is_unobserved))
         } else if self.id().is_none() {
             self.cut_if_free(Cause::Unasked)
         } else {
