@@ -28,7 +28,7 @@ It had two waves, each on all five shapes at once, on sixteen CPUs of a host who
 
 No check was changed, and no run was repeated.
 
-The eighteenth audit's checks by hand, but for Slurm's, were repeated on 685f27a only, and 206 held. Those that had shown *unsent settings*, *lasting settings*, *late write* and *lost prints* now hold. *Harmful patch* remains, and so does the time for choosing what to move (3.9 times, against our limit of three).
+The eighteenth audit's one-off checks, but for Slurm's, were repeated on 685f27a only, and 206 held. Those that had shown *unsent settings*, *lasting settings*, *late write* and *lost prints* now hold. *Harmful patch* remains, and so does the time for choosing what to move (3.9 times, against our limit of three).
 Promise 12 gave what it did in the seventeenth audit.
 
 Promises 42, 57 and 69 were not checked, nor the memory of 52. Promises 43, 55, 56, 58, 61, 63 to 66 and 70, and the unlike machine of 12, were not checked on the last commit.
@@ -45,7 +45,7 @@ It ran on 907e83f, on ten CPUs of a host whose load average passed 130. Seeds 30
 **In 1,359 faults among 301 jobs, no answer was wrong, no checkpoint was lost, and no commit was undone.** 226 finished jobs, 110,212 values, 2,537 fetches and 704 exports were NumPy's,
 and 3,624 checkpoints were on three disks. Controllers came back on 28 empty and 36 old disks. The four breaks were stalls that the documents admit: X1, X2, X4 and X5, once each.
 
-**Checks by hand found five bugs, three of which give a wrong answer with exit code 0.** They are samples, on local clusters of real processes, and repeat and extend [the fourteenth audit's](#the-promises-that-no-audit-had-checked).
+**One-off checks found five bugs, three of which give a wrong answer with exit code 0.** They are samples, on local clusters of real processes, and repeat and extend [the fourteenth audit's](#the-promises-that-no-audit-had-checked).
 All but Slurm's ran at least twice. Earlier commits were not compared.
 
 | Promise | What was done | Verdict |
@@ -94,7 +94,7 @@ It had two waves, each on all five shapes at once, on sixteen CPUs of a host who
 
 Scripts show both new bugs on cb6ec92. By reading, c052d20 has both causes, but the scripts were not run on it. *Slow leader* did not recur: in seeds 30064 and 30065 the leader's machine got the delay, and another controller took over.
 
-The sixteenth audit's check of promise 12 was repeated by hand on both commits. Of 16 kernels beside an unlike machine, 11 gave the driver's bits, among them all that had not. For four that machine gave the same bits, and one script was rightly refused for a complex field.
+The sixteenth audit's check of promise 12 was repeated on both commits. Of 16 kernels beside an unlike machine, 11 gave the driver's bits, among them all that had not. For four that machine gave the same bits, and one script was rightly refused for a complex field.
 
 Of the 206 cases that first showed bugs, 188 held on cb6ec92. None was repeated after a verdict.
 
@@ -115,9 +115,9 @@ and 3,886 checkpoints were on three disks. Controllers came back on 9 empty and 
 - Four were *slow leader*, in seed 30060.
 - Four were stalls that the documents admit: X1, X2, X4 and X5, once each.
 - One was a false alarm, in seed 30058. A node's disk was filled 60 ms after it was started on an empty folder, so it refused to start, and said why. The check of promise 51 did not count that as harm, and stays as it was.
-  By hand, the only holder of a checkpoint did start on a full disk (a `tmpfs`), and its job went on.
+  In a one-off check, the only holder of a checkpoint did start on a full disk (a `tmpfs`), and its job went on.
 
-**Checks by hand found five new bugs, four of which give other bits with exit code 0.** They are samples, on local clusters of real processes.
+**One-off checks found five new bugs, four of which give other bits with exit code 0.** They are samples, on local clusters of real processes.
 
 | Promise | What was done | Verdict |
 |---|---|---|
@@ -135,7 +135,7 @@ Promises 42, 43, 55, 56, 58, 61, 63 to 66 and 70 were not checked, nor the memor
 
 **The hundred breaks of seed 30051 broke no promise.** Being documented would not excuse them, so the record was read again against the list.
 Promise 16 lets a checkpoint go once a newer one is acknowledged, and does not ask for an event. All 30 newer packs were on three disks from 11 s before the deletion until the next announced save. That they were acknowledged is inferred from their export.
-The ten answers of `status` showed no checkpoint, never an earlier iteration, so 24 and 25 held. By hand, a driver that was run again in that state waited, `why` named the machines, and the answer was right once one disk was back. The checks still report both.
+The ten answers of `status` showed no checkpoint, never an earlier iteration, so 24 and 25 held. In a one-off check, a driver that was run again in that state waited, `why` named the machines, and the answer was right once one disk was back. The checks still report both.
 
 **Three faults of the audit were mended first.**
 
@@ -195,7 +195,7 @@ No job had to wait for a lost copy, so the check of promise 19 was not reached. 
 
 ### The promises that no audit had checked
 
-These were tried by hand, on local clusters of real processes beside those runs. *Faults* here are kills of workers, nodes and leaders. They are samples, and five more bugs were new.
+These were tried once, on local clusters of real processes beside those runs. *Faults* here are kills of workers, nodes and leaders. They are samples, and five more bugs were new.
 
 | Promise | What was done | Verdict |
 |---|---|---|

@@ -20,7 +20,7 @@ the change mattered. It read the driver's bytecode for other readers of the same
 | Make captured arrays read-only | Free, but it covers only arrays, and Cython's and Numba's signatures reject read-only ones |
 | **Refuse every undeclared change** | In a trial, 7 of the 27 working scripts needed one declaration, and all ten that misused what they captured were refused |
 
-We chose the last, with `stencil.scratch` as the declaration, and [`stencil run --check`](../docs/kernel-contract.md#checking-a-script) for what a declaration could hide.
+We chose the last, with `stencil.scratch` as the declaration, and [`stencil run --check`](../docs/checking.md) for what a declaration could hide.
 Guards now run after every task, and no Python kernel is called twice.
 
 ## What it costs

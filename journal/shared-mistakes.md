@@ -116,7 +116,7 @@ two expected NumPy scalars to arrive as `int` and `float`, and two expected Numb
 ## What became of the known wrong answers
 
 The hunts ended with fourteen kinds of silent wrong answer, and each hunt had found more. They were replaced by [a contract](kernel-contract.md), under which each kind is
-a bug that has been fixed, a breach that `stencil run --check` finds, or a [documented deviation](../docs/kernel-contract.md#deviations-from-plain-python). The reruns and
+a bug that has been fixed, a breach that `stencil run --check` finds, or a [documented deviation](../docs/python-kernels.md#deviations-from-plain-python). The reruns and
 trials in the tables above are gone.
 
 | Kind | Now |
