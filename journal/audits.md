@@ -28,7 +28,7 @@ It had two waves, each on all five shapes at once, on sixteen CPUs of a host who
 
 No check was changed, and no run was repeated.
 
-The eighteenth audit's one-off checks, but for Slurm's, were repeated on 685f27a only, and 206 held. Those that had shown *unsent settings*, *lasting settings*, *late write* and *lost prints* now hold. *Harmful patch* remains, and so does the time for choosing what to move (3.9 times, against our limit of three).
+The eighteenth audit's checks by hand, but for Slurm's, were repeated on 685f27a only, and 206 held. Those that had shown *unsent settings*, *lasting settings*, *late write* and *lost prints* now hold. *Harmful patch* remains, and so does the time for choosing what to move (3.9 times, against our limit of three).
 Promise 12 gave what it did in the seventeenth audit.
 
 Promises 42, 57 and 69 were not checked, nor the memory of 52. Promises 43, 55, 56, 58, 61, 63 to 66 and 70, and the unlike machine of 12, were not checked on the last commit.
@@ -45,7 +45,7 @@ It ran on 907e83f, on ten CPUs of a host whose load average passed 130. Seeds 30
 **In 1,359 faults among 301 jobs, no answer was wrong, no checkpoint was lost, and no commit was undone.** 226 finished jobs, 110,212 values, 2,537 fetches and 704 exports were NumPy's,
 and 3,624 checkpoints were on three disks. Controllers came back on 28 empty and 36 old disks. The four breaks were stalls that the documents admit: X1, X2, X4 and X5, once each.
 
-**One-off checks found five bugs, three of which give a wrong answer with exit code 0.** They are samples, on local clusters of real processes, and repeat and extend [the fourteenth audit's](#the-promises-that-no-audit-had-checked).
+**Checks by hand found five bugs, three of which give a wrong answer with exit code 0.** They are samples, on local clusters of real processes, and repeat and extend [the fourteenth audit's](#the-promises-that-no-audit-had-checked).
 All but Slurm's ran at least twice. Earlier commits were not compared.
 
 | Promise | What was done | Verdict |
@@ -94,7 +94,7 @@ It had two waves, each on all five shapes at once, on sixteen CPUs of a host who
 
 Scripts show both new bugs on cb6ec92. By reading, c052d20 has both causes, but the scripts were not run on it. *Slow leader* did not recur: in seeds 30064 and 30065 the leader's machine got the delay, and another controller took over.
 
-The sixteenth audit's check of promise 12 was repeated on both commits. Of 16 kernels beside an unlike machine, 11 gave the driver's bits, among them all that had not. For four that machine gave the same bits, and one script was rightly refused for a complex field.
+The sixteenth audit's check of promise 12 was repeated by hand on both commits. Of 16 kernels beside an unlike machine, 11 gave the driver's bits, among them all that had not. For four that machine gave the same bits, and one script was rightly refused for a complex field.
 
 Of the 206 cases that first showed bugs, 188 held on cb6ec92. None was repeated after a verdict.
 
@@ -115,9 +115,9 @@ and 3,886 checkpoints were on three disks. Controllers came back on 9 empty and 
 - Four were *slow leader*, in seed 30060.
 - Four were stalls that the documents admit: X1, X2, X4 and X5, once each.
 - One was a false alarm, in seed 30058. A node's disk was filled 60 ms after it was started on an empty folder, so it refused to start, and said why. The check of promise 51 did not count that as harm, and stays as it was.
-  In a one-off check, the only holder of a checkpoint did start on a full disk (a `tmpfs`), and its job went on.
+  By hand, the only holder of a checkpoint did start on a full disk (a `tmpfs`), and its job went on.
 
-**One-off checks found five new bugs, four of which give other bits with exit code 0.** They are samples, on local clusters of real processes.
+**Checks by hand found five new bugs, four of which give other bits with exit code 0.** They are samples, on local clusters of real processes.
 
 | Promise | What was done | Verdict |
 |---|---|---|
@@ -135,7 +135,7 @@ Promises 42, 43, 55, 56, 58, 61, 63 to 66 and 70 were not checked, nor the memor
 
 **The hundred breaks of seed 30051 broke no promise.** Being documented would not excuse them, so the record was read again against the list.
 Promise 16 lets a checkpoint go once a newer one is acknowledged, and does not ask for an event. All 30 newer packs were on three disks from 11 s before the deletion until the next announced save. That they were acknowledged is inferred from their export.
-The ten answers of `status` showed no checkpoint, never an earlier iteration, so 24 and 25 held. In a one-off check, a driver that was run again in that state waited, `why` named the machines, and the answer was right once one disk was back. The checks still report both.
+The ten answers of `status` showed no checkpoint, never an earlier iteration, so 24 and 25 held. By hand, a driver that was run again in that state waited, `why` named the machines, and the answer was right once one disk was back. The checks still report both.
 
 **Three faults of the audit were mended first.**
 
@@ -195,7 +195,7 @@ No job had to wait for a lost copy, so the check of promise 19 was not reached. 
 
 ### The promises that no audit had checked
 
-These were tried once, on local clusters of real processes beside those runs. *Faults* here are kills of workers, nodes and leaders. They are samples, and five more bugs were new.
+These were tried by hand, on local clusters of real processes beside those runs. *Faults* here are kills of workers, nodes and leaders. They are samples, and five more bugs were new.
 
 | Promise | What was done | Verdict |
 |---|---|---|
@@ -293,7 +293,7 @@ It added edited, stray and interrupted drivers, changing input files, moved and 
 **No answer was wrong, no checkpoint was lost, and no commit was undone.** In the first set, 96 finished jobs, 58,414 values and 421 exports were NumPy's, and 3,061 checkpoints were on three disks.
 
 - Trial runs found that the first fix for input files let an unproved checkpoint replace the saved one, and stalled on a hung disk. Both were mended before these runs.
-- Promises 40, 44, 45, 48 and 50 were broken by [known issues](../docs/known-issues.md). Two cases were new: a capped job stalled for 72 s while one disk of three hung, and a job stayed queued as long behind a quarantine.
+- Promises 40, 44, 45, 48 and 50 were broken by [known issues](../README.md#known-issues). Two cases were new: a capped job stalled for 72 s while one disk of three hung, and a job stayed queued as long behind a quarantine.
   Neither has a test of its own yet. Two smaller imitations of the hung disk did not show the first.
 - Seed 20272 stopped for good after two controllers lost their disks. The fault had killed the third first, so it had probably destroyed every log that held some commits, and waiting was right. That was not proved.
   The fault now makes sure that the third has every commit, so it no longer tries one that lags.
@@ -327,7 +327,7 @@ makes that call, and the guide warns of the other. **One message is wrong:** res
 The repair of `test_a_record_that_lacks_a_file_is_not_shown` was read, and is as strict as before. Both of its cases fail once the store's two checks for a missing file are removed.
 
 It had no separate machines, real power losses, full disks, wrong clocks, pinned cores, submitted drivers, notebooks or Slurm, and only Python 3.11. It did not run the directed scenarios or `--check`, and did not measure promises 5 and 6.
-The NumPy model of the layouts is the one in `python/tests`, and the ocean's output was compared with the reference run's. Exports of those two were opened but not compared. The audit's own scripts are not in the repository.
+The NumPy model of the layouts is the one in `python/tests`, and the ocean's output was compared with the reference run's. Exports of those two were opened but not compared. The reviewer's own scripts are not in the repository.
 
 ## The seventh audit
 
@@ -336,7 +336,7 @@ would, on one busy host. **No answer was wrong and nothing saved was lost. Promi
 
 | Last pass | Faults | Result |
 |---|---|---|
-| The audit's own C and Python jobs, judged by plain NumPy: land, automatic and many small tiles, fused launches, loops and branches | 198, of which 66 in a save and 47 at a patch | 40 jobs, 8,504 values, 35 exports and 200 records of output were right. There were 894 checkpoints, 53 rollbacks, 128 patches by the balancer, 5 undone, and 8 machines drained and wiped |
+| The reviewer's own C and Python jobs, judged by plain NumPy: land, automatic and many small tiles, fused launches, loops and branches | 198, of which 66 in a save and 47 at a patch | 40 jobs, 8,504 values, 35 exports and 200 records of output were right. There were 894 checkpoints, 53 rollbacks, 128 patches by the balancer, 5 undone, and 8 machines drained and wiped |
 | Striped checkpoints of 1 GiB on eight machines | 24, such as two holders wiped in a save or at its acknowledgement | Right, and always resumed from the newest |
 | Three soaks, with dead fields, and among them branches and Python jobs | 300 | Passed, after two repairs to the tests (below) |
 | Eleven faults that had been reported against 46e52b2, and provisional checkpoints | 16 scenarios | Ten are fixed. In the eleventh `why` is now truthful, but the job still waits |
@@ -362,11 +362,11 @@ would, on one busy host. **No answer was wrong and nothing saved was lost. Promi
 the disk's watcher had read it, and the check blamed the system; the fault now waits for the watcher. And the new check of copies had no list of dead fields for the Python model, so it reported 266 false violations. With
 the list, the same records have none. The new check for seed 22803698 was read, and judged as strict as the old.
 
-It had no separate machines, real power losses, full disks, wrong clocks, Fortran under faults, submitted drivers or Slurm, and only Python 3.11. The audit's own scripts are not in the repository.
+It had no separate machines, real power losses, full disks, wrong clocks, Fortran under faults, submitted drivers or Slurm, and only Python 3.11. The reviewer's own scripts are not in the repository.
 
 ## Four checks, reviewed
 
-The model that ran it had written neither the system of commit 46e52b2 nor these checks. The sixth audit had weakened the first three.
+The reviewer had written neither the system of commit 46e52b2 nor these checks. The sixth audit had weakened the first three.
 
 | Check | How it was weaker | Now |
 |---|---|---|
@@ -579,7 +579,7 @@ It could also have raised two false alarms. No run is known to have failed throu
 - **A Python job that is opened while no controller leads** is rightly refused after 10 s. The recorder meant to run that driver again, but
   looked for exit codes that only `stencil run` gives. The solver now repeats the opening itself, and nothing else.
 
-A second model checked both replacements, the soaks' coverage, and the tests changed in aaf49e9, 55ca780, 33a766e, a303db5, f30dfe2 and ad7c6f0. Only the first was weaker than it had to be: it also let off a worker that had not stalled at all, as a made-up record showed. That is mended.
+A second reviewer checked both replacements, the soaks' coverage, and the tests changed in aaf49e9, 55ca780, 33a766e, a303db5, f30dfe2 and ad7c6f0. Only the first was weaker than it had to be: it also let off a worker that had not stalled at all, as a made-up record showed. That is mended.
 
 The fourth auditor checked that mend, 23c859b: it lets off only some of those that were let off before. They also checked 83dcb75, whose test of Ctrl-C now
 waits until the driver sleeps. That avoids a race of Python's own: with no Stencil, 4 of 3,000 signals were lost without the wait, and none with it.
@@ -607,7 +607,7 @@ fault takes a controller and a third of the workers at once, and 45 of 145 recov
 It is weaker in others. Every machine holds every pack, so no copy is ever rebuilt elsewhere. None could be destroyed and
 replaced. No witness saw the first tasks of the three local recoveries. Controllers exited five times, once for each full disk.
 
-**Changed tests,** checked by a model that did not change them.
+**Changed tests,** checked by someone who did not change them.
 
 - ae6e60e lets the export test's workers die with their nodes. It is as strict: they still die by `SIGKILL`, must be
   alive before, and must now be dead before the next cluster starts. What is asserted of the export is the same.
@@ -661,7 +661,7 @@ On one host its soaks had 373 faults and 196,673 comparisons with seed 202, and 
 
 ## The first audit
 
-Of commit 635c3ff, by a model that wrote neither the system nor these tests, on one busy host.
+Of commit 635c3ff, by someone who wrote neither the system nor these tests, on one busy host.
 
 | Run | Result |
 |---|---|
@@ -675,7 +675,7 @@ named only an absent machine that had been meant to hold a copy, and never got o
 present go unnamed only if an absent one was seen to have the pack. No seed gave a
 wrong answer or lost a saved checkpoint.
 
-A second model repeated the check on that mend, e7ff4ca: the 36 scenarios with rollback, the three soaks with the new
+A second reviewer repeated the check on that mend, e7ff4ca: the 36 scenarios with rollback, the three soaks with the new
 seed 97 and 48 faults each, and 16,000 new seeds from 800,000 all passed. Seed 631583 passes, and fails without the mend.
 It is now kept as a scenario in `testing/sim/tests/sim/regressions.rs`.
 
@@ -727,7 +727,7 @@ waited too long. Two seeds had more work than the simulator allowed time for. It
 
 ### The fourth audit's counts
 
-The fourth was the last on separate machines. It was of commit 8dc1902, by a model that wrote none of the system. **No promise was broken** on that commit, and nothing panicked. But
+The fourth was the last on separate machines. It was of commit 8dc1902, by someone who wrote none of the system. **No promise was broken** on that commit, and nothing panicked. But
 two passes just before it each found a bug. Every figure here is of 8dc1902, unless it names another commit.
 
 - **One busy host** ran the 37 scenarios, and the four soaks with seed 206. The counts are the soaks'.
