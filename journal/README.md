@@ -130,6 +130,7 @@ These replace much of what the entries above say about capture, machines and fil
 ## Testing and measuring
 
 - [simulator.md](simulator.md): an abstract log and one queue of closures; storms must wait for progress; the bugs that seeds found.
+- [liveness-excuses.md](liveness-excuses.md): which stalls the simulator's check of progress may excuse.
 - [fault-tests.md](fault-tests.md): auditing real processes from outside; the bugs that it found, and what faults cost.
 - [audits.md](audits.md): the independent audits: what each added to the checks, and why some checks failed.
 - [shared-mistakes.md](shared-mistakes.md): wrong answers that the reference run gave too, so no check saw them; when to fix, and when to refuse.

@@ -16,4 +16,4 @@ The workers report the same in both. Timing Stencil's own loading apart would no
 **Tried, and undone.** We took the longest task of the median worker, as if every worker loaded the same code. A set-up that was slow in one partition then delayed no restart.
 But a library may be needed in only a few partitions. On a real cluster, where one needed 35 s to load it, draining its machine to a spare cost two rollbacks.
 
-**Test.** `hangs/task_stuck_after_a_slow_set_up` among the known issues. `code_that_one_partition_needs_may_load_slowly_again_after_a_rollback`, in `sim/tests/sim/stuck_tasks.rs`, fails with the attempt.
+**Test.** `leader/task_stuck_after_a_slow_set_up` among the known issues. `code_that_one_partition_needs_may_load_slowly_again_after_a_rollback`, in `sim/tests/sim/stuck_tasks.rs`, fails with the attempt.

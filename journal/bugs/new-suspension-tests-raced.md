@@ -29,7 +29,7 @@ Also *job that did not go on*. In 2 of 70 runs with pauses, begun within seconds
 The cause is unknown, and may be in the system. 145 more runs of that part, 58 of them on two cores, and 88 freezes of a driver did not show it again.
 Nor did some 300 runs of a review: plain, with a short failure timeout, with pauses of each kind of process, on one core, and with the cluster's file system frozen for 1 to 14 s.
 Two of 32 runs at the lowest priority gave up waiting for a command to end, one after the other, while the load rose above 300 on 32 cores. They may only have been starved, since runs at the usual priority did not wait then; no state was kept.
-Nobody knows whether the driver was still alive in the first three. The test now says that, with the job's status, `why` and events, and so does `testing/known_issues/log/job_stands_around_a_frozen_driver.py`.
+Nobody knows whether the driver was still alive in the first three. The test now says that, with the job's status, `why` and events. A script that did the same never showed it, and is deleted.
 
 **Cost.** The second test takes a second longer.
 

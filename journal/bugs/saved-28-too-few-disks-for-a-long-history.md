@@ -21,4 +21,4 @@ Going on with one disk [was tried earlier](new-long-history-rested-on-one-machin
 
 **Not tried.** The cluster could export and resume a submitted job by itself, and so spare the operator in that case. That takes back committed iterations under one name, against promise 3, and needs a folder that all machines reach.
 
-**Test.** `saved/both_provisional_holders_are_lost` and `saved/one_machine_left_holds_an_uploading_job` among the known issues.
+**Test.** `leader/both_provisional_holders_are_lost` and `leader/one_machine_left_holds_an_uploading_job` among the known issues.

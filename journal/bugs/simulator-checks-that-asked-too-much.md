@@ -4,7 +4,7 @@ No limit was raised, and no seed's course changed. Each excuse has a scenario in
 Most of these seeds had stopped failing because their course had moved, so the new checks were also run on commit c052d20, where they had failed. There the five seeds of
 [the system's own fault](simulator-slow-network-stays-in.md) still fail under the new checks.
 
-**Cost.** None to users.
+**Cost.** None to users. [A later reading](../liveness-excuses.md) withdrew the excuse for tiny jobs, and narrowed the one for forced starts.
 
 ## A tiny job stays on slow machines
 
