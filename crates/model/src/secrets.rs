@@ -5,8 +5,8 @@ use std::num::NonZeroU32;
 use ring::pbkdf2;
 
 /// The names of secrets, in capitals.
-const SECRETS: &str = "*TOKEN* *SECRET* *PASSW* *PASSPHRASE* *CREDENTIAL* *_KEY* *APIKEY* *COOKIE* \
-    *_PASS *_PWD *_PAT *_JWT *_AUTH";
+const SECRETS: &str = "*TOKEN* *SECRET* *PASSW* *PASSPHRASE* *CREDENTIAL* *_KEY* *KEY *APIKEY* \
+    *COOKIE* *WEBHOOK* *AUTHORIZATION* PASS SSHPASS *_PASS *_PWD *_PAT *_JWT *_AUTH";
 
 /// With this the digests of one job say nothing about those of another.
 pub type Key = [u8; 16];
@@ -22,11 +22,16 @@ pub fn is_listed(patterns: &str, name: &str) -> bool {
     })
 }
 
-/// Whether the name is that of a secret, or the value is an address with a login in it.
+/// Whether the name is that of a secret, or the value holds a login or an assignment to such a name.
 fn is_secret(name: &[u8], value: &[u8]) -> bool {
     let value = String::from_utf8_lossy(value);
     let has_login = |address: &str| address.split('/').next().is_some_and(|it| it.contains('@'));
-    is_listed(SECRETS, &String::from_utf8_lossy(name).to_uppercase())
+    let is_named = |name: &str| is_listed(SECRETS, &name.to_uppercase());
+    let words = value.split_inclusive(|it: char| !it.is_alphanumeric() && it != '_');
+    // A shell exports its functions as variables, and their assignments are only code.
+    let is_function = value.starts_with("() {");
+    is_named(&String::from_utf8_lossy(name))
+        || (!is_function && words.filter_map(|it| it.strip_suffix('=')).any(is_named))
         || value.split("://").skip(1).any(has_login)
 }
 

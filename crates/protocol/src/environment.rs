@@ -19,8 +19,8 @@ const BYTES_MAX: usize = 2 << 20;
 /// star stands for any text.
 const MACHINES_OWN: &str = "STENCIL_* PYTHON* PYTEST_* LD_* *_NUM_THREADS NPY_*_CPU_FEATURES \
     OPENBLAS_CORETYPE GLIBC_TUNABLES *_VISIBLE_DEVICES _ SHLVL PWD OLDPWD HOSTNAME TMPDIR TERM \
-    TERM_* TERMCAP TMUX* STY WINDOW WINDOWID DISPLAY XAUTHORITY LINES COLUMNS KRB5CCNAME SSH_* XDG_* \
-    DBUS_* VSCODE_* PMI_* PMIX_*";
+    TERM_PROGRAM* TERM_SESSION_ID TERMCAP TMUX* STY WINDOWID DISPLAY XAUTHORITY KRB5CCNAME SSH_* \
+    XDG_* DBUS_* VSCODE_* PMI_* PMIX_*";
 
 /// Whether each process keeps its own value of this variable.
 pub fn is_machines_own(name: &[u8]) -> bool {
@@ -87,6 +87,8 @@ mod tests {
     #[test]
     fn a_piece_holds_no_secret_and_nothing_of_the_machine() {
         let hidden = "MY_TOKENS=hidden db_password=hidden SLURM_JWT=hidden \
+                      SSHPASS=hidden KEY=hidden CHAT_WEBHOOK=hidden FEED=https://host/?token=hidden \
+                      STORE=Name=me;AccountKey=hidden SLURM_EXPORT_ENV=ALL,API_KEY=hidden \
                       DB=sql://me:hidden@host/db TMPDIR=hidden OMP_NUM_THREADS=hidden";
         let inherited = environment(&format!("{hidden} SITE=https://host/@shown"));
         let variables = Variables::new(&inherited, [1; 16], true);

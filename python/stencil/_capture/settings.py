@@ -5,10 +5,10 @@ A host adopts them, and refuses a task that leaves one changed (`_hosting/settin
 """
 
 import _csv  # noqa: F401
+import builtins
 import contextvars
 import decimal
 import functools
-import importlib
 import json
 import locale
 import logging
@@ -36,7 +36,6 @@ ARGUMENTS = b"sys.argv"
 _JAX_OF_THE_HOST = re.compile("dir|path|platform|dump|log|cache|port|backend|device|profile")
 _LOCALES = "LC_CTYPE", "LC_COLLATE", "LC_MESSAGES", "LC_MONETARY", "LC_NUMERIC", "LC_TIME"
 _UNICODE = "C.UTF-8"
-_FIRST_FILTERS = tuple(warnings.filters)
 
 
 class Pickled(bytes):
@@ -55,8 +54,9 @@ class Environment(NamedTuple):
     """Where the job's first driver began, if the kernel's working directory is in doubt."""
     spelled: frozenset[bytes] = frozenset()
     """The secrets whose names the kernel spells out. It may read those from a copy, unseen."""
-    assigned: frozenset[bytes] = frozenset()
-    """The secrets that the script has set. Any program that a task starts may read those."""
+    required: frozenset[bytes] = frozenset()
+    """Those that a task needs if it takes the whole environment, as a program does. They are all
+    but the tokens that the driver has inherited."""
 
 
 def is_secret(value: bytes | None) -> bool:
@@ -153,16 +153,26 @@ def _set_masked(core: Any, values: Values) -> None:
     core.masked_print_option.enable(values["enabled"])
 
 
+class _Category(type):
+    """Stands for the class of warnings that has its name, so that no host must import that."""
+
+    def __subclasscheck__(cls, other: type) -> bool:
+        return _name_of(cls) in map(_name_of, other.__mro__)
+
+
+def _name_of(kind: type) -> tuple[str, str]:
+    return kind.__module__, kind.__name__
+
+
 def _warning_filters(_: object) -> Values:
-    """Filters change what a kernel does only if one of them turns a warning into an error."""
+    """Those after the last that raises an error decide only which warnings are `shown`."""
     filters = [
-        (action, _pattern(text), kind.__module__, kind.__name__, _pattern(module), line)
-        for action, text, kind, module, line in warnings.filters
-        if isinstance(kind, type) and kind.__module__.startswith(("builtins", "numpy"))
+        (action, _pattern(text), *_name_of(kind), _pattern(module), line)
+        for action, text, kinds, module, line in warnings.filters
+        for kind in (kinds if isinstance(kinds, tuple) else [kinds])
     ]
-    while filters and filters[-1][0] != "error":
-        filters.pop()
-    return {"filters": json.dumps(filters)}
+    count = max((at + 1 for at, it in enumerate(filters) if it[0] == "error"), default=0)
+    return {"filters": json.dumps(filters[:count]), "shown": json.dumps(filters[count:])}
 
 
 def _pattern(given: re.Pattern[str] | str | None) -> str:
@@ -171,9 +181,10 @@ def _pattern(given: re.Pattern[str] | str | None) -> str:
 
 def _set_warning_filters(_: object, values: Values) -> None:
     warnings.resetwarnings()
-    warnings.filters[:] = _FIRST_FILTERS  # type: ignore[index]
-    for action, text, home, name, module, line in reversed(json.loads(values["filters"])):
-        kind = getattr(importlib.import_module(home), name)
+    filters = json.loads(values["filters"]) + json.loads(values["shown"])
+    for action, text, home, name, module, line in reversed(filters):
+        known = home == "builtins" and getattr(builtins, name, None)
+        kind: Any = known or _Category(name, (Warning,), {"__module__": home})
         warnings.filterwarnings(action, text, kind, module, line)
 
 
@@ -302,6 +313,7 @@ TABLE = {
         "warnings",
         _warning_filters,
         _set_warning_filters,
+        lambda m: {"shown": _warning_filters(m)["shown"]},
         guard=_guard_warning_filters,
         is_harmless=_adds_no_error,
         is_data=False,

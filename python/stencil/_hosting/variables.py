@@ -41,7 +41,7 @@ class Variables:
         # A package may hold `os.environ`, and its table has the name of each class.
         class _Environ(os._Environ):  # type: ignore[type-arg]
             def __iter__(self) -> Iterator[Any]:
-                # Libraries copy or search the whole environment, which is no use of any one value.
+                variables._note_all()
                 variables._listed = {id(it): it for it in super().__iter__()}
                 return iter(variables._listed.values())
 
@@ -73,16 +73,20 @@ class Variables:
         if self._is_in_doubt(name) and is_called_by_kernel():
             self._read.add(name)
 
+    def _note_all(self) -> None:
+        """Nothing shows which variables a program reads, or which are read from a copy."""
+        for name in self._sent.required:
+            self._note_read(name)
+
     def _on_event(self, event: str, _: object) -> None:
         if event in _STARTS_A_PROGRAM:
-            for name in self._sent.assigned:
-                self._note_read(name)
+            self._note_all()
 
     def adopt(self, sent: Environment) -> bool:
         """Takes the variables that a kernel was sent. Says whether they are new."""
         if sent is self._sent or sent == self._sent:
             return False
-        if sent.assigned and not self._is_listening:
+        if sent.required and not self._is_listening:
             self._is_listening = True
             sys.addaudithook(self._on_event)
         wanted = self._own | {

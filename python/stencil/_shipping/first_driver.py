@@ -7,6 +7,7 @@ import functools
 import hashlib
 import json
 import os
+import re
 import sys
 from collections.abc import Callable, Iterable, Set
 from typing import NoReturn
@@ -19,6 +20,9 @@ from stencil.errors import Refused
 
 _FACTS = _native.NOTE + b"these facts:"
 _FOLDER_AT_IMPORT = os.getcwd()
+_OF_THE_PROCESS = re.compile(rb"STENCIL_.*|PYTEST_.*|LD_PRELOAD|.*_NUM_THREADS")
+_TOKEN = re.compile(rb"$|(?![a-z_,. -]*$).{16}")
+"""A value that is too long and too odd for a parameter, or one that a later login lacks."""
 _KEY_BYTES = 16
 _NAMES_SHOWN = 8
 _ANOTHER = "To go on with another, export the job, cancel it, and resume from the export"
@@ -52,9 +56,11 @@ class FirstDriver:
 
         The driver is refused if the kernel names a variable of which it has inherited another
         value. A host refuses any other task that reads one. Of the variables that are each
-        machine's own, the kernel gets this driver's only if they are `wanted`.
+        machine's own, the kernel gets this driver's only if they are `wanted`, or if the script has
+        changed them for its programs.
         """
-        changes = self.changes(wanted)
+        assigned = (it for it in _assigned() if not _OF_THE_PROCESS.fullmatch(it))
+        changes = self.changes([*wanted, *assigned])
         differing = self._differing - _changed()
         for name in filter(is_named, sorted(differing)):
             first = self._variables[1].get(name)
@@ -64,14 +70,15 @@ class FirstDriver:
                 f"first driver had {was}; run it with the same value. {_ANOTHER}"
             )
         _mention(differing)
-        arguments = (os.path.basename(sys.argv[0]), *sys.argv[1:]) if sys.argv else ()
+        arguments = (*map(os.path.basename, sys.argv[:1]), *sys.argv[1:])
         digest = {"its arguments": hashlib.sha256(ascii(arguments).encode()).hexdigest()}
         if not digest.items() <= self._noted(digest).items():
             differing |= {ARGUMENTS}
         values = {**self._variables[1], **changes}
         secrets = frozenset(name for name, it in values.items() if is_secret(it))
-        needed = secrets & spelled, secrets & _changed()
-        return Environment(values, differing, arguments, self._other_folder(), *needed)
+        tokens = {it for it in secrets - _changed() if _TOKEN.match(_inherited().get(it, b""))}
+        needed = secrets & spelled, secrets - tokens
+        return Environment(values, differing, (*sys.argv,), self._other_folder(), *needed)
 
     def require_folder(self) -> None:
         """Refuses this driver if relative paths may lead elsewhere than for the job's first."""
@@ -155,9 +162,12 @@ def _is_submitted() -> bool:
     return b"STENCIL_SUBMISSION" in _inherited()
 
 
+def _assigned() -> set[bytes]:
+    return {name for name, _ in vars(os.environ)["_data"].items() ^ _inherited().items()}
+
+
 def _changed() -> set[bytes]:
-    names = {name for name, _ in vars(os.environ)["_data"].items() ^ _inherited().items()}
-    return {name for name in names if not _native.is_machines_own(name)}
+    return {name for name in _assigned() if not _native.is_machines_own(name)}
 
 
 @functools.cache

@@ -3,29 +3,22 @@
 Exports hold the names of the functions that restore them.
 """
 
+import operator
 from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
 
+from stencil._capture.descriptions import namespace
 from stencil._capture.introspect import address, memory_of, root
+from stencil._shipping.reach import Call
 from stencil._state import ties
 from stencil._state.declared import covers_its_memory
 
 Place = tuple[Any, tuple[int, ...], int, tuple[int, ...], bool]
 """A view's type, shape, offset in its base and strides, and whether it may be written."""
 
-_REDUCE_MASKED: Any = np.ma.MaskedArray.__reduce__
-
-
-class Call:
-    """Pickles as these parts of a `__reduce__` result."""
-
-    def __init__(self, parts: tuple[Any, ...]) -> None:
-        self._parts = parts
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return self._parts
+_OF_NUMPY: Any = np.ndarray.__reduce__, np.ma.MaskedArray.__reduce__
 
 
 class Arrays:
@@ -45,8 +38,9 @@ class Arrays:
         """
         if array is np.ma.masked:
             return NotImplemented
-        if type(array).__reduce__ is _REDUCE_MASKED:
-            # NumPy would copy the items, the mask and the fill value.
+        has_attributes = namespace(array) and not isinstance(array, np.memmap)
+        if has_attributes and type(array).__reduce__ in _OF_NUMPY:
+            # NumPy would copy the items, a mask and a fill value, and drop other attributes.
             return masked, (type(array), np.ndarray.view(array, np.ndarray), {**vars(array)})
         base, owner = root(array), memory_of(array)
         if not array.size or not (base.flags.writeable or base.flags.owndata or owner is not base):
@@ -74,6 +68,15 @@ class Arrays:
         is_blank = isinstance(stand_in := self._bases[id(base)], Call)
         items = _items(array) if is_blank else None
         return view, (stand_in, place, items)
+
+    def reduce_record(self, record: Any) -> Any:
+        """An item of a structured array is a view of that, though NumPy would save a copy."""
+        base = root(record.base)
+        offset = address(np.asarray(record)) - address(base)
+        if base.dtype.hasobject:
+            raise ties.Pathless("a record of an array that holds objects")
+        place = record.dtype, (), offset, (), record.flags.writeable
+        return operator.getitem, (view(base, place), ())
 
     def check_lenders(self, pickled: Iterable[Any]) -> None:
         """Refuses a buffer that is saved by itself, and also as the memory of an array."""
@@ -105,7 +108,7 @@ def checked(name: str, array: Any, layout: tuple[Any, ...]) -> Any:
 
 
 def masked(kind: type, items: Any, attributes: dict[str, Any]) -> Any:
-    """A masked array in the memory of `items`."""
+    """A masked array, or one of another subclass, in the memory of `items`."""
     made: Any = items.view(kind)
     vars(made).update(attributes)
     return made

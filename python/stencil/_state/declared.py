@@ -4,7 +4,7 @@ import io
 import itertools
 import pickle
 import random
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Container, Iterator
 from contextlib import suppress
 from typing import Any
@@ -12,8 +12,10 @@ from typing import Any
 import numpy as np
 
 from stencil._capture import interrupts, scratch
+from stencil._capture.descriptions import namespace
 from stencil._capture.introspect import attributes, is_flat, is_plain, root, slots
 from stencil._capture.origin import is_users_class
+from stencil._capture.restoring import fill_instance
 from stencil._state.describing import is_ours, package_of
 from stencil.errors import BadInput
 from stencil.fields import Field
@@ -44,15 +46,23 @@ class Declared:
         self.in_place = {at: it for at, it in self.restorable.items() if id(_owner(it)) in chosen}
         for path, it in self.in_place.items():
             if _is_plain_object(it) or _has_attributes_too(it):
-                self._first_attributes[path] = attributes(it)
+                self._first_attributes[path] = _members(it)
             if _has_attributes_too(it):
-                self._unsaved.update(map(id, filter(_is_unpicklable, attributes(it).values())))
+                self._unsaved.update(map(id, filter(_is_unpicklable, _members(it).values())))
 
     def paths(self) -> dict[int, str]:
         """By id, those of the objects that are restored in place, and of memory that they cover."""
         arrays = [(at, it) for at, it in self.in_place.items() if isinstance(it, np.ndarray)]
         whole = {id(root(it)): at for at, it in arrays if covers_its_memory(it)}
         return whole | {id(it): path for path, it in self.in_place.items()}
+
+    def parts(self) -> dict[int, tuple[Any, str]]:
+        """By id, what is restored in place with one of them, as an owner and its attribute."""
+        found = [(it, "__dict__") for it in self.in_place.values() if namespace(it)]
+        for it in self.in_place.values():
+            found += [(it, "bit_generator")] if isinstance(it, np.random.Generator) else []
+            found += [(it.bit_generator, "seed_seq")] if _seeds(it) else []
+        return {id(getattr(*it)): it for it in found}
 
     def save(self) -> dict[str, Any]:
         """The entries of a restart point that `restore` takes."""
@@ -80,7 +90,7 @@ class Declared:
         def is_set_up(it: Any) -> bool:
             return (is_ours(it) and not isinstance(it, Field | Value)) or id(it) in self._unsaved
 
-        now, first = attributes(self.in_place[path]), self._first_attributes[path]
+        now, first = _members(self.in_place[path]), self._first_attributes[path]
         saved = {key: it for key, it in now.items() if not (is_set_up(it) and it is first.get(key))}
         return saved, sorted(first.keys() - now.keys())
 
@@ -120,7 +130,12 @@ def _is_plain_object(item: Any) -> bool:
 def _has_attributes_too(item: Any) -> bool:
     """Whether it may have attributes beside its `_contents`, as a subclass of `list` may."""
     is_subclass = isinstance(item, _CONTAINERS + _GENERATORS)
-    return is_subclass and bool(type(item).__dictoffset__ or slots(type(item)))
+    return is_subclass and bool(type(item).__dictoffset__ or slots(type(item)) or _members(item))
+
+
+def _members(item: Any) -> dict[str, Any]:
+    has_factory = isinstance(item, defaultdict)
+    return attributes(item) | ({"default_factory": item.default_factory} if has_factory else {})
 
 
 def _is_restorable(item: Any) -> bool:
@@ -188,11 +203,7 @@ def _refill(path: str, item: Any, contents: Any) -> None:
 
 
 def _set_attributes(item: Any, values: dict[str, Any], deleted: list[str]) -> None:
-    for name, value in values.items():
-        if name in slots(type(item)):
-            object.__setattr__(item, name, value)
-        else:
-            vars(item)[name] = value
+    fill_instance(item, (*values.items(),))
     for name in deleted:
         with suppress(AttributeError):
             object.__delattr__(item, name)

@@ -13,6 +13,7 @@ from stencil._state.edits import digest
 from stencil.errors import Refused
 
 _NAMES_MAX = 1000
+_COLLECTIONS = list, tuple, set, frozenset, dict
 
 
 def lengths(things: Iterable[Any]) -> set[int]:
@@ -22,6 +23,14 @@ def lengths(things: Iterable[Any]) -> set[int]:
         is_sequence = isinstance(it, list | tuple)
         found.update(it.shape if isinstance(it, np.ndarray) else [len(it)] if is_sequence else ())
     return found
+
+
+def labels(variables: Iterable[tuple[str, Any]]) -> Table:
+    """Copies of those that are collections of strings. The set-up may have taken positions from
+    one, even if the loop never reads it."""
+    found = ((name, it) for name, it in variables if type(it) in _COLLECTIONS)
+    short = ((name, [*it]) for name, it in found if len(it) <= _NAMES_MAX)
+    return Table({name: it for name, it in short if all(isinstance(each, str) for each in it)})
 
 
 def names(table: Table, sizes: set[int]) -> dict[str, list[str]]:
@@ -48,7 +57,7 @@ def _collections(table: Table, sizes: set[int]) -> Iterator[tuple[str, dict[str,
         is_labels = isinstance(it, np.ndarray) and it.ndim == 1 and it.dtype.kind in "iOU"
         # Declared objects and scratch show only a path, or nothing.
         is_shown = not isinstance(table.rows[row].own, str | None)
-        is_collection = is_labels or isinstance(it, list | tuple | set | frozenset | dict)
+        is_collection = is_labels or isinstance(it, _COLLECTIONS)
         if is_shown and is_collection and len(it) in sizes and 1 < len(it) <= _NAMES_MAX:
             members = it.tolist() if is_labels else it
             if all(isinstance(name, str | int | PurePath) for name in members):
@@ -67,13 +76,13 @@ def paths_to(table: Table, declared: dict[int, str]) -> dict[Path, str]:
     return found
 
 
-def check_paths(then: dict[Path, str], table: Table, inside: Container[int]) -> None:
-    """Refuses a script in which one of its `paths_to` leads to an object outside the state."""
+def check_paths(then: dict[Path, str], table: Table, declared: Container[int]) -> None:
+    """Refuses a script in which one of its `paths_to` leads to an undeclared object."""
     for path, name in then.items():
         row: Any = 0
         for step in path:
             row = table.rows[row].children.get(step) if isinstance(row, int) else None
-        if isinstance(row, int) and id(table.things[row]) not in inside:
+        if isinstance(row, int) and id(table.things[row]) not in declared:
             raise Refused(
                 f"`{show(path)}` was `state.{name}` when the state was saved, and is now apart "
                 "from it, so it would miss the saved contents. Put it in the state again, or "

@@ -1,18 +1,25 @@
 """Pickles a state, with references in place of all that a new driver has by itself."""
 
+import copyreg
 import io
 import pickle
+import sys
 from types import MethodType
 from typing import Any
 
 import numpy as np
 
-from stencil._capture.descriptions import ATOMS
-from stencil._capture.introspect import root
+from stencil._capture import restoring
+from stencil._capture.descriptions import ATOMS, namespace
+from stencil._capture.introspect import is_plain, root, slots
+from stencil._capture.origin import is_users_class
 from stencil._capture.table import Table, show
 from stencil._driver.core import JobCore
+from stencil._shipping import subclasses
+from stencil._shipping.reach import Call
 from stencil._state import legacy, saved_code
 from stencil._state.arrays import Arrays
+from stencil._state.constants import Constants
 from stencil._state.declared import Declared
 from stencil._state.describing import is_scratch, is_sealed, may_change
 from stencil._state.ties import Pathless
@@ -22,18 +29,30 @@ from stencil.values import Value, Variable
 
 PROTOCOL = 5
 """Exports hold these pickles, so the protocol must not follow Python's default."""
+_CONSTANT = 0
+"""The kind of a reference to a constant. A string could itself be one."""
 
 
 class Pickler(pickle.Pickler):
     """`table` has the script's objects, and `cached` the ids of those that only caches hold."""
 
     def __init__(
-        self, declared: Declared, code: saved_code.ScriptsCode, table: Table, cached: dict[int, str]
+        self,
+        declared: Declared,
+        code: saved_code.ScriptsCode,
+        constants: Constants,
+        table: Table,
+        cached: dict[int, str],
     ) -> None:
         self.file = io.BytesIO()
         super().__init__(self.file, PROTOCOL)
         self._code, self._table, self._cached = code, table, cached
         self._paths = {id(it): path for path, it in declared.in_place.items()}
+        self._parts, self._constants = declared.parts(), constants
+        self._named: dict[int, tuple[Any, ...]] = {}
+        """By id, the reference to each constant that it has met."""
+        self._naming = False
+        """Whether the next object is the value in such a reference."""
         held = (it for it in declared.in_place.items() if isinstance(it[1], np.ndarray | bytearray))
         self._memory = {
             id(root(it) if isinstance(it, np.ndarray) else it): (f"state.{path}", it)
@@ -48,10 +67,19 @@ class Pickler(pickle.Pickler):
 
     def persistent_id(self, thing: Any) -> tuple[Any, ...] | None:
         """The reference that stands for `thing`, if any does."""
+        if self._naming:
+            self._naming = thing is _CONSTANT
+        elif id(thing) in self._named:
+            return self._named[id(thing)]
+        elif path := self._constants.path(thing):
+            self._naming = True
+            return self._named.setdefault(id(thing), (_CONSTANT, thing, path))
         if type(thing) in ATOMS or type(thing) is tuple:
             return None
         if id(thing) in self._paths:
             return "declared", self._paths[id(thing)], type(thing).__name__
+        if id(thing) in self._parts:
+            return "attribute", *self._parts[id(thing)]
         if isinstance(thing, Variable):
             return "variable", id(thing), thing._peek()
         if isinstance(thing, Value):
@@ -70,11 +98,15 @@ class Pickler(pickle.Pickler):
 
     def reducer_override(self, thing: Any) -> Any:
         """How to save an object that has no reference."""
+        if type(thing) is Call:
+            return thing.parts
         if isinstance(thing, np.ndarray):
             return self.arrays.reduce(thing, self._in_memory_of)
-        if is_sealed(thing) and not isinstance(thing, type):
+        if isinstance(thing, np.void) and isinstance(thing.base, np.ndarray):
+            return self.arrays.reduce_record(thing)
+        if (is_sealed(thing) and not isinstance(thing, type)) or _is_copied_on_write(thing):
             return pickle.loads, (pickle.dumps(thing, PROTOCOL),)
-        return NotImplemented
+        return _users_object(thing) if is_users_class(type(thing)) else NotImplemented
 
     def _row(self, thing: Any) -> int | None:
         row = self._table.numbers.get(id(thing))
@@ -90,6 +122,27 @@ class Pickler(pickle.Pickler):
         return (show(self._table.path(row)), owner) if (row := self._row(owner)) else None
 
 
+def _is_copied_on_write(thing: Any) -> bool:
+    """Whether it is the data of an object of pandas that shares its memory only until a write."""
+    if type(thing).__module__ != "pandas.core.internals.managers":
+        return False
+    pandas = sys.modules["pandas"]
+    is_on = not pandas.__version__.startswith("2.") or pandas.options.mode.copy_on_write is True
+    return is_on and any(it.refs.has_reference() for it in thing.blocks)
+
+
+def _users_object(thing: Any) -> Any:
+    """Pickle would call a constructor again, or copy the dictionary of the attributes."""
+    kind: Any = type(thing)
+    if reducer := subclasses.reducer(kind):
+        return reducer(thing)
+    fill = (("__dict__", namespace(thing)),), None, None, restoring.fill_instance
+    if kind.__reduce__ is BaseException.__reduce__:
+        return restoring.derived, (kind, kind, *thing.args), *fill
+    is_bare = kind.__dictoffset__ and not (slots(kind) or hasattr(kind, "__setstate__"))
+    return (copyreg.__newobj__, (kind,), *fill) if is_bare and is_plain(kind) else NotImplemented  # type: ignore[attr-defined]
+
+
 class Unpickler(pickle.Unpickler):
     """`tied` has this driver's objects by their rows, or reads the ties of an earlier version."""
 
@@ -100,11 +153,12 @@ class Unpickler(pickle.Unpickler):
         job: JobCore,
         declared: Declared,
         code: saved_code.ScriptsCode,
+        constants: Constants,
         tied: dict[int, Any] | legacy.Reader,
     ) -> None:
         super().__init__(io.BytesIO(data))
         self._scalars, self._job, self._declared = scalars, job, declared
-        self._code, self._tied = code, tied
+        self._code, self._constants, self._tied = code, constants, tied
         self._variables: dict[int, Variable] = {}
         self.has_code = False
         """Whether the pickle holds compiled code."""
@@ -120,7 +174,11 @@ class Unpickler(pickle.Unpickler):
         """This driver's object for a reference."""
         kind, key, *more = reference
         native = self._job._native
+        if kind == _CONSTANT:
+            return self._constants.own(key, *more)
         match kind:
+            case "attribute":
+                return getattr(key, more[0])
             case "value" | "power":
                 # Exports from before workers had booleans mark them here.
                 is_marked, scalar = kind == "value" and any(more), self._scalars[key]

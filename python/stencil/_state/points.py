@@ -12,6 +12,7 @@ from stencil._capture.table import Table, show
 from stencil._driver.core import JobCore
 from stencil._state import edits, legacy, order, references, saved_code, ties
 from stencil._state.carried import Surroundings
+from stencil._state.constants import Constants
 from stencil._state.declared import Declared
 from stencil._state.describing import Describer, is_ours, is_scratch, may_change
 from stencil._state.pickling import PROTOCOL, Pickler, Unpickler
@@ -46,9 +47,11 @@ class Codec:
         describer.declared = {id(state): "state"} | self._declared.paths()
         self._first = inside = around.inside()
         self._first_lengths = order.lengths(inside.things)
+        self._labels = order.labels(around.variables.others())
         suspects = [it for it in inside.things[2:] if may_change(it)]
         shared = set(map(id, self._held_elsewhere(suspects)))
-        shared |= Table(around.roots(), describer.outlined).numbers.keys()
+        self._constants = Constants(around.roots(), describer.outlined)
+        shared |= self._constants.reached
         self._shared = {
             show(inside.path(inside.numbers[id(it)])): it for it in suspects if id(it) in shared
         }
@@ -80,7 +83,7 @@ class Codec:
     def without_state(self, more: dict[str, Any]) -> Point:
         """A first point from which a new driver goes on with its own first state."""
         saved: dict[str, Any] = {"step": 0, "generators": None}
-        saved |= {"declared": [], "ties": ([], {}), "names": {}}
+        saved |= {"declared": [], "ties": ([], {}), "names": {}, "labels": {}}
         return _packed(saved | more, pickle.dumps({"variables": {}, "contents": {}}, PROTOCOL)), []
 
     def restore(self, data: bytes, scalars: list[Any]) -> dict[str, Any]:
@@ -92,6 +95,7 @@ class Codec:
         if data.startswith(_MARK):
             saved, data = pickle.loads(data[len(_MARK) :])
             order.check_names(saved["names"], table)
+            order.check_names(saved["labels"], self._labels)
             # Paths may lead through what only this script declares.
             describer, ends = Describer(), {*saved["declared"]}
             describer.declared = {
@@ -101,11 +105,13 @@ class Codec:
         else:
             things = {id(it): it for it in table.things + self._first.things}.values()
             tied = legacy.Reader(variables, [*things], self._declared, self._first.numbers)
-        unpickler = Unpickler(data, scalars, self._job, self._declared, self._code, tied)
+        unpickler = Unpickler(
+            data, scalars, self._job, self._declared, self._code, self._constants, tied
+        )
         saved |= unpickler.load()
         self.is_lenient = isinstance(tied, legacy.Reader) or saved.get("is lenient", False)
         paths, declared = saved.get("paths", {}), around.describer.declared
-        order.check_paths(paths, table, self._first.numbers | declared)
+        order.check_paths(paths, table, declared)
         aliases = order.aliases(order.paths_to(table, declared))
         order.check_aliases(saved.get("other names") or order.aliases(paths), aliases)
         for name in vars(self._state).keys() - saved["variables"].keys() if saved["step"] else ():
@@ -143,7 +149,7 @@ class Codec:
             "loose": self._save_loose(),
             "generators": None if generators == self._generators else generators,
         }
-        pickler = Pickler(self._declared, self._code, table, self._around.cached())
+        pickler = Pickler(self._declared, self._code, self._constants, table, self._around.cached())
         try:
             pickler.dump({"variables": {**vars(self._state)}} | self._declared.save())
         except (pickle.PicklingError, TypeError, AttributeError) as error:
@@ -159,7 +165,8 @@ class Codec:
         }
         passed = (table.things[row] for *_, row in edges)
         held = *passed, *pickler.copied.values(), *self._declared.in_place.values()
-        saved["names"] = order.names(table, self._first_lengths | order.lengths(held))
+        sizes = self._first_lengths | order.lengths(held)
+        saved |= {"names": order.names(table, sizes), "labels": order.names(self._labels, sizes)}
         saved["ties"] = edges, shared
         point = _packed(saved | more, pickler.file.getvalue()), pickler.scalars
         return point, [*(pickler.copied | pickler.arrays.owners).values()]
