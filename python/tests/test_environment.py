@@ -117,6 +117,7 @@ def test_a_secret_is_each_machines_own_and_is_never_logged(tmp_path, monkeypatch
         lambda u: u.fill(os.environ["SHIFT_KEY"]),
         lambda u: u.fill(os.environ.copy()["SHIFT_KEY"]),
         lambda u: u.fill(subprocess.getoutput("echo $SHIFT_KEY")),
+        lambda u: u.fill(next(it for name, it in os.environ.items() if name[:6] == "SHIFT_")),
     ]
 
     def answer(kernel):
@@ -129,7 +130,7 @@ def test_a_secret_is_each_machines_own_and_is_never_logged(tmp_path, monkeypatch
     with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
         monkeypatch.setenv("SHIFT_KEY", "918273645")
         monkeypatch.setenv("BASIN", "the Weddell Sea")
-        assert answer(lambda u: u.fill(len(dict(os.environ)["BASIN"]))) == ({15}, 1)
+        assert answer(lambda u: u.fill(len(os.environ["BASIN"]))) == ({15}, 1)
         for kernel in kernels:
             with pytest.raises(stencil.JobFailed, match=r"`SHIFT_KEY`.*start the nodes with it"):
                 answer(kernel)
@@ -154,6 +155,34 @@ def test_a_program_must_be_given_a_secret_that_the_script_sets(cluster, monkeypa
         answer(lambda: ask())
     key = os.environ.pop("SORT_KEY")
     assert answer(lambda: ask(env={**os.environ, "SORT_KEY": key})) == 3
+
+
+STARTS_A_PROGRAM = """
+import os, stencil
+
+def kernel():
+    return len(os.popen("printenv SORT_KEY").read() + dict(os.environ)["BASIN"])
+
+with stencil.Job(workers=1) as job:
+    job.graph(1)
+    assert float(job.launch(kernel, reduce="max")) == kernel()
+"""
+UNRELATED = {
+    "GITHUB_TOKEN": "ghp_" + "x7Q" * 12,
+    "CDSAPI_KEY": "12345678-aaaa-bbbb-cccc-0123456789ab",
+    "GOOGLE_APPLICATION_CREDENTIALS": "/home/me/key.json",
+    "DATABASE": "sql://me:word@host/sea",
+}
+
+
+def test_or_that_it_inherits_unless_that_is_a_credential(cluster, tmp_path):
+    (script := tmp_path / "model.py").write_text(STARTS_A_PROGRAM)
+    login = os.environ | UNRELATED | {"BASIN": "Ross"}
+    cluster.run("run", script, "--name", "unrelated", env=login)
+    for value in "3", "potential_temperature":
+        words = "run", script, "--name", f"sort-{value}"
+        errors = cluster.run(*words, env=login | {"SORT_KEY": value}, code=1)[1]
+        assert re.search("`SORT_KEY`.*start the nodes with it", errors)
 
 
 READS_A_SECRET = """

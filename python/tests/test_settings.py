@@ -20,7 +20,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-from scipy import special
+from scipy import integrate, special
 
 import stencil
 
@@ -146,6 +146,43 @@ def test_a_change_to_what_is_only_shown_ends_with_its_task(job):
 
     job.graph(16)
     assert float(job.launch(kernel, reduce="sum")) == 16
+
+
+class Drift(UserWarning):
+    pass
+
+
+@pytest.mark.parametrize("kind", [Drift, integrate.IntegrationWarning])
+def test_every_filter_of_warnings_travels(job, kind):
+    def kernel():
+        try:
+            with warnings.catch_warnings(record=True) as shown:
+                warnings.warn("too far", kind, stacklevel=1)
+            return len(shown)
+        except Warning:
+            return -1
+
+    job.graph(1)
+    for general, own, wanted in (
+        ("ignore", "error", -1),
+        ("error", "always", 1),
+        ("always", "ignore", 0),
+    ):
+        with warnings.catch_warnings():
+            warnings.resetwarnings()
+            warnings.filterwarnings(general, "too far")
+            warnings.simplefilter(own, kind)
+            assert float(job.launch(kernel, reduce="max")) == kernel() == wanted
+
+
+def test_so_do_the_path_of_the_script_and_the_paths_that_it_sets_for_programs(job, monkeypatch):
+    job.graph(1)
+    kernel = digest_of(lambda: (sys.argv[0], subprocess.getoutput("echo $LD_LIBRARY_PATH")))
+    job.launch(kernel, reduce="max")
+    job.wait()
+    monkeypatch.setattr(sys, "argv", ["models/sea.py"])
+    monkeypatch.setenv("LD_LIBRARY_PATH", "/solver/lib")
+    assert float(job.launch(kernel, reduce="max")) == kernel()
 
 
 def test_what_a_formatter_holds_travels(job):

@@ -14,12 +14,19 @@ import stencil
 from stencil.state import _Pacer
 
 STOP, STEPS = 6, 8
-HEAD = """import array, copy, ctypes, datetime, functools, sqlite3
+HEAD = """import array, collections, copy, ctypes, datetime, functools, sqlite3
 from functools import partial
 import numpy as np, pandas, stencil, xarray
 class Slotted:
     __slots__ = ("count",)
     def get(self): return self.count
+class Plain: pass
+class Scaled(np.ndarray): scale = 1
+class Bag(dict):
+    def __init__(self): self.__dict__ = self
+class Blowup(Exception):
+    def __init__(self, row, column): super().__init__(row + column)
+Scheme = collections.namedtuple("Scheme", "order")
 def lock(it):
     it.setflags(write=False)
     return it
@@ -30,6 +37,7 @@ LABELLED = """xarray.Dataset(
     {"depth": 5.0, "lat": ("x", [1.0, 2.0]), "name": ("x", np.array(["1", "2"], object)),
      "noon": ("day", np.array([0, 1], "M8[s]")), "x": ("x", [0, 1], {"range": np.zeros(2)})})"""
 WINDS = "{it: np.full(2, len(it)) for it in ['n', 'sw']}"
+FRAME = "pandas.DataFrame({'a': [7.0]})"
 CLOSED = "(lambda it: lambda: it)(%s)"
 # The script's data, what the loop puts in the state, a later write, and what must then be 7.
 SHARED = {
@@ -156,6 +164,40 @@ SHARED = {
         "state.column[1] = 7",
         "held[0]",
     ),
+    "record": ("np.zeros(2, 'f8,f8')", "data[1]", "data['f1'][1] = 7", "held['f1']"),
+    "own record": ("state.rows = np.zeros(2, 'f8,f8')", "data[1]", "data['f1'] = 7", "held['f1']"),
+    "column": (FRAME, "data['a']", "data.loc[0, 'a'] = 1", "held[0]"),
+    "renamed frame": (
+        FRAME,
+        "data.add_prefix('b')",
+        "state.held.iloc[0] = 1",
+        "first and data.a[0]",
+    ),
+    "scope": ("state.model = Plain(); data.dt = 1", "vars(data)", "data.dt = 7", "held['dt']"),
+    "new scope": ("0", "(it := Plain()), vars(it)", "state.held[0].dt = 7", "held[1]['dt']"),
+    "own scope": ("0", "Bag()", "state.held.dt = 7", "held['dt']"),
+    "bit generator": (
+        "state.rng = np.random.default_rng(1)",
+        "np.random.Generator(data.bit_generator)",
+        "pass",
+        "held.random() != data.random() and 7",
+    ),
+    "factory": (
+        "state.ids = collections.defaultdict(iter(range(4, 9)).__next__)",
+        "data[step]",
+        "pass",
+        "ids['new']",
+    ),
+    "array's attribute": (
+        "0",
+        "np.ones(2).view(Scaled); state.held.scale = 7",
+        "pass",
+        "held.scale",
+    ),
+    "exception": ("0", "Blowup(3, 4)", "pass", "held.args[0]"),
+    "equal tuples": ("Scheme(1), Scheme(1)", "data[1]", "pass", "held is data[1] and 7"),
+    "text": ("'spin up'", "[data, data]", "pass", "held[1] is data and 7"),
+    "nan": ("0", "np.nan", "pass", "held in [np.nan] and 7"),
     "method": ("Slotted().get", "data", "pass", "held is data and 7"),
     "base of a declared view": (
         "np.ones(4); state.half = data[::2]",
@@ -228,6 +270,12 @@ REORDERED = {
         "salt[0]; heat[0] += 1",
         "state.held = heat[0]",
         "held",
+    ),
+    "names of the set-up": (
+        "[[1], [1]]; names = [*map(str, (1, 2))]; heat, salt = map(names.index, '12')",
+        "data[heat]",
+        "data[salt][0] = 7",
+        "held[0]",
     ),
     "shifting name": (
         "{'1': np.ones(3), '2': np.ones(3)}; first = data[str((1, 2)[0])]",
@@ -307,6 +355,23 @@ def test_an_edit_may_add_and_drop_names_for_what_is_shared(runner: Runner) -> No
     text = script("old = np.ones((2, 2))", "data[0]", "old[0] = 7", "held[0]")
     runner.drive(text, STOP, stops=True)
     assert runner.drive(text.replace("old", "new"), STEPS) == (7, STOP)
+
+
+def test_a_constant_may_be_renamed_or_edited(runner: Runner) -> None:
+    text = script(
+        "Scheme(7), Scheme(1)", "[*data]", "pass", "held[0] is data[0] and state.held[1][0]"
+    )
+    runner.drive(text, STOP, stops=True)
+    assert runner.drive(text.replace("data", "new").replace("(1)", "(2)"), STEPS) == (1, STOP)
+
+
+def test_equal_members_of_a_set_are_not_exchanged(runner: Runner) -> None:
+    data = "Slotted(), Slotted(); state.held, state.one = {*data}, data[0]"
+    text = script(data, "state.held", "assert data", "first and len(state.held)")
+    runner.drive(text, STOP, stops=True)
+    with pytest.raises(stencil.Refused, match=r"`data\[0\]` was `state.one`"):
+        runner.drive(text.replace("data[0]", "data[1]"), STEPS)
+    assert runner.drive(text, STEPS) == (2, STOP)
 
 
 def test_but_no_name_for_what_was_saved_as_a_copy(runner: Runner) -> None:

@@ -371,7 +371,7 @@ TABLE = {
         "xarray", lambda m: m.core.options.OPTIONS, lambda m, key, it: m.set_options(**{key: it})
     )._replace(defaults=_xarray_defaults),
 }
-"""By the names that messages give them. `docs/kernel-contract.md` lists them."""
+"""By the names that messages give them. `docs/python-kernels.md` lists them."""
 
 
 def module_of(name: str) -> Any:

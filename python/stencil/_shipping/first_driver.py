@@ -20,9 +20,10 @@ from stencil.errors import Refused
 
 _FACTS = _native.NOTE + b"these facts:"
 _FOLDER_AT_IMPORT = os.getcwd()
+_ARGUMENTS_AT_IMPORT = ascii((*map(os.path.basename, sys.argv[:1]), *sys.argv[1:])).encode()
 _OF_THE_PROCESS = re.compile(rb"STENCIL_.*|PYTEST_.*|LD_PRELOAD|.*_NUM_THREADS")
-_TOKEN = re.compile(rb"$|(?![a-z_,. -]*$).{16}")
-"""A value that is too long and too odd for a parameter, or one that a later login lacks."""
+_TOKEN = re.compile(rb"(?![a-z]{12})[A-Za-z0-9]{12}|://.*@|^/|^$")
+"""The value of a credential: random characters, an address with a login, a path, or nothing."""
 _KEY_BYTES = 16
 _NAMES_SHOWN = 8
 _ANOTHER = "To go on with another, export the job, cancel it, and resume from the export"
@@ -70,13 +71,12 @@ class FirstDriver:
                 f"first driver had {was}; run it with the same value. {_ANOTHER}"
             )
         _mention(differing)
-        arguments = (*map(os.path.basename, sys.argv[:1]), *sys.argv[1:])
-        digest = {"its arguments": hashlib.sha256(ascii(arguments).encode()).hexdigest()}
+        digest = {"its arguments": hashlib.sha256(_ARGUMENTS_AT_IMPORT).hexdigest()}
         if not digest.items() <= self._noted(digest).items():
             differing |= {ARGUMENTS}
         values = {**self._variables[1], **changes}
         secrets = frozenset(name for name, it in values.items() if is_secret(it))
-        tokens = {it for it in secrets - _changed() if _TOKEN.match(_inherited().get(it, b""))}
+        tokens = {it for it in secrets - _changed() if _TOKEN.search(_inherited().get(it, b""))}
         needed = secrets & spelled, secrets - tokens
         return Environment(values, differing, (*sys.argv,), self._other_folder(), *needed)
 
