@@ -77,7 +77,8 @@ test-python-faults: python debug-build
 test-other-pythons: python
 	$(MAKE) --no-print-directory --jobs --output-sync=target --keep-going --old-file=python $(OTHER_PYTHONS:%=test-python%)
 
-VERSION_TESTS := branches caches capture captured_objects contract effects f2py guards installed jit open_files preferences repeat reruns restart shipping versions
+VERSION_TESTS := branches builtins caches capture captured_objects contract effects f2py generated_blocks generated_captures guards \
+	installed jit open_files ordinary_files package_cases repeat rerun_data reruns restart settings sharing shipping syntax versions withheld
 test-python3.%: python target/python3.%/ready
 	target/python3.$*/venv/bin/python $(call pytest,6) $(VERSION_TESTS:%=python/tests/test_%.py)
 

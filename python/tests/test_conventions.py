@@ -263,6 +263,27 @@ def test_a_file_that_is_cut_short_is_refused(job, path):
         job.grid((40, 60), (2, 2)).field("a").read(path)
 
 
+@pytest.mark.parametrize("kind", ["CLASSIC", "64BIT_OFFSET", "64BIT_DATA"])
+@pytest.mark.parametrize(("rows", "names"), [(4, "ab"), (None, "a"), (None, "ab")])
+def test_a_classic_netcdf_file_may_lack_no_byte(kind, rows, names, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with netCDF4.Dataset("in.nc", "w", format=f"NETCDF3_{kind}") as data:
+        data.createDimension("y", rows)
+        data.createDimension("x", 3)
+        data.title = "waves"
+        for name in names:
+            data.createVariable(name, "i2", ("y", "x")).weights = [0.5, 2.0]
+            data[name][:] = np.full((4, 3), 257)
+    with stencil.Job(reference=True) as job:
+        field = job.grid((4, 3), (2, 1)).field("a")
+        os.truncate("in.nc", Path("in.nc").read_bytes().rindex(b"\1\1") + 2)
+        field.read("in.nc")
+        assert (field.fetch() == 257).all()
+        os.truncate("in.nc", os.path.getsize("in.nc") - 1)
+        with pytest.raises(BadInput, match="cut short"):
+            field.read("in.nc")
+
+
 def test_floats_need_xarray_only_if_some_are_missing(monkeypatch):
     monkeypatch.setitem(sys.modules, "xarray", None)
     attrs = {"_FillValue": np.nan, "missing_value": 1e20}

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil._io import cf
+from stencil._io import cf, classic
 from stencil._io.labels import Coordinate, Labels
 from stencil.errors import BadInput
 from stencil.task import Array
@@ -77,10 +77,9 @@ def open_variable(path: str, name: str) -> Iterator[Stored]:
                 if name.lstrip("/") not in variables:
                     raise _no_variable(path, name, variables)
                 if dataset.disk_format == "NETCDF3":
-                    # The library would give zeros for whatever lies beyond the end of the file.
-                    needed = sum(int(it.size) * it.dtype.itemsize for it in variables.values())
+                    needed = classic.needed_bytes(path, dataset)
                     if size < needed:
-                        raise OSError(f"it is cut short, with {size} of over {needed} bytes")
+                        raise OSError(f"it is cut short, with {size} of {needed} bytes")
                 yield _from_netcdf(variables[name.lstrip("/")])
     except OSError as error:
         raise BadInput(f"cannot read {path} on {os.uname().nodename}: {error}") from None
