@@ -5,8 +5,11 @@ import subprocess
 import sys
 import textwrap
 
+import numpy as np
 import pytest
-from support import PATIENCE_S
+import support
+from support import PATIENCE_S, wait_for
+from test_input_files import roll_back
 
 HEAD = """
 import ctypes, glob, os, shutil, subprocess, sys, time
@@ -447,3 +450,58 @@ def test_other_captured_data_is_refused_at_the_wait_that_follows(drive, end):
     out, errors = drive("run", script, "3", code=3)
     assert not out and "`rate` in the kernel `add`" in errors
     assert drive("run", script, "2")[0] == "passed\n3.0"
+
+
+@pytest.mark.parametrize("start", ["os.system(line)", "ctypes.CDLL(None).system(line.encode())"])
+def test_a_rollback_does_not_undo_what_the_drivers_program_has_written(
+    own_cluster, tmp_path, start
+):
+    script = f"""
+    line = "echo edited >out; touch .stencil-edited; until [ -e .stencil-go ]; do sleep 0.1; done"
+    if "ctypes" in {start!r}:
+        ctypes.CDLL(None)
+    with stencil.Job(checkpoint_every=1e6) as job:
+        u = job.grid((4,), (4,)).field("u")
+        job.launch(lambda task: None if task.partition else np.savetxt("out", [1]), stencil.TASK)
+        job.wait()
+        {start}
+        u.fetch()
+    """
+    (tmp_path / "model.py").write_text(HEAD + textwrap.dedent(script))
+    line = "run", "model.py", "--cluster", own_cluster.folder, "--name", "job"
+    driver = support.start(*line, cwd=tmp_path)
+    wait_for((tmp_path / ".stencil-edited").exists)
+    try:
+        assert own_cluster.events("job", "checkpoint_saved")
+        roll_back(own_cluster, "job")
+    finally:
+        (tmp_path / ".stencil-go").touch()
+    support.finish(driver)
+    assert (tmp_path / "out").read_text() == "edited\n"
+
+
+def test_a_job_whose_last_fetch_no_disk_takes_outlasts_its_killed_script(own_cluster, tmp_path):
+    script = """
+    os.chdir(sys.argv[1])
+    with stencil.Job(workers=1) as job:
+        u = job.grid((1024, 2048), (1, 1)).field("u")
+        u.map_overlap(lambda u: np.random.default_rng(0).random((1024, 2048)))
+        last = u.fetch()
+    if not os.path.exists("killed"):
+        os.mkdir("killed")
+        os.kill(os.getpid(), 9)
+    last.tofile("results")
+    """
+    (tmp_path / "model.py").write_text(HEAD + textwrap.dedent(script))
+    stores = [*own_cluster.folder.glob("m*/checkpoints")]
+    for store in stores:
+        store.rename(store.with_name("away"))
+        store.touch()
+    own_cluster.run("submit", tmp_path / "model.py", "--name", "job", "--", tmp_path)
+    wait_for((tmp_path / "killed").exists)
+    assert own_cluster.job("job")["state"] == "running"
+    for store in stores:
+        store.unlink()
+        store.with_name("away").rename(store)
+    own_cluster.run("wait", "job")
+    assert (np.fromfile(tmp_path / "results") == np.random.default_rng(0).random(2**21)).all()
