@@ -1,5 +1,6 @@
 """A job keeps its first driver's environment, and logs no secret."""
 
+import hashlib
 import os
 import re
 import subprocess
@@ -219,6 +220,7 @@ def test_a_secret_that_only_the_driver_or_an_import_reads_is_not_kept(tmp_path, 
         cluster.run("export", "job", tmp_path / "export")
     assert is_in(cluster.folder, b"A_TOKEN")
     assert not is_in(tmp_path, b"s918273645")
+    assert not is_in(tmp_path, hashlib.sha256(b"'s918273645'").hexdigest()[:16].encode())
 
 
 PRELOADED = """

@@ -185,6 +185,14 @@ def test_so_do_the_path_of_the_script_and_the_paths_that_it_sets_for_programs(jo
     assert float(job.launch(kernel, reduce="max")) == kernel()
 
 
+def test_so_do_the_options_of_dasks_arrays(job):
+    dask, arrays = map(pytest.importorskip, ("dask", "dask.array"))
+    job.graph(1)
+    for size, count in ("800B", 10), ("1600B", 5):
+        with dask.config.set({"array.chunk-size": size}):
+            assert float(job.launch(lambda: arrays.ones(1000).npartitions, reduce="max")) == count
+
+
 def test_what_a_formatter_holds_travels(job):
     job.graph(1)
     digits = [2]
@@ -259,6 +267,29 @@ def test_a_library_is_not_imported_for_its_settings_but_gets_them_when_a_task_im
         job.graph(1)
         assert not job.launch(lambda: "PANDAS".lower() in sys.modules, reduce="max")
         assert float(job.launch(kernel, reduce="max")) == 3
+
+
+OWN_LOGGER = """
+import logging
+class Log(logging.Logger):
+    depth = 5
+logging.setLoggerClass(Log)
+(log := logging.getLogger(__name__)).setLevel(logging.INFO)
+logging.setLoggerClass(logging.Logger)
+DEPTH = log.depth
+"""
+
+
+def test_a_package_makes_its_own_logger(tmp_path, monkeypatch):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "sounding.py").write_text(OWN_LOGGER)
+    monkeypatch.syspath_prepend(folder)
+    monkeypatch.setenv("PYTHONPATH", str(folder))
+    sounding = importlib.import_module("sounding")
+    sounding.log.setLevel(logging.ERROR)
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        assert float(job.launch(lambda: sounding.DEPTH + sounding.log.level, reduce="max")) == 45
 
 
 EAGER = """

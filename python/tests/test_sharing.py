@@ -24,6 +24,8 @@ class Plain: pass
 class Scaled(np.ndarray): scale = 1
 class Bag(dict):
     def __init__(self): self.__dict__ = self
+class Doubling(dict):
+    def __setitem__(self, key, it): super().__setitem__(key, 2 * it)
 class Blowup(Exception):
     def __init__(self, row, column): super().__init__(row + column)
 Scheme = collections.namedtuple("Scheme", "order")
@@ -166,6 +168,8 @@ SHARED = {
     ),
     "record": ("np.zeros(2, 'f8,f8')", "data[1]", "data['f1'][1] = 7", "held['f1']"),
     "own record": ("state.rows = np.zeros(2, 'f8,f8')", "data[1]", "data['f1'] = 7", "held['f1']"),
+    "named record": ("np.zeros(2, 'O,f8')", "data[1]", "data['f1'][1] = 7", "held['f1']"),
+    "converted": ("state.sizes = Doubling()", "data['a'] = 3.5", "pass", "sizes['a']"),
     "column": (FRAME, "data['a']", "data.loc[0, 'a'] = 1", "held[0]"),
     "renamed frame": (
         FRAME,

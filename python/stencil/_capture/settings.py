@@ -36,6 +36,7 @@ ARGUMENTS = b"sys.argv"
 _JAX_OF_THE_HOST = re.compile("dir|path|platform|dump|log|cache|port|backend|device|profile")
 _LOCALES = "LC_CTYPE", "LC_COLLATE", "LC_MESSAGES", "LC_MONETARY", "LC_NUMERIC", "LC_TIME"
 _UNICODE = "C.UTF-8"
+_SPECIAL = "loggers that only their packages can make"
 
 
 class Pickled(bytes):
@@ -205,12 +206,14 @@ def _loggers() -> list[logging.Logger]:
 
 def _log_levels(_: object) -> Values:
     levels = sorted((it.name, it.level) for it in _loggers() if it.level)
-    return {"": logging.root.manager.disable, **dict(levels)}
+    special = sorted(it.name for it in _loggers()[1:] if type(it) is not logging.Logger)
+    return {"": logging.root.manager.disable, _SPECIAL: " ".join(special), **dict(levels)}
 
 
 def _set_log_levels(_: object, values: Values) -> None:
     logging.disable(values[""])
-    for name in filter(None, differing(_log_levels(_), values)):
+    unmade = {*values[_SPECIAL].split()} - {it.name for it in _loggers()}
+    for name in {*differing(_log_levels(_), values)} - {"", _SPECIAL, *unmade}:
         logging.getLogger(name).setLevel(values.get(name, 0))
 
 
@@ -334,14 +337,20 @@ TABLE = {
         guard=_guard_decimal_context
     ),
     "the locale": Group("locale", _locales, _set_locales, guard=_guard_locales),
+    # Its other options describe a cluster of its own, and may hold tokens.
+    "Dask's arrays": _options(
+        "dask",
+        lambda m: m.config.config["array"],
+        lambda m, k, it: m.config.set({f"array.{k}": it}),
+    )._replace(defaults=lambda m: dict(_flattened(m.config.merge(*m.config.defaults)["array"]))),
     "JAX": _options("jax", _jax_options, lambda m, key, it: m.config.update(key, it))._replace(
         guard=_guard_jax_options
     ),
     "mpmath": Group(
         "mpmath",
-        lambda m: {"prec": m.mp.prec},
-        lambda m, values: setattr(m.mp, "prec", values["prec"]),
-        lambda _: {"prec": sys.float_info.mant_dig},
+        lambda m: {"mp.prec": m.mp.prec, "iv.prec": m.iv.prec},
+        lambda m, values: [setattr(getattr(m, k[:2]), "prec", it) for k, it in values.items()],
+        lambda _: dict.fromkeys(("mp.prec", "iv.prec"), sys.float_info.mant_dig),
     ),
     "pandas": _options(
         "pandas", lambda m: m.options.d, lambda m, key, it: m.set_option(key, it)

@@ -21,7 +21,6 @@ ATTRIBUTE = "stencil_manifest"
 UNNAMED = ""
 """Stands for the jobs that wrote before stores had manifests, since their exports name no job."""
 _LAYOUT = ("data_type", "chunk_grid", "codecs")
-_AXES = ("time", "iteration", "time_bounds")
 
 
 @dataclass

@@ -73,6 +73,8 @@ class Arrays:
         """An item of a structured array is a view of that, though NumPy would save a copy."""
         base = root(record.base)
         offset = address(np.asarray(record)) - address(base)
+        if base.dtype.hasobject and base.dtype == record.dtype and base.ndim == 1:
+            return operator.getitem, (base, offset // base.itemsize)
         if base.dtype.hasobject:
             raise ties.Pathless("a record of an array that holds objects")
         place = record.dtype, (), offset, (), record.flags.writeable

@@ -170,7 +170,13 @@ def _contents(item: Any) -> Any:
         return item.getstate()
     if isinstance(item, np.ndarray | bytearray):
         return item.copy()
-    return [*item.items()] if isinstance(item, dict) else [*item]
+    return [*(_base(item).items if isinstance(item, dict) else _base(item).__iter__)(item)]
+
+
+def _base(container: Any) -> Any:
+    """Its class, less the user's own methods, which may convert what they are given."""
+    kinds = (it for it in type(container).__mro__ if issubclass(it, _CONTAINERS))
+    return next(it for it in kinds if not is_users_class(it))
 
 
 def _refill(path: str, item: Any, contents: Any) -> None:
@@ -194,12 +200,12 @@ def _refill(path: str, item: Any, contents: Any) -> None:
     elif _is_plain_object(item):
         _set_attributes(item, *contents)
     elif isinstance(item, dict):
-        item.clear()
+        (base := _base(item)).clear(item)
         for key, value in contents:
-            item[key] = value
+            base.__setitem__(item, key, value)
     else:
-        item.clear()
-        (item.update if isinstance(item, set) else item.extend)(contents)
+        (base := _base(item)).clear(item)
+        (base.update if isinstance(item, set) else base.extend)(item, contents)
 
 
 def _set_attributes(item: Any, values: dict[str, Any], deleted: list[str]) -> None:

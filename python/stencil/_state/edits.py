@@ -6,7 +6,9 @@ code has been edited.
 
 from __future__ import annotations
 
+import functools
 import hashlib
+import os
 import types
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -14,7 +16,9 @@ from typing import Any
 
 import numpy as np
 
+from stencil import _native
 from stencil._capture.origin import is_users_class, is_users_file
+from stencil._capture.settings import is_secret
 from stencil._shipping.fingerprints import without_lines
 from stencil._state.saved_code import members
 
@@ -23,6 +27,7 @@ _DEPTH_MAX = 4
 _SHOWN_MAX = 12
 _ARRAY_BYTES_MAX = 64 << 20
 _DIGEST = "#"
+_SECRET_BYTES_MIN = 6
 
 Inputs = dict[str, str]
 """By path, numbers as they print, and digests of code, arrays and strings, which may be secret."""
@@ -30,6 +35,7 @@ Inputs = dict[str, str]
 
 def describe(variables: Iterable[tuple[str, Any]]) -> Inputs:
     """The parameters and code that can be reached from some named variables, nearest first."""
+    _secrets.cache_clear()
     inputs: Inputs = {}
     level, seen = list(variables), {}
     for _ in range(_DEPTH_MAX):
@@ -70,7 +76,7 @@ def _text(item: Any) -> str | None:
     if type(item) is np.ndarray and not item.dtype.hasobject and item.nbytes <= _ARRAY_BYTES_MAX:
         return digest(item.tobytes())
     if isinstance(item, str):
-        return digest(repr(item).encode())
+        return digest_of_name(item)
     if isinstance(item, int) and item.bit_length() > 128:
         # Python refuses to write a very long integer in decimal.
         return digest(hex(item).encode())
@@ -81,6 +87,20 @@ def _text(item: Any) -> str | None:
 def digest(data: bytes) -> str:
     """Short text that stands for some data."""
     return _DIGEST + hashlib.sha256(data).hexdigest()[:16]
+
+
+def digest_of_name(name: object) -> str:
+    """It leaves out the environment's secrets, which a reader of an export could guess from it."""
+    text = repr(name).encode()
+    for secret in _secrets():
+        text = text.replace(secret, b"")
+    return digest(text)
+
+
+@functools.cache
+def _secrets() -> list[bytes]:
+    long = (it for it in os.environb.items() if len(it[1]) >= _SECRET_BYTES_MIN)
+    return [it for name, it in long if is_secret(_native.conceal_variable(name, it, bytes(16)))]
 
 
 def _members(path: str, item: Any) -> Iterator[tuple[str, Any]]:

@@ -9,7 +9,7 @@ import numpy as np
 
 from stencil._capture.descriptions import ATTRIBUTE, ITEM
 from stencil._capture.table import Path, Table, show
-from stencil._state.edits import digest
+from stencil._state.edits import digest_of_name
 from stencil.errors import Refused
 
 _NAMES_MAX = 1000
@@ -61,7 +61,7 @@ def _collections(table: Table, sizes: set[int]) -> Iterator[tuple[str, dict[str,
         if is_shown and is_collection and len(it) in sizes and 1 < len(it) <= _NAMES_MAX:
             members = it.tolist() if is_labels else it
             if all(isinstance(name, str | int | PurePath) for name in members):
-                digests = {digest(repr(name).encode()): name for name in members}
+                digests = {digest_of_name(name): name for name in members}
                 if len(digests) == len(it):
                     yield show(table.path(row)), digests
 
