@@ -223,6 +223,11 @@ REPLACE(int, dup3, int file, int other, int flags) {
     return may_use(file) ? track_duplicate(file, ORIGINAL(dup3)(file, other, flags)) : -1;
 }
 
+REPLACE(int, posix_spawn_file_actions_adddup2, void *actions, int file, int other) {
+    if (!may_use(file)) return errno;
+    return ORIGINAL(posix_spawn_file_actions_adddup2)(actions, file, other);
+}
+
 REPLACE(FILE *, fdopen, int file, const char *mode) {
     if (!may_read(file) || (strpbrk(mode, "wa+") && !may_write(file))) return NULL;
     FILE *stream = ORIGINAL(fdopen)(file, mode);

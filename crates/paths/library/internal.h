@@ -35,12 +35,13 @@ struct replacement {
         #name, (void *)replaced_##name};                                               \
     type replaced_##name(__VA_ARGS__)
 
-// The function that a replacement hides.
-#define ORIGINAL(name)                                 \
-    ({                                                 \
-        static void *found;                            \
-        if (!found) found = find_original(#name);      \
-        (__typeof__(&replaced_##name))found;           \
+// The function that a replacement hides. Other libraries may call it before this one has started.
+#define ORIGINAL(name)                                                                   \
+    ({                                                                                   \
+        __attribute__((used, section("originals"))) static struct replacement hidden = { \
+            #name, NULL};                                                                \
+        if (!hidden.function) hidden.function = find_original(#name);                    \
+        (__typeof__(&replaced_##name))hidden.function;                                   \
     })
 
 // The first byte of a message.

@@ -3,6 +3,7 @@
 
 #include <dlfcn.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stddef.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -36,6 +37,17 @@ void *find_original(const char *name) {
     errno = saved;
     return found;
 }
+
+// `dlsym` takes a lock and may allocate, which a signal handler or a child of `vfork` must not do.
+__attribute__((constructor)) static void find_originals(void) {
+    extern struct replacement __start_originals[], __stop_originals[];
+    for (struct replacement *it = __start_originals; it < __stop_originals; it++)
+        it->function = find_original(it->name);
+    dlerror();
+}
+
+// AddressSanitizer would otherwise end any program in which it is not the first library.
+EXPORT const char *__asan_default_options(void) { return "verify_asan_link_order=0"; }
 
 const char *observer_address(void) {
     if (is_paused) return NULL;
@@ -80,9 +92,16 @@ static int exchange(struct iovec *parts, size_t count, struct path *other) {
     struct iovec answer[] = {part(&error, sizeof error), part(other, other ? PATH_MAX : 0)};
     struct msghdr sent = {.msg_iov = parts, .msg_iovlen = count};
     struct msghdr received = {.msg_iov = answer, .msg_iovlen = 2};
-    if (TEMP_FAILURE_RETRY(connect(connection, (struct sockaddr *)&name, size)) < 0 ||
-        TEMP_FAILURE_RETRY(sendmsg(connection, &sent, MSG_NOSIGNAL)) < 0 ||
-        TEMP_FAILURE_RETRY(recvmsg(connection, &received, 0)) < 0)
+    // The observer hears nobody else between the connection and its message. So no signal handler
+    // may run there, and the thread may not be cancelled, as it could be in the C library's calls.
+    sigset_t all, before;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, &before);
+    if (TEMP_FAILURE_RETRY(syscall(SYS_connect, connection, &name, size)) < 0 ||
+        TEMP_FAILURE_RETRY(syscall(SYS_sendmsg, connection, &sent, MSG_NOSIGNAL)) < 0)
+        error = errno;
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+    if (!error && TEMP_FAILURE_RETRY(syscall(SYS_recvmsg, connection, &received, 0)) < 0)
         error = errno;
     syscall(SYS_close, connection);
     return error;

@@ -150,19 +150,30 @@ fn decide(call: &RawCall<'_>, pid: u32, handler: &mut dyn Handler) -> Answer {
         }
         path = resolve(&given);
     }
+    // The caller's own path cannot lead through a link that lies where the handler has sent it.
+    let mut is_diverted = false;
     for _ in 0..LINKS_MAX {
-        if is_ignored(&path) {
-            break;
-        }
-        let Some(target) = follows_link.then(|| path.read_link().ok()).flatten() else {
-            return handler.on_call(&Call { access, path, pid });
+        let is_past_link = follows_link && access.is_change() && path.is_symlink();
+        let access = if is_past_link { Access::Look } else { access };
+        let answer = match is_ignored(&path) {
+            true if !is_diverted => break,
+            true => return Answer::Redirect(path),
+            false => handler.on_call(&Call { access, path: path.clone(), pid }),
         };
-        let next = resolve(&path.with_file_name(target));
-        let of_link = if access.is_change() { Access::Look } else { access };
-        match handler.on_call(&Call { access: of_link, path, pid }) {
-            Answer::Redirect(_) if access.is_change() => path = next,
-            Answer::Proceed => path = next,
-            other => return other,
+        let place = match &answer {
+            Answer::Deny(_) => return answer,
+            Answer::Redirect(other) if resolve(other) != *other => {
+                (path, is_diverted) = (resolve(other), true);
+                continue;
+            }
+            Answer::Redirect(other) if !is_past_link || other.is_symlink() => other,
+            _ => &path,
+        };
+        is_diverted |= *place != path;
+        match follows_link.then(|| place.read_link().ok()).flatten() {
+            Some(target) => path = resolve(&path.with_file_name(target)),
+            None if is_diverted => return Answer::Redirect(place.clone()),
+            None => break,
         }
     }
     Answer::Proceed
