@@ -2,6 +2,8 @@
 
 import os
 import subprocess
+import tempfile
+from contextlib import chdir
 from pathlib import Path
 
 import pytest
@@ -130,3 +132,16 @@ def test_so_does_a_set_up_function_in_python(harmed):  # noqa: F811
         assert u.fetch().tolist() == [2] * 3
     os.unsetenv("RATE")
     assert Path("report.txt").read_text().split() == ["header", "5"]
+
+
+def test_it_may_rename_a_draft_on_another_file_system(harmed):  # noqa: F811
+    def set_up():
+        Path("draft").write_text("header")
+        os.replace("draft", "report.txt")
+
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, chdir(folder):
+        with stencil.Job(cluster=harmed.folder) as job:
+            job.graph(3)
+            job.setup(set_up)
+            job.launch(lambda: None)
+        assert os.listdir() == ["report.txt"]

@@ -2,10 +2,13 @@
 
 import ctypes.util
 import functools
+import glob
 import os
+import shutil
 import signal
 import subprocess
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -14,9 +17,11 @@ import netCDF4
 import numpy as np
 import pytest
 from support import Cluster, is_running, wait_for
+from test_restart import abandon
 
 import stencil
 from stencil import TASK, write
+from stencil._shipping import files
 
 NATIVE = {
     "k.f90": """
@@ -58,6 +63,17 @@ int count_twice(stencil_task *task) {
 }
 """,
 }
+ALARMED = """
+#include <signal.h>
+#include <unistd.h>
+static volatile int alarms;
+static void on_alarm(int number) { access("a", F_OK), alarms++; }
+int main(void) {
+  signal(SIGALRM, on_alarm);
+  for (int i = 0; i < 200; i++)
+    for (ualarm(1 + i % 20, 0); alarms == i;) access("b", F_OK);
+}
+"""
 STATIC_PROGRAM = """
 #include <stdio.h>
 int main(void) {
@@ -71,6 +87,14 @@ int main(void) {
 @pytest.fixture(autouse=True)
 def in_own_folder(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
+
+
+@pytest.fixture(autouse=True)
+def with_no_compiled_code(monkeypatch):
+    """A driver that has any saves after each writer, which would leave nothing to replay."""
+    files.listen()
+    monkeypatch.setattr(files, "_has_unheard_code", False)
+    monkeypatch.setattr(files, "_note_unheard_code", lambda: None)
 
 
 @pytest.fixture(scope="module")
@@ -88,14 +112,21 @@ def harmed(tmp_path_factory):
 
 
 def lose_workers(cluster, job):
-    before = len(cluster.events(job.name, "resumed"))
-    for pid in cluster.pids("worker"):
-        os.kill(pid, signal.SIGKILL)
-    wait_for(lambda: len(cluster.events(job.name, "resumed")) > before)
+    def lose():
+        before = len(cluster.events(name, "resumed"))
+        for pid in cluster.pids("worker"):
+            os.kill(pid, signal.SIGKILL)
+        wait_for(lambda: len(cluster.events(name, "resumed")) > before)
+
+    # The driver's own thread would save a checkpoint before it started a program.
+    name = job.name
+    with ThreadPoolExecutor() as pool:
+        pool.submit(lose).result()
 
 
-def stores():
-    return {it for folder in Path.cwd().parents for it in folder.glob(".stencil-undo-*/*/*/sum.nc")}
+def copies_of(name, kind="undo"):
+    pattern = f".stencil-{kind}-*/*/*/{name}"
+    return {at / it for at in Path.cwd().parents for it in glob.glob(pattern, root_dir=at)}
 
 
 def test_a_replay_starts_from_the_files_of_its_checkpoint(harmed, native):
@@ -116,7 +147,7 @@ def test_a_replay_starts_from_the_files_of_its_checkpoint(harmed, native):
         os.renames("next", f"steps/{task.iteration}")
         u += len(os.listdir("steps"))
 
-    others = stores()
+    others = copies_of("sum.nc")
     with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
         u = job.grid((1,), (1,)).field("u")
         for step in job.steps(4):
@@ -126,7 +157,7 @@ def test_a_replay_starts_from_the_files_of_its_checkpoint(harmed, native):
                 float(u.sum())
                 lose_workers(harmed, job)
         assert u.fetch().tolist() == [20]
-        copies = stores() - others
+        copies = copies_of("sum.nc") - others
         assert copies
     with netCDF4.Dataset("sum.nc") as dataset:
         assert dataset["sum"][...] == 4
@@ -146,6 +177,61 @@ def test_a_replay_has_the_folders_and_links_of_its_checkpoint(harmed):
         job.launch(advance, write(u := job.grid((1,), (1,)).field("u")))
         lose_workers(harmed, job)
         assert u.fetch().tolist() == [1]
+
+
+def test_a_rollback_spares_a_linked_file_and_keeps_permissions(harmed):
+    os.system("echo 1 >rate; echo 20 >other; mkdir -m 700 own; echo >own/a; chmod 666 own/a")
+
+    def advance(u):
+        u += int(Path("rate").read_text()) + sum(os.stat(it).st_mode for it in ("own", "own/a"))
+        os.system("rm -r own; ln -f other rate")
+
+    with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
+        job.launch(advance, write(u := job.grid((1,), (1,)).field("u")))
+        lose_workers(harmed, job)
+        assert u.fetch().tolist() == [1 + 0o40700 + 0o100666]
+    assert Path("other").read_text() == "20\n"
+
+
+def test_a_rollback_keeps_what_someone_else_has_written(harmed):
+    def count():
+        Path("sum").write_text(str(int(Path("sum").read_text()) + 1))
+
+    Path("sum").write_text("0")
+    editor = subprocess.Popen(["sh", "-c", "read text; echo $text >sum"], stdin=subprocess.PIPE)
+    with stencil.Job(cluster=harmed.folder, checkpoint_every=3600) as job:
+        u = job.grid((1,), (1,)).field("u")
+        job.launch(count)
+        editor.communicate(os.getcwdb())
+        lose_workers(harmed, job)
+        u.fetch()
+    assert Path("sum").read_text() == "1"
+    [kept] = [it for it in copies_of("sum", "kept") if it.read_text().strip() == os.getcwd()]
+    shutil.rmtree(kept.parents[2])
+
+
+def test_a_job_that_is_cancelled_in_a_replay_loses_no_file_and_leaves_no_copies(harmed):
+    os.system("mkdir in done; echo 1 >in/only")
+
+    def look():
+        os.listdir("done")
+        if os.path.exists(".stencil-slow"):
+            Path(".stencil-reached").touch()
+            time.sleep(60)
+
+    with ThreadPoolExecutor() as pool:
+        job = stencil.Job(cluster=harmed.folder, checkpoint_every=3600)
+        job.graph(1)
+        job.launch(look)
+        job.launch(lambda: os.rename("in/only", "done/only"))
+        Path(".stencil-slow").touch()
+        assert pool.submit(copies_of, "only").result()
+        lose_workers(harmed, job)
+        wait_for(Path(".stencil-reached").exists)
+        pool.submit(harmed.run, "cancel", job.name).result()
+        abandon(job)
+    wait_for(lambda: not copies_of("only"))
+    assert [it.read_text() for it in Path().glob("*/only")] == ["1\n"]
 
 
 def test_the_driver_may_point_a_link_at_another_folder(harmed):
@@ -273,3 +359,22 @@ def test_an_audit_finds_state_in_a_kernel_that_updates_a_file(native):
         stencil.Job(reference=True) as job,
     ):
         job.launch(native.count_twice, write(job.grid((1,), (1,)).field("u")))
+
+
+@pytest.mark.parametrize(
+    ("target", "name"), [("$PWD/in/log", "link"), ("in/log", "link"), ("$PWD/in", "link/log")]
+)
+def test_an_audit_changes_no_file_through_a_link_that_the_task_makes(native, target, name):
+    os.system("mkdir in; echo 0 >in/log")
+    Path("script").write_text(f"ln -s {target} link && echo 1 >>{name} && rm link")
+    with stencil.Job(reference=True) as job:
+        job.launch(native.run_script, job.grid((1,), (1,)).field("u"))
+    assert Path("in/log").read_text().split() == [*"01"]
+
+
+@pytest.mark.parametrize("option", ["-O", "-fsanitize=address"])
+def test_a_program_may_use_files_in_a_signal_handler_and_have_a_sanitizer(option):
+    subprocess.run(["cc", option, "-xc", "-", "-oalarmed"], input=ALARMED.encode(), check=True)
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        assert float(job.launch(lambda: os.system("timeout -s9 20 ./alarmed"), reduce="max")) == 0

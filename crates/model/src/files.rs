@@ -99,6 +99,8 @@ pub struct FileUse {
     pub found: Option<Version>,
     /// What the task did to it.
     pub change: Option<FileChange>,
+    /// What the task left there, if it wrote or removed a file.
+    pub left: Option<Version>,
     /// The key of the set-up call that used it, if the task's own kernel did not.
     pub set_up: Option<u64>,
 }
@@ -200,7 +202,16 @@ mod tests {
 
     fn used(id: u32, path: &str, found: Option<Version>, change: Option<FileChange>) -> FileUse {
         let (serial, kernel, partition) = (Serial::default(), KernelId(0), PartitionId(id));
-        FileUse { serial, kernel, partition, path: path.into(), found, change, set_up: None }
+        FileUse {
+            serial,
+            kernel,
+            partition,
+            path: path.into(),
+            found,
+            change,
+            left: None,
+            set_up: None,
+        }
     }
 
     #[test]

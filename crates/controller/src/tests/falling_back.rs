@@ -48,6 +48,7 @@ fn let_a_task_use_a_file(world: &mut World, driver: &mut Driver, change: Option<
         path: "/sea/wind".into(),
         found: None,
         change,
+        left: None,
         set_up: None,
     };
     let op = Op::Attempt { job: JobId(0), attempt, op: AttemptOp::Files(block + 1, vec![used]) };

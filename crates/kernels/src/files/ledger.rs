@@ -77,6 +77,7 @@ pub struct Noted {
     pub path: PathBuf,
     found: Option<Version>,
     change: Option<FileChange>,
+    left: Option<Version>,
     set_up: Option<u64>,
     is_once: bool,
 }
@@ -92,7 +93,7 @@ impl Noted {
     }
 
     pub fn by(self, task: &Task<'_>) -> FileUse {
-        let Self { path, found, change, set_up, is_once } = self;
+        let Self { path, found, change, left, set_up, is_once } = self;
         // Copies that each update what they have read do not add up to one call.
         let is_update = change.is_some() && matches!(found, Some(Version::Contents { .. }));
         FileUse {
@@ -102,6 +103,7 @@ impl Noted {
             path: path.to_string_lossy().into(),
             found,
             change,
+            left,
             set_up,
         }
     }
@@ -202,6 +204,9 @@ impl Ledger {
             job.has_changes_to_undo.store(true, Relaxed);
             entry.has_made_copy |= undo.keep(path)?;
         }
+        if effect >= Effect::Appended && effect > entry.effect {
+            undo.iter_mut().for_each(|undo| undo.set_changing(path, true));
+        }
         entry.effect = entry.effect.max(effect);
         Ok(())
     }
@@ -235,11 +240,16 @@ impl Ledger {
             // A copy of an unchanged file could only undo what someone else does to it.
             if entry.has_made_copy && matches!(change, None | Some(FileChange::Temporary)) {
                 context.undo.iter_mut().for_each(|undo| undo.discard(&path));
+            } else if entry.effect >= Effect::Appended {
+                context.undo.iter_mut().for_each(|undo| undo.set_changing(&path, false));
             }
             let temporary = all.last().filter(|it| it.change == Some(FileChange::Temporary));
             let is_inside_temporary = temporary.is_some_and(|it| path.starts_with(&it.path));
             if (found.is_some() || change.is_some()) && !is_inside_temporary {
-                all.push(Noted { path, found, change, set_up: None, is_once: false });
+                let is_output = matches!(change, Some(FileChange::Written | FileChange::Removed));
+                let left = (is_output && context.undo.is_some())
+                    .then(|| context.job.versions.of(&path, Access::Read));
+                all.push(Noted { path, found, change, left, set_up: None, is_once: false });
             }
         }
         all

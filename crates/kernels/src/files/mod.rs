@@ -4,6 +4,7 @@
 //! Each thread that runs tasks has an [observer](stencil_paths::Observer). Native kernels, the
 //! thread's Python host and their programs all report to it, and a [monitor] answers them.
 
+mod copy;
 mod kept;
 mod ledger;
 mod monitor;
@@ -12,6 +13,7 @@ mod overlay;
 mod programs;
 mod repeat;
 mod request;
+mod stores;
 pub(crate) mod thread;
 mod undo;
 
@@ -20,4 +22,5 @@ pub(crate) use self::ledger::JobFiles;
 pub(crate) use self::monitor::Occasion;
 pub(crate) use self::observed::Observed;
 pub use self::request::FileRequest;
-pub(crate) use self::undo::forget_copies;
+pub(crate) use self::stores::forget_copies;
+pub use self::stores::{delete_copies, list_copies_in};

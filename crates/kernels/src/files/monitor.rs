@@ -247,7 +247,7 @@ impl Monitor {
     }
 
     pub fn begin_set_up(&mut self, key: u64, occasion: Occasion) {
-        // SAFETY: `during_task` borrows it for as long as it is set, and unsets it under the lock.
+        // SAFETY: `run_task` borrows it for as long as it is set, and unsets it under the lock.
         let schema = self.schema.map(|at| unsafe { &*std::ptr::with_exposed_provenance(at) });
         let kept = schema.filter(|_| occasion != Occasion::Launch);
         let kept = kept.and_then(|schema| KeptFiles::find(schema, key));

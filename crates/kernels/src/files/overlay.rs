@@ -61,7 +61,7 @@ impl Overlay {
 }
 
 /// Copies what is at `from`, if anything, but for the files that `to` has already.
-fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
+pub fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
     let Ok(status) = from.symlink_metadata() else { return Ok(()) };
     if status.is_dir() {
         fs::create_dir_all(to)?;

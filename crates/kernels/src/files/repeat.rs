@@ -12,9 +12,10 @@ use std::path::{Path, PathBuf};
 
 use stencil_model::files::Version;
 use stencil_paths::{Access, Answer, Versions};
+use tempfile::TempDir;
 
 use super::kept::{Kept, KeptFiles};
-use super::overlay::Overlay;
+use super::overlay::{Overlay, copy_tree};
 
 #[derive(Default)]
 pub struct Repeat {
@@ -24,6 +25,10 @@ pub struct Repeat {
     listings: Vec<Overlay>,
     /// The real paths that this call has made.
     made: BTreeSet<PathBuf>,
+    /// The one of those that the last call has begun to rename.
+    moving: Option<PathBuf>,
+    /// Where such paths have gone instead, if their new names were private.
+    discarded: Vec<TempDir>,
     /// A path that cannot be shown as it was.
     lost: Option<PathBuf>,
 }
@@ -40,7 +45,9 @@ impl Repeat {
         is_muted: bool,
         versions: &Versions,
     ) -> io::Result<Answer> {
+        let moving = self.moving.take();
         if (access == Access::Append && !is_muted) || self.has_made(path) {
+            self.moving = (access == Access::MoveAway).then(|| path.into());
             return Ok(Answer::Proceed);
         }
         let kept = self.kept.get(path).filter(|_| self.overlay.private(path).is_none());
@@ -63,7 +70,16 @@ impl Repeat {
             self.made.insert(path.into());
             return Ok(Answer::Proceed);
         }
-        self.overlay.answer(access, path, None)
+        match (self.overlay.answer(access, path, None)?, moving) {
+            // The private copies may be on another file system, which no rename can reach.
+            (Answer::Redirect(private), Some(draft)) if access == Access::Replace => {
+                _ = fs::remove_file(&private);
+                copy_tree(&draft, &private)?;
+                let folder = TempDir::with_prefix_in(".stencil-", draft.parent().unwrap_or(path))?;
+                Ok(Answer::Redirect(self.discarded.push_mut(folder).path().join("draft")))
+            }
+            (answer, _) => Ok(answer),
+        }
     }
 
     fn has_made(&self, path: &Path) -> bool {

@@ -9,56 +9,15 @@
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Read, Write};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use stencil_model::Serial;
 use stencil_model::files::Lineage;
-use xxhash_rust::xxh3::xxh3_128;
 
-/// The stores that this process has seen, with their jobs.
-static STORES: Mutex<BTreeSet<(u64, PathBuf)>> = Mutex::new(BTreeSet::new());
-
-/// Deletes a job's copies.
-pub fn forget_copies(job: u64) {
-    let stores = Vec::from_iter(STORES.lock().extract_if(.., |it| it.0 == job));
-    stores.into_iter().for_each(|(_, store)| _ = fs::remove_dir_all(store));
-}
-
-/// What was at a path.
-#[derive(Serialize, Deserialize)]
-enum Original {
-    Absent,
-    Folder,
-    Link(Vec<u8>),
-    File { len: u64, mode: u32, modified: SystemTime },
-}
-
-/// A copy ends with this, and then with this one's length in two bytes. A file's contents come
-/// first, so that a file system can share their blocks.
-#[derive(Serialize, Deserialize)]
-struct Trailer {
-    /// The launch that went on to change the path.
-    serial: Serial,
-    original: Original,
-}
-
-impl Trailer {
-    fn read(copy: &File) -> io::Result<Self> {
-        let (end, mut len) = (copy.metadata()?.len().saturating_sub(2), [0; 2]);
-        copy.read_exact_at(&mut len, end)?;
-        let mut bytes = vec![0; u16::from_le_bytes(len).into()];
-        let start = end.saturating_sub(bytes.len() as u64);
-        copy.read_exact_at(&mut bytes, start)?;
-        postcard::from_bytes(&bytes).map_err(io::Error::other)
-    }
-}
+use super::copy::{Copy, Original};
+use super::stores::{self, name_for};
 
 /// Keeps and restores files for one task.
 pub struct Undo {
@@ -77,38 +36,23 @@ impl Undo {
     /// Copies what is at `path`, unless this attempt has done so since the checkpoint. Returns
     /// whether it has made a copy.
     pub fn keep(&mut self, path: &Path) -> io::Result<bool> {
-        let Some((store, copy)) = self.place_of_copy(path).filter(|it| !it.1.exists()) else {
+        let Some((store, place)) = self.place_of_copy(path).filter(|it| !it.1.exists()) else {
             return Ok(false);
         };
-        let folder = copy.parent().expect("a copy is in its store");
+        let folder = place.parent().expect("a copy is in its store");
         if !folder.exists() {
-            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-            if !is_trusted(&store) {
-                return Err(io::ErrorKind::PermissionDenied.into());
-            }
+            stores::make_folder(&store, folder)?;
             self.prune(&store);
-            STORES.lock().insert((self.lineage.job, store.clone()));
         }
-        let mut draft = tempfile::NamedTempFile::new_in(store)?;
-        let original = match path.symlink_metadata() {
-            Err(_) => Original::Absent,
-            Ok(it) if it.is_dir() => Original::Folder,
-            Ok(it) if it.is_symlink() => {
-                Original::Link(path.read_link()?.into_os_string().into_vec())
-            }
-            Ok(it) => {
-                let len = io::copy(&mut File::open(path)?, draft.as_file_mut())?;
-                Original::File { len, mode: it.mode(), modified: it.modified()? }
-            }
-        };
-        let trailer = Trailer { serial: self.lineage.serial, original };
-        let trailer = postcard::to_stdvec(&trailer).map_err(io::Error::other)?;
-        draft.write_all(&[&trailer[..], &(trailer.len() as u16).to_le_bytes()].concat())?;
-        match draft.persist_noclobber(copy) {
-            Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => {
-                Err(failure.error)
-            }
-            outcome => Ok(outcome.is_ok()),
+        Copy::make(path, self.lineage.serial, &store, &place)
+    }
+
+    /// Notes that the task begins to change a file, or has done so. A rollback can then tell
+    /// whether something else has changed it since.
+    pub fn set_changing(&mut self, path: &Path, is_changing: bool) {
+        if let Some((_, place)) = self.place_of_copy(path) {
+            let time = || path.symlink_metadata().ok()?.modified().ok();
+            Copy::set_time(&place, (!is_changing).then(|| time().unwrap_or_else(SystemTime::now)));
         }
     }
 
@@ -127,7 +71,45 @@ impl Undo {
         // Many tasks may come to read it at once. Some file systems have no locks.
         let lock = File::create(store.join("lock"))?;
         _ = lock.lock();
+        if File::create_new(store.join(format!("restoring{}", self.lineage.attempt))).is_ok() {
+            self.restore_missing(&store);
+        }
         self.restore_while_locked(path)
+    }
+
+    /// Puts back every file that was removed or renamed, before a rollback deletes anything. The
+    /// job might otherwise end after a file had lost its new name, and before it had its old one.
+    fn restore_missing(&mut self, store: &Path) {
+        let entries =
+            |it: PathBuf| it.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+        let generations = self.earlier.get(store).cloned().unwrap_or_default();
+        let places = generations.into_iter().flat_map(entries).flat_map(entries);
+        let copies = places.filter_map(|it| Copy::open(it).ok()?);
+        // A folder comes before its contents.
+        for path in BTreeSet::from_iter(copies.map(|it| it.path().to_owned())) {
+            let has_folder =
+                path.parent().is_some_and(|it| it.canonicalize().is_ok_and(|at| at == it));
+            if has_folder && path.symlink_metadata().is_err() {
+                // The task that needs it tries again, and reports a failure.
+                _ = self.restore_while_locked(&path);
+            }
+        }
+    }
+
+    /// Copies a file that is not the job's work out of the way of a replay, and says where it is.
+    fn set_aside(&mut self, path: &Path) -> io::Result<()> {
+        let (store, place) = self.place_of_copy(path).expect("it has a copy");
+        let kept = store.with_file_name(format!(".stencil-kept-{:016x}", self.lineage.job));
+        let place = kept.join(place.strip_prefix(&store).expect("a copy is in its store"));
+        stores::make_folder(&kept, place.parent().unwrap_or(&kept))?;
+        fs::copy(path, &place).and_then(|_| File::open(&place)?.sync_data())?;
+        eprintln!(
+            "warning: a task that wrote `{}` must run again, but something else has changed that \
+             file since; the changed version is kept as `{}`",
+            path.display(),
+            place.display()
+        );
+        Ok(())
     }
 
     /// The same for each name in a folder.
@@ -137,33 +119,34 @@ impl Undo {
 
     fn restore_while_locked(&mut self, path: &Path) -> io::Result<()> {
         let copies = self.due_copies(path)?;
-        let Some((earliest, Trailer { original, .. })) = copies.first() else { return Ok(()) };
+        let Some((earliest, latest)) = copies.first().zip(copies.last()) else { return Ok(()) };
+        if latest.is_superseded() {
+            self.set_aside(path)?;
+        }
+        Copy::set_time(&latest.place, None);
         let is_folder = path.symlink_metadata().is_ok_and(|it| it.is_dir());
-        if is_folder && !matches!(original, Original::Folder) {
+        if is_folder && !matches!(earliest.trailer.original, Original::Folder { .. }) {
             self.changed_in(path).iter().try_for_each(|it| self.restore_while_locked(it))?;
             // It stays if it holds a log, or anything that no task has put there.
             _ = fs::remove_dir(path);
         }
-        put_back(original, earliest, path)?;
+        earliest.put_back()?;
         // The earliest goes last, in case this process dies meanwhile.
-        copies.iter().rev().for_each(|(copy, _)| _ = fs::remove_file(copy));
+        copies.iter().rev().for_each(|it| _ = fs::remove_file(&it.place));
         Ok(())
     }
 
     /// The copies that were made before launches which are being repeated, the earliest first.
-    fn due_copies(&mut self, path: &Path) -> io::Result<Vec<(PathBuf, Trailer)>> {
+    fn due_copies(&mut self, path: &Path) -> io::Result<Vec<Copy>> {
         let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else {
             return Ok(Vec::new());
         };
         let mut copies = Vec::new();
-        for copy in self.earlier_folders(parent).into_iter().map(|it| it.join(name)) {
-            match File::open(&copy) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                file => copies.push((copy, Trailer::read(&file?)?)),
-            }
+        for folder in self.earlier_folders(parent) {
+            copies.extend(Copy::open(folder.join(name))?);
         }
-        copies.retain(|(_, it)| it.serial.block >= self.lineage.saved);
-        copies.sort_by_key(|(_, it)| it.serial);
+        copies.retain(|it| it.trailer.serial.block >= self.lineage.saved);
+        copies.sort_by_key(|it| it.trailer.serial);
         Ok(copies)
     }
 
@@ -176,9 +159,8 @@ impl Undo {
     /// Where earlier attempts would have kept copies of what is in `folder`.
     fn earlier_folders(&mut self, folder: &Path) -> Vec<PathBuf> {
         let Some(store) = self.store_of(folder) else { return Vec::new() };
-        let Lineage { job, attempt, .. } = self.lineage;
+        let attempt = self.lineage.attempt;
         let earlier = self.earlier.entry(store).or_insert_with_key(|store| {
-            STORES.lock().insert((job, store.clone()));
             generations(store).filter(|it| it.attempt < attempt).map(|it| it.folder).collect()
         });
         earlier.iter().map(|it| it.join(name_for(folder))).collect()
@@ -194,7 +176,7 @@ impl Undo {
 
     fn store_of(&mut self, folder: &Path) -> Option<PathBuf> {
         let job = self.lineage.job;
-        self.stores.entry(folder.into()).or_insert_with(|| find_store(folder, job)).clone()
+        self.stores.entry(folder.into()).or_insert_with(|| stores::find(folder, job)).clone()
     }
 
     /// Deletes this attempt's copies from before the saved checkpoint. Those of an earlier attempt
@@ -223,58 +205,12 @@ fn generations(store: &Path) -> impl Iterator<Item = Generation> {
     })
 }
 
-fn name_for(folder: &Path) -> String {
-    format!("{:032x}", xxh3_128(folder.as_os_str().as_bytes()))
-}
-
-/// It lies as far out as it can, so that the script's own listings do not show it.
-fn find_store(folder: &Path, job: u64) -> Option<PathBuf> {
-    let existing = folder.ancestors().filter_map(|it| Some((it, it.metadata().ok()?.dev())));
-    let device = existing.clone().next()?.1;
-    let alike = Vec::from_iter(existing.take_while(|it| it.1 == device).map(|it| it.0));
-    let candidates = alike.iter().rev().filter(|it| it.parent().is_some() || alike.len() == 1);
-    candidates
-        .filter(|it| rustix::fs::access(**it, rustix::fs::Access::WRITE_OK).is_ok())
-        .map(|it| it.join(format!(".stencil-undo-{job:016x}")))
-        .find(|store| is_trusted(store))
-}
-
-/// Whether nobody else can have put copies there, as they could in a shared folder such as `/tmp`.
-fn is_trusted(store: &Path) -> bool {
-    let is_own = |it: fs::Metadata| it.is_dir() && it.uid() == rustix::process::geteuid().as_raw();
-    store.symlink_metadata().ok().is_none_or(is_own)
-}
-
-fn put_back(original: &Original, copy: &Path, path: &Path) -> io::Result<()> {
-    // A file is rewritten in place if it can be, so that its other names and its readers follow.
-    let is_reused = matches!(original, Original::File { .. })
-        && !path.is_symlink()
-        && rustix::fs::access(path, rustix::fs::Access::WRITE_OK).is_ok();
-    if !is_reused && path.symlink_metadata().is_ok_and(|it| !it.is_dir()) {
-        fs::remove_file(path)?;
-    }
-    if !matches!(original, Original::Absent) {
-        path.parent().map(fs::create_dir_all).transpose()?;
-    }
-    match *original {
-        Original::Absent => Ok(()),
-        Original::Folder => fs::create_dir_all(path),
-        Original::Link(ref target) => {
-            std::os::unix::fs::symlink(std::ffi::OsStr::from_bytes(target), path)
-        }
-        Original::File { len, mode, modified } => {
-            let mut options = File::options();
-            let mut file = options.write(true).create(true).truncate(true).mode(mode).open(path)?;
-            io::copy(&mut File::open(copy)?.take(len), &mut file)?;
-            // Only its owner may set the time, by which a huge file is known.
-            _ = file.set_modified(modified);
-            Ok(())
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::os::unix::ffi::OsStrExt;
+
+    use xxhash_rust::xxh3::xxh3_128;
+
     use super::*;
 
     struct Job(tempfile::TempDir, u64);
@@ -307,8 +243,7 @@ mod tests {
 
     impl Drop for Job {
         fn drop(&mut self) {
-            forget_copies(self.1);
-            assert!(!find_store(self.0.path(), self.1).unwrap().exists());
+            fs::remove_dir_all(stores::find(self.0.path(), self.1).unwrap()).unwrap();
         }
     }
 

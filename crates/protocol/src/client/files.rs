@@ -70,6 +70,8 @@ pub struct TaskUses {
     pub changed_by_driver: u64,
     /// What the next task must find there, if that is known.
     pub version: Option<Version>,
+    /// What the last change left there, if that was a task's.
+    pub left: Option<Version>,
 }
 
 /// The files that a driver which is run again would not make again, and so may not destroy.

@@ -53,8 +53,8 @@ pub enum ToWorker {
         /// Where that worker listens.
         address: SocketAddr,
     },
-    /// This job has ended and cannot be retried, so delete the files that were kept for rollbacks.
-    Forget(JobId),
+    /// These jobs have ended and cannot be retried, so delete the files kept for their rollbacks.
+    Forget(Vec<Incarnation>),
 }
 
 /// What a worker needs before its first grant.

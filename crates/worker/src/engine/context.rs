@@ -26,7 +26,7 @@ pub struct Context {
     pub serial: u64,
     pub schema: Arc<Schema>,
     pub addresses: BTreeMap<RankId, SocketAddr>,
-    pub incarnation: Incarnation,
+    incarnation: Incarnation,
     /// The places of the saved and the pending checkpoint in the job's record.
     checkpoints: (u64, Option<u64>),
     kernels: Vec<Arc<Loaded>>,

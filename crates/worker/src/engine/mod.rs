@@ -154,10 +154,7 @@ impl Engine {
                 self.vacate();
                 self.job_loader.take().inspect(|(_, loader)| loader.close());
             }
-            ToWorker::Forget(job) => {
-                let run = self.run.iter().filter(|run| run.assignment().job == job);
-                run.for_each(|run| self.loader.forget(run.incarnation().0));
-            }
+            ToWorker::Forget(jobs) => jobs.iter().for_each(|it| self.loader.forget(it.0)),
             ToWorker::Leave(_) | ToWorker::Trace { .. } | ToWorker::TestLink { .. } => {}
             ToWorker::Measure(assignment, most) => {
                 self.in_assignment(assignment, |run| run.tell_loads(most as usize))

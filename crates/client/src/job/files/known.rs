@@ -104,6 +104,7 @@ impl Known {
             changed: one.changed.max(other.changed),
             changed_by_driver: one.changed_by_driver.max(other.changed_by_driver),
             version: None,
+            left: None,
         };
         let above = folders_above(path).filter_map(|folder| self.forgotten.get(folder));
         self.paths.get(path).copied().unwrap_or_else(|| above.fold(TaskUses::default(), merge))

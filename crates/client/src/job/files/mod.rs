@@ -5,6 +5,7 @@
 //! to it or that tasks use. Elsewhere it runs ahead, and states what it has used. The controllers
 //! fail the job if that turns out to have been a race, so no wait is needed for safety.
 
+mod inherited;
 mod known;
 mod notes;
 mod watch;
@@ -227,6 +228,7 @@ impl Job {
         } else {
             self.follow_record(Cause::File)?;
         }
+        self.check_as_left(path, access)?;
         if self.on_cluster.is_some() {
             self.state_uses()?;
             self.check_not_outdated(path, access)?;
@@ -315,6 +317,14 @@ impl Job {
 
     pub(super) fn learn_of_files(&mut self) {
         for news in self.backend.as_mut().map(|it| it.take_file_news()).unwrap_or_default() {
+            let end = self.backend.as_ref().map_or(0, |it| it.past().end.record);
+            for (path, uses) in &news.paths {
+                let is_inherited = uses.left.is_some() && uses.changed < Some(end);
+                self.files
+                    .watch
+                    .inherited
+                    .set(path, is_inherited.then_some(self.files.tools.version));
+            }
             let new = self.files.known.add(news, !self.files.has_launched);
             self.files.in_block.add(if self.block.is_empty() { Default::default() } else { new });
             self.note_issued(new);

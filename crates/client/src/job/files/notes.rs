@@ -39,6 +39,7 @@ impl Job {
             let is_change = access > FileAccess::Update
                 || access == FileAccess::Update && Stamp::of(&path) != before;
             self.check_not_outdated(&path, access)?;
+            self.check_as_left(&path, access)?;
             if access >= FileAccess::Replace && place.is_some() && uses.changed.is_some() {
                 self.files.rewritten.insert(path.clone());
             }

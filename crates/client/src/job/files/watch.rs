@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use stencil_model::{DriverUse, folder_of};
 use stencil_protocol::client::{ResultKind, Results, folders_above};
 
+use super::inherited::Inherited;
+
 /// File systems keep times to no better than this, so a file that is younger may change unseen.
 const TIME_STEP_S: i64 = 2;
 
@@ -72,6 +74,7 @@ pub struct FileWatch {
     results: Mutex<Results>,
     outputs: Mutex<Vec<String>>,
     has_new_unobserved_code: AtomicBool,
+    pub(super) inherited: Inherited,
 }
 
 impl FileWatch {
@@ -80,6 +83,7 @@ impl FileWatch {
         if self.is_in_output(path) {
             return;
         }
+        self.inherited.before_use(path, access);
         let stamp = if access == FileAccess::Update { Stamp::of(path) } else { Stamp::default() };
         let folder = changes_names(path, access).then(|| (folder_of(path).into(), FileAccess::Add));
         let (mut uses, lasting) = (self.uses.lock(), self.lasting.lock());

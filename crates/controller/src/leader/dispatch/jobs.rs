@@ -1,6 +1,6 @@
 //! Drives each job's components when the log changes the job, and as time passes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stencil_checkpoint::Demand;
 use stencil_protocol::worker::ToWorker;
@@ -35,11 +35,6 @@ impl Leader {
                             .into_iter()
                             .for_each(|fetching| fetching.on_lost(assignment.rank));
                     }
-                    let job = assignment.job;
-                    let has_ended = state.job(job).is_none_or(|it| it.outcome().is_some());
-                    if has_ended && state.shelved(job).is_none() {
-                        self.registry.tell_worker(&mut self.out, &worker, ToWorker::Forget(job));
-                    }
                     self.registry.tell_worker(&mut self.out, &worker, ToWorker::Leave(assignment));
                 }
                 Effect::Strayed { job, key, refusal } => {
@@ -51,6 +46,19 @@ impl Leader {
                     }
                 }
             }
+        }
+    }
+
+    /// Tells every worker of the jobs that have newly ended for good. Any may have files of theirs.
+    pub(in crate::leader) fn announce_ended_jobs(&mut self, state: &State) {
+        let kept =
+            BTreeSet::from_iter(state.live.values().chain(&state.shelf).map(|it| it.incarnation));
+        let ended = state.ended.iter().map(|it| it.incarnation).filter(|it| !kept.contains(it));
+        let before = std::mem::replace(&mut self.ended_jobs, ended.collect());
+        let new = Vec::from_iter(self.ended_jobs.difference(&before).copied());
+        if !new.is_empty() {
+            let tell = |conn| self.out.tell_worker(conn, ToWorker::Forget(new.clone()));
+            self.registry.worker_conns().for_each(tell);
         }
     }
 

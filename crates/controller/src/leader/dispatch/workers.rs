@@ -137,6 +137,9 @@ impl Leader {
         self.registry.add_worker(conn, hello, now);
         self.allocator.mark_dirty();
         self.out.tell_worker(conn, ToWorker::Welcome(self.out.term()));
+        if !self.ended_jobs.is_empty() {
+            self.out.tell_worker(conn, ToWorker::Forget(self.ended_jobs.iter().copied().collect()));
+        }
 
         let holder = state.holder(&worker.name);
         let assignment = holder.and_then(|job| Some(job.assignment(job.allocation.rank(worker)?)));

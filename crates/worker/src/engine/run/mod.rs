@@ -115,11 +115,6 @@ impl Run {
         self.context.assignment
     }
 
-    /// That of its job.
-    pub fn incarnation(&self) -> Incarnation {
-        self.context.incarnation
-    }
-
     /// The position at which its latest grant ends.
     pub fn granted(&self) -> Position {
         self.unroller.granted

@@ -123,6 +123,7 @@ impl Ledger {
         if let Some(found) = found.filter(|_| is_compared) {
             history.compare(*serial, found).map_err(|it| other_version(kernel, path, it, found))?;
         }
+        history.on_left(used, is_repeated);
         if is_repeated {
             return Ok(());
         }

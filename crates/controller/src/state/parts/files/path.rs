@@ -66,6 +66,10 @@ pub(super) struct PathHistory {
     by_driver: [u64; 3],
     /// That place for the oldest change in the resumable loop that no later one has replaced.
     changed_in_loop: Option<u64>,
+    /// What the last change left, if that was a task's.
+    left: Option<Version>,
+    /// Whether a replay of that task has left something else.
+    pub is_left_anew: bool,
 }
 
 impl PathHistory {
@@ -91,6 +95,17 @@ impl PathHistory {
         self.last_task = Some(serial.block);
         let exists = change != Some(FileChange::Removed);
         change.is_some() && self.expect(serial, Expected::OfTasks { exists })
+    }
+
+    /// Notes what a task has left, unless it is repeated and the path has had a later change.
+    pub fn on_left(&mut self, used: &FileUse, is_repeated: bool) {
+        let is_last =
+            self.by_tasks[Deed::Write as usize].is_some_and(|it| it.serial == used.serial);
+        if !is_repeated && used.change.is_some() {
+            (self.left, self.is_left_anew) = (used.left, false);
+        } else if is_last && self.left.zip(used.left).is_some_and(|(old, new)| old != new) {
+            (self.left, self.is_left_anew) = (used.left, true);
+        }
     }
 
     /// Notes that a task may have changed the names in this folder, before or after listing it.
@@ -152,6 +167,7 @@ impl PathHistory {
         self.by_driver[deed as usize] = place;
         let (DriverUse::Added(version) | DriverUse::Written(version)) = how else { return };
         let from = Serial { block: place, launch: 0 };
+        self.left = None;
         self.expect(from, version.map_or(Expected::Unknown, Expected::Known));
         self.changed_in_loop.take_if(|_| deed == Deed::Write);
         if is_in_loop && version != Some(Version::Absent) {
@@ -198,6 +214,8 @@ impl PathHistory {
         self.versions.retain(|(from, _)| *from < end || *from == end && is_stated);
         self.end_driver_at(place);
         self.changed_in_loop.take_if(|it| *it > place);
+        // The dropped tasks may have changed it unreported.
+        self.left = None;
         for last in self.by_tasks.iter_mut().flatten() {
             last.serial.block = last.serial.block.min(before);
         }
@@ -215,7 +233,7 @@ impl PathHistory {
         let [is_read, is_written] = [Deed::Read, Deed::Write].map(|it| self.place_of(it).is_some());
         let [_, added, written] = self.by_driver;
         let (changed, changed_by_driver) = (self.changed_by_task(), added.max(written));
-        TaskUses { is_read, is_written, changed, changed_by_driver, version }
+        TaskUses { is_read, is_written, changed, changed_by_driver, version, left: self.left }
     }
 
     /// Why a driver that will skip to the restart point at `point` may not destroy it.

@@ -122,7 +122,7 @@ impl Paths {
     /// The paths to tell a driver of that has heard of the uses before `heard`.
     pub fn uses_since(&self, heard: Option<u64>) -> Vec<(String, TaskUses)> {
         let heard = heard.filter(|_| !self.has_forgotten_since(heard));
-        let new = self.remembered.iter().filter(|(_, it)| it.last_task >= heard);
+        let new = self.remembered.iter().filter(|(_, it)| it.last_task >= heard || it.is_left_anew);
         new.map(|(path, it)| (path.clone(), it.task_uses())).collect()
     }
 

@@ -17,6 +17,7 @@ fn read(block: u64, partition: u32, path: &str, hash: u128) -> FileUse {
         path: path.into(),
         found: contents(hash),
         change: None,
+        left: None,
         set_up: None,
     }
 }

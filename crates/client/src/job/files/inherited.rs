@@ -1,0 +1,85 @@
+//! Compares the files that an earlier driver's tasks have written with what those tasks left.
+//!
+//! A driver states a change only at its next call, so it may have changed such a file and died.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use stencil_model::files::Version;
+
+use super::FileAccess;
+use crate::{Job, Result};
+
+type VersionOf = fn(&str) -> Option<Version>;
+
+/// What this driver has done with such a file since it was last compared.
+#[derive(Clone, Copy, Debug)]
+enum Seen {
+    Unused,
+    Read,
+    /// It has changed it, after it had read this version, if any.
+    Changed(Option<Version>),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Inherited(Mutex<BTreeMap<String, (Seen, VersionOf)>>);
+
+impl Inherited {
+    /// Follows `path`, given a way to find its version, or else ceases to.
+    pub fn set(&self, path: &str, version: Option<VersionOf>) {
+        match version {
+            Some(version) => {
+                _ = self.0.lock().entry(path.into()).or_insert((Seen::Unused, version))
+            }
+            None => _ = self.0.lock().remove(path),
+        }
+    }
+
+    pub fn before_use(&self, path: &str, access: FileAccess) {
+        if let Some((seen, version)) = self.0.lock().get_mut(path) {
+            *seen = match (*seen, access) {
+                (Seen::Changed(_), _) => *seen,
+                (_, FileAccess::Look | FileAccess::Read) => Seen::Read,
+                (Seen::Read, _) | (_, FileAccess::Update) => Seen::Changed(version(path)),
+                (Seen::Unused, _) => Seen::Changed(None),
+            };
+        }
+    }
+
+    /// What the script has found at `path`, or is about to, unless that is its own work.
+    fn take_found(&self, path: &str) -> Option<Version> {
+        let mut all = self.0.lock();
+        match all.get_mut(path)? {
+            (Seen::Changed(found), _) => found.take(),
+            &mut (ref mut seen, version) => {
+                *seen = Seen::Unused;
+                drop(all);
+                version(path)
+            }
+        }
+    }
+}
+
+impl Job {
+    /// Refuses a driver that repeats an earlier one's look at a file of tasks, and finds another.
+    pub(super) fn check_as_left(&mut self, path: &str, access: FileAccess) -> Result<()> {
+        let is_catching_up = self.is_catching_up();
+        // That driver went on beyond its record. There a script may again remove a file if it exists.
+        let is_at_end = self.session().is_some_and(|it| it.issued() == it.past().logged);
+        let is_compared = match access {
+            FileAccess::Look => is_catching_up && self.files.has_launched,
+            FileAccess::Read | FileAccess::Update => is_catching_up || is_at_end,
+            _ => false,
+        };
+        if let Some(left) = self.files.known.path(path).left.filter(|_| is_compared)
+            && self.files.watch.inherited.take_found(path).is_some_and(|it| !it.agrees_with(left))
+        {
+            return self.refuse(format!(
+                "this driver repeats an earlier one's steps, and looks at `{path}`, which has been \
+                 changed since a task wrote it. Give each version of a file a name of its own. To go \
+                 on with this job, put the file back as the task left it, or do not look at it"
+            ));
+        }
+        Ok(())
+    }
+}

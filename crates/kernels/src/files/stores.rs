@@ -1,0 +1,88 @@
+//! The folders that hold the [copies for rollbacks](super::undo): where they lie, and when they go.
+//!
+//! A job may end when none of its workers is left. So a node's data folder has a link to each store
+//! that its workers have made.
+
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use xxhash_rust::xxh3::xxh3_128;
+
+const PREFIX: &str = ".stencil-undo-";
+const LINKS: &str = "undo";
+
+static DATA_DIR: OnceLock<PathBuf> = OnceLock::new();
+
+/// Has this process list, in its node's data folder, where it keeps copies of tasks' files.
+pub fn list_copies_in(data_dir: &Path) {
+    _ = DATA_DIR.set(data_dir.into());
+}
+
+/// Deletes the copies of tasks' files that a node has kept for the jobs that have ended.
+pub fn delete_copies(data_dir: &Path, has_ended: impl Fn(u64) -> bool) {
+    for (link, store) in listed(data_dir) {
+        if job_of(&store).is_some_and(&has_ended)
+            && (fs::remove_dir_all(&store).is_ok() || !store.exists())
+        {
+            _ = fs::remove_file(link);
+        }
+    }
+}
+
+/// Begins to delete this node's copies for a job, if it has any.
+pub fn forget_copies(job: u64) {
+    if let Some(data_dir) = DATA_DIR.get()
+        && listed(data_dir).any(|(_, store)| job_of(&store) == Some(job))
+    {
+        _ = std::thread::Builder::new().spawn(move || delete_copies(data_dir, |it| it == job));
+    }
+}
+
+/// Each link of a node, and its store.
+fn listed(data_dir: &Path) -> impl Iterator<Item = (PathBuf, PathBuf)> {
+    let links = data_dir.join(LINKS).read_dir().into_iter().flatten().flatten();
+    links.filter_map(|link| Some((link.path(), link.path().read_link().ok()?)))
+}
+
+fn job_of(store: &Path) -> Option<u64> {
+    u64::from_str_radix(store.file_name()?.to_str()?.strip_prefix(PREFIX)?, 16).ok()
+}
+
+/// The store for the files in `folder`. It lies as far out as it can, so that the script's own
+/// listings do not show it.
+pub fn find(folder: &Path, job: u64) -> Option<PathBuf> {
+    let existing = folder.ancestors().filter_map(|it| Some((it, it.metadata().ok()?.dev())));
+    let device = existing.clone().next()?.1;
+    let alike = Vec::from_iter(existing.take_while(|it| it.1 == device).map(|it| it.0));
+    let candidates = alike.iter().rev().filter(|it| it.parent().is_some() || alike.len() == 1);
+    candidates
+        .filter(|it| rustix::fs::access(**it, rustix::fs::Access::WRITE_OK).is_ok())
+        .map(|it| it.join(format!("{PREFIX}{job:016x}")))
+        .find(|store| is_trusted(store))
+}
+
+/// Makes `store`, and a `folder` in it, for this user alone.
+pub fn make_folder(store: &Path, folder: &Path) -> io::Result<()> {
+    if let Some(links) = job_of(store).and(DATA_DIR.get()).map(|it| it.join(LINKS)) {
+        // A full disk must not stop the job.
+        _ = fs::create_dir(&links);
+        _ = symlink(store, links.join(name_for(store)));
+    }
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    if is_trusted(store) { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+}
+
+/// A short name that stands for a folder's whole path.
+pub fn name_for(folder: &Path) -> String {
+    format!("{:032x}", xxh3_128(folder.as_os_str().as_bytes()))
+}
+
+/// Whether nobody else can have put copies there, as they could in a shared folder such as `/tmp`.
+fn is_trusted(store: &Path) -> bool {
+    let is_own = |it: fs::Metadata| it.is_dir() && it.uid() == rustix::process::geteuid().as_raw();
+    store.symlink_metadata().ok().is_none_or(is_own)
+}
