@@ -70,6 +70,8 @@ pub(super) struct PathHistory {
     left: Option<Version>,
     /// Whether a replay of that task has left something else.
     pub is_left_anew: bool,
+    /// That place for the last change which replaced what the driver had read, or zero.
+    pub outdated: u64,
 }
 
 impl PathHistory {
@@ -214,6 +216,7 @@ impl PathHistory {
         self.versions.retain(|(from, _)| *from < end || *from == end && is_stated);
         self.end_driver_at(place);
         self.changed_in_loop.take_if(|it| *it > place);
+        self.outdated = self.outdated.min(place);
         // The dropped tasks may have changed it unreported.
         self.left = None;
         for last in self.by_tasks.iter_mut().flatten() {
@@ -233,7 +236,15 @@ impl PathHistory {
         let [is_read, is_written] = [Deed::Read, Deed::Write].map(|it| self.place_of(it).is_some());
         let [_, added, written] = self.by_driver;
         let (changed, changed_by_driver) = (self.changed_by_task(), added.max(written));
-        TaskUses { is_read, is_written, changed, changed_by_driver, version, left: self.left }
+        TaskUses {
+            is_read,
+            is_written,
+            changed,
+            changed_by_driver,
+            outdated_by_driver: self.outdated,
+            version,
+            left: self.left,
+        }
     }
 
     /// Why a driver that will skip to the restart point at `point` may not destroy it.
