@@ -83,5 +83,9 @@ pub(crate) fn keep(program: &Program, shape: &Shape) -> Result<()> {
             }
         });
     }
-    started.and(Census::take(folder.path()).end())
+    let ended = Census::take(folder.path()).end();
+    for machine in folder.path().read_dir().into_iter().flatten().flatten() {
+        stencil_kernels::delete_copies(&machine.path(), |_| true);
+    }
+    started.and(ended)
 }

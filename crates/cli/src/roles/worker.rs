@@ -39,6 +39,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     {
         logging::to_terminal();
     }
+    stencil_kernels::list_copies_in(&setup.data_dir);
     let config = Config {
         name: setup.name,
         incarnation: setup.incarnation,
