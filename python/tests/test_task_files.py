@@ -219,18 +219,20 @@ def test_a_job_that_is_cancelled_in_a_replay_loses_no_file_and_leaves_no_copies(
             Path(".stencil-reached").touch()
             time.sleep(60)
 
+    others = copies_of("only")
     with ThreadPoolExecutor() as pool:
         job = stencil.Job(cluster=harmed.folder, checkpoint_every=3600)
         job.graph(1)
         job.launch(look)
         job.launch(lambda: os.rename("in/only", "done/only"))
         Path(".stencil-slow").touch()
-        assert pool.submit(copies_of, "only").result()
+        copies = pool.submit(copies_of, "only").result() - others
+        assert copies
         lose_workers(harmed, job)
         wait_for(Path(".stencil-reached").exists)
         pool.submit(harmed.run, "cancel", job.name).result()
         abandon(job)
-    wait_for(lambda: not copies_of("only"))
+    wait_for(lambda: not any(it.parents[2].exists() for it in copies))
     assert [it.read_text() for it in Path().glob("*/only")] == ["1\n"]
 
 

@@ -25,7 +25,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{Grant, Join, WorkerFault};
-use stencil_protocol::{Assignment, Incarnation, Position, RankId};
+use stencil_protocol::{Assignment, Position, RankId};
 
 use self::fetch::Fetches;
 use self::outbox::Outbox;
