@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 from contextlib import chdir, contextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -106,6 +107,20 @@ def test_programs_that_use_files(harmed, fortran, tmp_path, record_property, fir
         record_property("refused", error)
         assert any(it in error for it in REMEDIES), error
     error = run(remedy)
+    assert not error, error
+
+
+@pytest.mark.parametrize("first", range(FIRST, FIRST + COUNT, 3 * BATCH))
+def test_their_changes_are_undone(harmed, fortran, tmp_path, first):
+    """A driver with Fortran of its own saves after each writer, which leaves nothing to undo."""
+
+    def mended(step):
+        return step if step.tiles or step.tool != "fortran" else replace(step, tool="python")
+
+    seeds, draw = range(first, first + BATCH), random.Random(first)
+    batch = {it: [*map(mended, programs.follow_guide(programs.generate(it)))] for it in seeds}
+    faults = dict.fromkeys(draw.sample(range(programs.STEPS), 3), "workers")
+    error = refusal(batch, faults, RUN, harmed, fortran, tmp_path)
     assert not error, error
 
 

@@ -12,6 +12,7 @@ from importlib import machinery
 from multiprocessing.resource_tracker import ResourceTracker
 from typing import Any
 
+from stencil._capture import software
 from stencil._native import Host
 
 Path = str | bytes | os.PathLike[str] | os.PathLike[bytes]
@@ -82,6 +83,7 @@ def hide_imports() -> None:
         (machinery.FileFinder, "find_spec"),
         (machinery.ExtensionFileLoader, "create_module"),
         (ctypes, "_dlopen"),
+        (software, "describe_library"),
         (loader, "get_code"),
         (inspect, "getmodule"),
         (inspect, "getsourcefile"),

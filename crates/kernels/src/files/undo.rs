@@ -209,6 +209,7 @@ fn generations(store: &Path) -> impl Iterator<Item = Generation> {
 mod tests {
     use std::os::unix::ffi::OsStrExt;
 
+    use stencil_model::Serial;
     use xxhash_rust::xxh3::xxh3_128;
 
     use super::*;
