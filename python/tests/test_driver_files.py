@@ -505,3 +505,33 @@ def test_a_job_whose_last_fetch_no_disk_takes_outlasts_its_killed_script(own_clu
         store.with_name("away").rename(store)
     own_cluster.run("wait", "job")
     assert (np.fromfile(tmp_path / "results") == np.random.default_rng(0).random(2**21)).all()
+
+
+@pytest.mark.parametrize("state", ["None", "stencil.State()"])
+def test_a_resume_needs_a_file_of_tasks_as_it_was_exported(cluster, tmp_path, monkeypatch, state):
+    script = f"""
+    def count():
+        np.savetxt("sum", [np.loadtxt("sum") + np.loadtxt("rate")], "%d")
+
+    np.savetxt("rate", [100])
+    with stencil.Job(workers=1) as job:
+        job.graph(1)
+        for step in job.steps(5, {state}):
+            if step == 1:
+                np.savetxt("rate", [1])
+            if step == 3:
+                die()
+            job.launch(count)
+    """
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "model.py").write_text(HEAD + textwrap.dedent(script))
+    (total := tmp_path / "sum").write_text("0\n")
+    line, resume = ("run", "model.py", "--name", tmp_path.name), ("--resume-from", "export")
+    cluster.run(*line, "--", "die", code=9)
+    cluster.run("export", tmp_path.name, "export")
+    kept = total.read_text()
+    cluster.run(*line)
+    assert "sum`, which tasks had written before" in cluster.run(*line, *resume, code=1)[1]
+    total.write_text(kept)
+    cluster.run(*line, *resume)
+    assert total.read_text() == "104\n"

@@ -45,7 +45,8 @@ pub struct Description {
     pub graph: GraphDescription,
     /// Its fields, in order of declaration.
     pub fields: Vec<FieldDescription>,
-    /// For each name of a kernel, the hashes of all code that was declared under it.
+    /// For each name of a kernel, the hashes of all code that was declared under it. Under
+    /// [`LOAD_KERNEL`] are the hash, length and path of each file that tasks both wrote and read.
     pub kernels: BTreeMap<String, BTreeSet<String>>,
     /// The newest restart point, if its driver made any.
     pub restart_point: Option<PointDescription>,

@@ -65,6 +65,9 @@ impl Job {
         job.run = Run::starting_at(start, history.base_structure.clone());
         job.checkpoints.manifest_mut().skip_pages(history.skipped_pages());
         (job.history, job.committed, job.sequenced_max) = (history, start, start);
+        if let Some(carried) = origin.contents.description.kernels.get(LOAD_KERNEL) {
+            job.files.ledger_mut().on_resumed(carried);
+        }
         job.exports.begin_import(origin);
         Ok(job)
     }
@@ -224,6 +227,10 @@ impl Job {
             let hashes: &mut BTreeSet<_> =
                 description.kernels.entry(kernel.name.clone()).or_default();
             hashes.insert(code_hash(kernel));
+        }
+        let carried = self.files.ledger().carried_at(mark.record);
+        if !carried.is_empty() {
+            description.kernels.insert(LOAD_KERNEL.into(), carried);
         }
         description.record.take_if(|_| self.is_export_unresumable());
         let points = history.first_point().zip(history.saved_point());

@@ -5,12 +5,13 @@
 //! compares those facts before the tasks are committed, and fails the job if they could differ from
 //! what plain, serial execution gives. Places are offsets in the job's record.
 
+mod carried;
 mod path;
 mod paths;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use stencil_model::files::{FileChange, FileUse, Version, conflict};
 use stencil_model::{DriverUse, FileNote, KernelId, Schema, StatementId, folder_of};
 use stencil_protocol::client::{FileNews, InputFiles, KernelFiles, Results};
 
+use self::carried::Carried;
 use self::path::Deed;
 use self::paths::Paths;
 
@@ -123,6 +125,14 @@ impl Ledger {
         if let Some(found) = found.filter(|_| is_compared) {
             history.compare(*serial, found).map_err(|it| other_version(kernel, path, it, found))?;
         }
+        if used.set_up.is_none() && !history.carried.on_task(used, does.reads, saved) {
+            return Err(format!(
+                "kernel `{kernel}` reads `{path}`, which tasks had written before the export, and \
+                 which has changed since. An export does not hold such a file, so copy it when you \
+                 export, or keep its data in a field. Put it back as it was and resume again, or \
+                 resume with a script that uses a file of another name"
+            ));
+        }
         history.on_left(used, is_repeated);
         if is_repeated {
             return Ok(());
@@ -206,6 +216,12 @@ impl Ledger {
                     }
                     history.forget_versions_before(saved);
                     history.on_driver(deed, how, place, is_in_loop);
+                    // A resumed script's set-up only writes what the exported job began with.
+                    if deed != Deed::Read
+                        && (history.last_task.is_some() || is_in_loop && history.is_carried())
+                    {
+                        history.carried.on_change(place, None, saved);
+                    }
                     if is_lasting {
                         history.make_lasting(deed);
                     }
@@ -287,6 +303,20 @@ impl Ledger {
     /// The job's results, for a driver that will skip to the restart point at `point`.
     pub fn results(&self, point: Option<u64>) -> Results {
         self.paths.results(point)
+    }
+
+    /// Names the files in which tasks carry state, as they were at `place`.
+    pub fn carried_at(&self, place: u64) -> BTreeSet<String> {
+        let carried = self.paths.remembered().filter(|(_, it)| it.is_carried());
+        carried.filter_map(|(path, it)| it.carried.line(path, place)).collect()
+    }
+
+    /// Expects the files that [`Self::carried_at`] has named for an export.
+    pub fn on_resumed(&mut self, lines: &BTreeSet<String>) {
+        for (path, version) in lines.iter().filter_map(|line| carried::parse(line)) {
+            self.paths.entry(path).carried = Carried::from_export(version);
+            self.paths.pin(path);
+        }
     }
 
     /// The files that drivers have changed, each with the last version that one has stated.

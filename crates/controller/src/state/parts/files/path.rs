@@ -7,6 +7,8 @@ use stencil_model::files::{FileChange, FileUse, Version};
 use stencil_model::{DriverUse, PartitionId, Serial};
 use stencil_protocol::client::{ResultKind, TaskUses};
 
+use super::carried::Carried;
+
 /// A way of using a path. A folder is read by a listing, and added to when its names change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Deed {
@@ -72,6 +74,7 @@ pub(super) struct PathHistory {
     pub is_left_anew: bool,
     /// That place for the last change which replaced what the driver had read, or zero.
     pub outdated: u64,
+    pub carried: Carried,
 }
 
 impl PathHistory {
@@ -222,6 +225,12 @@ impl PathHistory {
         for last in self.by_tasks.iter_mut().flatten() {
             last.serial.block = last.serial.block.min(before);
         }
+    }
+
+    /// Whether tasks both write it and read it.
+    pub fn is_carried(&self) -> bool {
+        let is_done = |deed| self.place_of(deed).is_some();
+        is_done(Deed::Read) && is_done(Deed::Write) || self.carried.is_from_export()
     }
 
     pub fn last_used(&self) -> u64 {

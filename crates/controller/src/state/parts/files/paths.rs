@@ -47,6 +47,10 @@ impl Paths {
         self.remembered.values().chain(self.summaries.values())
     }
 
+    pub fn remembered(&self) -> impl Iterator<Item = (&String, &PathHistory)> {
+        self.remembered.iter()
+    }
+
     pub fn histories_mut(&mut self) -> impl Iterator<Item = &mut PathHistory> {
         self.remembered.values_mut().chain(self.summaries.values_mut())
     }
