@@ -423,10 +423,17 @@ def test_compiled_code_that_takes_no_path_costs_nothing(drive, cluster, tmp_path
     for step in job.steps(4):
         job.launch(lambda u, step: np.save("dump.npy", step) if step else None, u, step)
         job.wait()
+    job.finish()
     print(np.load("dump.npy"))
     """
-    (tmp_path / "twice.c").write_text("int twice(int x) { return 2 * x; }")
-    subprocess.run(["cc", "-shared", "twice.c", "-o", "twice.so"], cwd=tmp_path, check=True)
+
+    def build(source):
+        line = "cc", "-shared", "-fPIC", "-xc", "-", "-o", "twice.so"
+        subprocess.run(line, input=source.encode(), cwd=tmp_path, check=True)
+
+    build('#include <unistd.h>\nint twice(int x) { return access("dump.npy", x); }')
+    assert "a kernel of its own" in drive("python", script, code=1)[1]
+    build("int twice(int x) { return 2 * x; }")
     assert drive("python", script)[0] == "2\n3"
     assert not cluster.events(tmp_path.name, "checkpoint_saved")
 
