@@ -1,4 +1,4 @@
-"""The script adds a record to a NetCDF file in each step, and its rerun adds the repeated ones again."""
+"""The script adds a record to a NetCDF file in each step, and its rerun adds those again."""
 
 from _kit import loop, main
 
