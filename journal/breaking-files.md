@@ -9,7 +9,7 @@ but the one attempt to run those on the earlier code timed out with no result.
 | Fault | Mended rule |
 |---|---|
 | A file was rewritten in place even if a task had run `ln -f other file`, which destroyed `other`. | Only the same inode is rewritten in place. |
-| After `mv in/a done/a`, a replay that listed `done` deleted the file. If the job then ended, its only copy went too. | Every missing file is put back before anything is deleted. |
+| After `mv in/a done/a`, a replay that listed `done` deleted the file. If the job then ended, its only copy went too. | Missing files are put back before anything is deleted, and an old name before a new one. |
 | A replay overwrote what a person or another job had since written. | A copy bears the time that tasks left on its file. Any other version is first saved in `.stencil-kept-JOB`, with a warning. |
 | A private folder came back readable by all. | Copies keep permissions. |
 | An error of the disk or server counted as "absent", so a rollback removed the file. Copies were not synchronised. | Such an error refuses the task, and copies of files are synchronised. Neither has a test. |
@@ -18,9 +18,6 @@ but the one attempt to run those on the earlier code timed out with no result.
 Putting back all files at once would be simpler. It was rejected because it needs locks between
 machines, which some file systems lack, and deletes outputs that a mended script never touches.
 Refusing to overwrite another's version was rejected too: a loss of power can make a file look so.
-
-One gap is left. A task renames a file and makes another under the old name, a replay uses only the
-new name, and the job then ends. The renamed contents are lost.
 
 ## Copies of abandoned jobs
 

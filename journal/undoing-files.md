@@ -25,5 +25,5 @@ not write in a folder that a later step had removed, and followed a link that on
 A file that grows in place is copied once for each checkpoint, unless its file system shares blocks.
 Logs are not copied, so their lines can repeat. Copies lie in `.stencil-undo-JOB`, in the outermost
 folder that the user can write, and workers delete them when the job ends. They stay while a failed
-job can be retried, and nothing deletes them if its workers are gone by the time that it is cancelled.
+job can be retried, and [any worker of their node](breaking-files.md) deletes them afterwards.
 An export holds no copies.

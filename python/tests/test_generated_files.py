@@ -110,6 +110,10 @@ def test_programs_that_use_files(harmed, fortran, tmp_path, record_property, fir
     assert not error, error
 
 
+def test_a_driver_renames_over_a_tasks_file_and_dies(harmed, fortran, tmp_path, record_property):
+    test_programs_that_use_files(harmed, fortran, tmp_path, record_property, 160, is_alone=True)
+
+
 @pytest.mark.parametrize("first", range(FIRST, FIRST + COUNT, 3 * BATCH))
 def test_their_changes_are_undone(harmed, fortran, tmp_path, first):
     """A driver with Fortran of its own saves after each writer, which leaves nothing to undo."""

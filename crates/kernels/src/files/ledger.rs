@@ -44,7 +44,10 @@ impl Context {
         if !Arc::ptr_eq(&self.job, job) {
             self.job = job.clone();
         }
-        self.undo = lineage.map(Undo::new);
+        match (&mut self.undo, lineage) {
+            (Some(undo), Some(lineage)) if undo.is_unused() => undo.lineage = lineage,
+            _ => self.undo = lineage.map(Undo::new),
+        }
     }
 
     pub fn without_undo(&self) -> Self {
@@ -203,6 +206,9 @@ impl Ledger {
         if let Some(undo) = undo.as_mut().filter(|_| effect >= Effect::Updated || is_new_folder) {
             job.has_changes_to_undo.store(true, Relaxed);
             entry.has_made_copy |= undo.keep(path)?;
+            if access == Access::MoveAway {
+                undo.note_renaming(path);
+            }
         }
         if effect >= Effect::Appended && effect > entry.effect {
             undo.iter_mut().for_each(|undo| undo.set_changing(path, true));

@@ -21,7 +21,7 @@ use super::stores::{self, name_for};
 
 /// Keeps and restores files for one task.
 pub struct Undo {
-    lineage: Lineage,
+    pub lineage: Lineage,
     /// The store of each folder that the task has used, if the user can write there at all.
     stores: BTreeMap<PathBuf, Option<PathBuf>>,
     /// For each store, its folders from earlier attempts.
@@ -31,6 +31,11 @@ pub struct Undo {
 impl Undo {
     pub fn new(lineage: Lineage) -> Self {
         Self { lineage, stores: BTreeMap::new(), earlier: BTreeMap::new() }
+    }
+
+    /// Whether the next task can take it over.
+    pub fn is_unused(&self) -> bool {
+        self.stores.is_empty()
     }
 
     /// Copies what is at `path`, unless this attempt has done so since the checkpoint. Returns
@@ -45,6 +50,25 @@ impl Undo {
             self.prune(&store);
         }
         Copy::make(path, self.lineage.serial, &store, &place)
+    }
+
+    /// Notes that a file is about to be renamed. A rollback restores this name before its new one.
+    pub fn note_renaming(&mut self, path: &Path) {
+        if let Some(((_, place), name)) = self.place_of_copy(path).zip(name_of_renaming(path))
+            && let Some(generation) = place.ancestors().nth(2)
+        {
+            _ = std::os::unix::fs::symlink(&place, generation.join(name));
+        }
+    }
+
+    /// The names from which earlier attempts have renamed the file at `path`. Each is given once.
+    fn take_former_names(&self, path: &Path) -> Vec<PathBuf> {
+        let Some(name) = name_of_renaming(path) else { return Vec::new() };
+        let take = |link: PathBuf| {
+            let copy = Copy::open(link.clone()).ok()??;
+            fs::remove_file(link).ok().map(|()| copy.path().to_owned())
+        };
+        self.earlier.values().flatten().map(|it| it.join(&name)).filter_map(take).collect()
     }
 
     /// Notes that the task begins to change a file, or has done so. A rollback can then tell
@@ -87,9 +111,7 @@ impl Undo {
         let copies = places.filter_map(|it| Copy::open(it).ok()?);
         // A folder comes before its contents.
         for path in BTreeSet::from_iter(copies.map(|it| it.path().to_owned())) {
-            let has_folder =
-                path.parent().is_some_and(|it| it.canonicalize().is_ok_and(|at| at == it));
-            if has_folder && path.symlink_metadata().is_err() {
+            if is_in_folder(&path) && path.symlink_metadata().is_err() {
                 // The task that needs it tries again, and reports a failure.
                 _ = self.restore_while_locked(&path);
             }
@@ -118,6 +140,9 @@ impl Undo {
     }
 
     fn restore_while_locked(&mut self, path: &Path) -> io::Result<()> {
+        for former in self.take_former_names(path).iter().filter(|it| is_in_folder(it)) {
+            self.restore_while_locked(former)?;
+        }
         let copies = self.due_copies(path)?;
         let Some((earliest, latest)) = copies.first().zip(copies.last()) else { return Ok(()) };
         if latest.is_superseded() {
@@ -205,6 +230,16 @@ fn generations(store: &Path) -> impl Iterator<Item = Generation> {
     })
 }
 
+/// The name, in a generation, of the link to the copy that was made as this file was renamed.
+fn name_of_renaming(path: &Path) -> Option<String> {
+    Some(format!("renamed{}", path.symlink_metadata().ok().filter(|it| it.is_file())?.ino()))
+}
+
+/// Whether its folder exists, and has not become a link to another.
+fn is_in_folder(path: &Path) -> bool {
+    path.parent().is_some_and(|folder| folder.canonicalize().is_ok_and(|it| it == folder))
+}
+
 #[cfg(test)]
 mod tests {
     use std::os::unix::ffi::OsStrExt;
@@ -260,6 +295,19 @@ mod tests {
         assert_eq!(job.run(3, (5, 5), &[7]), "12347");
         // The next attempt saves a checkpoint before it comes to the file.
         assert_eq!(job.run(4, (6, 6), &[7, 8]), "123478");
+    }
+
+    #[test]
+    fn a_renamed_file_has_its_old_name_before_it_loses_its_new_one() {
+        let job = Job::new();
+        let [old, new] = ["out", "out.1"].map(|name| job.0.path().join(name));
+        fs::write(&old, "first").unwrap();
+        let mut undo = job.task(1, (0, 0), 1);
+        assert!(undo.keep(&old).unwrap() && undo.keep(&new).unwrap());
+        undo.note_renaming(&old);
+        fs::rename(&old, &new).and_then(|()| fs::write(&old, "second")).unwrap();
+        job.task(2, (0, 0), 0).restore(&new).unwrap();
+        assert!(!new.exists() && fs::read_to_string(old).unwrap() == "first");
     }
 
     #[test]
