@@ -196,12 +196,27 @@ def test_a_paused_driver_that_wakes_after_it_was_replaced(victim):
     victim.check()
 
 
-def test_a_submitted_driver_is_run_again(victim):
+@pytest.mark.parametrize("outage_s", [0, 25])
+def test_a_submitted_driver_is_run_again(victim, outage_s):
     victim.cluster.run("submit", SCRIPT, "--name", NAME, "--", victim.folder)
     victim.let_it_progress()
-    started = [pid for node in victim.cluster.pids("node") for pid in children(node)]
-    (driver,) = [pid for pid in started if b"_run" in Path(f"/proc/{pid}/cmdline").read_bytes()]
+    nodes, controllers = victim.cluster.pids("node"), victim.cluster.pids("controller")
+
+    def drivers():
+        for pid in (pid for node in nodes for pid in children(node)):
+            with suppress(OSError):
+                if b"_run" in Path(f"/proc/{pid}/cmdline").read_bytes():
+                    yield pid
+
+    (driver,) = drivers()
     kill(driver)
+    if outage_s:
+        wait_for(lambda: set(drivers()) - {driver})
+        for pid in controllers:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(outage_s)
+        for pid in controllers:
+            os.kill(pid, signal.SIGCONT)
     victim.let_it_progress()
     victim.check()
 

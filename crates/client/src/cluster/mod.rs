@@ -107,7 +107,7 @@ impl Cluster {
         let (expected, driver, name) = (spec.iterations, Key::Fresh.resolve(), spec.name.clone());
         let spec = spec::with_environment(spec);
         let keeps_last_fetch = spec.has_epilogue && spec.submission.is_some();
-        let (reply, connection) = self.ask_first(Request::Open(driver, spec))?;
+        let (reply, connection) = self.ask_as_driver(&name, Request::Open(driver, spec))?;
         let Reply::Opened(opened) = reply else { return Err(unexpected(&reply)) };
         let claim = Claim { job: opened.job, driver, name };
         let remote = Remote::start(self, claim, opened, connection, keeps_last_fetch);
@@ -118,7 +118,8 @@ impl Cluster {
 
     /// The files that a new driver of the job `name` must leave alone. See [`Request::Results`].
     pub fn results(&self, name: &str, is_repeated: bool) -> Result<Results> {
-        match self.ask_first(Request::Results { name: name.to_owned(), is_repeated })?.0 {
+        let request = Request::Results { name: name.to_owned(), is_repeated };
+        match self.ask_as_driver(name, request)?.0 {
             Reply::Results(results) => Ok(results),
             reply => Err(unexpected(&reply)),
         }
@@ -266,6 +267,12 @@ impl Cluster {
     /// Sends a request that has never been sent, with the usual timeout.
     fn ask_first(&self, request: Request) -> Result<Answer> {
         self.ask(request, false, Some(self.timeout))
+    }
+
+    /// Likewise, but a driver that the cluster runs waits as long as it takes, since its exit would
+    /// fail the job `name`.
+    fn ask_as_driver(&self, name: &str, request: Request) -> Result<Answer> {
+        self.ask(request, false, spec::submission(name).is_none().then_some(self.timeout))
     }
 
     fn ask(&self, request: Request, was_sent: bool, timeout: Option<Duration>) -> Result<Answer> {

@@ -47,7 +47,7 @@ pub(super) fn with_rerun(spec: JobSpec) -> JobSpec {
 }
 
 /// The job that a node started this process for, and that node's machine, if the job has this name.
-fn submission(name: &str) -> Option<(JobId, MachineName)> {
+pub(super) fn submission(name: &str) -> Option<(JobId, MachineName)> {
     std::env::var("STENCIL_JOB").ok().filter(|given| given == name)?;
     let submission = std::env::var("STENCIL_SUBMISSION").ok()?;
     let (job, machine) = submission.split_once('@')?;
