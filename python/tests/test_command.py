@@ -173,7 +173,9 @@ def test_submit_refuses_two_files_that_would_land_in_one_place(script, cluster, 
 
 @pytest.mark.parametrize("end", ["cancel", "kill", "kill its process"])
 def test_a_program_that_a_kernel_waits_for_ends_with_its_task(script, own_cluster, tmp_path, end):
-    command = f"cd {tmp_path}; mkdir once && echo $$ >new && mv new pid && exec sleep 300"
+    # A rollback undoes what tasks have done to any other name.
+    once = f"cd {tmp_path}; mkdir .stencil-once"
+    command = f"{once} && echo $$ >new && mv new pid && exec sleep 300"
     process = start(
         "run",
         script(f"job.launch(lambda: __import__('os').system({command!r}) and None)"),

@@ -143,7 +143,9 @@ def test_frozen_python_processes(victim):
 
 
 def test_killing_the_python_of_one_task_again_and_again_fails_no_job(own_cluster, tmp_path):
-    folder, kills = str(tmp_path), 5
+    # A rollback undoes what tasks have done in any other folder.
+    folder, kills = str(tmp_path / ".stencil-started"), 5
+    os.mkdir(folder)
 
     def waits_to_be_killed(task):
         started = Path(folder, f"{os.getpid()}.pid")
@@ -160,7 +162,7 @@ def test_killing_the_python_of_one_task_again_and_again_fails_no_job(own_cluster
     with ThreadPoolExecutor() as pool:
         driver = pool.submit(drive)
         while len(killed) < kills and not driver.done():
-            for started in set(tmp_path.glob("*.pid")) - killed:
+            for started in set(Path(folder).glob("*.pid")) - killed:
                 kill(int(started.stem))
                 killed.add(started)
             time.sleep(0.05)
