@@ -127,7 +127,7 @@ impl Proof {
                     }
                     let written = inventory.bytes_to_reread(manifest, Reread::Written);
                     let is_spared = bytes - written
-                        > (INHERITED_FACTOR_MIN * written).max(INHERITED_BYTES_SMALL)
+                        > written.saturating_mul(INHERITED_FACTOR_MIN).max(INHERITED_BYTES_SMALL)
                         && self.read_all_at_ms.is_some_and(|at_ms| now_ms - at_ms < trust_ms);
                     self.reread = if is_spared { Reread::Written } else { Reread::All };
                     let (mut unverified, mut turn) =
