@@ -229,10 +229,11 @@ static void leave_environment(char **preload) {
     char *value = strchr(*preload, '=') + 1;
     size_t length = strcspn(value, ":");
     snprintf(library_path, sizeof library_path, "%.*s", (int)length, value);
-    if (value[length])
-        memmove(value, value + length + 1, strlen(value + length));
-    else
-        remove_variable(preload);
+    size_t whole = strlen(value), rest = value[length] ? whole - length - 1 : 0;
+    if (!value[length]) return remove_variable(preload);
+    memmove(value, value + length + 1, rest);
+    // The old end would look like another variable in `/proc/self/environ`.
+    memset(value + rest, 0, whole - rest);
 }
 
 // `STENCIL_PATHS` is empty in a dormant process, and otherwise has the form `address:program`.
