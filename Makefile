@@ -9,7 +9,11 @@ share = $(shell echo $$(($$(nproc) / $(1) > 2 ? $$(nproc) / $(1) : 2)))
 pytest = -m pytest -q --durations 5 --dist worksteal --numprocesses $(call share,$(1))
 # Work that reads no clock gives way to the tests that do.
 IDLE := nice -n 19
-SUITES := test-python test-rust test-python-faults test-wheel test-planted test-dashboard lint lint-python $(MORE_SUITES)
+# These have limits of a second or so, which the Python tests' load would break.
+TIMED_SUITES := test-rust test-python-faults test-dashboard test-wheel test-planted lint lint-python $(MORE_TIMED_SUITES)
+BUSY_SUITES := test-python $(MORE_BUSY_SUITES)
+side_by_side = $(MAKE) --no-print-directory --jobs $(call share,2) --output-sync=recurse --keep-going \
+	$(1:%=timed-%) BUILT="$(BUILDS)"
 BUILDS := system-tools debug-build python
 
 .PHONY: $(BUILDS) faketime g++ gdb gfortran strace network-tools mpi chromium toolchain \
@@ -21,13 +25,12 @@ demo: toolchain
 	cargo build --release --locked -p stencil-cli
 	$(STENCIL) bench ocean --grid 16x12 --steps $$((8 * $$(nproc))) --checkpoint-every 2 --check
 
-# Builds once, and then runs the suites side by side. `.ci/run` adds those that need root.
+# Builds once, and then runs the suites side by side, in two groups. `.ci/run` adds those that need root.
 # The debug build takes several gigabytes, so it is deleted after a pass, unless KEEP_BUILD is set.
 test:
 	@$(MAKE) --no-print-directory timed-system-tools
 	@$(MAKE) --no-print-directory --jobs 2 --output-sync=recurse timed-debug-build timed-python
-	@$(MAKE) --no-print-directory --jobs $(call share,2) --output-sync=recurse --keep-going \
-		$(SUITES:%=timed-%) BUILT="$(BUILDS)"
+	@$(call side_by_side,$(TIMED_SUITES)); code=$$?; $(call side_by_side,$(BUSY_SUITES)) && exit $$code
 	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/lint target/maturin target/wheel target/python3.* python/stencil/*.so)
 
 # Makes one target, and says how long that took. Empty MAKEFLAGS keep Cargo from sharing make's jobs.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -196,29 +197,28 @@ def test_a_paused_driver_that_wakes_after_it_was_replaced(victim):
     victim.check()
 
 
-@pytest.mark.parametrize("outage_s", [0, 25])
-def test_a_submitted_driver_is_run_again(victim, outage_s):
+def test_a_submitted_driver_is_run_again(victim):
     victim.cluster.run("submit", SCRIPT, "--name", NAME, "--", victim.folder)
     victim.let_it_progress()
-    nodes, controllers = victim.cluster.pids("node"), victim.cluster.pids("controller")
-
-    def drivers():
-        for pid in (pid for node in nodes for pid in children(node)):
-            with suppress(OSError):
-                if b"_run" in Path(f"/proc/{pid}/cmdline").read_bytes():
-                    yield pid
-
-    (driver,) = drivers()
+    started = [pid for node in victim.cluster.pids("node") for pid in children(node)]
+    (driver,) = [pid for pid in started if b"_run" in Path(f"/proc/{pid}/cmdline").read_bytes()]
     kill(driver)
-    if outage_s:
-        wait_for(lambda: set(drivers()) - {driver})
-        for pid in controllers:
-            os.kill(pid, signal.SIGSTOP)
-        time.sleep(outage_s)
-        for pid in controllers:
-            os.kill(pid, signal.SIGCONT)
     victim.let_it_progress()
     victim.check()
+
+
+def test_only_a_submitted_driver_waits_for_a_leader_to_open_its_job(own_cluster, monkeypatch):
+    monkeypatch.setenv("STENCIL_CLUSTER", str(own_cluster.folder))
+    monkeypatch.setenv("STENCIL_JOB", NAME)
+    command = [sys.executable, "-c", "import stencil; stencil.Job()"]
+    kill(*own_cluster.pids("controller"))
+    with subprocess.Popen(command, env=os.environ | {"STENCIL_SUBMISSION": "0@m0"}) as submitted:
+        try:
+            assert b"Traceback" in subprocess.run(command, capture_output=True).stderr
+            with pytest.raises(subprocess.TimeoutExpired):
+                submitted.wait(10)
+        finally:
+            submitted.kill()
 
 
 READS_ANY_VARIABLE = """
