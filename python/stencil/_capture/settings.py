@@ -268,6 +268,10 @@ def _guard_locales(_: object, guards: Guards) -> None:
     guards.returns(locale, now, now())
 
 
+def _set_precisions(mpmath: Any, values: Values) -> None:
+    mpmath.mp.prec, mpmath.iv.prec = values["mp.prec"], values["iv.prec"]
+
+
 def _jax_options(jax: Any) -> Values:
     """A member of an enum goes by its value, so that no host must import JAX to read it."""
     options = jax.config.values.items()
@@ -349,7 +353,7 @@ TABLE = {
     "mpmath": Group(
         "mpmath",
         lambda m: {"mp.prec": m.mp.prec, "iv.prec": m.iv.prec},
-        lambda m, values: [setattr(getattr(m, k[:2]), "prec", it) for k, it in values.items()],
+        _set_precisions,
         lambda _: dict.fromkeys(("mp.prec", "iv.prec"), sys.float_info.mant_dig),
     ),
     "pandas": _options(
