@@ -30,6 +30,7 @@ from stencil._shipping.pickler import Pickler, Reach, Ship
 from stencil.errors import BadInput
 
 _READ_ARGUMENTS = ("argv", "parse_args", "parse_known_args")
+_LOADERS = {"ctypes", "ctypeslib", "cffi"}
 _EXACT = {"", "stencil", "cloudpickle", "numpy", *sys.stdlib_module_names}
 """With only these, Stencil's own kernels give the same bits on any machine."""
 
@@ -71,6 +72,8 @@ def read(kernel: object, pickler: Pickler, words: Collection[str], ship: Ship) -
     guards.returns(os, os.getcwd, os.getcwd())
     paths = _extensions(packages)
     stamps: dict[str, int | bytes] = {name: _checksum_with_dependencies(it) for name, it in paths}
+    if not _LOADERS.isdisjoint([*words, *packages]):
+        stamps |= dict.fromkeys(_own_libraries(), b"")
     extensions = tuple((name, _contents(path)) for name, path in paths)
     marks = Fingerprint(ascii((code, stamps)).encode(), ascii(data).encode())
     is_exact = _is_stencils(kernel) and not pickler.codes and packages <= _EXACT
@@ -166,6 +169,14 @@ def _identity(used: frozenset[str]) -> Identity:
         frozenset(name for name, (it, _) in index.items() if is_users_file(str(it[0]))),
         frozenset(map(software.describe_library, libraries)),
     )
+
+
+@unobserved()
+def _own_libraries() -> list[str]:
+    """The name and digest of each of the user's loaded libraries that is no module."""
+    paths = filter(is_users_file, software.loaded_libraries())
+    own = (it for it in paths if software.package_of(it) is None and not software.is_systems(it))
+    return sorted(" ".join(software.describe_library(it)) for it in own if ".cpython-" not in it)
 
 
 @functools.cache
