@@ -170,6 +170,7 @@ SHARED = {
     "own record": ("state.rows = np.zeros(2, 'f8,f8')", "data[1]", "data['f1'] = 7", "held['f1']"),
     "named record": ("np.zeros(2, 'O,f8')", "data[1]", "data['f1'][1] = 7", "held['f1']"),
     "converted": ("state.sizes = Doubling()", "data['a'] = 3.5", "pass", "sizes['a']"),
+    "record's field": ("np.zeros(2, '2f8,f8')", "data[1]['f0']", "data['f0'][1] = 7", "held[0]"),
     "column": (FRAME, "data['a']", "data.loc[0, 'a'] = 1", "held[0]"),
     "renamed frame": (
         FRAME,

@@ -150,7 +150,7 @@ _conceal = functools.lru_cache(1024)(_native.conceal_variable)
 def _inherited() -> dict[bytes, bytes]:
     with open("/proc/self/environ", "rb") as file:
         pairs = (each.partition(b"=") for each in file.read().split(b"\0"))
-        return {name: value for name, _, value in pairs if name}
+        return {name: value for name, sign, value in pairs if name and sign}
 
 
 def _first_folder() -> str:

@@ -43,6 +43,10 @@ class Arrays:
             # NumPy would copy the items, a mask and a fill value, and drop other attributes.
             return masked, (type(array), np.ndarray.view(array, np.ndarray), {**vars(array)})
         base, owner = root(array), memory_of(array)
+        table: Any = base.base.base if isinstance(base.base, np.void) else None
+        if isinstance(table, np.ndarray) and not table.dtype.hasobject:
+            # It is a field of a record, and so a view of that record's array.
+            return operator.getitem, (view(table, _place(array, root(table))), ...)
         if not array.size or not (base.flags.writeable or base.flags.owndata or owner is not base):
             return NotImplemented
         shared, is_first = find(base) or find(owner), id(owner) not in self.owners
@@ -53,8 +57,7 @@ class Arrays:
             if shared or not is_first:
                 raise ties.Pathless(f"the memory of a {type(array).__name__} {array.shape}")
             return NotImplemented
-        offset = address(array) - address(base)
-        place = array.dtype, array.shape, offset, array.strides, array.flags.writeable
+        place = _place(array, base)
         if shared:
             is_covered = shared[1] is base or covers_its_memory(shared[1])
             own = Call((checked, (*shared, _layout(shared[1]))))
@@ -114,6 +117,11 @@ def masked(kind: type, items: Any, attributes: dict[str, Any]) -> Any:
     made: Any = items.view(kind)
     vars(made).update(attributes)
     return made
+
+
+def _place(array: Any, base: Any) -> Place:
+    offset = address(array) - address(base)
+    return array.dtype, array.shape, offset, array.strides, array.flags.writeable
 
 
 def _items(array: Any) -> Call:
