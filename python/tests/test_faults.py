@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -143,7 +144,9 @@ def test_frozen_python_processes(victim):
 
 
 def test_killing_the_python_of_one_task_again_and_again_fails_no_job(own_cluster, tmp_path):
-    folder, kills = str(tmp_path), 5
+    # A rollback undoes what tasks have done in any other folder.
+    folder, kills = str(tmp_path / ".stencil-started"), 5
+    os.mkdir(folder)
 
     def waits_to_be_killed(task):
         started = Path(folder, f"{os.getpid()}.pid")
@@ -160,7 +163,7 @@ def test_killing_the_python_of_one_task_again_and_again_fails_no_job(own_cluster
     with ThreadPoolExecutor() as pool:
         driver = pool.submit(drive)
         while len(killed) < kills and not driver.done():
-            for started in set(tmp_path.glob("*.pid")) - killed:
+            for started in set(Path(folder).glob("*.pid")) - killed:
                 kill(int(started.stem))
                 killed.add(started)
             time.sleep(0.05)
@@ -204,6 +207,20 @@ def test_a_submitted_driver_is_run_again(victim):
     kill(driver)
     victim.let_it_progress()
     victim.check()
+
+
+def test_only_a_submitted_driver_waits_for_a_leader_to_open_its_job(own_cluster, monkeypatch):
+    monkeypatch.setenv("STENCIL_CLUSTER", str(own_cluster.folder))
+    monkeypatch.setenv("STENCIL_JOB", NAME)
+    command = [sys.executable, "-c", "import stencil; stencil.Job()"]
+    kill(*own_cluster.pids("controller"))
+    with subprocess.Popen(command, env=os.environ | {"STENCIL_SUBMISSION": "0@m0"}) as submitted:
+        try:
+            assert b"Traceback" in subprocess.run(command, capture_output=True).stderr
+            with pytest.raises(subprocess.TimeoutExpired):
+                submitted.wait(10)
+        finally:
+            submitted.kill()
 
 
 READS_ANY_VARIABLE = """
