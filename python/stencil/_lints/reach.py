@@ -22,6 +22,7 @@ from stencil._capture.interrupts import WeakKeys
 from stencil._capture.origin import is_listed, is_users
 from stencil._capture.table import Table
 from stencil._lints.block_syntax import global_names
+from stencil._lints.tables import Tables
 from stencil.values import Vector
 
 GLOBAL = "global"
@@ -41,9 +42,11 @@ class Reach:
     have the variables whose names occur in any code that the first table has reached.
     """
 
-    def __init__(self, words: frozenset[str], identify: Callable[[Any], Any]) -> None:
+    def __init__(
+        self, words: frozenset[str], identify: Callable[[Any], Any], tables: Tables
+    ) -> None:
         """`words` are the block's own. `identify` describes an object of Stencil's."""
-        self._words, self._identify = {*words}, identify
+        self._words, self._identify, self.tables = {*words}, identify, tables
         self._imports: list[str] | None = None
         self._partial: list[tuple[dict[str, Any], int]] = []
         """The variables of each installed module in the latest table, and how many it shows."""
@@ -56,7 +59,7 @@ class Reach:
             self._partial.clear()
             imports = self._named_modules() if self._imports is None else self._imports
             roots = {f"sys.modules[{it!r}]": sys.modules.get(it) for it in imports}
-            table = Table({**variables, **roots, **_surroundings()}, self._describe)
+            table = self.tables.make({**variables, **roots, **_surroundings()}, self._describe)
             is_whole = all(len(self._words & it.keys()) == shown for it, shown in self._partial)
             if self._imports is not None or (is_whole and imports == self._named_modules()):
                 self._imports = imports
@@ -91,8 +94,9 @@ class Reach:
         if issubclass(kind, logging.Logger):
             return Description((thing.name, thing.level, thing.disabled))
         own, children = descriptions.describe(thing)
-        if kind.__module__ == "itertools" or (kind is io.TextIOWrapper and own is None):
-            # Only its own memory shows how far such an iterator has come.
+        is_opaque = type(own) is str and descriptions.is_compiled_data(kind)
+        if (is_opaque and hasattr(kind, "__next__")) or (kind is io.TextIOWrapper and own is None):
+            # Only its own memory shows how far an iterator has come, if it cannot be pickled.
             own = ctypes.string_at(id(thing), kind.__basicsize__)[object.__basicsize__ :]
         return Description(own, children)
 

@@ -11,6 +11,8 @@ that the block can reach are compared at these places (`journal/blocks-change-on
 """
 
 import argparse
+import itertools
+import operator
 from collections.abc import Callable, Iterable, Iterator
 from types import BuiltinMethodType, FrameType, MethodType, SimpleNamespace
 from typing import Any, NamedTuple
@@ -20,10 +22,11 @@ import numpy as np
 from stencil._capture import scratch
 from stencil._capture.descriptions import ATTRIBUTE, PART, Step, is_listed_class, value_of
 from stencil._capture.introspect import ABSENT
-from stencil._capture.table import Path, Table, differences, show
+from stencil._capture.table import Path, Table, child_at, differences, show
 from stencil._lints import frames, syntax
 from stencil._lints.block_syntax import Block
 from stencil._lints.reach import OUTER, Reach, is_handle
+from stencil._lints.tables import Tables
 
 _IMMUTABLE = (tuple, frozenset, slice, np.generic, np.dtype, MethodType, BuiltinMethodType)
 
@@ -55,11 +58,13 @@ class Bindings:
         parts: list[tuple[FrameType, Block]],
         around: Iterable["Bindings"],
         identify: Callable[[Any], Any],
+        tables: Tables,
     ) -> None:
         """`around` has those of the blocks that this one is in. See `Reach` for `identify`."""
         self._parts = parts
         self._open = [*parts, *(part for it in around for part in it._parts)]
-        self.reach = Reach(frozenset().union(*(block.words for _, block in parts)), identify)
+        words = frozenset().union(*(block.words for _, block in parts))
+        self.reach = Reach(words, identify, tables)
         self.cell = parts[-1][0].f_globals if syntax.is_cell(parts[-1][0]) else None
         """The variables of the notebook, if the block is at the top of one of its cells."""
 
@@ -96,9 +101,14 @@ def _values(frame: FrameType, names: Iterable[str]) -> Iterator[tuple[str, Any]]
 def changes(old: Table, new: Table, first: Table) -> Iterator[Change]:
     """Where two tables differ. The objects of the `first` may have names that the block does not
     mention, so to exchange one of those for its equal is a change too."""
-    paths = [] if old.rows == new.rows else differences(old.rows, new.rows)
-    for path in (*paths, *_exchanged(old, new, first)):
-        holders, children = _holders(old, path), [_child(it, path) for it in (old, new)]
+    if old.rows == new.rows:
+        replaced = itertools.compress(
+            itertools.count(), map(operator.is_not, old.things, new.things)
+        )
+        if not any(_is_exchanged(old, at, new.things[at], first) for at in replaced):
+            return
+    for path in (*differences(old.rows, new.rows), *_exchanged(old, new, first)):
+        holders, children = _holders(old, path), [child_at(it.rows, path) for it in (old, new)]
         if not _is_filled_by_reading(holders, path, children[0]):
             pairs = zip((old, new), children, strict=True)
             before, now = (table.things[it] if isinstance(it, int) else None for table, it in pairs)
@@ -110,13 +120,9 @@ def changes(old: Table, new: Table, first: Table) -> Iterator[Change]:
 def _exchanged(old: Table, new: Table, first: Table) -> Iterator[Path]:
     pairs, seen = [(0, 0)], {0}
     for one, other in pairs:
-        before, now = old.things[one], new.things[other]
-        if one and before is not now and not isinstance(before, _IMMUTABLE):
-            # What a compiled object shows of itself may be made afresh each time.
-            is_lasting = all(kind != PART for kind, _ in old.path(one))
-            if id(now) in first.numbers or (is_lasting and id(before) in first.numbers):
-                yield old.path(one)
-                continue
+        if _is_exchanged(old, one, new.things[other], first):
+            yield old.path(one)
+            continue
         for step, child in old.rows[one].children.items():
             if type(child) is int and child not in seen:
                 seen.add(child)
@@ -124,16 +130,18 @@ def _exchanged(old: Table, new: Table, first: Table) -> Iterator[Path]:
                     pairs.append((child, partner))
 
 
-def _child(table: Table, path: Path) -> Any:
-    """The number of the row at the end of `path`, the value of the atom there, or None."""
-    found: Any = 0
-    for step in path:
-        found = table.rows[found].children.get(step) if isinstance(found, int) else None
-    return found
+def _is_exchanged(old: Table, number: int, now: Any, first: Table) -> bool:
+    before = old.things[number]
+    if not number or before is now or isinstance(before, _IMMUTABLE):
+        return False
+    # What a compiled object shows of itself may be made afresh each time.
+    is_lasting = all(kind != PART for kind, _ in old.path(number))
+    return id(now) in first.numbers or (is_lasting and id(before) in first.numbers)
 
 
 def _holders(table: Table, path: Path) -> list[Any]:
-    return [table.things[_child(table, path[:at])] for at in range(len(path))]
+    numbers: list[Any] = [child_at(table.rows, path[:at]) for at in range(len(path))]
+    return [table.things[it] for it in numbers]
 
 
 def _is_filled_by_reading(holders: list[Any], path: Path, before: Any) -> bool:
