@@ -590,6 +590,7 @@ def test_transposed_terms_need_a_label_which_every_run_follows(check, breach):
             assert float(job.launch(lambda by, u: {}, 2, u, reduce="sum")) {}
     """
     assert "stencil.terms" in breach(script.format("(by * u).T", ""), run="lasting")
+    assert "stencil.terms(array" in str(check(script.format("(by * u).T", "== 100"), code=1))
     check(script.format("stencil.terms((by * u).T, (1, 0))", "== 100"), code=0)
 
 

@@ -3,6 +3,8 @@
 The fields have as many levels as some of these tiles have rows, columns or cells.
 """
 
+import ctypes
+import os
 import re
 import subprocess
 
@@ -487,3 +489,15 @@ def test_a_face_beside_a_removed_tile_counts_once(job, periodic, options):
                 held = np.moveaxis(held, axis, 0)
                 held = np.moveaxis(np.r_[[np.maximum(held[0], held[-1])], held[1:-1]], 0, axis)
             assert float(field.sum()) == held.sum(), (tile, field.name)
+
+
+def test_a_trial_mutes_compiled_code(capfd):
+    def kernel(h):
+        libc = ctypes.CDLL(None)
+        libc.printf(b"printed %d rows\n", len(h))
+        os.write(2, b"warned %d rows\n" % len(h))
+        return 2 * h
+
+    assert reduced(kernel, "h", (2, 2), SEA) == 2 * DATA["h"][SEA].sum()
+    lines = re.findall(r"\w+ \d+ rows", "".join(capfd.readouterr()))
+    assert sorted(lines) == 4 * ["printed 8 rows"] + 4 * ["warned 8 rows"]

@@ -2,7 +2,7 @@
 
 `__main__` starts the runs and `verdict` compares their traces. Each run is a process that `driver`
 begins, in a copy of the working directory that `folder` makes. The isolated run's Python kernels
-run in `host`. `docs/kernel-contract.md` says what each run is for.
+run in `host`. `docs/checking.md` says what each run is for.
 """
 
 from collections.abc import Callable

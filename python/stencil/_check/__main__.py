@@ -84,6 +84,12 @@ class Check:
         """Makes the runs, until one shows a breach. Returns the exit code."""
         self._serial = self._run("serial", is_shown=True)
         if code := self._serial.exit_code:
+            # The serial run makes no trials of terms, so it may have failed on a wrong total.
+            if (
+                any(it["has_mask"] for it in only(self._serial.events, "grid"))
+                and "stencil.terms(" in (tried := self._run("lasting")).errors
+            ):
+                self._say("failed", f"With trials of its terms, it ends so:\n{tried.errors}")
             self._say("failed", "The script fails by itself, so it was not checked.")
             return code if code > 0 else 1
         if not only(self._serial.events, "outputs"):

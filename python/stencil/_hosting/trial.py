@@ -5,8 +5,11 @@ On a copy with one row less, it does not. A kernel that labels its terms is not 
 (`journal/terms-on-square-tiles.md`).
 """
 
+import ctypes
+import faulthandler
 import io
 import logging
+import os
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, redirect_stderr, redirect_stdout
 from typing import Any
@@ -20,6 +23,9 @@ from stencil.task import Array, List, Outbox, Task
 
 Returned = list[tuple[Any, ...]]
 """For each reduction, the items, their shape, the grid's axes if those are known, and more."""
+
+_LIBC = ctypes.CDLL(None)
+_C_STDOUT = ctypes.c_void_p.in_dll(_LIBC, "stdout")
 
 
 class AmbiguousTerms(BadInput):
@@ -61,7 +67,7 @@ def check(
     for axis, at, place in doubted:
         shape = returned[at][1]
         if axis not in tried:
-            with _without_writing(shape), _muted():
+            with _muted(), _without_writing(shape):
                 try:
                     copies = (_shortened(it, splits.get(id(it), 0), axis) for it in arguments[1])
                     tried[axis] = kernel(*copies)
@@ -92,12 +98,26 @@ def _without_writing(shape: tuple[int, ...]) -> Iterator[None]:
 def _muted() -> Iterator[None]:
     level = logging.root.manager.disable
     logging.disable()
+    # Compiled code and programs print to the descriptors. Only a crash must still be reported.
+    output, errors, sink = os.dup(1), os.dup(2), os.open(os.devnull, os.O_WRONLY)
+    _print_to(sink, sink)
+    faulthandler.enable(errors)
     try:
         with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
             yield
     finally:
+        _print_to(output, errors)
+        faulthandler.enable(2)
+        for descriptor in (output, errors, sink):
+            os.close(descriptor)
         logging.disable(level)
         _native.reset_float_modes()
+
+
+def _print_to(output: int, errors: int) -> None:
+    _LIBC.fflush(_C_STDOUT)
+    os.dup2(output, 1)
+    os.dup2(errors, 2)
 
 
 def _shortened(given: Any, split: int, axis: int) -> Any:
