@@ -1,10 +1,12 @@
 """Jobs that leave their tiles to Stencil: NumPy's answers on any tiles, or else a refusal."""
 
 import math
+import shutil
 
 import numpy as np
 import pytest
 import xarray
+from support import HERE
 
 import stencil
 from stencil import TASK, halo, write
@@ -155,3 +157,9 @@ def test_whatever_names_partitions_is_refused():
         ]:
             with pytest.raises(stencil.BadInput, match="tiles"):
                 mistake()
+
+
+def test_an_export_of_2c8e4fa_with_a_state_keeps_its_tiles(own_cluster, tmp_path):
+    folder = shutil.copytree(HERE / "exports/2c8e4fa-tiles", tmp_path / "model")
+    out, errors = own_cluster.run("run", "model.py", "--resume-from", "exports", cwd=folder)
+    assert out.strip() == "(1, 3) 36900.0" and "Resuming" in errors

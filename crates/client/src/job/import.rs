@@ -82,12 +82,15 @@ impl Import {
     }
 
     /// The exported tile counts, if automatic tiles must keep them: because the record holds fetched
-    /// pieces, or because some field has a piece for each tile.
+    /// pieces, some field has a piece for each tile, or an earlier version chose them by other rules.
     pub fn binding_tiles(&self) -> Option<Vec<u32>> {
         let description = &self.origin.contents.description;
         let has_local = description.fields.iter().any(|it| it.is_stored && it.tiles.is_empty());
         let tiled = description.fields.iter().find(|field| !field.tiles.is_empty())?;
-        (has_local || description.record.is_some()).then(|| tiled.tiles.clone())
+        let kernels = description.kernels.iter().filter(|(name, _)| *name != LOAD_KERNEL);
+        let mut hashes = kernels.flat_map(|(_, hashes)| hashes);
+        let is_earlier = hashes.any(|it| it.contains(':') && !it.starts_with(PICKLING));
+        (has_local || description.record.is_some() || is_earlier).then(|| tiled.tiles.clone())
     }
 
     fn exported(&self, name: &str) -> Option<&FieldDescription> {
