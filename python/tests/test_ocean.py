@@ -86,6 +86,8 @@ def test_so_do_a_move_a_killed_worker_and_an_export_to_other_tiles(
         after("patched", lambda: own_cluster.run("move", "ocean", "--count", 2))
         after("checkpoint_saved", lambda: None)
         after("resumed", lambda: os.kill(own_cluster.pids("worker")[0], signal.SIGKILL))
+        leader = own_cluster.pids("controller", leader=True)[0]
+        after("leader_changed", lambda: os.kill(leader, signal.SIGKILL))
         own_cluster.run("export", "ocean", tmp_path / "export")
         after("committed", lambda: None)
     finally:
