@@ -38,6 +38,7 @@ impl Job {
             let is_change = access > FileAccess::Update
                 || access == FileAccess::Update && Stamp::of(&path) != before;
             self.check_not_outdated(&path, access, false)?;
+            self.check_as_left(&path, access)?;
             if access >= FileAccess::Replace {
                 if place.is_some() && uses.changed.is_some() || uses.outdated_by_driver > 0 {
                     self.files.rewritten.insert(path.clone());
