@@ -55,3 +55,9 @@ runtime holds in its own buffer is not covered; nodes turn that buffer off.
 The serial run of `--check` still makes no trials (`terms-on-square-tiles.md`). A script that asserted its total
 therefore "failed by itself", with no remedy. If a script with a mask fails, the check now makes the lasting run too,
 and shows its refusal of the terms.
+
+## Tiles of earlier exports
+
+An export of 2c8e4fa with automatic tiles, cut at a restart point, had 1 by 3 tiles and resumed on 2 by 2 on four
+machines. It now keeps them on any cluster. Its version shows only in the hashes of its Python kernels, so an export
+that lists none is still tiled anew.
