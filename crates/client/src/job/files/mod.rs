@@ -246,7 +246,10 @@ impl Job {
         }
         self.learn_of_files();
         if self.files.known.has_uses() && !self.block.is_in_loop() {
-            self.wait_for_tasks(Cause::File)?;
+            // With no task left to run, a job that lacks machines must not hold the script up.
+            if self.files.may_be_running || !self.files.has_launched || self.is_catching_up() {
+                self.wait_for_tasks(Cause::File)?;
+            }
             self.save(self.files.changes_unannounced, true)?;
         } else if !is_observed && self.files.may_be_running {
             self.cut_if_free(Cause::File)?;
