@@ -740,9 +740,11 @@ def test_a_view_stays_tied_to_the_scripts_array(cluster, every_step_is_saved, re
                 model.table *= 2
         return model.table[1, 2], state.view.sum(), state.view is state.again
 
+    # If `request` were read later, each point would compare all of pytest's objects.
+    name = f"tied {request.node.callspec.id}"
     with stencil.Job(reference=True) as job, warnings.catch_warnings(action="ignore"):
         wanted = loop(job, 40)
-        assert run_twice(cluster, f"tied {request.node.callspec.id}", loop) == wanted
+        assert run_twice(cluster, name, loop) == wanted
 
 
 def test_a_closure_over_the_loops_variable_is_no_second_name(cluster, every_step_is_saved):
