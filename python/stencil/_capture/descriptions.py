@@ -221,7 +221,11 @@ def _function(function: Any) -> Description:
         closure = {k: it for k, it in closure.items() if k not in ("dispatch_cache", "cache_token")}
     children = _named(function, "__defaults__", "__kwdefaults__")
     children += [((CELL, name), cell) for name, cell in closure.items()]
-    own = *_code(function.__code__).own, str(function.__globals__.get("__name__"))
+    own = (
+        function.__qualname__,
+        _code(function.__code__).own,
+        str(function.__globals__.get("__name__")),
+    )
     return Description(own, children)
 
 

@@ -64,7 +64,7 @@ def _is_writable(buffer: Any) -> bool:
 def _viewed(base: Any) -> Any:
     """What lies behind an object that buffers, ctypes and stride tricks put in between."""
     base = base.obj if type(base) is memoryview else base
-    if type(base).__name__ == "DummyArray":
+    if type(base).__name__ == "DummyArray" or isinstance(base, np.void):
         return base.base
     return getattr(base, "__keep", None) if isinstance(base, ctypes.Array) else base
 

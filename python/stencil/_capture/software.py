@@ -9,6 +9,7 @@ import itertools
 import os
 import re
 import sys
+import sysconfig
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -23,9 +24,11 @@ from stencil._libraries import linking
 FILES_MAX = 200
 """An installed package with more modules than this is known only by its release."""
 _RELEASE = re.compile(r"([^-]+)-([^-]+?)(-.*)?\.(dist|egg)-info")
-_RECORDED_FILE = re.compile(r"^((\w+)[./][^,]*,sha256=[^,]*)", re.MULTILINE)
+_RECORDED_FILE = re.compile(r"\n((\w++)[./][^,]*+,sha256=[^,]*)")
 _LIBRARY = re.compile(r" (/(?!memfd:).*\.so[.\d]*)( \(deleted\))?$")
 _IN_A_PACKAGE = re.compile(r"-packages/(\w+)[^/]*/")
+_PYTHONS_FOLDERS = [sysconfig.get_path("stdlib") + it for it in ("", "/lib-dynload")]
+"""They have some modules that `sys.stdlib_module_names` lacks, such as the large `test`."""
 _BLOCK_BYTES = 1 << 20
 
 
@@ -106,6 +109,8 @@ def describe(name: str, places: list[Path], reads_source: bool) -> Package:
 
     A small package, such as a laboratory's own, is often edited where it was installed.
     """
+    if places and str(places[0].parent) in _PYTHONS_FOLDERS:
+        return Package("Python's own")
     release = " ".join(it for place in places for it in _owners(name, str(place.parent)))
     if release and (is_listed(name) or not reads_source):
         return Package(release)
@@ -144,7 +149,7 @@ def _releases(folder: str) -> dict[Path, re.Match[str]]:
 @functools.cache
 def _installed_by(release: Path) -> dict[str, str]:
     """For each package of a distribution, words that tell its build from others, if any can."""
-    lines = sorted(_RECORDED_FILE.findall(_read(release / "RECORD")))
+    lines = sorted(_RECORDED_FILE.findall("\n" + _read(release / "RECORD")))
     found = dict.fromkeys(_read(release / "top_level.txt").split(), "")
     for name, group in itertools.groupby(lines, lambda it: it[1]):
         kept = "".join([line for line, _ in group if "__pycache__" not in line])

@@ -25,10 +25,10 @@ _OF_THE_PROCESS = TOOLS.union(
     ("builtins", "sys", "os", "posix", "time", "site", "sysconfig", "importlib", "encodings"),
     ("logging", "warnings", "linecache", "tempfile", "threading", "multiprocessing", "typing"),
 )
-_SETTINGS = ("numba.core.config", "xarray.core.options")
+_SETTINGS = ("numba.core.config", "xarray.core.options", "dask.config")
 """These travel as settings, or with the environment."""
 _ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
-_DEPTH_MAX = 4
+_DEPTH_MAX = 8
 
 as_imported: dict[str, Summaries] = {}
 """By the name of a module. It lacks those that the script may have changed before `watch`."""

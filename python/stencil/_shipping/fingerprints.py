@@ -35,11 +35,12 @@ def fingerprint(trace: list[Any], settings: bytes) -> Fingerprint:
 
 
 def by_path(trace: list[Any]) -> dict[str, bytes]:
-    """The numbers and strings in the fingerprint, by the variable or attribute that holds them."""
+    """The data in the fingerprint, by the variable or attribute that holds them."""
     data, _, runs = _read(trace)
     parts = defaultdict[str, list[Any]](list)
     for (path, start), (_, end) in itertools.pairwise(runs):
-        parts[path] += (it for it in data[start:end] if type(it) is not tuple)
+        # An object's number depends on the variables before it, so only its type is shown.
+        parts[path] += (it[0] if type(it) is tuple and it else it for it in data[start:end])
     return {path: _pickled(part) for path, part in parts.items() if path and part}
 
 

@@ -134,7 +134,9 @@ def _dump(pickler: Pickler, kernel: Any, setups: Sequence[Setup], changes: Chang
         changes.dump(pickler)
     digest, start = hashlib.blake2b(pickler.out.getvalue(), digest_size=16), len(pickler.trace)
     pickler.dump(kernel)
-    return digest.digest() if changes and changes.can_be_shared(pickler.trace[start:]) else None
+    captured = pickler.trace[start:]
+    pickler.dump(changes.aliased_calls(captured) if changes else ())
+    return digest.digest() if changes and changes.can_be_shared(captured) else None
 
 
 def _import_for_comparison(package: str) -> None:

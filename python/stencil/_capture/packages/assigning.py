@@ -135,6 +135,14 @@ def calls(held: Contents) -> list[Call]:
     return made
 
 
+def replace_result(function: Any, arguments: Any, keywords: Any, result: Any) -> Any:
+    """Makes a cached call give `result` from now on. Returns what it gave before."""
+    old = function(*arguments, **keywords)
+    held = calls(contents(function))
+    _refill_cache(function, [(*it[:2], result) if it[2] is old else it for it in held])
+    return old
+
+
 def _refill(thing: Any, wanted: Contents) -> None:
     kind, own = type(thing), wanted[OWN]
     # A subclass may do anything in its own methods.

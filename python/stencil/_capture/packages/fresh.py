@@ -17,6 +17,9 @@ from stencil.errors import BadInput
 Modules = tuple[tuple[str, str | None], ...]
 """The names of some modules in the order of their import, each with its file."""
 
+THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
+"""The environment variables that are 1 in every host."""
+
 _PROGRAM = f"""
 import pickle, sys
 sys.path[:], sys.argv[:], question = pickle.load(sys.stdin.buffer)
@@ -48,10 +51,12 @@ _answers: dict[tuple[Modules, bool, int], Any] = {}
 
 def _ask(modules: Modules, is_listed: bool, hash_seed: int) -> Any:
     if (key := (modules, is_listed, hash_seed)) not in _answers:
+        # The first import stands for a host's. The others show what depends on that difference.
+        threads = {} if hash_seed or is_listed else dict.fromkeys(THREAD_COUNTS, "1")
         done = subprocess.run(
             [sys.executable, "-P", "-c", _PROGRAM],
             input=pickle.dumps((sys.path, sys.argv, (modules, is_listed))),
-            env=os.environ | {"PYTHONHASHSEED": str(hash_seed)},
+            env=os.environ | threads | {"PYTHONHASHSEED": str(hash_seed)},
             capture_output=True,
             check=False,
         )

@@ -11,6 +11,7 @@ import random
 import sys
 import warnings
 import weakref
+import zlib
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from types import CellType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
@@ -23,6 +24,7 @@ from stencil._capture.descriptions import (
     ATTRIBUTE,
     CALL,
     CELL,
+    KEY,
     PART,
     Description,
     Step,
@@ -57,6 +59,9 @@ _OF_THE_PROCESS = {
 }
 _FUNCTION_BYTES = 80
 """A function's struct begins with its names, code, defaults, closure and attributes."""
+_SMALL_SET_BYTES = set[None]().__sizeof__()
+"""A set of this size has its members in its own struct."""
+_KEY_DEPTH_MAX = 3
 WEAK = (weakref.WeakKeyDictionary, weakref.WeakValueDictionary, weakref.WeakSet)
 
 
@@ -82,7 +87,37 @@ def describe(thing: Any) -> Description:
         parts = [((PART, at), it) for at, it in enumerate(filter(_has_a_row, inside.things[2:]))]
         return Description(digest, [*parts, *attributes(namespace(thing))])
     own, children = descriptions.describe(thing)
+    if names := _names_by_value(children):
+        own = [names.get(it, it) for it in own]
+        own = sorted(own, key=repr) if issubclass(kind, set | frozenset | weakref.WeakSet) else own
+        children = [((how, names.get(name, name)), it) for (how, name), it in children]
     return Description(own, [it for it in children if not _keeps_hash(thing, *it)])
+
+
+def _names_by_value(children: Iterable[tuple[Step, Any]]) -> dict[Any, Any]:
+    """New names for the keys that are objects, whose order may differ from process to process."""
+    seen, names = collections.Counter[int](), {}
+    for (how, name), key in children:
+        if how == KEY and "<" in name[0]:
+            mark = zlib.crc32(ascii(_as_key(key, _KEY_DEPTH_MAX)).encode())
+            names[name] = name[0], (mark, seen[mark])
+            seen[mark] += 1
+    return names
+
+
+def _as_key(key: Any, depth: int) -> str:
+    """Text for what a key is compared by: its attributes, if its class computes its hash."""
+    kind = type(key)
+    if depth and issubclass(kind, tuple):
+        return f"({','.join(_as_key(it, depth - 1) for it in tuple.__iter__(key))})"
+    if depth and issubclass(kind, dict):
+        items = [*dict.items(key)]
+    elif depth and type(kind.__hash__) is FunctionType and not issubclass(kind, type):
+        held = namespace(key) | {it: introspect.read(key, it) for it in introspect.slots(kind)}
+        items = [it for it in held.items() if not ("hash" in it[0] or introspect.is_cache(it[0]))]
+    else:
+        return descriptions.label(key)
+    return kind.__name__ + "".join(sorted(_as_key(it, depth) for it in items))
 
 
 def _keeps_hash(thing: Any, step: Step, value: Any) -> bool:
@@ -191,10 +226,10 @@ def _guard_part(thing: Any, guards: Guards) -> list[Any]:
         guards.inline_state(thing, _FUNCTION_BYTES, held)
     elif kind is CellType:
         guards.inline_state(thing, parts=introspect.read(thing))
+    elif kind is set and thing.__sizeof__() == _SMALL_SET_BYTES:
+        guards.inline_state(thing, parts=[*thing])
     elif issubclass(kind, dict | list | set | collections.deque):
-        # A plain dictionary may be an instance's, whose version Python does not always keep.
-        has_a_version = issubclass(kind, dict) and kind is not dict
-        (guards.namespace if has_a_version else guards.items)(thing)
+        _guard_items(thing, guards)
         if issubclass(kind, collections.OrderedDict | collections.defaultdict):
             guards.inline_state(thing)
     elif issubclass(kind, np.ndarray):
@@ -209,8 +244,15 @@ def _guard_part(thing: Any, guards: Guards) -> list[Any]:
     if names := introspect.slots(kind):
         guards.inline_state(thing, parts=[introspect.read(thing, it) for it in names])
     if scope is namespace(thing):
-        guards.items(scope)
+        _guard_items(scope, guards)
     return [thing, scope]
+
+
+def _guard_items(container: Any, guards: Guards) -> None:
+    """From Python 3.13, an instance's dictionary can change without getting a new version."""
+    kind = type(container)
+    has_a_version = issubclass(kind, dict) and (kind is not dict or sys.version_info < (3, 13))
+    (guards.namespace if has_a_version else guards.items)(container)
 
 
 def _guard_array(thing: Any, guards: Guards) -> None:

@@ -8,12 +8,13 @@ import weakref
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from types import FunctionType
 from typing import Any, NamedTuple, NoReturn
 
 from stencil._capture import introspect
 from stencil._capture.descriptions import ATTRIBUTE, namespace, value_of
 from stencil._capture.guards import are_equal
-from stencil._capture.introspect import ABSENT
+from stencil._capture.introspect import ABSENT, CACHED_FUNCTION
 from stencil._capture.packages import assigning, messages, view
 from stencil._capture.packages.assigning import Contents, Edit
 from stencil._capture.packages.messages import Expected, Names, Scope
@@ -60,14 +61,18 @@ class Finder:
         return self.found.setdefault(id(thing), thing)
 
     def edit(self, edits: Iterable[Edit]) -> None:
-        """Assigns what the driver has changed."""
+        """Assigns what the driver has changed. An edit may rename keys, so all are read first."""
         grouped = defaultdict[Path, list[Edit]](list)
         for edit in edits:
             grouped[edit.holder].append(edit)
+        planned = []
         for path, group in grouped.items():
-            wanted = dict(self._before(holder := self(path)))
+            wanted = assigning.contents(holder := self(path))
+            self._contents.setdefault(id(holder), dict(wanted))
             for _, step, value in group:
                 wanted.update({step: value[0]}) if value else wanted.pop(step, None)
+            planned.append((holder, wanted))
+        for holder, wanted in planned:
             assigning.assign(holder, assigning.contents(holder), wanted)
 
     def compare(
@@ -174,13 +179,16 @@ class Packages:
         """Makes the driver's changes. Returns those to listed libraries, and what is scratch."""
         edits, variables, repeated, expected, free = changes or ((), (), (), b"", ())
         compare = finder.compare(expected, names)
-        finder.edit(Edit._make((*messages.unpacked(place), value)) for place, value in edits)
+        finder.edit(edits := [Edit._make((*messages.unpacked(at), value)) for at, value in edits])
         self.assign(owned := tuple((_owner(module, kind), *it) for module, kind, *it in variables))
         for function, arguments, keywords, result in repeated:
             if not are_equal(function(*arguments, **keywords), result):
                 _refuse_differences(
                     [((ATTRIBUTE, function.__module__), (ATTRIBUTE, function.__qualname__))]
                 )
+        if repeated:
+            # The edits already had what those calls do to variables, which must not count twice.
+            finder.edit(it for it in edits if type(finder(it.holder)) is not CACHED_FUNCTION)
         compare()
         return owned, free
 
@@ -238,8 +246,10 @@ class Packages:
                 is_first = (
                     step[0] == ATTRIBUTE and old.get(step) is None and known.thing is not builtins
                 )
+                # Its `__code__` is as private as a function's other special attributes.
+                is_code = step == assigning.OWN and type(known.thing) is FunctionType
                 path = (*known.path, step)
-                if not (is_first or needs.is_free(known._replace(path=path))):
+                if not (is_first or is_code or needs.is_free(known._replace(path=path))):
                     package = path[0][1].partition(".")[0]
                     refuse(
                         f"changed `{messages.name_of(path)}` of the package `{package}`", package

@@ -3,7 +3,7 @@
 import sys
 import threading
 from collections.abc import Collection, Iterable
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -56,6 +56,8 @@ class Changes:
         self._sent = [it for it in paths if it not in self.unsent and it not in self.left_out]
         self._spare = cached | {it for it in self._sent if survey.is_unstable(it)}
         """These differ from run to run of one script."""
+        self._repeated: list[Any] = []
+        """The cached calls that the last `dump` has told hosts to repeat."""
 
     @property
     def is_needed(self) -> bool:
@@ -84,7 +86,8 @@ class Changes:
         doubtful = self._refuse_unsent() if is_for_launch else []
         is_whole = pickler.reach.sends_caches
         places = [it for it in self._sent if is_whole or it not in self._spare]
-        dropped, repeated = self._calls(sorted({it[0] for it in places if self._is_cached(it)}))
+        functions = sorted({it[0] for it in places if self._is_cached(it)})
+        dropped, self._repeated = self._calls(functions)
         edits = {it: self._edit(it) for it in places} | {it: self._removal(it) for it in dropped}
         free = tuple(edit.value for it, edit in edits.items() if self._may_change(it))
         copied = [it for it in places if self._is_copied(it) and not self._is_cached(it)]
@@ -97,7 +100,7 @@ class Changes:
         parts: tuple[list[Any], ...] = (
             [(messages.packed(it[:2]), it[2]) for it in named],
             [*map(tuple, self.variables)],
-            repeated,
+            self._repeated,
         )
         pickler.dump((*map(tuple, parts), expected, free) if any(parts) or expected else None)
 
@@ -114,14 +117,7 @@ class Changes:
     def can_be_shared(self, captured: Iterable[Any]) -> bool:
         """Whether another kernel's copy of the same edits would do for one that has `captured`."""
         survey, table = self.survey, self.survey.table
-        if not self._sent:
-            return True
-
-        def is_copied(_: object, number: int) -> bool:
-            return id(table.things[number]) not in survey.partners
-
-        holders = {number for number, _ in self._sent}
-        rows = table.reached_from(holders, is_copied) - holders
+        rows = self._copied_rows(it for place in self._sent for it in survey.value(place))
         copied = {id(table.things[it]): table.things[it] for it in rows}
         return (
             all(type(table.things[it]) in (*ATOMS, tuple) for it in rows & survey.public)
@@ -129,6 +125,35 @@ class Changes:
                 view.is_users_code(it) or view.is_users_code(type(it)) for it in copied.values()
             )
             and copied.keys().isdisjoint(map(id, captured))
+        )
+
+    def aliased_calls(self, captured: Iterable[Any]) -> tuple[Any, ...]:
+        """The repeated calls whose results a variable or the kernel holds too, at least in part.
+
+        A host's cache must give the copy that was sent of those, so that `is` holds.
+        """
+        if not self._repeated:
+            return ()
+        places = (it for it in self._sent if not self._is_cached(it))
+        held = self._copied_rows(
+            [*captured, *(it for at in places for it in self.survey.value(at))]
+        )
+        aliased = tuple(it for it in self._repeated if held & self._copied_rows(it[-1:]))
+        for function, *_, result in aliased:
+            if type(function.__wrapped__) is not FunctionType:
+                raise BadInput(
+                    f"a kernel reaches a `{type(result).__name__}` that a package has cached, and "
+                    "workers cannot put a copy of it in that cache; call the cached function in "
+                    "the kernel, instead of keeping its result"
+                )
+        return aliased
+
+    def _copied_rows(self, values: Iterable[Any]) -> set[int]:
+        """Those of the objects without a partner that are among `values`, or that those hold."""
+        table, partners = self.survey.table, self.survey.partners
+        keys = (it for it in map(id, values) if it in table.numbers and it not in partners)
+        return table.reached_from(
+            (table.numbers[it] for it in keys), lambda _, it: id(table.things[it]) not in partners
         )
 
     def _refuse_unsent(self) -> list[Place]:
