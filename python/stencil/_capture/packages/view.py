@@ -87,6 +87,9 @@ def describe(thing: Any) -> Description:
         parts = [((PART, at), it) for at, it in enumerate(filter(_has_a_row, inside.things[2:]))]
         return Description(digest, [*parts, *attributes(namespace(thing))])
     own, children = descriptions.describe(thing)
+    if own is None and type(kind.__hash__) is FunctionType:
+        # It must be replaced and not edited, since dictionaries and sets remember its hash.
+        own = _mark(thing)
     if names := _names_by_value(children):
         own = [names.get(it, it) for it in own]
         own = sorted(own, key=repr) if issubclass(kind, set | frozenset | weakref.WeakSet) else own
@@ -99,10 +102,14 @@ def _names_by_value(children: Iterable[tuple[Step, Any]]) -> dict[Any, Any]:
     seen, names = collections.Counter[int](), {}
     for (how, name), key in children:
         if how == KEY and "<" in name[0]:
-            mark = zlib.crc32(ascii(_as_key(key, _KEY_DEPTH_MAX)).encode())
+            mark = _mark(key)
             names[name] = name[0], (mark, seen[mark])
             seen[mark] += 1
     return names
+
+
+def _mark(key: Any) -> int:
+    return zlib.crc32(ascii(_as_key(key, _KEY_DEPTH_MAX)).encode())
 
 
 def _as_key(key: Any, depth: int) -> str:
@@ -114,7 +121,7 @@ def _as_key(key: Any, depth: int) -> str:
         items = [*dict.items(key)]
     elif depth and type(kind.__hash__) is FunctionType and not issubclass(kind, type):
         held = namespace(key) | {it: introspect.read(key, it) for it in introspect.slots(kind)}
-        items = [it for it in held.items() if not ("hash" in it[0] or introspect.is_cache(it[0]))]
+        items = [it for it in held.items() if not ("hash" in str(it[0]) or introspect.is_cache(it[0]))]
     else:
         return descriptions.label(key)
     return kind.__name__ + "".join(sorted(_as_key(it, depth) for it in items))
