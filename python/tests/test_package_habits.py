@@ -95,10 +95,74 @@ def total(): return sum(ord(name) * _factors[Unit(name)] for name in "abcdefghij
 """
 
 
-@pytest.mark.parametrize("hash_seed", ["0", "77"])
+def run_plainly(folder, package, text, hash_seed):
+    """Runs a script without `stencil run`, and returns 0, or the errors of a failure."""
+    variables = {"PYTHONPATH": Laboratory(folder, ocean=package).path, "STENCIL_REFERENCE": "1"}
+    variables = os.environ | variables | {"PYTHONHASHSEED": str(hash_seed)}
+    (folder / "model.py").write_text(text)
+    done = subprocess.run(
+        [sys.executable, "model.py"], cwd=folder, env=variables, capture_output=True, text=True
+    )
+    return done.returncode and done.stderr
+
+
+@pytest.mark.parametrize("hash_seed", [0, 77])
 def test_keys_that_are_objects_are_paired_by_value_in_any_order(tmp_path, hash_seed):
-    variables = {"PYTHONPATH": Laboratory(tmp_path, ocean=UNITS).path, "STENCIL_REFERENCE": "1"}
-    variables = os.environ | variables | {"PYTHONHASHSEED": hash_seed}
     compare = "compare(lambda: ocean.total())"
-    (tmp_path / "model.py").write_text(script(compare, "ocean.define('c', 5)", compare))
-    subprocess.run([sys.executable, "model.py"], cwd=tmp_path, env=variables, check=True)
+    text = script(compare, "ocean.define('c', 5)", compare)
+    assert run_plainly(tmp_path, UNITS, text, hash_seed) == 0
+
+
+KEPT_HASHES = """
+class Lazy:
+    def __init__(self, name): self._powers, self._hash = {name: 1}, None
+    def __eq__(self, other): return self._powers == other._powers
+    def __hash__(self):
+        self._hash = self._hash or hash(tuple(self._powers))
+        return self._hash
+class Eager(Lazy):
+    def __init__(self, name): self._powers, self._hash = {name: 1}, hash(name)
+    def __hash__(self): return self._hash
+hash(unit := Lazy("metre"))
+"""
+
+
+def test_an_object_that_keeps_its_hash_is_found_under_an_equal_key(tmp_path):
+    compare = "compare(lambda: ocean.unit in {ocean.Lazy('mile')})"
+    lines = "ocean.unit = ocean.Lazy('mile')", compare, compare, "known = {ocean.Lazy('knot')}"
+    text = script(*lines, "compare(lambda: ocean.Lazy('knot') in known)")
+    assert run_plainly(tmp_path, KEPT_HASHES, text, 77) == 0
+
+
+def test_but_one_that_cannot_compute_it_again_needs_the_hash_key_of_hosts(tmp_path):
+    text = script("known = {ocean.Eager('knot')}", "compare(lambda: ocean.Eager('knot') in known)")
+    assert "PYTHONHASHSEED=0" in run_plainly(tmp_path, KEPT_HASHES, text, 77)
+    assert run_plainly(tmp_path, KEPT_HASHES, text, 0) == 0
+
+
+REGISTRIES = """
+def in_default(value): return Default(value)
+def registry(base, lasting=None):
+    class Quantity:
+        factor, held = base, lasting
+        def __init__(self, value): self.value = value
+        def __reduce__(self): return in_default, (self.value,)
+        def in_base(self): return self.value * self.factor
+    return Quantity
+Default = registry(1)
+"""
+
+
+def test_an_object_keeps_a_class_that_its_own_pickling_would_exchange(tmp_path):
+    laboratory, compare = Laboratory(tmp_path, ocean=REGISTRIES), "compare(lambda: it.in_base())"
+    laboratory.run(script("it = ocean.registry(100)(2)", compare, "it = ocean.Default(3)", compare))
+    made = "ocean.registry(100, (at for at in ()))(2)"
+    assert "it captures `it`" in laboratory.run(script(f"it = {made}", compare), code=2)[1]
+    remedy = f"import functools; make = functools.cache(lambda: {made})"
+    laboratory.run(script(remedy, "compare(lambda: make().in_base())"))
+
+
+def test_an_array_that_was_sent_before_a_set_up_call_can_change_in_it_and_after_it(tmp_path):
+    compare, double = "compare(lambda: ocean.table.sum())", "def double(): ocean.table *= 2"
+    lines = "import numpy", "ocean.table = numpy.ones(3)", double, "job.setup(double)", compare
+    Laboratory(tmp_path, ocean="table = None").run(script(*lines, "ocean.table += 1", compare))

@@ -169,7 +169,8 @@ def _refill(thing: Any, wanted: Contents) -> None:
         thing.__code__ = own
     elif kind is contextvars.ContextVar:
         _set_in_context(thing, wanted.get((PART, "value"), ABSENT))
-    elif isinstance(thing, np.ndarray) and _has_own_bytes(thing):
+    elif isinstance(thing, np.ndarray) and isinstance(own, bytes | np.ndarray):
+        # A host's copy of an array is a view of the bytes that were sent.
         _refill_array(thing, own)
     elif isinstance(thing, bytearray):
         thing[:] = bytes(own)

@@ -2,6 +2,7 @@
 
 import array
 import collections
+import contextlib
 import contextvars
 import ctypes
 import hashlib
@@ -120,8 +121,14 @@ def _as_key(key: Any, depth: int) -> str:
     if depth and issubclass(kind, dict):
         items = [*dict.items(key)]
     elif depth and type(kind.__hash__) is FunctionType and not issubclass(kind, type):
+        if not introspect.is_plain(kind):
+            # Its own way of pickling leaves out what it only remembers.
+            with contextlib.suppress(Exception):
+                return kind.__name__ + _as_key(key.__reduce_ex__(4)[1:3], depth)
         held = namespace(key) | {it: introspect.read(key, it) for it in introspect.slots(kind)}
-        items = [it for it in held.items() if not ("hash" in str(it[0]) or introspect.is_cache(it[0]))]
+        items = [
+            it for it in held.items() if not ("hash" in str(it[0]) or introspect.is_cache(it[0]))
+        ]
     else:
         return descriptions.label(key)
     return kind.__name__ + "".join(sorted(_as_key(it, depth) for it in items))
