@@ -150,8 +150,10 @@ def label(key: Any) -> str:
         return f"({', '.join(map(label, tuple.__iter__(key)))})"
     if kind is frozenset:
         return f"{{{', '.join(sorted(map(label, key)))}}}"
-    if issubclass(kind, type | types.FunctionType):
+    if issubclass(kind, type | types.FunctionType | types.BuiltinFunctionType):
         return str(key.__qualname__)
+    if kind is np.ufunc or kind is type(np.sum):
+        return str(key.__name__)
     if issubclass(kind, enum.Enum):
         return f"{kind.__name__}.{key._name_}"
     return f"<{kind.__name__}>"

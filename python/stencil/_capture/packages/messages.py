@@ -97,7 +97,7 @@ def shown(holder: Any, step: Step, children: dict[Step, Any]) -> list[Any]:
     """What to compare of one place in an object that has these children."""
     if step == OWN and type(holder) is np.ndarray and not holder.dtype.hasobject:
         # A copy is a view, of memory that may have another shape, so only its bytes count.
-        return [hashlib.sha256(holder.ravel("K").view(np.uint8)).digest()]
+        return [hashlib.sha256(holder.ravel("K").view(np.uint8).data).digest()]
     if step == OWN:
         return [repr(view.describe(holder).own)]
     return [children[step]] if step in children else []
