@@ -174,7 +174,9 @@ def test_weak_tables_forget_what_is_gone():
 
 def test_what_a_handler_raises_is_not_taken_for_a_failure_to_pickle():
     class Signalled:
-        __slots__ = ()
+        def __init__(self):
+            # Only an object with a part that cannot be copied is asked to pickle itself.
+            self.part = (it for it in ())
 
         def __reduce__(self):
             signal.raise_signal(signal.SIGUSR1)

@@ -2,7 +2,8 @@
 
 import math
 import os
-import time
+import socket
+import threading
 import warnings
 from functools import partial
 from types import SimpleNamespace
@@ -293,14 +294,23 @@ def test_a_subset_is_declared_once(job):
     assert [float(each) for each in sums] == [2, 3, 2]
 
 
-def test_python_kernels_run_on_every_core_at_once(cluster, tmp_path):
-    def meet():
-        (tmp_path / str(os.getpid())).touch()
-        deadline = time.monotonic() + 200
-        while len(os.listdir(tmp_path)) < 6 and time.monotonic() < deadline:
-            time.sleep(0.01)
-        return len(os.listdir(tmp_path))
+def test_python_kernels_run_on_every_core_at_once(cluster):
+    server = socket.create_server(("127.0.0.1", 0))
+    address = server.getsockname()
 
-    with stencil.Job(cluster=cluster.folder, workers=3) as job:
+    def count_processes():
+        waiting = [server.accept()[0] for _ in range(6)]
+        count = len({it.recv(4, socket.MSG_WAITALL) for it in waiting})
+        for connection in waiting:
+            with connection:
+                connection.sendall(bytes([count]))
+
+    def meet():
+        with socket.create_connection(address, timeout=200) as connection:
+            connection.sendall(os.getpid().to_bytes(4))
+            return connection.recv(1)[0]
+
+    threading.Thread(target=count_processes, daemon=True).start()
+    with server, stencil.Job(cluster=cluster.folder, workers=3) as job:
         job.grid((6,), (6,))
         assert job.launch(meet, reduce="min") == 6
