@@ -5,8 +5,11 @@ import subprocess
 import sys
 import textwrap
 
+import numpy as np
 import pytest
-from support import PATIENCE_S
+import support
+from support import PATIENCE_S, wait_for
+from test_input_files import roll_back
 
 HEAD = """
 import ctypes, glob, os, shutil, subprocess, sys, time
@@ -420,10 +423,17 @@ def test_compiled_code_that_takes_no_path_costs_nothing(drive, cluster, tmp_path
     for step in job.steps(4):
         job.launch(lambda u, step: np.save("dump.npy", step) if step else None, u, step)
         job.wait()
+    job.finish()
     print(np.load("dump.npy"))
     """
-    (tmp_path / "twice.c").write_text("int twice(int x) { return 2 * x; }")
-    subprocess.run(["cc", "-shared", "twice.c", "-o", "twice.so"], cwd=tmp_path, check=True)
+
+    def build(source):
+        line = "cc", "-shared", "-fPIC", "-xc", "-", "-o", "twice.so"
+        subprocess.run(line, input=source.encode(), cwd=tmp_path, check=True)
+
+    build('#include <unistd.h>\nint twice(int x) { return access("dump.npy", x); }')
+    assert "a kernel of its own" in drive("python", script, code=1)[1]
+    build("int twice(int x) { return 2 * x; }")
     assert drive("python", script)[0] == "2\n3"
     assert not cluster.events(tmp_path.name, "checkpoint_saved")
 
@@ -447,3 +457,88 @@ def test_other_captured_data_is_refused_at_the_wait_that_follows(drive, end):
     out, errors = drive("run", script, "3", code=3)
     assert not out and "`rate` in the kernel `add`" in errors
     assert drive("run", script, "2")[0] == "passed\n3.0"
+
+
+@pytest.mark.parametrize("start", ["os.system(line)", "ctypes.CDLL(None).system(line.encode())"])
+def test_a_rollback_does_not_undo_what_the_drivers_program_has_written(
+    own_cluster, tmp_path, start
+):
+    script = f"""
+    line = "echo edited >out; touch .stencil-edited; until [ -e .stencil-go ]; do sleep 0.1; done"
+    if "ctypes" in {start!r}:
+        ctypes.CDLL(None)
+    with stencil.Job(checkpoint_every=1e6) as job:
+        u = job.grid((4,), (4,)).field("u")
+        job.launch(lambda task: None if task.partition else np.savetxt("out", [1]), stencil.TASK)
+        job.wait()
+        {start}
+        u.fetch()
+    """
+    (tmp_path / "model.py").write_text(HEAD + textwrap.dedent(script))
+    line = "run", "model.py", "--cluster", own_cluster.folder, "--name", "job"
+    driver = support.start(*line, cwd=tmp_path)
+    wait_for((tmp_path / ".stencil-edited").exists)
+    try:
+        assert own_cluster.events("job", "checkpoint_saved")
+        roll_back(own_cluster, "job")
+    finally:
+        (tmp_path / ".stencil-go").touch()
+    support.finish(driver)
+    assert (tmp_path / "out").read_text() == "edited\n"
+
+
+def test_a_job_whose_last_fetch_no_disk_takes_outlasts_its_killed_script(own_cluster, tmp_path):
+    script = """
+    os.chdir(sys.argv[1])
+    with stencil.Job(workers=1) as job:
+        u = job.grid((1024, 2048), (1, 1)).field("u")
+        u.map_overlap(lambda u: np.random.default_rng(0).random((1024, 2048)))
+        last = u.fetch()
+    if not os.path.exists("killed"):
+        os.mkdir("killed")
+        os.kill(os.getpid(), 9)
+    last.tofile("results")
+    """
+    (tmp_path / "model.py").write_text(HEAD + textwrap.dedent(script))
+    stores = [*own_cluster.folder.glob("m*/checkpoints")]
+    for store in stores:
+        store.rename(store.with_name("away"))
+        store.touch()
+    own_cluster.run("submit", tmp_path / "model.py", "--name", "job", "--", tmp_path)
+    wait_for((tmp_path / "killed").exists)
+    assert own_cluster.job("job")["state"] == "running"
+    for store in stores:
+        store.unlink()
+        store.with_name("away").rename(store)
+    own_cluster.run("wait", "job")
+    assert (np.fromfile(tmp_path / "results") == np.random.default_rng(0).random(2**21)).all()
+
+
+@pytest.mark.parametrize("state", ["None", "stencil.State()"])
+def test_a_resume_needs_a_file_of_tasks_as_it_was_exported(cluster, tmp_path, monkeypatch, state):
+    script = f"""
+    def count():
+        np.savetxt("sum", [np.loadtxt("sum") + np.loadtxt("rate")], "%d")
+
+    np.savetxt("rate", [100])
+    with stencil.Job(workers=1) as job:
+        job.graph(1)
+        for step in job.steps(5, {state}):
+            if step == 1:
+                np.savetxt("rate", [1])
+            if step == 3:
+                die()
+            job.launch(count)
+    """
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "model.py").write_text(HEAD + textwrap.dedent(script))
+    (total := tmp_path / "sum").write_text("0\n")
+    line, resume = ("run", "model.py", "--name", tmp_path.name), ("--resume-from", "export")
+    cluster.run(*line, "--", "die", code=9)
+    cluster.run("export", tmp_path.name, "export")
+    kept = total.read_text()
+    cluster.run(*line)
+    assert "sum`, which tasks had written before" in cluster.run(*line, *resume, code=1)[1]
+    total.write_text(kept)
+    cluster.run(*line, *resume)
+    assert total.read_text() == "104\n"

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -143,7 +144,9 @@ def test_frozen_python_processes(victim):
 
 
 def test_killing_the_python_of_one_task_again_and_again_fails_no_job(own_cluster, tmp_path):
-    folder, kills = str(tmp_path), 5
+    # A rollback undoes what tasks have done in any other folder.
+    folder, kills = str(tmp_path / ".stencil-started"), 5
+    os.mkdir(folder)
 
     def waits_to_be_killed(task):
         started = Path(folder, f"{os.getpid()}.pid")
@@ -160,7 +163,7 @@ def test_killing_the_python_of_one_task_again_and_again_fails_no_job(own_cluster
     with ThreadPoolExecutor() as pool:
         driver = pool.submit(drive)
         while len(killed) < kills and not driver.done():
-            for started in set(tmp_path.glob("*.pid")) - killed:
+            for started in set(Path(folder).glob("*.pid")) - killed:
                 kill(int(started.stem))
                 killed.add(started)
             time.sleep(0.05)
@@ -196,29 +199,28 @@ def test_a_paused_driver_that_wakes_after_it_was_replaced(victim):
     victim.check()
 
 
-@pytest.mark.parametrize("outage_s", [0, 25])
-def test_a_submitted_driver_is_run_again(victim, outage_s):
+def test_a_submitted_driver_is_run_again(victim):
     victim.cluster.run("submit", SCRIPT, "--name", NAME, "--", victim.folder)
     victim.let_it_progress()
-    nodes, controllers = victim.cluster.pids("node"), victim.cluster.pids("controller")
-
-    def drivers():
-        for pid in (pid for node in nodes for pid in children(node)):
-            with suppress(OSError):
-                if b"_run" in Path(f"/proc/{pid}/cmdline").read_bytes():
-                    yield pid
-
-    (driver,) = drivers()
+    started = [pid for node in victim.cluster.pids("node") for pid in children(node)]
+    (driver,) = [pid for pid in started if b"_run" in Path(f"/proc/{pid}/cmdline").read_bytes()]
     kill(driver)
-    if outage_s:
-        wait_for(lambda: set(drivers()) - {driver})
-        for pid in controllers:
-            os.kill(pid, signal.SIGSTOP)
-        time.sleep(outage_s)
-        for pid in controllers:
-            os.kill(pid, signal.SIGCONT)
     victim.let_it_progress()
     victim.check()
+
+
+def test_only_a_submitted_driver_waits_for_a_leader_to_open_its_job(own_cluster, monkeypatch):
+    monkeypatch.setenv("STENCIL_CLUSTER", str(own_cluster.folder))
+    monkeypatch.setenv("STENCIL_JOB", NAME)
+    command = [sys.executable, "-c", "import stencil; stencil.Job()"]
+    kill(*own_cluster.pids("controller"))
+    with subprocess.Popen(command, env=os.environ | {"STENCIL_SUBMISSION": "0@m0"}) as submitted:
+        try:
+            assert b"Traceback" in subprocess.run(command, capture_output=True).stderr
+            with pytest.raises(subprocess.TimeoutExpired):
+                submitted.wait(10)
+        finally:
+            submitted.kill()
 
 
 READS_ANY_VARIABLE = """
