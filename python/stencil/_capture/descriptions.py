@@ -150,8 +150,10 @@ def label(key: Any) -> str:
         return f"({', '.join(map(label, tuple.__iter__(key)))})"
     if kind is frozenset:
         return f"{{{', '.join(sorted(map(label, key)))}}}"
-    if issubclass(kind, type | types.FunctionType):
+    if issubclass(kind, type | types.FunctionType | types.BuiltinFunctionType):
         return str(key.__qualname__)
+    if kind is np.ufunc or kind is type(np.sum):
+        return str(key.__name__)
     if issubclass(kind, enum.Enum):
         return f"{kind.__name__}.{key._name_}"
     return f"<{kind.__name__}>"
@@ -221,7 +223,11 @@ def _function(function: Any) -> Description:
         closure = {k: it for k, it in closure.items() if k not in ("dispatch_cache", "cache_token")}
     children = _named(function, "__defaults__", "__kwdefaults__")
     children += [((CELL, name), cell) for name, cell in closure.items()]
-    own = *_code(function.__code__).own, str(function.__globals__.get("__name__"))
+    own = (
+        function.__qualname__,
+        _code(function.__code__).own,
+        str(function.__globals__.get("__name__")),
+    )
     return Description(own, children)
 
 

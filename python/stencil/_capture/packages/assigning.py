@@ -135,6 +135,14 @@ def calls(held: Contents) -> list[Call]:
     return made
 
 
+def replace_result(function: Any, arguments: Any, keywords: Any, result: Any) -> Any:
+    """Makes a cached call give `result` from now on. Returns what it gave before."""
+    old = function(*arguments, **keywords)
+    held = calls(contents(function))
+    _refill_cache(function, [(*it[:2], result) if it[2] is old else it for it in held])
+    return old
+
+
 def _refill(thing: Any, wanted: Contents) -> None:
     kind, own = type(thing), wanted[OWN]
     # A subclass may do anything in its own methods.
@@ -161,7 +169,8 @@ def _refill(thing: Any, wanted: Contents) -> None:
         thing.__code__ = own
     elif kind is contextvars.ContextVar:
         _set_in_context(thing, wanted.get((PART, "value"), ABSENT))
-    elif isinstance(thing, np.ndarray) and _has_own_bytes(thing):
+    elif isinstance(thing, np.ndarray) and isinstance(own, bytes | np.ndarray):
+        # A host's copy of an array is a view of the bytes that were sent.
         _refill_array(thing, own)
     elif isinstance(thing, bytearray):
         thing[:] = bytes(own)
