@@ -20,7 +20,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-from scipy import special
+from scipy import integrate, special
 
 import stencil
 
@@ -148,6 +148,51 @@ def test_a_change_to_what_is_only_shown_ends_with_its_task(job):
     assert float(job.launch(kernel, reduce="sum")) == 16
 
 
+class Drift(UserWarning):
+    pass
+
+
+@pytest.mark.parametrize("kind", [Drift, integrate.IntegrationWarning])
+def test_every_filter_of_warnings_travels(job, kind):
+    def kernel():
+        try:
+            with warnings.catch_warnings(record=True) as shown:
+                warnings.warn("too far", kind, stacklevel=1)
+            return len(shown)
+        except Warning:
+            return -1
+
+    job.graph(1)
+    for general, own, wanted in (
+        ("ignore", "error", -1),
+        ("error", "always", 1),
+        ("always", "ignore", 0),
+    ):
+        with warnings.catch_warnings():
+            warnings.resetwarnings()
+            warnings.filterwarnings(general, "too far")
+            warnings.simplefilter(own, kind)
+            assert float(job.launch(kernel, reduce="max")) == kernel() == wanted
+
+
+def test_so_do_the_path_of_the_script_and_the_paths_that_it_sets_for_programs(job, monkeypatch):
+    job.graph(1)
+    kernel = digest_of(lambda: (sys.argv[0], subprocess.getoutput("echo $LD_LIBRARY_PATH")))
+    job.launch(kernel, reduce="max")
+    job.wait()
+    monkeypatch.setattr(sys, "argv", ["models/sea.py"])
+    monkeypatch.setenv("LD_LIBRARY_PATH", "/solver/lib")
+    assert float(job.launch(kernel, reduce="max")) == kernel()
+
+
+def test_so_do_the_options_of_dasks_arrays(job):
+    dask, arrays = map(pytest.importorskip, ("dask", "dask.array"))
+    job.graph(1)
+    for size, count in ("800B", 10), ("1600B", 5):
+        with dask.config.set({"array.chunk-size": size}):
+            assert float(job.launch(lambda: arrays.ones(1000).npartitions, reduce="max")) == count
+
+
 def test_what_a_formatter_holds_travels(job):
     job.graph(1)
     digits = [2]
@@ -222,6 +267,29 @@ def test_a_library_is_not_imported_for_its_settings_but_gets_them_when_a_task_im
         job.graph(1)
         assert not job.launch(lambda: "PANDAS".lower() in sys.modules, reduce="max")
         assert float(job.launch(kernel, reduce="max")) == 3
+
+
+OWN_LOGGER = """
+import logging
+class Log(logging.Logger):
+    depth = 5
+logging.setLoggerClass(Log)
+(log := logging.getLogger(__name__)).setLevel(logging.INFO)
+logging.setLoggerClass(logging.Logger)
+DEPTH = log.depth
+"""
+
+
+def test_a_package_makes_its_own_logger(tmp_path, monkeypatch):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "sounding.py").write_text(OWN_LOGGER)
+    monkeypatch.syspath_prepend(folder)
+    monkeypatch.setenv("PYTHONPATH", str(folder))
+    sounding = importlib.import_module("sounding")
+    sounding.log.setLevel(logging.ERROR)
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        assert float(job.launch(lambda: sounding.DEPTH + sounding.log.level, reduce="max")) == 45
 
 
 EAGER = """

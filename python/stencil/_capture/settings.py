@@ -5,10 +5,10 @@ A host adopts them, and refuses a task that leaves one changed (`_hosting/settin
 """
 
 import _csv  # noqa: F401
+import builtins
 import contextvars
 import decimal
 import functools
-import importlib
 import json
 import locale
 import logging
@@ -36,7 +36,7 @@ ARGUMENTS = b"sys.argv"
 _JAX_OF_THE_HOST = re.compile("dir|path|platform|dump|log|cache|port|backend|device|profile")
 _LOCALES = "LC_CTYPE", "LC_COLLATE", "LC_MESSAGES", "LC_MONETARY", "LC_NUMERIC", "LC_TIME"
 _UNICODE = "C.UTF-8"
-_FIRST_FILTERS = tuple(warnings.filters)
+_SPECIAL = "loggers that only their packages can make"
 
 
 class Pickled(bytes):
@@ -55,8 +55,9 @@ class Environment(NamedTuple):
     """Where the job's first driver began, if the kernel's working directory is in doubt."""
     spelled: frozenset[bytes] = frozenset()
     """The secrets whose names the kernel spells out. It may read those from a copy, unseen."""
-    assigned: frozenset[bytes] = frozenset()
-    """The secrets that the script has set. Any program that a task starts may read those."""
+    required: frozenset[bytes] = frozenset()
+    """Those that a task needs if it takes the whole environment, as a program does. They are all
+    but the tokens that the driver has inherited."""
 
 
 def is_secret(value: bytes | None) -> bool:
@@ -153,16 +154,26 @@ def _set_masked(core: Any, values: Values) -> None:
     core.masked_print_option.enable(values["enabled"])
 
 
+class _Category(type):
+    """Stands for the class of warnings that has its name, so that no host must import that."""
+
+    def __subclasscheck__(cls, other: type) -> bool:
+        return _name_of(cls) in map(_name_of, other.__mro__)
+
+
+def _name_of(kind: type) -> tuple[str, str]:
+    return kind.__module__, kind.__name__
+
+
 def _warning_filters(_: object) -> Values:
-    """Filters change what a kernel does only if one of them turns a warning into an error."""
+    """Those after the last that raises an error decide only which warnings are `shown`."""
     filters = [
-        (action, _pattern(text), kind.__module__, kind.__name__, _pattern(module), line)
-        for action, text, kind, module, line in warnings.filters
-        if isinstance(kind, type) and kind.__module__.startswith(("builtins", "numpy"))
+        (action, _pattern(text), *_name_of(kind), _pattern(module), line)
+        for action, text, kinds, module, line in warnings.filters
+        for kind in (kinds if isinstance(kinds, tuple) else [kinds])
     ]
-    while filters and filters[-1][0] != "error":
-        filters.pop()
-    return {"filters": json.dumps(filters)}
+    count = max((at + 1 for at, it in enumerate(filters) if it[0] == "error"), default=0)
+    return {"filters": json.dumps(filters[:count]), "shown": json.dumps(filters[count:])}
 
 
 def _pattern(given: re.Pattern[str] | str | None) -> str:
@@ -171,9 +182,10 @@ def _pattern(given: re.Pattern[str] | str | None) -> str:
 
 def _set_warning_filters(_: object, values: Values) -> None:
     warnings.resetwarnings()
-    warnings.filters[:] = _FIRST_FILTERS  # type: ignore[index]
-    for action, text, home, name, module, line in reversed(json.loads(values["filters"])):
-        kind = getattr(importlib.import_module(home), name)
+    filters = json.loads(values["filters"]) + json.loads(values["shown"])
+    for action, text, home, name, module, line in reversed(filters):
+        known = home == "builtins" and getattr(builtins, name, None)
+        kind: Any = known or _Category(name, (Warning,), {"__module__": home})
         warnings.filterwarnings(action, text, kind, module, line)
 
 
@@ -194,12 +206,14 @@ def _loggers() -> list[logging.Logger]:
 
 def _log_levels(_: object) -> Values:
     levels = sorted((it.name, it.level) for it in _loggers() if it.level)
-    return {"": logging.root.manager.disable, **dict(levels)}
+    special = sorted(it.name for it in _loggers()[1:] if type(it) is not logging.Logger)
+    return {"": logging.root.manager.disable, _SPECIAL: " ".join(special), **dict(levels)}
 
 
 def _set_log_levels(_: object, values: Values) -> None:
     logging.disable(values[""])
-    for name in filter(None, differing(_log_levels(_), values)):
+    unmade = {*values[_SPECIAL].split()} - {it.name for it in _loggers()}
+    for name in {*differing(_log_levels(_), values)} - {"", _SPECIAL, *unmade}:
         logging.getLogger(name).setLevel(values.get(name, 0))
 
 
@@ -254,6 +268,10 @@ def _guard_locales(_: object, guards: Guards) -> None:
     guards.returns(locale, now, now())
 
 
+def _set_precisions(mpmath: Any, values: Values) -> None:
+    mpmath.mp.prec, mpmath.iv.prec = values["mp.prec"], values["iv.prec"]
+
+
 def _jax_options(jax: Any) -> Values:
     """A member of an enum goes by its value, so that no host must import JAX to read it."""
     options = jax.config.values.items()
@@ -302,6 +320,7 @@ TABLE = {
         "warnings",
         _warning_filters,
         _set_warning_filters,
+        lambda m: {"shown": _warning_filters(m)["shown"]},
         guard=_guard_warning_filters,
         is_harmless=_adds_no_error,
         is_data=False,
@@ -322,14 +341,20 @@ TABLE = {
         guard=_guard_decimal_context
     ),
     "the locale": Group("locale", _locales, _set_locales, guard=_guard_locales),
+    # Its other options describe a cluster of its own, and may hold tokens.
+    "Dask's arrays": _options(
+        "dask",
+        lambda m: m.config.config["array"],
+        lambda m, k, it: m.config.set({f"array.{k}": it}),
+    )._replace(defaults=lambda m: dict(_flattened(m.config.merge(*m.config.defaults)["array"]))),
     "JAX": _options("jax", _jax_options, lambda m, key, it: m.config.update(key, it))._replace(
         guard=_guard_jax_options
     ),
     "mpmath": Group(
         "mpmath",
-        lambda m: {"prec": m.mp.prec},
-        lambda m, values: setattr(m.mp, "prec", values["prec"]),
-        lambda _: {"prec": sys.float_info.mant_dig},
+        lambda m: {"mp.prec": m.mp.prec, "iv.prec": m.iv.prec},
+        _set_precisions,
+        lambda _: dict.fromkeys(("mp.prec", "iv.prec"), sys.float_info.mant_dig),
     ),
     "pandas": _options(
         "pandas", lambda m: m.options.d, lambda m, key, it: m.set_option(key, it)
@@ -359,7 +384,7 @@ TABLE = {
         "xarray", lambda m: m.core.options.OPTIONS, lambda m, key, it: m.set_options(**{key: it})
     )._replace(defaults=_xarray_defaults),
 }
-"""By the names that messages give them. `docs/kernel-contract.md` lists them."""
+"""By the names that messages give them. `docs/python-kernels.md` lists them."""
 
 
 def module_of(name: str) -> Any:
