@@ -50,4 +50,18 @@ So the guards are quicker in a loop, but a launch showed no gain, and the aim of
 likely cause is that 22,000 guards find their objects out of the processor's cache at each launch.
 
 In a first launch with only NumPy, the index of packages took 60% of the driver's profile. It read the
-source of Python's own `test` package, and no longer does.
+source of Python's own `test` package, and no longer does. The driver's CPU for that launch went from
+222, 248 and 281 ms to 164, 179 and 192, with other changes in between.
+
+## Generated cases
+
+These ran before the changes above, and were stopped for time.
+
+| Test | Cases | Failures |
+|---|---|---|
+| A graph of the script's own, seeds 10000 to 14999 | 5,000 | None |
+| The same across a killed driver | 89 of 125 scripts, of 8 cases each | Two scripts, from seeds 11240 and 13680 |
+| A graph in a package across a killed driver | None of 125 scripts | |
+| A graph in a package, seeds 1000 to 1479 (897 s of CPU) | 480 | One wrong answer, seed 1268 |
+
+All three pass now. The message for 13680 was lost when the run was stopped, so its cause is unknown.

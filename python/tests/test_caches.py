@@ -189,7 +189,7 @@ REBUILT = """import ctypes, os, sys, stencil
 library = os.path.abspath("libgain.so")
 job = stencil.Job("rebuilt")
 job.graph(1)
-ctypes.CDLL(library)
+job.setup(lambda: ctypes.CDLL(library))
 for _ in job.steps(int(sys.argv[1]), stencil.State()):
     job.launch(lambda: ctypes.CDLL(library).gain(), reduce="max")
 job.wait()
@@ -197,14 +197,12 @@ os._exit(0)
 """
 
 
-def test_one_whose_library_was_rebuilt_is_refused_until_that_is_put_back(cluster, tmp_path):
+def test_one_whose_library_was_rebuilt_is_said_to_differ(cluster, tmp_path):
     (tmp_path / "rebuilt.py").write_text(REBUILT)
     library = str(tmp_path / "libgain.so")
-    for steps, gain in (2, 1), (4, 2), (4, 1):
+    for steps, gain in (2, 1), (4, 1), (6, 2):
         (tmp_path / "gain.c").write_text(f"int gain(void) {{ return {gain}; }}")
         subprocess.run(["cc", "-shared", "-fPIC", tmp_path / "gain.c", "-o", library], check=True)
-        _, errors = cluster.run("run", "rebuilt.py", "--", steps, cwd=tmp_path, code=gain - 1)
-        assert "had other contents" in errors if gain == 2 else "other code" not in errors, errors
-        if gain == 2:
-            cluster.run("retry", "rebuilt")
+        _, errors = cluster.run("run", "rebuilt.py", "--", steps, cwd=tmp_path)
+        assert ("other code" in errors) == (gain == 2), errors
     cluster.run("cancel", "rebuilt")
