@@ -60,3 +60,21 @@ anyway. The digest for that comparison still counted as a read, and no longer do
 A driver with compiled code saves after each writer, so a kill left nothing to undo. That held for
 pytest's own process, and for nearly every generated job, whose driver calls Fortran. The tests of
 replays now run as drivers without such code. Only one seed in twenty runs without remedies.
+
+## 5,000 generated programs
+
+One run took 17 minutes on an overloaded host. It preceded the rule for a renamed file's old name.
+
+- All 4,750 programs with remedies matched, in 250 jobs. Two of those were first refused for a
+  missing wait. The library noted every path that `strace` saw in all 5,000.
+- Of 250 careless programs, 161 matched, 73 were refused and then mended, and **16 failed**.
+- Ten were silently wrong. Nine had a killed driver: seeds 760, 1060, 1300, 2020, 2200, 2260, 2560,
+  3460 and 4900. Only the first three were examined. The tenth is 1920. None is mended.
+- Six failed loudly, with no remedy that the test knows. In 2740, 3200, 3480 and 3920 NetCDF raised
+  an error, probably since tiles wrote one file at once. In 2500 a rerun was denied an overwrite.
+  Seed 4060 was not examined.
+
+## The cost to a task that uses no file
+
+Callgrind counted 742 instructions for observing an empty native task, in a development build.
+Reusing the last task's unused state left 618. Two locks and the thread's variables remain.
