@@ -25,6 +25,7 @@ from stencil._io.tiling import FOLD_SLACK, ONE_GRID, Tiling
 from stencil._io.variables import Levels
 from stencil._lints import stalls, syntax
 from stencil._shipping import files
+from stencil._shipping.trail import Trail
 from stencil.control import Branch, Loop
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField, swap
@@ -101,17 +102,20 @@ class Job(JobCore):
         with files.unobserved():
             self._cluster = venue.cluster(cluster, reference)
         self._recorder = venue.recorder(self) if venue.recorder else None
+        self._trail: Trail | None = None
         if self._recorder:
             self._native = self._recorder.native
         elif self._cluster is None:
             self._native = _native.Job.reference(self.name)
         else:
+            if folder := cluster or os.environ.get("STENCIL_CLUSTER"):
+                self._trail = Trail(self._cluster, folder, self.name)
             seconds = checkpoint_every, work_lost_max, driver_grace
             self._native = self._cluster.open(
                 named, (workers, spares), iterations, seconds, balance, placement
             )
             naming.note_opened(named, self._native)
-            if unfinished.jobs() and (folder := cluster or os.environ.get("STENCIL_CLUSTER")):
+            if unfinished.jobs() and folder:
                 check = queueing.deadlock_check(folder, self.name, (workers or 1) + spares)
                 self._native.check_while_waiting(check)
         self._launcher = self._recorder.launcher if self._recorder else Launcher(self._native)
@@ -127,7 +131,7 @@ class Job(JobCore):
         syntax.remember_sources()
         try:
             self._native.discard_snapshots()
-            files.follow(self._native, self.name)
+            files.follow(self._native, self.name, self._trail.folder if self._trail else None)
         except BaseException as error:
             self._leave(error)
             raise
@@ -144,6 +148,7 @@ class Job(JobCore):
         elif error is None or (isinstance(error, SystemExit) and not error.code):
             self.finish()
         else:
+            files.explain(error)
             self._leave(error)
 
     def _facts(self) -> dict[str, object]:
@@ -496,6 +501,8 @@ class Job(JobCore):
         self._is_open, interrupted = False, isinstance(error, KeyboardInterrupt)
         self._state = "finished" if error is None else "cancelled" if interrupted else "failed"
         unfinished.discard(self)
+        if error is not None and self._trail:
+            self._trail.note_error()
         self._launcher.close()
         self._loop_copies.clear()
         try:

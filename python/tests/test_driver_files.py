@@ -5,6 +5,7 @@ import subprocess
 import sys
 import textwrap
 
+import netCDF4
 import numpy as np
 import pytest
 import support
@@ -414,6 +415,69 @@ def test_it_may_not_read_a_later_file_of_tasks_before_its_job(drive, tmp_path, h
     drive(how, script, "die", code=9)
     assert "now`, which later steps" in drive(how, script, code=1 + 2 * (how == "run"))[1]
     assert drive(how, script, "mended")[0] == "0"
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+def test_an_update_just_before_the_driver_dies_is_not_repeated(drive, tmp_path, how):
+    script = """
+    import netCDF4
+
+    begin()
+    job.launch(lambda: None)
+    job.wait()
+    if is_mended:
+        shutil.copy("original.nc", "sum.nc")
+    with netCDF4.Dataset("sum.nc", "r+") as file:
+        file.total = total = file.total + 1
+    if "die" in sys.argv:
+        os._exit(9)
+    print(total)
+    """
+    for name in "original.nc", "sum.nc":
+        with netCDF4.Dataset(tmp_path / name, "w") as file:
+            file.total = 0
+    drive(how, script, "die", code=9)
+    assert "copying an original" in drive(how, script, code=1 + 2 * (how == "run"))[1]
+    assert drive(how, script, "mended")[0] == "1"
+
+
+@pytest.mark.parametrize("how", ["python", "run"])
+def test_a_rerun_may_make_old_files_anew_and_update_once_caught_up(drive, tmp_path, how):
+    script = """
+    import h5py, netCDF4
+
+    u = begin()
+    for step in job.steps(5):
+        if not job.is_catching_up:
+            np.savetxt("count", [np.loadtxt("count") + 1], "%d")
+        with netCDF4.Dataset("a.nc", "w") as one, h5py.File("b.nc", "w") as other:
+            one.step = other["step"] = step
+        job.launch(lambda u: None, u)
+        if step == 3:
+            die()
+    print(open("count").read())
+    """
+    (tmp_path / "count").write_text("0")
+    for name in "a.nc", "b.nc":
+        netCDF4.Dataset(tmp_path / name, "w").close()
+    drive(how, script, "die", code=9)
+    assert drive(how, script)[0] == "5"
+
+
+@pytest.mark.parametrize("look", ["os.system('test -e 0.npy')", "ctypes.CDLL(None).getpid() < 0"])
+def test_a_rerun_with_unobserved_code_and_files_of_tasks_needs_stencil_run(drive, look):
+    script = f"""
+    u = begin()
+    for step in job.steps(4):
+        job.launch(lambda u, step: np.save(str(step), u), u, step)
+        assert not {look}
+        if step == 2:
+            die()
+    print(len(glob.glob("*.npy")))
+    """
+    drive("python", script, "die", code=9)
+    assert "Start the script with `stencil run`" in drive("python", script, code=1)[1]
+    assert drive("run", script)[0] == "4"
 
 
 def test_compiled_code_that_takes_no_path_costs_nothing(drive, cluster, tmp_path):

@@ -29,6 +29,8 @@ BATCH, TRACED_BATCH = 20, 100
 REMEDIES = ("job.wait()", "partition in the file's name", "name of its own", "its own name")
 RUN = ["-m", "stencil", "run"]
 KILLED = 9
+ONCE_WRONG = [160, 760, 1060, 1300, 1920, 2020, 2200, 2260, 2560, 3460, 4900]
+ONCE_UNEXPLAINED = [2500, 2740, 3200, 3480, 3920, 4060]
 
 
 @pytest.fixture(scope="module")
@@ -110,8 +112,9 @@ def test_programs_that_use_files(harmed, fortran, tmp_path, record_property, fir
     assert not error, error
 
 
-def test_a_driver_renames_over_a_tasks_file_and_dies(harmed, fortran, tmp_path, record_property):
-    test_programs_that_use_files(harmed, fortran, tmp_path, record_property, 160, is_alone=True)
+@pytest.mark.parametrize("seed", ONCE_WRONG + ONCE_UNEXPLAINED)
+def test_a_program_that_once_failed(harmed, fortran, tmp_path, record_property, seed):
+    test_programs_that_use_files(harmed, fortran, tmp_path, record_property, seed, is_alone=True)
 
 
 @pytest.mark.parametrize("first", range(FIRST, FIRST + COUNT, 3 * BATCH))

@@ -272,6 +272,21 @@ def test_a_program_does_not_outlive_its_worker(harmed, native, language):
         assert not has_survived.result()
 
 
+def test_a_host_changes_no_file_once_its_worker_is_dead(harmed):
+    def add(u, step):
+        if not os.path.exists(mark := f".stencil-killed-{step}"):
+            Path(mark).touch()
+            os.kill(worker := os.getppid(), signal.SIGKILL)
+            while os.getppid() == worker:
+                pass
+        Path(str(step)).touch(exist_ok=False)
+
+    for step in range(3):
+        with stencil.Job(cluster=harmed.folder, workers=1) as job:
+            job.launch(add, job.grid((1,), (1,)).field("u"), step)
+        assert Path(str(step)).exists()
+
+
 def test_a_static_program_must_be_declared():
     subprocess.run(
         ["cc", "-static", "-xc", "-", "-oadd"], input=STATIC_PROGRAM.encode(), check=True

@@ -101,8 +101,10 @@ static int exchange(struct iovec *parts, size_t count, struct path *other) {
         TEMP_FAILURE_RETRY(syscall(SYS_sendmsg, connection, &sent, MSG_NOSIGNAL)) < 0)
         error = errno;
     pthread_sigmask(SIG_SETMASK, &before, NULL);
-    if (!error && TEMP_FAILURE_RETRY(syscall(SYS_recvmsg, connection, &received, 0)) < 0)
-        error = errno;
+    if (!error) {
+        long answered = TEMP_FAILURE_RETRY(syscall(SYS_recvmsg, connection, &received, 0));
+        if (answered <= 0) error = answered ? errno : ECONNRESET;
+    }
     syscall(SYS_close, connection);
     return error;
 }
@@ -114,8 +116,8 @@ static bool is_plainly_exempt(const char *path) {
 }
 
 bool note(enum kind kind, int folder, const char **path, struct path *room) {
-    const char *name = *path;
-    if (!observer_address() || !name || !*name || (kind != RUN && is_plainly_exempt(name)))
+    const char *name = *path, *address = observer_address();
+    if (!address || !name || !*name || (kind != RUN && is_plainly_exempt(name)))
         return true;
     int saved = errno;
     struct path here, start, other;
@@ -131,8 +133,9 @@ bool note(enum kind kind, int folder, const char **path, struct path *room) {
     *other.text = 0;
     int error = exchange(parts, 4, &other);
     if (*other.text) *path = strcpy(room->text, other.text);
-    // A program may outlive its observer.
-    bool may_go_on = !error || error == ECONNREFUSED || error == ECONNRESET || error == EPIPE;
+    // A program may outlive its observer, unless the address says otherwise.
+    bool is_lost = error == ECONNREFUSED || error == ECONNRESET || error == EPIPE;
+    bool may_go_on = !error || (is_lost && !strstr(address, "-required"));
     errno = may_go_on ? saved : error;
     return may_go_on;
 }

@@ -48,10 +48,19 @@ pub struct Observer {
 
 impl Observer {
     /// Starts its thread.
-    pub fn start(mut handler: impl Handler) -> io::Result<Self> {
+    pub fn start(handler: impl Handler) -> io::Result<Self> {
+        Self::start_with_suffix(handler, "")
+    }
+
+    /// Like [`Self::start`], but once it has gone, the calls of those that report to it fail.
+    pub fn start_required(handler: impl Handler) -> io::Result<Self> {
+        Self::start_with_suffix(handler, "-required")
+    }
+
+    fn start_with_suffix(mut handler: impl Handler, suffix: &str) -> io::Result<Self> {
         let (functions, mut name) = (Functions::load()?, [0; 16]);
         getrandom(&mut name, GetRandomFlags::empty())?;
-        let address = format!("stencil-paths-{:032x}", u128::from_le_bytes(name));
+        let address = format!("stencil-paths-{:032x}{suffix}", u128::from_le_bytes(name));
         let (family, kind) = (AddressFamily::UNIX, SocketType::SEQPACKET);
         let listener = Arc::new(net::socket_with(family, kind, SocketFlags::CLOEXEC, None)?);
         net::bind(&listener, &net::SocketAddrUnix::new_abstract_name(address.as_bytes())?)?;

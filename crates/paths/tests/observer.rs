@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::mpsc::channel;
 
 use stencil_paths::{Access, Answer, Call, Handler, Observer};
@@ -31,6 +31,21 @@ fn programs_report_each_change_even_with_a_cleared_environment() {
     assert!(
         printed.contains("PWD=") && !printed.contains("PRELOAD") && !printed.contains("STENCIL")
     );
+}
+
+#[test]
+fn a_program_outlives_its_observer_unless_that_is_required() {
+    for is_required in [false, true] {
+        let (folder, handler) = (tempfile::tempdir().unwrap(), |_: &Call| Answer::Proceed);
+        let start = if is_required { Observer::start_required } else { Observer::start };
+        let (observer, mut shell) = (start(handler).unwrap(), Command::new("/bin/sh"));
+        stencil_paths::attach().unwrap();
+        shell.args(["-c", "read line; echo >a"]).current_dir(&folder).stdin(Stdio::piped());
+        let mut program = observer.observe_thread(0, || shell.spawn()).unwrap();
+        drop(observer);
+        program.wait().unwrap();
+        assert_eq!(folder.path().join("a").exists(), !is_required);
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::process::Command;
 use pyo3::prelude::*;
 use stencil_cli::{Shape, TemporaryCluster};
 use stencil_client::protocol::client::JobSpec;
+use stencil_client::protocol::status::{JobState, Outcome};
 use stencil_client::{self as client, Key, job_spec};
 use stencil_model::{Failure, Iteration};
 
@@ -60,6 +61,15 @@ impl Cluster {
 
     fn temporary_folder(&self) -> Option<PathBuf> {
         self.temporary.as_ref().map(|cluster| cluster.folder().into())
+    }
+
+    /// Why the newest job of this name failed, if that was over its files.
+    fn failure_over_files(&self, name: &str) -> PyResult<Option<String>> {
+        let jobs = blocking(|| self.cluster.status())?.jobs.into_iter();
+        Ok(match jobs.filter(|it| it.name == name).max_by_key(|it| it.id).map(|it| it.state) {
+            Some(JobState::Ended(Outcome::Failed(Failure::Files(why)))) => Some(why),
+            _ => None,
+        })
     }
 
     fn id(&self) -> &str {

@@ -59,7 +59,8 @@ struct Uses {
     reads: BTreeMap<String, Read>,
     /// The folders whose next listing is no use of the script's, such as that by an import.
     excused: BTreeSet<String>,
-    has_explained: bool,
+    /// The last path for which compiled code or a program was denied a call.
+    denied: Option<String>,
 }
 
 /// What the process has done to a path.
@@ -80,6 +81,10 @@ struct Read {
 }
 
 impl Uses {
+    fn watches(&self) -> impl Iterator<Item = Arc<FileWatch>> {
+        self.jobs.iter().filter_map(Weak::upgrade)
+    }
+
     fn has_made(&self, path: &str) -> bool {
         self.changes.iter().rev().any(|(it, change)| change.is_made && it == path)
     }
@@ -111,10 +116,11 @@ impl Uses {
     fn is_denied(&self, path: &str, access: FileAccess) -> bool {
         let mut watches =
             self.jobs.iter().filter_map(Weak::upgrade).chain([self.before_job.clone()]);
+        let makes = access != FileAccess::Remove;
         matches!(access, FileAccess::Update | FileAccess::Replace | FileAccess::Remove)
-            && (watches.any(|watch| watch.protects(path))
-                || access != FileAccess::Update && self.may_follow_job(path))
-            && exists(path)
+            && (watches.any(|it| {
+                it.protects(path) && (it.is_settled_by_task(path) && makes || exists(path))
+            }) || access != FileAccess::Update && self.may_follow_job(path) && exists(path))
     }
 
     fn note(&mut self, path: &str, access: FileAccess) {
@@ -157,12 +163,14 @@ impl Uses {
             Access::Replace => FileAccess::Replace,
         };
         if !self.is_denied(path, access) {
+            if call.access == Access::MoveAway {
+                self.watches().for_each(|it| it.note_renaming(path));
+            }
             self.note(path, access);
             return Answer::Proceed;
         }
         // Fortran opens any file to update it, and then tries again only to read.
-        if !self.has_explained {
-            self.has_explained = true;
+        if self.denied.replace(path.into()).is_none() {
             eprintln!("warning: {}", denial(path));
         }
         Answer::Deny(libc::EACCES)
@@ -174,11 +182,18 @@ fn exists(path: &str) -> bool {
 }
 
 fn denial(path: &str) -> String {
+    if !unobserved(|| exists(path)) {
+        return format!(
+            "the script is being run again, so it may not make `{path}`: a task has since removed \
+             or renamed that, and will not do so again. Give each version of a file a name of its \
+             own and let tasks leave it, or make it inside the job, only `if not job.is_catching_up`"
+        );
+    }
     format!(
         "the script is being run again, so it may not remove or overwrite `{path}`: that holds \
          results of its job which a rerun does not write again. Clear results before the first run, \
-         and not in the script; open a log with mode \"a\"; and inside the job, change such a file \
-         only `if not job.is_catching_up`"
+         and not in the script; open a log with mode \"a\"; and inside the job, give each version \
+         of a file a name of its own, or change it only `if not job.is_catching_up`"
     )
 }
 
@@ -304,6 +319,19 @@ impl Files {
             .iter()
             .filter_map(Weak::upgrade)
             .for_each(|it| it.note_compiled_code(is_observed));
+    }
+
+    /// Why compiled code or a program was last denied a call. All that it heard was an error number.
+    fn last_denial(&self) -> Option<String> {
+        self.shared.lock().denied.as_deref().map(denial)
+    }
+
+    fn note_renaming(&self, path: &str) {
+        unobserved(|| self.shared.lock().watches().for_each(|it| it.note_renaming(path)));
+    }
+
+    fn note_creation(&self, path: &str) {
+        unobserved(|| self.shared.lock().watches().for_each(|it| it.note_creation(path)));
     }
 
     fn excuse_listing(&self, folder: String) {

@@ -642,9 +642,10 @@ impl Job {
         was_protected: bool,
         changed: Vec<(String, bool)>,
         unobserved_since_ms: Option<u64>,
+        trail: Option<std::path::PathBuf>,
     ) -> PyResult<()> {
         let watch =
-            self.call(|job| job.watch_files(files::TOOLS, &changed, unobserved_since_ms))?;
+            self.call(|job| job.watch_files(files::TOOLS, &changed, unobserved_since_ms, trail))?;
         files.add_job(&watch, was_protected);
         let (read, made) = files.earlier_uses(unobserved_since_ms);
         self.call(|job| job.check_earlier_uses(&read, made))

@@ -12,7 +12,7 @@ from typing import Any, Literal
 
 Access = Literal["look", "list", "read", "update", "add", "replace", "remove"]
 
-_LOOK, _OPEN = "stencil.look", "stencil.open"
+_LOOK, _OPEN, _CREATE = "stencil.look", "stencil.open", "stencil.create"
 _EVENTS: dict[str, list[tuple[Access | None, int, int | None]]] = {
     "open": [(None, 0, None)],
     "os.listdir": [("list", 0, None)],
@@ -27,6 +27,7 @@ _EVENTS: dict[str, list[tuple[Access | None, int, int | None]]] = {
     "sqlite3.connect": [("update", 0, None)],
     _LOOK: [("look", 0, None)],
     _OPEN: [("update", 0, None)],
+    _CREATE: [],
 }
 """For each path of an event: its access, and which details are the path and its open folder."""
 EVENTS = frozenset(_EVENTS)
@@ -36,9 +37,10 @@ _SILENT = {
     ("os", "lstat"): _LOOK,
     ("os", "access"): _LOOK,
     ("netCDF4._netCDF4", "_tostr"): _OPEN,
+    ("netCDF4._netCDF4", "_set_default_format"): _CREATE,
     ("h5py._hl.files", "make_fid"): _OPEN,
 }
-"""By module and name, the functions whose first argument is a path that no event tells of."""
+"""By module and name, the functions that show a use of a path which no event tells of."""
 _wrapped: dict[tuple[str, str], Callable[..., Any]] = {}
 
 
@@ -51,6 +53,11 @@ def uses(event: str, details: tuple[Any, ...]) -> Iterator[tuple[str, Access]]:
             start = "" if folder < 0 else f"/proc/self/fd/{folder}"
             for each in [access] if access else _opening(details[2]):
                 yield os.path.join(start, os.fsdecode(given)), each
+
+
+def is_creation(event: str, details: tuple[Any, ...]) -> bool:
+    """Whether it shows that a library will make anew the file that it has just named."""
+    return event == _CREATE or (event == _OPEN and details[1:] == ("w",))
 
 
 def _opening(flags: int) -> list[Access]:
@@ -83,6 +90,6 @@ def unwrap_silent_functions() -> None:
 
 
 def _announce(event: str, plain: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
-    if arguments and options.get("dir_fd") is None:
-        sys.audit(event, arguments[0])
+    if (arguments or event == _CREATE) and options.get("dir_fd") is None:
+        sys.audit(event, *arguments[:2])
     return plain(*arguments, **options)

@@ -36,6 +36,7 @@ class Denied(Refused, PermissionError):
 
 class _Thread(threading.local):
     is_paused = False
+    last_path: str | None = None
 
 
 _files = _native.Files()
@@ -68,11 +69,12 @@ def observe() -> None:
     listen()
 
 
-def follow(job: _native.Job, name: str) -> None:
-    """Call it as soon as a job has been opened."""
+def follow(job: _native.Job, name: str, trail: Path | None) -> None:
+    """Call it as soon as a job has been opened, with its trail's folder if it can be rerun."""
     listen()
     since_ms = None if _files.is_observed else int(1000 * _process_began())
-    job.watch_files(_files, name == os.environ.get("STENCIL_JOB"), [*changes().items()], since_ms)
+    was_protected = name == os.environ.get("STENCIL_JOB")
+    job.watch_files(_files, was_protected, [*changes().items()], since_ms, trail)
     _jobs[job] = threading.get_ident()
     file_events.wrap_silent_functions()
     if _has_unheard_code:
@@ -86,6 +88,12 @@ def close(job: _native.Job) -> None:
     _files.forget_losses()
     if not _jobs:
         file_events.unwrap_silent_functions()
+
+
+def explain(error: BaseException) -> None:
+    """Tells of a denied call, which may be why a program or a library has failed."""
+    if not isinstance(error, Error) and (why := _files.last_denial()):
+        error.add_note(f"Before this error, a call was denied: {why}")
 
 
 def review_programs() -> None:
@@ -182,7 +190,9 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
                 details[0]._handle = sys.modules["ctypes"].CDLL(None)._handle
         elif event not in _PROGRAMS:
             for path, access in file_events.uses(event, details):
-                _on_use(path, access, event in ("os.rename", "os.remove"), caller)
+                _on_use(path, access, event, caller)
+            if _thread.last_path and file_events.is_creation(event, details):
+                _files.note_creation(_thread.last_path)
         elif _is_scripts(caller):
             if _children_before is None and not _files.is_observed:
                 _children_before = _children()
@@ -190,14 +200,15 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
                 job.before_program(_files.is_observed)
 
 
-def _on_use(given: str, access: file_events.Access, is_of_link: bool, by: FrameType | None) -> None:
+def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | None) -> None:
+    _thread.last_path = None
     if not _jobs and access in ("look", "list"):
         return
     if not _is_scripts(by):
         if access == "list" and _files.is_observed and (path := _files.resolve(given, True)):
             _files.excuse_listing(path)
         return
-    if not (path := _files.resolve(given, not is_of_link)):
+    if not (path := _files.resolve(given, event not in ("os.rename", "os.remove"))):
         return
     if access not in ("list", "remove") and os.path.isdir(path) and not os.path.islink(path):
         return
@@ -205,7 +216,10 @@ def _on_use(given: str, access: file_events.Access, is_of_link: bool, by: FrameT
         raise Denied(why)
     for job in _driven_here():
         job.before_file_use(path, access)
+    _thread.last_path = path
     if not _files.is_observed:
+        if (event, access) == ("os.rename", "remove"):
+            _files.note_renaming(path)
         _files.note(path, access)
 
 
@@ -246,6 +260,10 @@ def _on_compiled_code(source: object) -> None:
             parts = [(path.name, path.read_bytes()), *shipped.items()]
             if not _native.pack_library(parts, compared, False)[2]:
                 return
+    if not _has_unheard_code:
+        # It may change the files that tasks have written so far, and a rollback would undo that.
+        for job in _driven_here():
+            job.before_program(True)
     _note_unheard_code()
 
 

@@ -162,6 +162,7 @@ impl Job {
 
     pub(super) fn before_op(&mut self) -> Result<()> {
         self.backend()?;
+        self.files.on_op();
         if self.block.is_full() {
             return self.cut("launch");
         }

@@ -206,6 +206,7 @@ impl Job {
         self.issue_block(true)?;
         self.scratch.on_end_of_iteration();
         self.iteration = self.iteration.next();
+        self.files.on_iteration(self.iteration);
         self.state_uses()
     }
 
@@ -242,7 +243,9 @@ impl Job {
             self.review_results(false);
             self.finishing = true;
         }
-        self.backend.as_mut().ok_or(Misuse::Closed)?.wait()
+        self.backend.as_mut().ok_or(Misuse::Closed)?.wait()?;
+        self.files.on_finished();
+        Ok(())
     }
 
     /// Fails the job, unless it has ended, and frees its workers.

@@ -49,6 +49,7 @@ impl Job {
             None => self.import_at_restart_point()?,
         };
         self.has_resumable_loop = true;
+        self.files.on_iteration(self.iteration);
         if self.iteration > iteration {
             self.block.begin_iteration();
             self.scratch.on_end_of_iteration();

@@ -130,6 +130,8 @@ struct Entry {
     effect: Effect,
     /// Whether this task made the copy by which the path would be put back.
     has_made_copy: bool,
+    /// Whether a call would have done more than append, even if it was sure to fail.
+    was_to_be_rewritten: bool,
 }
 
 #[derive(Default)]
@@ -154,9 +156,12 @@ impl Ledger {
                 undo.restore_contents(path)?;
             }
         }
+        let rewrites =
+            matches!(access, Access::Update | Access::Replace | Access::MoveAway | Access::Remove);
         let access = if is_futile(access, path) { Access::Look } else { access };
         originals.iter_mut().for_each(|it| it.note(access, path));
         self.enter(access, path, context)?;
+        self.entries.get_mut(path).into_iter().for_each(|it| it.was_to_be_rewritten |= rewrites);
         match (self.moving.take(), access) {
             (_, Access::MoveAway) if is_folder(path) => self.moving = Some(path.into()),
             (Some(folder), Access::Replace) => self.move_contents(&folder, path, context)?,
@@ -183,7 +188,13 @@ impl Ledger {
         let Context { job, undo } = context;
         let entry = self.entries.entry(path.into()).or_insert_with(|| {
             let original = job.versions.of(path, Access::Look);
-            Entry { original, found: None, effect: Effect::None, has_made_copy: false }
+            Entry {
+                original,
+                found: None,
+                effect: Effect::None,
+                has_made_copy: false,
+                was_to_be_rewritten: false,
+            }
         });
         let reads = matches!(access, Access::List | Access::Read | Access::Run | Access::MoveAway);
         let is_vague = matches!(entry.original, Version::File { .. } | Version::Folder);
@@ -220,7 +231,13 @@ impl Ledger {
     /// Notes that the task has added to a log which was open already.
     pub fn note_addition(&mut self, path: &Path) {
         let (original, effect) = (Version::Absent, Effect::Appended);
-        let new = Entry { original, found: None, effect, has_made_copy: false };
+        let new = Entry {
+            original,
+            found: None,
+            effect,
+            has_made_copy: false,
+            was_to_be_rewritten: false,
+        };
         let entry = self.entries.entry(path.into()).or_insert(new);
         entry.effect = entry.effect.max(effect);
     }
@@ -236,6 +253,15 @@ impl Ledger {
     /// Whether the task has done more to the path than append.
     pub fn has_rewritten(&self, path: &Path) -> bool {
         self.entries.get(path).is_some_and(|it| it.effect >= Effect::Updated)
+    }
+
+    /// A path that the task has rewritten, or tried to, and whose name `message` mentions.
+    pub fn rewritten_in(&self, message: &str) -> Option<&Path> {
+        let is_named = |path: &Path| {
+            path.file_name().is_some_and(|name| message.contains(&*name.to_string_lossy()))
+        };
+        let found = self.entries.iter().find(|(path, it)| it.was_to_be_rewritten && is_named(path));
+        found.map(|(path, _)| &**path)
     }
 
     /// Compares each path with what was there before.

@@ -297,8 +297,18 @@ impl Monitor {
     /// Judges the task, which has had this `outcome`, and returns what it has used.
     fn finish<T>(
         &mut self,
-        outcome: Result<T, KernelError>,
+        mut outcome: Result<T, KernelError>,
     ) -> Result<(T, Vec<Noted>), KernelError> {
+        // A race can make a task fail, and the job then ends before its launch's uses are compared.
+        if let Err(error) = &mut outcome
+            && let Some(path) = self.ledger.rewritten_in(&error.message)
+        {
+            error.message += &format!(
+                "\nThe task was changing `{}`. If other partitions use that file too, put the \
+                 partition in the file's name",
+                path.display()
+            );
+        }
         for (pid, path) in take(&mut self.mapped) {
             if self.ledger.has_rewritten(&path) && is_mapped(pid, &path) {
                 self.held.get_or_insert(path);

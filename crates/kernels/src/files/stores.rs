@@ -22,6 +22,11 @@ pub fn list_copies_in(data_dir: &Path) {
     _ = DATA_DIR.set(data_dir.into());
 }
 
+/// Whether this process is a node's worker.
+pub fn is_on_node() -> bool {
+    DATA_DIR.get().is_some()
+}
+
 /// Deletes the copies of tasks' files that a node has kept for the jobs that have ended.
 pub fn delete_copies(data_dir: &Path, has_ended: impl Fn(u64) -> bool) {
     for (link, store) in listed(data_dir) {

@@ -13,6 +13,7 @@ use stencil_paths::{Answer, Call, Handler, Notice, Observer};
 
 use super::ledger::{JobFiles, Noted};
 use super::monitor::{Monitor, Occasion};
+use super::stores;
 
 struct Shared(Arc<Mutex<Monitor>>);
 
@@ -43,7 +44,9 @@ fn existing() -> Option<Rc<Observation>> {
 
 fn start() -> io::Result<Rc<Observation>> {
     let monitor = Arc::<Mutex<Monitor>>::default();
-    let observer = Observer::start(Shared(monitor.clone()))?;
+    // A host outlives its killed worker by a moment, and no rollback could undo what it did then.
+    let start = if stores::is_on_node() { Observer::start_required } else { Observer::start };
+    let observer = start(Shared(monitor.clone()))?;
     let new = Rc::new(Observation { observer, monitor, pid: std::process::id() });
     _ = OWN.try_with(|own| own.replace(Some(new.clone())));
     Ok(new)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use stencil_model::files::Version;
 
-use super::FileAccess;
+use super::access::FileAccess;
 use crate::{Job, Result};
 
 type VersionOf = fn(&str) -> Option<Version>;

@@ -7,7 +7,7 @@ use stencil_model::DriverUse;
 use stencil_model::files::{FileUse, Version};
 use stencil_protocol::client::{FileNews, KernelFiles, TaskUses, folders_above};
 
-use super::watch::Stamp;
+use super::access::Stamp;
 
 /// Of the files that the driver has written and no task has used, so many are checked after a wait.
 /// A task that finds an older one changed unobserved is refused.
@@ -95,6 +95,11 @@ impl Known {
     /// Whether any task has used a file.
     pub fn has_uses(&self) -> bool {
         self.kernels.values().any(|it| it.reads || it.changes)
+    }
+
+    /// Whether any task has changed a file other than by adding to it.
+    pub fn has_writers(&self) -> bool {
+        self.kernels.values().any(|it| it.writes)
     }
 
     pub fn path(&self, path: &str) -> TaskUses {

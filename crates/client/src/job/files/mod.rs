@@ -5,22 +5,26 @@
 //! to it or that tasks use. Elsewhere it runs ahead, and states what it has used. The controllers
 //! fail the job if that turns out to have been a race, so no wait is needed for safety.
 
+mod access;
 mod inherited;
 mod known;
 mod notes;
+mod trail;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use stencil_model::files::{FileUse, Version};
-use stencil_model::{FileNote, KernelId, Schema, StatementId, folder_of};
+use stencil_model::{FileNote, Iteration, KernelId, Schema, StatementId, folder_of};
 use stencil_protocol::Attempt;
 use stencil_protocol::client::{InputFiles, KernelFiles, Refusal, TaskUses};
 
+pub use self::access::FileAccess;
 use self::known::Known;
+pub use self::watch::FileWatch;
 use self::watch::changes_names;
-pub use self::watch::{FileAccess, FileWatch};
 use crate::session::{Cause, Session};
 use crate::{Error, Job, Launch, Result, Value};
 
@@ -82,6 +86,20 @@ pub(super) struct Files {
     changes_unannounced: bool,
 }
 
+impl Files {
+    pub(super) fn on_op(&self) {
+        self.watch.trail.on_op();
+    }
+
+    pub(super) fn on_iteration(&self, iteration: Iteration) {
+        self.watch.trail.on_iteration(iteration);
+    }
+
+    pub(super) fn on_finished(&self) {
+        self.watch.trail.erase();
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Knowledge {
     until: u64,
@@ -93,16 +111,21 @@ impl Job {
     /// the job is open, with the paths that the process has changed, each with whether it has
     /// destroyed a file there. It may then write earlier contents to its inputs as it catches up.
     /// A process that may have changed others unobserved gives the time at which it began.
+    /// `trail` is a folder that only the drivers of this job use, and all of them.
     pub fn watch_files(
         &mut self,
         tools: FileTools,
         changed: &[(String, bool)],
         unobserved_since_ms: Option<u64>,
+        trail: Option<PathBuf>,
     ) -> Result<Arc<FileWatch>> {
         let (past, watch) = (self.backend()?.past(), self.files.watch.clone());
         self.files.tools = tools;
         self.files.known.unobserved_since_ms = unobserved_since_ms;
         watch.protect(past.results.clone());
+        if let Some(folder) = trail {
+            watch.trail.open(folder, past.logged > StatementId::default(), unobserved_since_ms);
+        }
         let mut lost =
             changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
         if self.is_catching_up() {
@@ -234,6 +257,7 @@ impl Job {
             self.state_uses()?;
             self.check_not_outdated(path, access, false)?;
         }
+        self.check_trail()?;
         // A rollback would have tasks read the path again, or put it back and write it again.
         let (is_read, is_written, _) = uses(&self.files);
         self.save(is_read && changes, is_written)
@@ -245,6 +269,9 @@ impl Job {
             return Ok(());
         }
         self.learn_of_files();
+        if !is_observed && self.files.has_launched {
+            self.check_observed("starts a program")?;
+        }
         if self.files.known.has_uses() && !self.block.is_in_loop() {
             // With no task left to run, a job that lacks machines must not hold the script up.
             if self.files.may_be_running || !self.files.has_launched || self.is_catching_up() {

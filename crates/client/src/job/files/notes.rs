@@ -3,7 +3,7 @@
 use stencil_model::{DriverUse, FileNote, Statement};
 use stencil_protocol::client::TaskUses;
 
-use super::watch::{FileAccess, Stamp};
+use super::access::{FileAccess, Stamp};
 use super::{Files, REMEMBERED_MAX};
 use crate::session::Cause;
 use crate::{Job, Result};
@@ -26,6 +26,7 @@ impl Job {
         }
         self.cut_if_free(Cause::Unasked)?;
         if self.files.watch.take_unobserved_code() {
+            self.check_observed("has compiled code, or a running program, that can open files")?;
             self.note(FileNote::Unobserved {
                 known: self.files.before_uses.until,
                 is_lasting: true,
@@ -86,6 +87,7 @@ impl Job {
                 }
             }
         }
+        self.check_trail()?;
         read_result.map_or(Ok(()), |path| self.check_no_replay(&path))?;
         self.save_after_change(has_changed_input)
     }
@@ -94,8 +96,42 @@ impl Job {
     /// had not made itself, and with those that it has made.
     pub fn check_earlier_uses(&mut self, read: &[String], made: Vec<String>) -> Result<()> {
         read.iter().try_for_each(|path| self.check_not_outdated(path, FileAccess::Read, true))?;
+        let trail = &self.files.watch.trail;
+        read.iter().for_each(|path| trail.before_use(path, FileAccess::Read));
+        made.iter().for_each(|path| trail.on_creation(path));
         self.files.rewritten.extend(made);
-        Ok(())
+        self.check_trail()
+    }
+
+    /// Refuses a driver that has found a file as an earlier one left it, and not as that found it.
+    pub(super) fn check_trail(&mut self) -> Result<()> {
+        // A task of this driver's may have written it again, as after a retry.
+        let end = self.backend()?.past().end.record;
+        let is_inherited = |path: &String| self.files.known.path(path).changed < Some(end);
+        let Some(path) = self.files.watch.trail.take_conflict().filter(is_inherited) else {
+            return Ok(());
+        };
+        self.refuse(format!(
+            "the script is being run again, and uses `{path}`, which its earlier run read or opened \
+             to update, and which has changed since. Give each version of a file a name of its own, \
+             or have the script make it anew, as by copying an original. The mended script can \
+             continue the job"
+        ))
+    }
+
+    /// Refuses to repeat steps with code that may use the files of later tasks unobserved.
+    pub(super) fn check_observed(&mut self, what: &str) -> Result<()> {
+        if self.files.known.unobserved_since_ms.is_none()
+            || !self.files.known.has_writers()
+            || self.session().is_none_or(|it| it.repeated_until().is_none())
+        {
+            return Ok(());
+        }
+        self.refuse(format!(
+            "the script is being run again, and {what}. Under plain `python`, Stencil cannot see \
+             whether that uses files which later tasks have written. Start the script with \
+             `stencil run`, and the job's name as `--name`, to continue the job"
+        ))
     }
 
     /// Refuses a driver that is run again, if it would find a later version than its predecessor did.

@@ -2,68 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
-use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use stencil_model::files::Version;
 use stencil_model::{DriverUse, folder_of};
 use stencil_protocol::client::{ResultKind, Results, folders_above};
 
+use super::access::{FileAccess, Stamp};
 use super::inherited::Inherited;
-
-/// File systems keep times to no better than this, so a file that is younger may change unseen.
-const TIME_STEP_S: i64 = 2;
-
-/// How the driver's process is about to use a path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum FileAccess {
-    /// It asks whether a file exists or how large it is, or lists a folder.
-    Look,
-    /// It opens a file to read it.
-    Read,
-    /// It opens a file in such a way that it may read or change it.
-    Update,
-    /// It adds to a file, or changes the names in a folder.
-    Add,
-    /// It makes, empties or replaces a file.
-    Replace,
-    /// It removes a file or a folder, or gives it another name.
-    Remove,
-}
-
-/// What any change to a file changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Stamp(Option<(u64, u64, i64, i64)>);
-
-impl Stamp {
-    pub fn of(path: &str) -> Self {
-        Self(
-            std::fs::metadata(path)
-                .ok()
-                .map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec())),
-        )
-    }
-
-    /// The length of the file at `path`, if it has changed after so many milliseconds since 1970.
-    pub fn len_if_changed_after(path: &str, time_ms: u64) -> Option<u64> {
-        let status = std::fs::symlink_metadata(path).ok().filter(|it| it.is_file())?;
-        let changed_ms = status.ctime() * 1000 + status.ctime_nsec() / 1_000_000;
-        (changed_ms > time_ms as i64).then_some(status.len())
-    }
-
-    /// Whether it is of the same file as `earlier`, and longer.
-    pub fn has_grown_from(self, earlier: Self) -> bool {
-        self.0.zip(earlier.0).is_some_and(|(now, then)| now.0 == then.0 && now.1 > then.1)
-    }
-
-    /// Whether a further change could leave it as it is.
-    pub fn is_recent(self) -> bool {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64;
-        self.0.is_some_and(|(_, _, seconds, _)| (now - seconds).abs() <= TIME_STEP_S)
-    }
-}
+use super::trail::Trail;
 
 /// The uses that a job has yet to take, and the files that it protects.
 #[derive(Debug, Default)]
@@ -79,6 +27,7 @@ pub struct FileWatch {
     has_compiled_code: AtomicBool,
     has_new_unobserved_code: AtomicBool,
     pub(super) inherited: Inherited,
+    pub(super) trail: Trail,
 }
 
 impl FileWatch {
@@ -88,6 +37,7 @@ impl FileWatch {
             return;
         }
         self.inherited.before_use(path, access);
+        self.trail.before_use(path, access);
         let stamp = if access == FileAccess::Update { Stamp::of(path) } else { Stamp::default() };
         let folder = changes_names(path, access).then(|| (folder_of(path).into(), FileAccess::Add));
         let (mut uses, lasting) = (self.uses.lock(), self.lasting.lock());
@@ -100,6 +50,16 @@ impl FileWatch {
                 uses.entry(used).or_insert(stamp);
             }
         }
+    }
+
+    /// Notes that a file is about to be renamed, which carries its contents on as a read does.
+    pub fn note_renaming(&self, path: &str) {
+        self.trail.before_use(path, FileAccess::Read);
+    }
+
+    /// Notes that a library is about to make a file anew, although it opens that as if to update it.
+    pub fn note_creation(&self, path: &str) {
+        self.trail.on_creation(path);
     }
 
     /// Notes that a file is about to be replaced in which the process has read this version.
@@ -167,6 +127,11 @@ impl FileWatch {
         results.get(path).into_iter().chain(below).any(is_result)
             || is_below(ResultKind::Tree)
             || is_below(ResultKind::Forgotten) && !results.contains_key(path)
+    }
+
+    /// Whether it is a result of a task that `path` exists, or that it does not.
+    pub fn is_settled_by_task(&self, path: &str) -> bool {
+        self.results.lock().get(path) == Some(&ResultKind::OfTask)
     }
 
     pub(super) fn on_skipped(&self) {
