@@ -103,18 +103,23 @@ An entry describes the code as it was then, so it may name files that have since
 These replace much of what the entries above say about capture, machines and files.
 
 - [packages.md](packages.md): installed packages are compared with a fresh import, sent, and compared again.
+- [habits-of-packages.md](habits-of-packages.md): what real packages did to that comparison: objects as keys, kept hashes and cached results.
 - [exact-copies.md](exact-copies.md): copies keep their identity, and reading what was not sent fails the task.
 - [captured-data-in-reruns.md](captured-data-in-reruns.md): a rerun compares all captured data and cached results.
 - [one-table-of-settings.md](one-table-of-settings.md): all settings travel, and all count in a rerun.
 - [machine-identity.md](machine-identity.md): machines are admitted by what they are and what they load.
 - [job-environment.md](job-environment.md): a job keeps its first driver's variables, and only digests of its secrets.
 - [blocks-change-only-temporaries.md](blocks-change-only-temporaries.md): what a loop on the workers may change, and the `for` form that runs twice.
+- [tables-of-blocks-under-guards.md](tables-of-blocks-under-guards.md): a block describes again only the objects that have changed.
 - [terms-on-square-tiles.md](terms-on-square-tiles.md): a second run on a shorter tile finds transposed terms.
 - [state-sharing.md](state-sharing.md): a `State` may share what had a path as its loop began.
+- [breaking-states-and-settings.md](breaking-states-and-settings.md): what pickle did not restore, and the settings that stayed behind.
 - [preloaded-library.md](preloaded-library.md): a preloaded library notes the paths that tasks use.
 - [files-of-tasks.md](files-of-tasks.md): a task closes its files, and shares none that it writes.
 - [undoing-files.md](undoing-files.md): a replay starts from the files of its checkpoint.
 - [ledger-of-files.md](ledger-of-files.md): the controllers compare the driver's uses of files with those of tasks.
+- [reruns-and-the-drivers-files.md](reruns-and-the-drivers-files.md): a rerun puts back only the files that it has itself reset.
+- [breaking-files.md](breaking-files.md): how a rollback could damage a file, and what 5,000 generated programs found.
 
 ## Operating
 
