@@ -69,7 +69,7 @@ One run took 17 minutes on an overloaded host. It preceded the rule for a rename
   missing wait. The library noted every path that `strace` saw in all 5,000.
 - Of 250 careless programs, 161 matched, 73 were refused and then mended, and **16 failed**.
 - Ten were silently wrong. Nine had a killed driver: seeds 760, 1060, 1300, 2020, 2200, 2260, 2560,
-  3460 and 4900. Only the first three were examined. The tenth is 1920. None is mended.
+  3460 and 4900. Only the first three were examined. The tenth is 1920. [All were mended later](trail-of-the-driver.md).
 - Six failed loudly, with no remedy that the test knows. In 2740, 3200, 3480 and 3920 NetCDF raised
   an error, probably since tiles wrote one file at once. In 2500 a rerun was denied an overwrite.
   Seed 4060 was not examined.

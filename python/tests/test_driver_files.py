@@ -446,12 +446,17 @@ def test_a_rerun_may_make_old_files_anew_and_update_once_caught_up(drive, tmp_pa
     script = """
     import h5py, netCDF4
 
+    if not os.path.exists("series.nc"):
+        with netCDF4.Dataset("series.nc", "w") as file:
+            file.createVariable("x", "i4", [file.createDimension("time").name])
     u = begin()
     for step in job.steps(5):
         if not job.is_catching_up:
             np.savetxt("count", [np.loadtxt("count") + 1], "%d")
         with netCDF4.Dataset("a.nc", "w") as one, h5py.File("b.nc", "w") as other:
             one.step = other["step"] = step
+        with netCDF4.Dataset("series.nc", "a") as file:
+            file["x"][step] = step
         job.launch(lambda u: None, u)
         if step == 3:
             die()

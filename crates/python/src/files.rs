@@ -59,6 +59,8 @@ struct Uses {
     reads: BTreeMap<String, Read>,
     /// The folders whose next listing is no use of the script's, such as that by an import.
     excused: BTreeSet<String>,
+    /// The file that a library is about to make anew. NetCDF first reads the old one's format.
+    creating: Option<String>,
     /// The last path for which compiled code or a program was denied a call.
     denied: Option<String>,
 }
@@ -162,6 +164,10 @@ impl Uses {
             Access::Append | Access::MakeFolder => FileAccess::Add,
             Access::Replace => FileAccess::Replace,
         };
+        let created = self.creating.take_if(|it| it == path && access > FileAccess::Look);
+        if created.is_some() && access == FileAccess::Read {
+            return Answer::Proceed;
+        }
         if !self.is_denied(path, access) {
             if call.access == Access::MoveAway {
                 self.watches().for_each(|it| it.note_renaming(path));
@@ -331,6 +337,7 @@ impl Files {
     }
 
     fn note_creation(&self, path: &str) {
+        self.shared.lock().creating = Some(path.into());
         unobserved(|| self.shared.lock().watches().for_each(|it| it.note_creation(path)));
     }
 

@@ -31,6 +31,8 @@ struct Mark {
     digest: u64,
     /// Whether a driver of the job had made it.
     is_made: bool,
+    /// Whether the last change was made in place.
+    is_update: bool,
 }
 
 /// What this driver has done with one file.
@@ -120,7 +122,7 @@ impl OpenTrail {
                     .is_some_and(|it| Stamp::len_if_changed_after(path, it).is_some());
             // A library may well write the same records again to a file that a driver has made.
             let is_compared = |it: &Mark| match it.is_made {
-                true => access == FileAccess::Read && is_there,
+                true => access == FileAccess::Read && is_there && !it.is_update,
                 false => reads || access == FileAccess::Look && !is_there,
             };
             if let Some(mark) = mark.filter(|it| !is_remade && is_compared(it) && now <= it.until)
@@ -137,7 +139,7 @@ impl OpenTrail {
         let changes = access == FileAccess::Update || used.is_read && access >= FileAccess::Replace;
         if changes
             && used.marked_at.replace(now) != Some(now)
-            && let Err(error) = self.mark(path, used.is_made, now)
+            && let Err(error) = self.mark(path, used.is_made, access == FileAccess::Update, now)
             && !std::mem::replace(&mut self.has_warned, true)
         {
             let folder = self.folder.display();
@@ -158,19 +160,20 @@ impl OpenTrail {
 
     fn load(&self, path: &str) -> Option<Mark> {
         let bytes = fs::read(self.file_for(path)).ok()?;
-        let words: [[u8; 8]; 4] = bytes.as_chunks().0.try_into().ok()?;
-        let [since, until, digest, is_made] = words.map(u64::from_le_bytes);
-        Some(Mark { since, until, digest, is_made: is_made != 0 })
+        let words: [[u8; 8]; 5] = bytes.as_chunks().0.try_into().ok()?;
+        let [since, until, digest, is_made, is_update] = words.map(u64::from_le_bytes);
+        Some(Mark { since, until, digest, is_made: is_made != 0, is_update: is_update != 0 })
     }
 
-    fn mark(&self, path: &str, is_made: bool, now: u64) -> io::Result<()> {
+    fn mark(&self, path: &str, is_made: bool, is_update: bool, now: u64) -> io::Result<()> {
         let Some(digest) = digest(path) else { return Ok(()) };
         let since = match self.load(path) {
             Some(last) if last.digest == digest => last.since,
             Some(last) => last.until + 1,
             None => 0,
         };
-        let words = [since.min(now), now, digest, is_made.into()].map(u64::to_le_bytes);
+        let words =
+            [since.min(now), now, digest, is_made.into(), is_update.into()].map(u64::to_le_bytes);
         fs::create_dir_all(&self.folder)?;
         // A driver that died between emptying it and writing it would leave no mark.
         let mut file =
