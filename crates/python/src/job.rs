@@ -660,6 +660,10 @@ impl Job {
         self.call_if_free(|job| job.before_file_use(path, access))
     }
 
+    fn before_compiled_code(&self) -> PyResult<()> {
+        self.call_if_free(client::Job::before_compiled_code)
+    }
+
     fn before_program(&self, is_observed: bool) -> PyResult<()> {
         self.call_if_free(|job| job.before_program(is_observed))
     }

@@ -261,9 +261,8 @@ def _on_compiled_code(source: object) -> None:
             if not _native.pack_library(parts, compared, False)[2]:
                 return
     if not _has_unheard_code:
-        # It may change the files that tasks have written so far, and a rollback would undo that.
         for job in _driven_here():
-            job.before_program(True)
+            job.before_compiled_code()
     _note_unheard_code()
 
 

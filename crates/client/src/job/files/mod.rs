@@ -286,6 +286,14 @@ impl Job {
         Ok(())
     }
 
+    /// Call it before the script first loads compiled code that can open files. That may change what
+    /// tasks have written so far, and a rollback would undo the change.
+    pub fn before_compiled_code(&mut self) -> Result<()> {
+        self.learn_of_files();
+        let is_due = self.backend().is_ok() && self.files.known.has_writers();
+        self.save(false, is_due)
+    }
+
     /// Notes that this driver is about to write an output in the folder at this absolute path.
     pub fn note_output(&mut self, folder: String) {
         self.files.watch.add_output(folder.clone());
