@@ -164,8 +164,8 @@ impl Uses {
             Access::Append | Access::MakeFolder => FileAccess::Add,
             Access::Replace => FileAccess::Replace,
         };
-        let created = self.creating.take_if(|it| it == path && access > FileAccess::Look);
-        if created.is_some() && access == FileAccess::Read {
+        self.creating.take_if(|it| it == path && access > FileAccess::Read);
+        if self.creating.as_deref() == Some(path) && access == FileAccess::Read {
             return Answer::Proceed;
         }
         if !self.is_denied(path, access) {
