@@ -34,6 +34,7 @@ A submitted script's folder lies on its node, so its marks do not follow it to a
 ## What failed
 
 - **Leaving files of tasks to the older comparison** missed 2200, whose read came after the record's end.
+- **Waiting for tasks as compiled code is loaded** hung a test whose task waited for that code. Loading now only saves, and only after known writers.
 - **Seed 3460 looked like an unheard change.** But its tiles had the new number too, which pointed to a new job.
 - **NetCDF reads a file's format before it updates or even replaces it.** That refused records written by their index, which the documents advise. Updates of a file that
   a driver has made are therefore not compared, and adding a record twice remains a known issue. The older rule had refused mode `"w"` for the same reason.
