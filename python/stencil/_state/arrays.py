@@ -38,6 +38,12 @@ class Arrays:
         """
         if array is np.ma.masked:
             return NotImplemented
+        reduced = self._reduce(array, find)
+        if reduced is NotImplemented and not array.flags.writeable:
+            return locked, (_items(array),)
+        return reduced
+
+    def _reduce(self, array: Any, find: Callable[[Any], tuple[str, Any] | None]) -> Any:
         has_attributes = namespace(array) and not isinstance(array, np.memmap)
         if has_attributes and type(array).__reduce__ in _OF_NUMPY:
             # NumPy would copy the items, a mask and a fill value, and drop other attributes.
@@ -109,6 +115,12 @@ def checked(name: str, array: Any, layout: tuple[Any, ...]) -> Any:
     """`array`, unless it lies otherwise in memory than the saved one did."""
     if _layout(array) != layout:
         raise ties.is_missing(name)
+    return array
+
+
+def locked(array: Any) -> Any:
+    """Makes `array` read-only, and returns it."""
+    array.setflags(write=False)
     return array
 
 

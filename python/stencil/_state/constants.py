@@ -27,7 +27,7 @@ class Constants:
         def describe_any(it: Any) -> Description:
             return Description(None) if type(it) in ATOMS else describe(it)
 
-        self._table = Table({**variables, **_OF_LIBRARIES}, describe_any, _has_identity)
+        self._table = Table({**variables, **_OF_LIBRARIES}, describe_any, has_identity)
         self.reached = self._table.numbers.keys()
         """The ids of all that the variables reached, constant or not."""
         # A reference from here would look like another holder of a part of the state.
@@ -47,7 +47,8 @@ class Constants:
         return next((it for it in found if type(it) is type(saved) and are_equal(it, saved)), saved)
 
 
-def _has_identity(atom: Any) -> bool:
+def has_identity(atom: Any) -> bool:
+    """Whether an equal one can be another object."""
     return atom is not None and not (isinstance(atom, int) and -5 <= atom <= 256)
 
 

@@ -72,7 +72,9 @@ class Declared:
             for path, it in self.in_place.items()
         }
         seeds = {path: it.state for path in self.in_place if (it := _seeds(self.in_place[path]))}
-        return {"contents": contents, "attributes": beside, "seeds": seeds}
+        arrays = (it for it in self.in_place.items() if isinstance(it[1], np.ndarray))
+        locked = [path for path, it in arrays if not it.flags.writeable]
+        return {"contents": contents, "attributes": beside, "seeds": seeds, "locked": locked}
 
     def restore(self, saved: dict[str, Any]) -> None:
         """Gives the objects what a restart point has saved of them."""
@@ -83,6 +85,8 @@ class Declared:
                 _refill(path, seeds, state)
         for path in saved.get("attributes", {}).keys() & self.restorable.keys():
             _set_attributes(self.restorable[path], *saved["attributes"][path])
+        for path in filter(self.restorable.__contains__, saved.get("locked", ())):
+            self.restorable[path].setflags(write=False)
 
     def _attributes(self, path: str) -> tuple[dict[str, Any], list[str]]:
         """Those to assign, and those to delete. The set-up makes the job and its grids again."""

@@ -17,9 +17,9 @@ from stencil._capture.table import Table, show
 from stencil._driver.core import JobCore
 from stencil._shipping import subclasses
 from stencil._shipping.reach import Call
-from stencil._state import legacy, saved_code
+from stencil._state import iterators, legacy, saved_code
 from stencil._state.arrays import Arrays
-from stencil._state.constants import Constants
+from stencil._state.constants import Constants, has_identity
 from stencil._state.declared import Declared
 from stencil._state.describing import is_scratch, is_sealed, may_change
 from stencil._state.ties import Pathless
@@ -34,7 +34,10 @@ _CONSTANT = 0
 
 
 class Pickler(pickle.Pickler):
-    """`table` has the script's objects, and `cached` the ids of those that only caches hold."""
+    """`table` has the script's objects, and `cached` the ids of those that only caches hold.
+
+    `repeated` has the ids of what the state holds more than once.
+    """
 
     def __init__(
         self,
@@ -43,12 +46,13 @@ class Pickler(pickle.Pickler):
         constants: Constants,
         table: Table,
         cached: dict[int, str],
+        repeated: set[int],
     ) -> None:
         self.file = io.BytesIO()
         super().__init__(self.file, PROTOCOL)
         self._code, self._table, self._cached = code, table, cached
         self._paths = {id(it): path for path, it in declared.in_place.items()}
-        self._parts, self._constants = declared.parts(), constants
+        self._parts, self._constants, self._repeated = declared.parts(), constants, repeated
         self._named: dict[int, tuple[Any, ...]] = {}
         """By id, the reference to each constant that it has met."""
         self._naming = False
@@ -59,6 +63,7 @@ class Pickler(pickle.Pickler):
             for path, it in held
         }
         self.arrays = Arrays()
+        self.iterators = iterators.Iterators(self._paths)
         self.scalars: list[Any] = []
         self.tied: set[int] = set()
         """The rows of the script's objects that it has referred to."""
@@ -74,6 +79,10 @@ class Pickler(pickle.Pickler):
         elif path := self._constants.path(thing):
             self._naming = True
             return self._named.setdefault(id(thing), (_CONSTANT, thing, path))
+        elif id(thing) in self._repeated and type(thing) in (int, float) and has_identity(thing):
+            # Pickle keeps the identity of all else, and so of this reference.
+            self._naming = True
+            return self._named.setdefault(id(thing), (_CONSTANT, thing))
         if type(thing) in ATOMS or type(thing) is tuple:
             return None
         if id(thing) in self._paths:
@@ -104,9 +113,16 @@ class Pickler(pickle.Pickler):
             return self.arrays.reduce(thing, self._in_memory_of)
         if isinstance(thing, np.void) and isinstance(thing.base, np.ndarray):
             return self.arrays.reduce_record(thing)
+        if iterators.is_built_in(thing):
+            return self.iterators.reduce(thing, PROTOCOL)
         if (is_sealed(thing) and not isinstance(thing, type)) or _is_copied_on_write(thing):
             return pickle.loads, (pickle.dumps(thing, PROTOCOL),)
         return _users_object(thing) if is_users_class(type(thing)) else NotImplemented
+
+    def is_reachable(self, thing: Any) -> bool:
+        """Whether a new driver will have it, from its script or from what has been pickled."""
+        known = self._paths, self._parts, self._table.numbers, self._cached, self.copied
+        return any(id(thing) in it for it in known)
 
     def _row(self, thing: Any) -> int | None:
         row = self._table.numbers.get(id(thing))
@@ -175,7 +191,7 @@ class Unpickler(pickle.Unpickler):
         kind, key, *more = reference
         native = self._job._native
         if kind == _CONSTANT:
-            return self._constants.own(key, *more)
+            return self._constants.own(key, *more) if more else key
         match kind:
             case "attribute":
                 return getattr(key, more[0])

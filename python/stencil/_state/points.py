@@ -10,7 +10,7 @@ import numpy as np
 
 from stencil._capture.table import Table, show
 from stencil._driver.core import JobCore
-from stencil._state import edits, legacy, order, references, saved_code, ties
+from stencil._state import edits, iterators, legacy, order, references, saved_code, ties
 from stencil._state.carried import Surroundings
 from stencil._state.constants import Constants
 from stencil._state.declared import Declared
@@ -119,6 +119,7 @@ class Codec:
         for change in edits.changes(saved.get("inputs", {}), self._inputs, saved["step"]):
             print(change, file=sys.stderr)
         self._declared.restore(saved)
+        iterators.reposition(saved.get("positions", ()))
         vars(self._state).update(saved["variables"])
         self._check_new_names(saved.get("shared", self._shared))
         self._restore_loose(saved.get("loose", {}))
@@ -149,12 +150,15 @@ class Codec:
             "loose": self._save_loose(),
             "generators": None if generators == self._generators else generators,
         }
-        pickler = Pickler(self._declared, self._code, self._constants, table, self._around.cached())
+        cached, repeated = self._around.cached(), references.repeated(self._state)
+        pickler = Pickler(self._declared, self._code, self._constants, table, cached, repeated)
+        last = {"positions": pickler.iterators.positions}
         try:
-            pickler.dump({"variables": {**vars(self._state)}} | self._declared.save())
+            pickler.dump({"variables": {**vars(self._state)}} | self._declared.save() | last)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
         pickler.arrays.check_lenders(pickler.copied.values())
+        pickler.iterators.check(pickler.is_reachable)
         edges = ties.edges_to(pickler.tied, table) if pickler.tied else []
         # An item at a position may have changed places with another, so all of it is compared.
         rows = pickler.tied | {row for _, step, row in edges if ties.is_position(step)}
@@ -169,7 +173,8 @@ class Codec:
         saved |= {"names": order.names(table, sizes), "labels": order.names(self._labels, sizes)}
         saved["ties"] = edges, shared
         point = _packed(saved | more, pickler.file.getvalue()), pickler.scalars
-        return point, [*(pickler.copied | pickler.arrays.owners).values()]
+        copied = pickler.copied | pickler.arrays.owners
+        return point, [*copied.values(), *pickler.iterators.detached]
 
     def _held_elsewhere(self, suspects: list[Any]) -> list[Any]:
         """Temporaries, scratch and what Stencil keeps of kernels may hold them."""

@@ -43,6 +43,11 @@ def held_elsewhere(
     return [it for it in suspects if id(it) in reached]
 
 
+def repeated(owner: Any) -> set[int]:
+    """The ids of all that `owner` reaches by more than one reference."""
+    return {key for key, count in _walk([owner])[1].items() if count > 1}
+
+
 def _walk(pending: list[Any]) -> tuple[dict[int, Any], Counter[int]]:
     """By id, all that can be reached, and how many references each has from among those."""
     known, counts = dict[int, Any](), Counter[int]()
