@@ -114,6 +114,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [terms-on-square-tiles.md](terms-on-square-tiles.md): a second run on a shorter tile finds transposed terms.
 - [state-sharing.md](state-sharing.md): a `State` may share what had a path as its loop began.
 - [breaking-states-and-settings.md](breaking-states-and-settings.md): what pickle did not restore, and the settings that stayed behind.
+- [exact-states.md](exact-states.md): numbers keep their identity, and whatever depends on a restored object is settled after it.
 - [preloaded-library.md](preloaded-library.md): a preloaded library notes the paths that tasks use.
 - [files-of-tasks.md](files-of-tasks.md): a task closes its files, and shares none that it writes.
 - [undoing-files.md](undoing-files.md): a replay starts from the files of its checkpoint.

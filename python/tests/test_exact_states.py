@@ -6,6 +6,17 @@ from test_sharing import STEPS, STOP, runner, script  # noqa: F401
 
 import stencil
 
+NODES = """class Node:
+    number = 0
+    def __hash__(self): return self.number
+    def __eq__(self, other): return self.number == other.number
+def linked(kind):
+    nodes = Node(), Node()
+    nodes[0].number, nodes[1].number = 1, 2
+    for node in nodes:
+        node.near = kind(nodes)
+    return nodes[0]
+"""
 # The script's data, what the loop puts in the state, a later write, and what must then be 7.
 FORMS = {
     "nan": ("0", "[float('nan')] * 2", "pass", "held[0] in state.held[1:] and 7"),
@@ -71,6 +82,22 @@ FORMS = {
         "held[1].__next__()",
     ),
     "dictionary of its own": ("0", "iter({'a': 7}.values())", "pass", "held.__next__()"),
+    **{
+        f"cycle through {kind}": ("0", f"linked({kind})", "pass", "held in state.held.near and 7")
+        for kind in ("set", "dict.fromkeys", "collections.Counter")
+    },
+    "declared key": (
+        "state.node = Node()",
+        "0; data.number = 5; state.held = {(data, 1): 7}",
+        "pass",
+        "held.get((data, 1), 0)",
+    ),
+    "declared member": (
+        "state.seen = set(); state.node = Node()",
+        "0; state.node.number = 5; data.add(state.node)",
+        "pass",
+        "node in data and 7",
+    ),
 }
 # The script's data, and an iterator that could not follow a change to that.
 DETACHED = {
@@ -86,7 +113,7 @@ DETACHED = {
 
 @pytest.mark.parametrize("form", FORMS)
 def test_a_rerun_skips_steps_and_has_the_same_state(runner: Runner, form: str) -> None:  # noqa: F811
-    runner.drive(text := script(*FORMS[form]), STOP, stops=True)
+    runner.drive(text := NODES + script(*FORMS[form]), STOP, stops=True)
     assert runner.plain(text, STEPS)[0] == 7
     assert runner.drive(text, STEPS) == (7, STOP)
 
@@ -98,3 +125,10 @@ def test_an_iterator_that_would_be_detached_must_be_copied(runner: Runner, form:
         runner.drive(script(data, held, *rest).replace("=None", "=-1"), STEPS)
     runner.drive(text := script(data, f"copy.deepcopy({held})", *rest), STOP, stops=True)
     assert runner.drive(text, STEPS) == (7, -1)
+
+
+def test_a_frozen_set_that_cannot_be_hashed_again_is_an_error(runner: Runner) -> None:  # noqa: F811
+    text = NODES + script("0", "linked(frozenset)", "pass", "held in state.held.near")
+    runner.drive(text, STOP, stops=True)
+    with pytest.raises(stencil.BadInput, match="with a set in its place"):
+        runner.drive(text, STEPS)

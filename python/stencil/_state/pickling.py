@@ -17,7 +17,7 @@ from stencil._capture.table import Table, show
 from stencil._driver.core import JobCore
 from stencil._shipping import subclasses
 from stencil._shipping.reach import Call
-from stencil._state import iterators, legacy, saved_code
+from stencil._state import iterators, keys, legacy, saved_code
 from stencil._state.arrays import Arrays
 from stencil._state.constants import Constants, has_identity
 from stencil._state.declared import Declared
@@ -64,6 +64,11 @@ class Pickler(pickle.Pickler):
         }
         self.arrays = Arrays()
         self.iterators = iterators.Iterators(self._paths)
+        self.keyed: list[tuple[Any, list[Any]]] = []
+        """The arguments for each call of `keys.rehash`. Pickle it after the state."""
+        self._examined: dict[int, Any] = {}
+        for it in declared.in_place.values():
+            self._examine_keys(it)
         self.scalars: list[Any] = []
         self.tied: set[int] = set()
         """The rows of the script's objects that it has referred to."""
@@ -96,6 +101,8 @@ class Pickler(pickle.Pickler):
             return "value", len(self.scalars) - 1
         if isinstance(thing, Field):
             return "field", thing.name
+        if isinstance(thing, dict | set | frozenset) and id(thing) not in self._table.numbers:
+            self._examine_keys(thing)
         if not (may_change(thing) or type(thing) is MethodType):
             return self._code.reference(thing)
         if row := self._row(thing):
@@ -123,6 +130,11 @@ class Pickler(pickle.Pickler):
         """Whether a new driver will have it, from its script or from what has been pickled."""
         known = self._paths, self._parts, self._table.numbers, self._cached, self.copied
         return any(id(thing) in it for it in known)
+
+    def _examine_keys(self, thing: Any) -> None:
+        if id(thing) not in self._examined and (entries := keys.entries_at_risk(thing)):
+            self.keyed.append((thing, entries))
+        self._examined[id(thing)] = thing
 
     def _row(self, thing: Any) -> int | None:
         row = self._table.numbers.get(id(thing))

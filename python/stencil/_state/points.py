@@ -10,7 +10,7 @@ import numpy as np
 
 from stencil._capture.table import Table, show
 from stencil._driver.core import JobCore
-from stencil._state import edits, iterators, legacy, order, references, saved_code, ties
+from stencil._state import edits, iterators, keys, legacy, order, references, saved_code, ties
 from stencil._state.carried import Surroundings
 from stencil._state.constants import Constants
 from stencil._state.declared import Declared
@@ -119,6 +119,8 @@ class Codec:
         for change in edits.changes(saved.get("inputs", {}), self._inputs, saved["step"]):
             print(change, file=sys.stderr)
         self._declared.restore(saved)
+        for container, entries in saved.get("keyed", ()):
+            keys.rehash(container, entries)
         iterators.reposition(saved.get("positions", ()))
         vars(self._state).update(saved["variables"])
         self._check_new_names(saved.get("shared", self._shared))
@@ -152,7 +154,7 @@ class Codec:
         }
         cached, repeated = self._around.cached(), references.repeated(self._state)
         pickler = Pickler(self._declared, self._code, self._constants, table, cached, repeated)
-        last = {"positions": pickler.iterators.positions}
+        last = {"keyed": pickler.keyed, "positions": pickler.iterators.positions}
         try:
             pickler.dump({"variables": {**vars(self._state)}} | self._declared.save() | last)
         except (pickle.PicklingError, TypeError, AttributeError) as error:
