@@ -9,15 +9,12 @@ share = $(shell echo $$(($$(nproc) / $(1) > 2 ? $$(nproc) / $(1) : 2)))
 pytest = -m pytest -q --durations 5 --dist worksteal --numprocesses $(call share,$(1))
 # Work that reads no clock gives way to the tests that do.
 IDLE := nice -n 19
-# These have limits of a second or so, which the Python tests' load would break.
-TIMED_SUITES := test-rust test-python-faults test-dashboard test-wheel test-planted lint lint-python $(MORE_TIMED_SUITES)
-BUSY_SUITES := test-python $(MORE_BUSY_SUITES)
-side_by_side = $(MAKE) --no-print-directory --jobs $(call share,2) --output-sync=recurse --keep-going \
-	$(1:%=timed-%) BUILT="$(BUILDS)"
-BUILDS := system-tools debug-build python
+# Each group runs side by side, and fills the machine. More load would break the tests' time limits.
+GROUPS := "test-python lint-python" "test-rust" "test-planted test-python-faults test-dashboard test-wheel" $(MORE_GROUPS)
+BUILDS := system-tools debug-build python wheel
 
 .PHONY: $(BUILDS) faketime g++ gdb gfortran strace network-tools mpi chromium toolchain \
-	docs wheel audit clean demo formats fuzz lint lint-python test test-quick test-wheel test-rust \
+	docs audit clean demo formats fuzz lint lint-python test test-quick test-wheel test-rust \
 	test-planted test-known-issues test-root test-slurm test-python test-python-faults test-other-pythons test-dashboard
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
@@ -25,12 +22,15 @@ demo: toolchain
 	cargo build --release --locked -p stencil-cli
 	$(STENCIL) bench ocean --grid 16x12 --steps $$((8 * $$(nproc))) --checkpoint-every 2 --check
 
-# Builds once, and then runs the suites side by side, in two groups. `.ci/run` adds those that need root.
+# Builds once, and then runs each group of suites. `.ci/run` adds those that need root.
 # The debug build takes several gigabytes, so it is deleted after a pass, unless KEEP_BUILD is set.
 test:
 	@$(MAKE) --no-print-directory timed-system-tools
-	@$(MAKE) --no-print-directory --jobs 2 --output-sync=recurse timed-debug-build timed-python
-	@$(call side_by_side,$(TIMED_SUITES)); code=$$?; $(call side_by_side,$(BUSY_SUITES)) && exit $$code
+	@$(MAKE) --no-print-directory --jobs $(call share,8) --output-sync=recurse timed-debug-build timed-python timed-wheel timed-lint
+	@code=0; for group in $(GROUPS); do \
+		$(MAKE) --no-print-directory --jobs $(call share,8) --output-sync=recurse --keep-going \
+			$$(printf 'timed-%s ' $$group) BUILT="$(BUILDS)" || code=1; \
+	done; exit $$code
 	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/lint target/maturin target/wheel target/python3.* python/stencil/*.so)
 
 # Makes one target, and says how long that took. Empty MAKEFLAGS keep Cargo from sharing make's jobs.
@@ -83,7 +83,7 @@ test-other-pythons: python
 VERSION_TESTS := branches builtins caches capture captured_objects contract effects f2py generated_blocks generated_captures guards \
 	installed jit open_files ordinary_files package_cases repeat rerun_data reruns restart settings sharing shipping syntax versions withheld
 test-python3.%: python target/python3.%/ready
-	target/python3.$*/venv/bin/python $(call pytest,6) $(VERSION_TESTS:%=python/tests/test_%.py)
+	target/python3.$*/venv/bin/python $(call pytest,5) $(VERSION_TESTS:%=python/tests/test_%.py)
 
 .PRECIOUS: target/python3.%/ready
 target/python3.%/ready: pyproject.toml

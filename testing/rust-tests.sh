@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs what `cargo test --workspace` does, with the test programs side by side.
+# Runs what `cargo test --workspace` does, with most test programs side by side.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -17,4 +17,13 @@ import json, sys
 targets = [it for package in json.load(sys.stdin)["packages"] for it in package["targets"]]
 print(*sorted({"--test=" + it["name"] for it in targets if it["kind"] == ["test"]}))'
 programs=$(cargo metadata --no-deps --format-version 1 | python3 -c "$list_programs")
-xargs --max-args 1 --max-procs $((($(nproc) + 3) / 4)) testing/rust-tests.sh <<<"--lib $programs --bins --doc"
+code=0
+side_by_side() { xargs --max-args 1 --max-procs $((($(nproc) + 3) / 4)) testing/rust-tests.sh <<<"$*" || code=1; }
+# These run real processes against the clock, and each fills the machine.
+timed=(--lib --test=cluster --test=crashes --test=jobs --test=requests --test=faults)
+for program in "${timed[@]}"; do
+    side_by_side "$program"
+    programs=${programs/"$program"/}
+done
+side_by_side "$programs" --bins --doc
+exit $code
