@@ -4,6 +4,71 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by a model
 that wrote none of the system. All figures are real.
 
+## The twentieth audit
+
+It followed the ledger of files, the undoing of tasks' writes, and three changes to checkpoints. **In its two waves no answer was wrong, no commit was undone and no checkpoint was lost.
+The first wave found one bug, and the trials before it found four, one of them a silent wrong answer. All five are fixed.** All ran on one shared host of 32 CPUs, with release builds.
+
+| | First wave | Second wave, after the last of those fixes |
+|---|---|---|
+| Commit | 2bccd44f | 35a3505e |
+| Seeds | 31101 to 31107, side by side on all five shapes, for 10 minutes | 31109, for 3 minutes |
+| Faults, and jobs | 1,342 among 414 | 103 among 22 |
+| Lasting faults | 47, of all 22 kinds | 1 |
+| Finished jobs, values, fetches and exports that were NumPy's | 319; 121,078; 3,201; 921 | 22; 6,227; 331; 76 |
+| Checkpoints checked against the disks; those saved during a drain | Over 5,100; 157 | 383; 0 |
+| Rollbacks; jobs that lost a provisional checkpoint and went back, of those that had to | 581; 4 of 4 | 101; none |
+| Jobs whose tasks write files; their rollbacks for a lost worker; those that failed | 50; 99; 6 | 15; 53; 0 |
+| Breaks | 41 | 1 |
+
+Seeds 31106 and 31107 had no storms, and 31104 and 31105 mostly ran jobs that use files. Each had its own list of lasting faults, and 31105 none.
+The second wave only killed workers, nodes and drivers, under jobs that use files. So the other changes between the two commits met few kinds of fault.
+
+### Bugs
+
+| Found in | What happened | Since the fix |
+|---|---|---|
+| Seed 31001, on 1dbc23ea | With no fault, a resume put an input back rightly, and its first task was then refused for reading it | Not seen again |
+| 31002 | A submitted job failed because its restarted driver reached no leader as it opened the job. It waited 45 s at most | Jobs outlived a pause of all controllers for 70 s |
+| 31006 | A resume from an export updated a task's file a second time, and gave 25 for 19 with exit code 0 | Refused with the file's name, 33 times of 33. The remedy was not tried |
+| 31014 | With any `LD_PRELOAD` on the nodes, a submitted driver's rerun was refused. Shortening that variable left a tail in `/proc/self/environ`, which counted as a variable that the script had removed. We first blamed the recorded `LD_PRELOAD`, wrongly; printing both fingerprints showed the cause | Not seen again |
+| 31101, 31102 and 31104, on 2bccd44f | A Python host outlived its killed worker by up to 40 ms. The library let its calls through once the observer was gone, so its last writes had no copy, and the replay found a file too many or too few. Six jobs failed. Eight tries to get a silent wrong answer from it gave none | The second wave |
+
+### The breaks
+
+| Count | Cause |
+|---|---|
+| 8 | The last bug above |
+| 4 | Stalls that the documents admit: X1, X2, X4 and X5 |
+| 4, and the second wave's | Rollbacks to a checkpoint that no event had announced, before the job had gone on from it. Each was newer than the saved one, held the right step and had reached three disks. We take them for provisional ones, but the record cannot show that they were acknowledged |
+| 1 | A resumed job rolled back to its import, which the event calls iteration 0. It ran no step before the export's |
+| 19 | Saves of three jobs inherited packs of provisional checkpoints, where the checks did not look. Those packs were on three machines at each acknowledgement |
+| 4 | A driver that was to replace another came after the job's end, and began a new job, which was refused the old one's output |
+| 1 | A paused controller ended by SIGHUP in the second in which the shell that had started the audit exited. We blame that shell, and did not reproduce it |
+
+The trials of seeds 31002 and 31006 also had stalls, late repairs and unfinished jobs, while the host's load was near 800 and the controllers' log took up to 10 s to commit. We did not trace each of those.
+A job with two writing launches in each step then took about 4 s a step, against 0.2 s at a load of 80, since its driver waits for each.
+
+### What changed in the audit
+
+Promises 71 to 79 are new. The audit had no task that wrote a file of its job, no state large enough for a cheap wait, and no fault that took away a provisional checkpoint.
+It now has the models `filed` and `laden`, three more faults, the check `falls_back`, and a trial of a resume beside later files.
+Its own flags and log got names that begin with `.stencil`. Otherwise they would be changing inputs, and every launch would be waited for.
+
+- **`staying` allowed a second too much.** It counted copies made up to 1 s after the acknowledgement, which is time enough to repair a small pack. It now allows 50 ms, and a new fault drains a machine while saves wait for its disk.
+  On 2c8e4fa, eight such faults gave 51 breaks in 64 checkpoints. On this release there were none.
+- **The checks of the two new models were changed after the first wave.** A doctored record showed that they admitted a provisional checkpoint at any step, and they now need a cause for a wait.
+  They also find a constant field that a provisional checkpoint wrote, which ends 12 of the 19 breaks above. The table has the counts from before. No second model has read these changes.
+- **Some falsifications falsified nothing,** since they chose a rollback that was lawful anyway, or already reported. They now choose others. Each of the 65 is caught in some record of the first wave, and none is missed.
+
+It never met X23, a paused worker's late write, though one trial paused machines 54 times under writing jobs. Its model leaves only microseconds for that, so this shows nothing.
+It does not check 76 to 79, most of 75, or drivers under plain `python`.
+
+### The ocean
+
+On 1dbc23ea, the Fortran example ran 1,000 steps on a local cluster of four machines. A worker was killed at step 224, the leader at 413, and one of each at 649. Its digest was MPI's, 02911a18…d375.
+`test_ocean.py` had killed only a worker, and now kills the leader too.
+
 ## The nineteenth audit
 
 It had two waves, each on all five shapes at once, on sixteen CPUs of a host whose load average passed 250, so few jobs ran. **In neither was an answer wrong, or a commit undone, and we found no checkpoint lost. The first found one new bug, which is open.**
