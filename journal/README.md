@@ -121,6 +121,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [ledger-of-files.md](ledger-of-files.md): the controllers compare the driver's uses of files with those of tasks.
 - [reruns-and-the-drivers-files.md](reruns-and-the-drivers-files.md): a rerun puts back only the files that it has itself reset.
 - [breaking-files.md](breaking-files.md): how a rollback could damage a file, and what 5,000 generated programs found.
+- [trail-of-the-driver.md](trail-of-the-driver.md): the driver marks a file before it changes it, so that a rerun knows even if it dies at once.
 
 ## Operating
 
