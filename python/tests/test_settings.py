@@ -230,43 +230,79 @@ def test_a_missing_locale_is_refused_however_a_kernel_reaches_it(tmp_path, monke
     assert run() == 0.5
 
 
-def test_a_setting_that_an_import_makes_in_a_task_must_be_made_in_the_script(tmp_path, monkeypatch):
+def run_script(folder, text):
+    """A kernel that may use any module is sent all of the user's, which here would be the tests."""
+    (folder / "model.py").write_text(text)
+    environment = os.environ | {"PYTHONPATH": str(folder / "site-packages")}
+    subprocess.run([sys.executable, "model.py"], cwd=folder, env=environment, check=True)
+
+
+SET_BY_IMPORT = """
+import csv, importlib
+import pytest, stencil
+
+def computed():
+    importlib.import_module("WIDETABLES".lower())
+    return csv.field_size_limit()
+
+def named():
+    import widetables
+    return csv.field_size_limit()
+
+def run(kernel):
+    with stencil.Job(reference=True) as job:
+        job.graph(2)
+        return [float(job.launch(kernel, reduce="max")) for _ in range(2)]
+
+with pytest.raises(stencil.JobFailed, match=r"`field_size_limit` of csv.*import that module"):
+    run(computed)
+importlib.import_module("widetables")
+assert run(named) == [70, 70]
+"""
+
+
+def test_a_setting_that_an_import_makes_in_a_task_must_be_made_in_the_script(tmp_path):
     (folder := tmp_path / "site-packages").mkdir()
     (folder / "widetables.py").write_text("import csv\ncsv.field_size_limit(70)")
-    monkeypatch.syspath_prepend(folder)
-    monkeypatch.setenv("PYTHONPATH", str(folder))
-
-    def computed():
-        importlib.import_module("WIDETABLES".lower())
-        return csv.field_size_limit()
-
-    def named():
-        import widetables  # noqa: F401
-
-        return csv.field_size_limit()
-
-    def run(kernel):
-        with stencil.Job(reference=True) as job:
-            job.graph(2)
-            return [float(job.launch(kernel, reduce="max")) for _ in range(2)]
-
-    with pytest.raises(stencil.JobFailed, match=r"`field_size_limit` of csv.*import that module"):
-        run(computed)
-    importlib.import_module("widetables")
-    assert run(named) == [70, 70]
+    run_script(tmp_path, SET_BY_IMPORT)
 
 
-def test_a_library_is_not_imported_for_its_settings_but_gets_them_when_a_task_imports_it():
-    def kernel():
-        import pandas
+LATE_IMPORT = """
+import sys
+import pandas as pd, stencil
 
-        return pandas.get_option("display.precision")
+def kernel():
+    import pandas
+    return pandas.get_option("display.precision")
 
-    pd.set_option("display.precision", 3)
-    with stencil.Job(reference=True) as job:
-        job.graph(1)
-        assert not job.launch(lambda: "PANDAS".lower() in sys.modules, reduce="max")
-        assert float(job.launch(kernel, reduce="max")) == 3
+pd.set_option("display.precision", 3)
+with stencil.Job(reference=True) as job:
+    job.graph(1)
+    assert not job.launch(lambda: "PANDAS".lower() in sys.modules, reduce="max")
+    assert float(job.launch(kernel, reduce="max")) == 3
+"""
+
+
+def test_a_library_is_not_imported_for_its_settings_but_gets_them_when_a_task_imports_it(tmp_path):
+    run_script(tmp_path, LATE_IMPORT)
+
+
+COLOURED = """
+import colorama, gauges, numba, stencil
+
+assert numba.njit(lambda: 1)() == 1
+assert colorama.initialise.orig_stdout is not None
+with stencil.Job(reference=True) as job:
+    job.graph(1)
+    assert float(job.launch(lambda: gauges.DEPTH, reduce="max")) == 5
+"""
+
+
+def test_the_streams_that_numba_wraps_for_its_messages_stay_with_the_driver(tmp_path):
+    pytest.importorskip("colorama")
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "gauges.py").write_text("import colorama\nDEPTH = 5")
+    run_script(tmp_path, COLOURED)
 
 
 OWN_LOGGER = """
@@ -328,9 +364,7 @@ def test_an_import_is_not_taken_for_settings(tmp_path, case):
     (tmp_path / "site-packages/eager.py").write_text(EAGER)
     if case == "own calendar":
         (tmp_path / "calendar.py").write_text("DAYS = 360")
-    (tmp_path / "model.py").write_text(MODEL.format(*IMPORTS[case]))
-    environment = os.environ | {"PYTHONPATH": str(tmp_path / "site-packages")}
-    subprocess.run([sys.executable, "model.py"], cwd=tmp_path, env=environment, check=True)
+    run_script(tmp_path, MODEL.format(*IMPORTS[case]))
 
 
 RERUN = """

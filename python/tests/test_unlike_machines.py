@@ -528,7 +528,9 @@ def test_so_is_one_with_another_package_behind_the_kernels(mixed, name):
 
 
 @pytest.mark.parametrize("name", ["source", "release", "loaded", "undeclared", "editable"])
-def test_so_is_one_with_another_package_that_no_source_shows_to_be_used(mixed, name):
+def test_so_is_one_with_another_package_that_no_source_shows_to_be_used(mixed, monkeypatch, name):
+    # Other tests load it, and a task may not import by a computed name what the driver has loaded.
+    monkeypatch.delitem(sys.modules, "waves", raising=False)
     gravity = getattr(importlib.import_module("lab.hidden"), name)
     result, machines = run(mixed, lambda u: np.copyto(u, u * gravity()))
     np.testing.assert_array_equal(result, START * 9.81)
@@ -543,25 +545,32 @@ def test_so_is_one_that_alone_has_or_lacks_an_optional_package(mixed, name):
     assert machines == ({"m0", "m1", "m2"} if name == "nowhere" else {"m0", "m1"})
 
 
-def test_a_package_that_is_edited_during_a_job_is_refused(tmp_path, monkeypatch):
+EDITS = """
+from pathlib import Path
+import pytest, stencil
+
+def speed(is_needed):
+    return __import__("CURRENTS".lower()).SPEED if is_needed else 0
+
+def drive():
+    with stencil.Job(reference=True) as job:
+        job.graph(1)
+        assert float(job.launch(speed, False, reduce="max")) == 0
+        Path("site-packages/currents.py").write_text("SPEED = 4")
+        return float(job.launch(speed, True, reduce="max"))
+
+with pytest.raises(stencil.JobFailed, match="the package `currents`"):
+    drive()
+assert drive() == 4
+"""
+
+
+def test_a_package_that_is_edited_during_a_job_is_refused(tmp_path):
     (folder := tmp_path / "site-packages").mkdir()
     (folder / "currents.py").write_text("SPEED = 3")
-    monkeypatch.syspath_prepend(folder)
-    monkeypatch.setenv("PYTHONPATH", str(folder))
-
-    def speed(is_needed):
-        return __import__("CURRENTS".lower()).SPEED if is_needed else 0
-
-    def drive():
-        with stencil.Job(reference=True) as job:
-            job.graph(1)
-            assert float(job.launch(speed, False, reduce="max")) == 0
-            (folder / "currents.py").write_text("SPEED = 4")
-            return float(job.launch(speed, True, reduce="max"))
-
-    with pytest.raises(stencil.JobFailed, match="the package `currents`"):
-        drive()
-    assert drive() == 4
+    (tmp_path / "model.py").write_text(EDITS)
+    environment = os.environ | {"PYTHONPATH": str(folder)}
+    subprocess.run([sys.executable, "model.py"], cwd=tmp_path, env=environment, check=True)
 
 
 def test_an_installed_package_is_known_by_its_build_and_by_its_source(tmp_path):
