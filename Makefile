@@ -10,7 +10,8 @@ pytest = -m pytest -q --durations 5 --dist worksteal --numprocesses $(call share
 # Work that reads no clock gives way to the tests that do.
 IDLE := nice -n 19
 # Each group runs side by side, and fills the machine. More load would break the tests' time limits.
-GROUPS := "test-python lint-python" "test-rust" "test-planted test-python-faults test-dashboard test-wheel" $(MORE_GROUPS)
+GROUPS := "test-python lint-python $(MORE_BUSY_SUITES)" "test-rust" \
+	"$(MORE_WAITING_SUITES) test-planted test-dashboard test-python-faults test-wheel"
 BUILDS := system-tools debug-build python wheel
 
 .PHONY: $(BUILDS) faketime g++ gdb gfortran strace network-tools mpi chromium toolchain \
@@ -83,7 +84,7 @@ test-other-pythons: python
 VERSION_TESTS := branches builtins caches capture captured_objects contract effects f2py generated_blocks generated_captures guards \
 	installed jit open_files ordinary_files package_cases repeat rerun_data reruns restart settings sharing shipping syntax versions withheld
 test-python3.%: python target/python3.%/ready
-	target/python3.$*/venv/bin/python $(call pytest,5) $(VERSION_TESTS:%=python/tests/test_%.py)
+	target/python3.$*/venv/bin/python $(call pytest,8) $(VERSION_TESTS:%=python/tests/test_%.py)
 
 .PRECIOUS: target/python3.%/ready
 target/python3.%/ready: pyproject.toml
