@@ -84,7 +84,7 @@ test-other-pythons: python
 VERSION_TESTS := branches builtins caches capture captured_objects contract effects f2py generated_blocks generated_captures guards \
 	installed jit open_files ordinary_files package_cases repeat rerun_data reruns restart settings sharing shipping syntax versions withheld
 test-python3.%: python target/python3.%/ready
-	target/python3.$*/venv/bin/python $(call pytest,8) $(VERSION_TESTS:%=python/tests/test_%.py)
+	target/python3.$*/venv/bin/python $(call pytest,6) $(VERSION_TESTS:%=python/tests/test_%.py)
 
 .PRECIOUS: target/python3.%/ready
 target/python3.%/ready: pyproject.toml
