@@ -17,6 +17,8 @@ import numpy as np
 
 from stencil._capture.descriptions import ATOMS
 
+_HAS_INLINE_VALUES = 1 << 2
+
 
 def held_elsewhere(
     suspects: list[Any],
@@ -65,7 +67,11 @@ def _referents(thing: Any) -> Iterable[Any]:
         return ()
     if kind is FunctionType:
         return thing.__closure__, thing.__defaults__
+    # Early releases of Python 3.13 do not report the dictionary of such an object.
+    is_inline = sys.version_info[:2] == (3, 13) and kind.__flags__ & _HAS_INLINE_VALUES
+    scopes = [object.__getattribute__(thing, "__dict__")] if is_inline else []
     held = gc.get_referents(thing)
+    held += [it for it in scopes if id(it) not in map(id, held)]
     if issubclass(kind, np.ndarray):
         # The garbage collector does not look into arrays.
         owns_objects = thing.dtype == object and thing.flags.owndata
