@@ -7,6 +7,7 @@ import logging
 import lzma
 import os
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -180,7 +181,10 @@ def test_the_remedies_survive_lost_workers(harmed):  # noqa: F811
     """Machines take turns at each file, with a kernel that changes at every step."""
     [netcdf] = Path(netCDF4.__file__).parents[1].glob("net*4.libs/libnetcdf*")
     Path("k.c").write_text(IN_NETCDF)
-    in_c = stencil.build("k.c", flags=[f"-Wl,--no-as-needed,-rpath,{netcdf.parent}", str(netcdf)])
+    # Workers must load the driver's zlib, also if that came with its Python.
+    libraries = [netcdf, *Path(sys.base_prefix).glob("lib/libz.so.1")]
+    flags = [f"-Wl,--no-as-needed,-rpath,{it.parent},{it}" for it in libraries]
+    in_c = stencil.build("k.c", flags=flags)
     with netCDF4.Dataset("out.nc", "w", format="NETCDF3_CLASSIC") as dataset:
         dataset.createVariable("step", "i4", dataset.createDimension("time"))
     empty = Path("out.nc").read_bytes()
