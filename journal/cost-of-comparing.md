@@ -31,3 +31,14 @@ to a third worse. An earlier series, at 1dbc23ea, had a quiet host, 200 steps wi
 | `solver` | 0.666, 0.687, 0.611 | 0.685, 0.660, 0.660 |
 
 What has become slower for Python scripts is among [the known issues](../docs/known-issues.md#slower-than-commit-2c8e4fa).
+
+## On a quiet host
+
+A third series, with the first one's commands and waits of under 5 s, shows no loss beyond the spread.
+
+| | 2c8e4fa | 9a15d4d1 |
+|---|---|---|
+| Goodput | 0.719, 0.732, 0.716, 0.714 | 0.731, 0.705, 0.724, 0.715 |
+| `0.1ms` | 0.416, 0.372, 0.338, 0.350 | 0.376, 0.349, 0.326, 0.371 |
+| `land` | 10.1, 9.3, 10.0, 10.2 | 10.1, 10.9, 11.0, 9.5 |
+| `solver` | 0.560, 0.526, 0.601, 0.639 | 0.609, 0.567, 0.555, 0.543 |

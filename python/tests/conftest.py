@@ -5,6 +5,7 @@ from support import HERE, Cluster
 
 import stencil
 from stencil._capture import scratch
+from stencil._shipping import files
 
 for name in [name for name in os.environ if name.startswith("STENCIL_")]:
     del os.environ[name]
@@ -14,6 +15,12 @@ os.environ["STENCIL_CONFIG"] = ""
 @pytest.fixture(autouse=True)
 def no_scratch_from_other_tests():
     scratch.variables.clear()
+
+
+@pytest.fixture(autouse=True)
+def no_compiled_code_from_other_tests():
+    files._has_unheard_code, files._children_before = False, None
+    files._on_compiled_code.cache_clear()
 
 
 @pytest.fixture(scope="session")

@@ -3,6 +3,7 @@
 import bz2
 import functools
 import gzip
+import io
 import logging
 import lzma
 import os
@@ -221,6 +222,28 @@ def test_the_remedies_survive_lost_workers(harmed):  # noqa: F811
     assert (header, {*lines}) == ("header", {*"012345"})
     with netCDF4.Dataset("out.nc") as dataset:
         assert dataset["step"][:].tolist() == [*range(6)]
+
+
+def test_a_gzip_log_gets_each_stream_in_one_write(job):
+    class Counted(io.FileIO):
+        writes = 0
+
+        def write(self, data):
+            self.writes += 1
+            return super().write(data)
+
+    @functools.cache
+    def log():
+        raw = Counted("whole.gz", "a")
+        return raw, gzip.open(io.BufferedWriter(raw), "at")
+
+    def kernel():
+        print("line", file=log()[1])
+        return log()[0].writes
+
+    job.graph(1)
+    assert all(float(job.launch(kernel, reduce="max")) <= step for step in range(8))
+    assert gzip.decompress(Path("whole.gz").read_bytes()).startswith(b"line\n" * 8)
 
 
 def test_inputs_and_nameless_work_files_may_stay_open(job):

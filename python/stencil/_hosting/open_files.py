@@ -15,7 +15,8 @@ import os
 import struct
 import weakref
 import zlib
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from stencil._capture.introspect import CACHED_FUNCTION
@@ -76,12 +77,25 @@ def flush() -> None:
         _layers[:] = (weakref.ref(it) for kind in _LAYERS for it in found if isinstance(it, kind))
     for reference in _layers:
         # It may have been closed, or detached from its buffer.
-        with suppress(ValueError):
-            if isinstance(layer := reference(), _COMPRESSED):
+        with suppress(ValueError), _keeping_stream_whole(layer := reference()):
+            if isinstance(layer, _COMPRESSED):
                 _end_stream(layer)
             elif layer is not None:
                 layer.flush()
     Host.report_open_files()
+
+
+@contextmanager
+def _keeping_stream_whole(layer: Any) -> Iterator[None]:
+    """gzip would flush its file in mid-stream, and another process could then append there."""
+    file = layer.buffer if isinstance(layer, io.TextIOWrapper) else layer
+    inner = file.fileobj if isinstance(file, gzip.GzipFile) else None
+    scope = vars(inner) if isinstance(inner, io.BufferedWriter) else {}
+    scope["flush"] = lambda: None
+    try:
+        yield
+    finally:
+        del scope["flush"]
 
 
 def _is_log(layer: Any) -> bool:
