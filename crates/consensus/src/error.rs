@@ -22,10 +22,15 @@ pub enum OpenError {
     )]
     OtherAddress { dir: PathBuf, address: Address },
     #[error(
-        "{dir} has format {found}, and this program reads format {known}; run the release that \
-         wrote it, or export its jobs with that one and start a new cluster"
+        "{dir} has format {found}, and this program reads formats 1 to {known}; run the release \
+         that wrote it, or export its jobs with that one and start a new cluster"
     )]
     OtherFormat { dir: PathBuf, found: u32, known: u32 },
+    #[error(
+        "{0} was written by another build of this release, which stores other types; run that \
+         build, or export its jobs with it and start a new cluster"
+    )]
+    OtherLayout(PathBuf),
     #[error("{0} holds no log; choose the folder of a controller that was part of the cluster")]
     NoLog(PathBuf),
     #[error(

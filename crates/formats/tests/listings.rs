@@ -5,13 +5,26 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use stencil_formats::FORMAT;
 use syn::visit_mut::VisitMut;
-use syn::{Attribute, Ident, Item, Visibility, parse_quote};
+use syn::{Attribute, Field, Fields, Ident, Item, Visibility, parse_quote};
 
 /// What these encode is read by people, or by the same build.
 const PRIVATE_CRATES: [&str; 8] =
     ["checker", "cli", "dashboard", "faults", "programs", "python", "sim", "workloads"];
 const TEST_MODULES: [&str; 3] = ["bench", "fuzzing", "tests"];
+/// These are stored without their format's number, in records, pieces of code and files.
+const UNTAGGED: [(&str, &str); 8] = [
+    ("kernels", "Bundle"),
+    ("kernels", "KeptFiles"),
+    ("kernels", "NativeConfig"),
+    ("kernels", "Signature"),
+    ("kernels", "Trailer"),
+    ("model", "Statement"),
+    ("protocol", "Entry"),
+    ("protocol", "Variables"),
+];
+const SINCE: &str = "stencil_formats::since";
 
 /// An item that may bear on an encoding.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -153,9 +166,13 @@ fn listing(all: &[Definition], is_root: impl Fn(&Definition) -> bool) -> String 
     found.iter().map(|each| format!("\n// {}\n{}", each.krate, each.text)).collect()
 }
 
+fn here() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+}
+
 #[test]
 fn the_listings_are_those_of_the_source() {
-    let here = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let here = here();
     let mut all = Vec::new();
     for krate in children(&here.join("..")).filter(|path| !PRIVATE_CRATES.contains(&stem(path))) {
         scan(stem(&krate), &krate.join("src"), &mut all);
@@ -164,10 +181,16 @@ fn the_listings_are_those_of_the_source() {
     let lock = fs::read_to_string(here.join("../../Cargo.lock")).unwrap();
     let raft = lock.lines().skip_while(|line| *line != r#"name = "openraft""#).nth(1).unwrap();
     let raft = format!("// openraft {raft}\n");
-    let is = |it: &Definition, krate, name| it.krate == krate && it.name == name;
-    let is_logged = |it: &Definition| {
-        it.krate == "consensus" || is(it, "controller", "Command") || is(it, "controller", "State")
+    let is = |it: &Definition, krate: &str, name: &str| it.krate == krate && it.name == name;
+    let is_untagged = |it: &Definition| {
+        it.krate == "consensus" || UNTAGGED.iter().any(|(krate, name)| is(it, krate, name))
     };
+    let is_logged = |it: &Definition| {
+        is_untagged(it) || is(it, "controller", "Command") || is(it, "controller", "State")
+    };
+    let untagged = listing(&all, is_untagged);
+    let marked = untagged.split("\n\n").find(|it| it.contains(SINCE)).unwrap_or_default();
+    assert!(marked.is_empty(), "this is stored with no format, so it can gain no field:\n{marked}");
     let listings = [
         ("wire", raft.clone() + &listing(&all, |_| true)),
         ("log", raft + &listing(&all, is_logged)),
@@ -195,34 +218,91 @@ fn a_listing_changes_with_a_nested_type_and_not_with_a_comment() {
     assert_eq!(list(source), list(&format!("/// Words.\n{source} id_type! {{ Other(u8) }}")));
 }
 
-/// Whether all that `old` encoded is read as `new`, with the same meaning.
-fn extends(new: &str, old: &str) -> bool {
-    let new = WIDENED_FIELDS.iter().fold(new.to_owned(), |it, (now, was)| it.replace(now, was));
-    let variants = old.strip_suffix("}").filter(|_| old.contains("\nenum "));
-    new == old || variants.is_some_and(|variants| new.starts_with(variants))
+/// The format that added a field, if it is marked.
+fn first_format(field: &Field) -> Option<u32> {
+    let lists = field.attrs.iter().filter_map(|each| each.meta.require_list().ok());
+    let text: String = lists.map(|list| list.tokens.to_string()).collect();
+    words(text.split_once(SINCE)?.1).next()?.parse().ok()
 }
 
-/// Fields whose new type is an enum that begins with the old one's variants. Each has a test of that.
-const WIDENED_FIELDS: [(&str, &str); 2] = [
-    (" files: Files", " input_files: InputFiles"),
-    ("fallback: Reserve", "fallback: Option<Box<Fallback>>"),
-];
+/// Drops the fields that came after this format.
+struct AsOf(u32);
+
+impl VisitMut for AsOf {
+    fn visit_fields_mut(&mut self, fields: &mut Fields) {
+        let list = match fields {
+            Fields::Named(it) => &mut it.named,
+            Fields::Unnamed(it) => &mut it.unnamed,
+            Fields::Unit => return,
+        };
+        let is_there = |field: &Field| first_format(field).is_none_or(|first| first <= self.0);
+        *list = std::mem::take(list).into_iter().filter(is_there).collect();
+        if list.is_empty() {
+            *fields = Fields::Unit;
+        }
+    }
+}
+
+/// The definitions in the listing `old` of this format whose values `new` would misread.
+fn misread(old: &str, format: u32, new: &str) -> Vec<String> {
+    let definitions = |listing: &str| -> Vec<_> {
+        let definition = |text: &str| {
+            let (krate, source) = text.split_once('\n')?;
+            let mut item: Item = syn::parse_str(source).ok()?;
+            AsOf(format).visit_item_mut(&mut item);
+            let text = prettyplease::unparse(&parse_quote!(#item));
+            // Its crate, and its kind and name.
+            let heading = text.lines().find(|line| !line.starts_with('#'))?;
+            let heading = words(heading).take(2).fold(krate.to_owned(), |all, it| all + " " + it);
+            Some((heading, text.replace(",", "").split_whitespace().collect::<Vec<_>>().join(" ")))
+        };
+        listing.split("\n\n").skip(1).map(|text| definition(text).expect(text)).collect()
+    };
+    let extends = |new: &str, old: &str| {
+        let variants = old.strip_suffix('}').filter(|_| words(old).any(|word| word == "enum"));
+        // A last variant that had no fields must not gain any.
+        let added = variants.and_then(|variants| new.strip_prefix(variants));
+        new == old || added.is_some_and(|added| !added.starts_with('{'))
+    };
+    let new = definitions(new);
+    // A type that is stored no longer shows in the one that held it.
+    let is_misread = |(heading, old): &(String, String)| {
+        let mut namesakes = new.iter().filter(|it| it.0 == *heading).peekable();
+        namesakes.peek().is_some() && !namesakes.any(|it| extends(&it.1, old))
+    };
+    definitions(old).into_iter().filter(is_misread).map(|(_, text)| text).collect()
+}
 
 #[test]
-fn the_types_of_the_earlier_log_have_only_gained_variants() {
-    let definitions = |listing: &'static str| listing.split("\n\n").map(str::trim);
-    // Its crate and its name. A type that is logged no longer shows in the one that held it.
-    let heading = |definition: &'static str| {
-        let is_keyword = |word: &str| ["struct", "enum", "type", "const", "for"].contains(&word);
-        (definition.lines().next(), words(definition).skip_while(|it| !is_keyword(it)).nth(1))
+fn every_released_format_is_still_read() {
+    let released = |format| fs::read_to_string(here().join(format!("listings/log-{format}.txt")));
+    let new = fs::read_to_string(here().join("listings/log.txt")).unwrap();
+    for format in 1..FORMAT {
+        let old = released(format).unwrap();
+        assert_eq!(old.lines().nth(1), new.lines().nth(1), "openraft's types may have changed");
+        let changed = misread(&old, format, &new).join("\n");
+        assert!(changed.is_empty(), "see this crate's rules; format {format} had:\n{changed}");
+    }
+    let is_kept = released(FORMAT).ok().is_none_or(|old| old == new);
+    assert!(is_kept, "format {FORMAT} is released, so raise FORMAT to change what is stored");
+}
+
+#[test]
+fn only_later_variants_and_marked_fields_may_be_added() {
+    let is_read = |old: &str, new: &str| {
+        let list = |source: &str| format!("\n\n// a\n{}", source.replace("NEW", MARK));
+        misread(&list(old), 1, &list(new)).is_empty()
     };
-    let new = definitions(include_str!("../listings/log.txt"));
-    let changed = definitions(include_str!("../listings/log-2c8e4fa.txt"))
-        .filter(|old| new.clone().any(|new| heading(new) == heading(old)))
-        .filter(|old| !new.clone().any(|new| extends(new, old)));
-    let changed = Vec::from_iter(changed).join("\n\n");
-    assert!(
-        changed.is_empty(),
-        "stored logs need a migration, since these have changed:\n{changed}"
-    );
+    const MARK: &str =
+        r#"#[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]"#;
+    for new in ["enum E { A(u8), B, C }", "enum E { A(NEW u8, u8), B { NEW b: u8 } }"] {
+        assert!(is_read("enum E { A(u8), B }", new), "{new}");
+    }
+    for new in ["C, A(u8), B", "A(u8)", "A(u16), B", "A(u8), B { b: u8 }", "A(u8), B(u8)"] {
+        assert!(!is_read("enum E { A(u8), B }", &format!("enum E {{ {new} }}")), "{new}");
+    }
+    assert!(is_read("struct S { a: u8 }", "struct S { NEW b: u8, a: u8 }"));
+    for new in ["struct S { a: u8, b: u8 }", "struct S { NEW a: u8 }", "struct S { a: i8 }"] {
+        assert!(!is_read("struct S { a: u8 }", new), "{new}");
+    }
 }

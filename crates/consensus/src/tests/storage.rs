@@ -7,6 +7,7 @@ use std::sync::Arc;
 use openraft::StorageError;
 use openraft::storage::RaftLogStorage;
 use openraft::testing::log::{StoreBuilder, Suite};
+use stencil_formats::{FORMAT, LAYOUT};
 use stencil_net::Access;
 use tempfile::TempDir;
 
@@ -67,8 +68,11 @@ async fn a_folder_that_is_not_ours_is_refused_and_left_alone() {
     assert!(matches!(refusal(&moved).await, OpenError::OtherAddress { .. }));
     let format = config.dir.join("format");
     let text = std::fs::read_to_string(&format).unwrap();
-    std::fs::write(&format, text.replace(&stencil_formats::LOG.to_string(), "2")).unwrap();
-    assert!(matches!(refusal(&config).await, OpenError::OtherFormat { found: 2, .. }));
+    let of_format = |number: u32| format!("format {number}\n");
+    std::fs::write(&format, text.replace(&of_format(FORMAT), &of_format(99))).unwrap();
+    assert!(matches!(refusal(&config).await, OpenError::OtherFormat { found: 99, .. }));
+    std::fs::write(&format, text.replace(&LAYOUT.to_string(), "2")).unwrap();
+    assert!(matches!(refusal(&config).await, OpenError::OtherLayout(_)));
     std::fs::write(&format, text).unwrap();
 
     assert!(files(&config.dir) == before);

@@ -53,11 +53,11 @@ impl Output {
     }
 
     pub fn propose(&mut self, op: Op) -> Proposal {
-        let total = encoded_len(&op);
-        if total <= ENTRY_BYTES_MAX {
+        if encoded_len(&op) <= ENTRY_BYTES_MAX {
             self.append(op);
         } else {
-            let whole = Bytes::from(postcard::to_stdvec(&op).expect("every op can be encoded"));
+            let whole = Bytes::from(stencil_formats::encode(&op));
+            let total = whole.len();
             for offset in (0..total).step_by(ENTRY_BYTES_MAX) {
                 let part = whole.slice(offset..total.min(offset + ENTRY_BYTES_MAX));
                 self.append(Op::Part { size: total, offset, bytes: part });

@@ -68,7 +68,7 @@ pub enum ServeError {
     #[error(
         "the log was written by another version of Stencil ({0}); run the same on all machines"
     )]
-    Decode(#[from] postcard::Error),
+    Decode(#[from] stencil_formats::DecodeError),
     #[error("the controller met a fault of its own, which is a bug: {0}")]
     Bug(#[from] tokio::task::JoinError),
 }
@@ -85,7 +85,7 @@ pub async fn serve(config: Config) -> Result<(), ServeError> {
 pub async fn recover(dir: &Path, access: &Access) -> Result<String, ServeError> {
     let (time_ms, incarnation) = (now(Instant::now()).wall_ms, Incarnation(rand::random()));
     let command = Command { time_ms, incarnation, op: Op::Recovered };
-    let (log, command) = (dir.join(LOG_FOLDER), postcard::to_stdvec(&command)?);
+    let (log, command) = (dir.join(LOG_FOLDER), stencil_formats::encode(&command));
     Ok(stencil_consensus::recover(&log, access.cluster_id(), &command).await?)
 }
 

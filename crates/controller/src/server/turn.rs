@@ -1,6 +1,7 @@
 //! The controller's turns: a batch of inputs in, and encoded frames out.
 
 use stencil_consensus::{Callers, Log, ReplaceError, Update};
+use stencil_formats::{decode, encode};
 use stencil_protocol::client::{Refusal, Reply, ToDriver};
 use stencil_protocol::node::FromNode;
 use stencil_protocol::{Incarnation, MachineName, Term};
@@ -66,7 +67,7 @@ impl Turns {
             match action {
                 Action::Propose(term, command) => {
                     // An error ends the term, and an update will say so.
-                    if let Err(error) = self.log.propose(term.0, postcard::to_stdvec(&command)?) {
+                    if let Err(error) = self.log.propose(term.0, encode(&command)) {
                         tracing::debug!(%error, "a proposal was refused");
                     }
                 }
@@ -117,13 +118,11 @@ impl Turns {
     fn apply(&mut self, update: Update) -> Result<(), ServeError> {
         let controller = &mut self.controller;
         match update {
-            Update::Apply { command, .. } => controller.on_apply(postcard::from_bytes(&command)?),
-            Update::Restore(state) => controller.on_restore(postcard::from_bytes(&state)?),
+            Update::Apply { command, .. } => controller.on_apply(decode(&command)?),
+            Update::Restore(state) => controller.on_restore(decode(&state)?),
             Update::TakeSnapshot(reply) => {
                 let state = controller.snapshot();
-                tokio::task::spawn_blocking(move || {
-                    postcard::to_stdvec(&state).map(|s| reply.send(s))
-                });
+                tokio::task::spawn_blocking(move || reply.send(encode(&state)));
             }
             Update::Leading { term } => {
                 tracing::info!(term, "this controller leads");

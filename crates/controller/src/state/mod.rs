@@ -187,7 +187,7 @@ impl State {
         }
         let is_last = offset + bytes.len() == total;
         self.parts.push(bytes);
-        postcard::from_bytes(&is_last.then(|| std::mem::take(&mut self.parts).concat())?).ok()
+        stencil_formats::decode(&is_last.then(|| std::mem::take(&mut self.parts).concat())?).ok()
     }
 
     fn is_free(&self, taker: JobId, worker: &WorkerName) -> bool {

@@ -4,14 +4,14 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use stencil_formats::{FORMAT, LAYOUT, UNNUMBERED_LAYOUTS};
+
 use crate::OpenError;
 
 pub(super) const LOG_FILE: &str = "log.redb";
 /// The log's file is made under this name, and renamed once the folder has its `format` file. So a
 /// log that is missing or half made is damage, and never the work of a start that was cut short.
 const NEW_LOG_FILE: &str = "log.redb.new";
-/// The version of every record in the folder.
-const FORMAT: u32 = stencil_formats::LOG;
 const HEADING: &str = "stencil controller log, format ";
 
 /// Marks a new folder as ours, or checks that an existing one is.
@@ -21,22 +21,34 @@ pub(crate) fn claim(
     address: &str,
     create_log: fn(&Path) -> io::Result<()>,
 ) -> Result<(), OpenError> {
-    let current = format!("{HEADING}{FORMAT}\n{cluster}\n{address}\n");
     match fs::read_to_string(dir.join("format")) {
-        Ok(text) if text == current => Ok(()),
-        // An earlier release could not read what this one will write.
-        Ok(text) => check(dir, &text, cluster, address).and_then(|()| {
-            replace_file(dir, "format", &[current.as_bytes()]).map_err(|error| io_error(dir, error))
-        }),
+        Ok(text) => check(dir, &text, cluster, address),
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(damaged(dir, error)),
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(io_error(dir, error)),
         Err(_) if dir.join(LOG_FILE).exists() => Err(damaged(dir, "no format file")),
-        Err(_) => create(dir, &current, create_log).map_err(|error| io_error(dir, error)),
+        Err(_) => {
+            create(dir, &marker(cluster, address), create_log).map_err(|error| io_error(dir, error))
+        }
     }?;
     if !dir.join(LOG_FILE).exists() && dir.join(NEW_LOG_FILE).exists() {
         fs::rename(dir.join(NEW_LOG_FILE), dir.join(LOG_FILE)).map_err(|e| io_error(dir, e))?;
     }
     Ok(())
+}
+
+/// Gives the folder this build's format, so that earlier builds refuse it. Call it once the folder is
+/// locked and has been read, and before anything is written.
+pub(super) fn upgrade(dir: &Path, cluster: &str, address: &str) -> Result<(), OpenError> {
+    let current = marker(cluster, address);
+    if fs::read_to_string(dir.join("format")).is_ok_and(|text| text == current) {
+        return Ok(());
+    }
+    replace_file(dir, "format", &[current.as_bytes()]).map_err(|error| io_error(dir, error))
+}
+
+/// Every release reads the first three lines, so their form must never change.
+fn marker(cluster: &str, address: &str) -> String {
+    format!("{HEADING}{FORMAT}\n{cluster}\n{address}\n{LAYOUT}\n")
 }
 
 /// The address of the controller that the folder belongs to.
@@ -78,9 +90,14 @@ fn check(dir: &Path, text: &str, cluster: &str, address: &str) -> Result<(), Ope
     let is_whole = text.ends_with('\n') && text.lines().count() >= 3;
     let mut lines = text.lines().filter(|_| is_whole);
     let found = lines.next().and_then(|line| line.strip_prefix(HEADING)?.parse::<u32>().ok());
+    let found = found.map(|it| if UNNUMBERED_LAYOUTS.contains(&it) { 1 } else { it });
+    let layout = text.lines().nth(3).and_then(|line| line.parse::<u32>().ok());
     match (found, lines.next(), lines.next()) {
-        (Some(found), ..) if ![FORMAT, stencil_formats::EARLIER_LOG].contains(&found) => {
+        (Some(found), ..) if found > FORMAT => {
             Err(OpenError::OtherFormat { dir: dir.into(), found, known: FORMAT })
+        }
+        (Some(FORMAT), ..) if layout.is_some_and(|it| it != LAYOUT) => {
+            Err(OpenError::OtherLayout(dir.into()))
         }
         (Some(_), Some(owner), _) if owner != cluster => Err(OpenError::OtherCluster(dir.into())),
         (Some(_), _, Some(owner)) if owner != address => {

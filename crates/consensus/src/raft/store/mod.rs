@@ -33,6 +33,7 @@ pub(crate) fn open(
     if contents.identity.is_none() && covered.is_some() {
         return Err(folder::damaged(dir, "there is a snapshot but no log"));
     }
+    folder::upgrade(dir, cluster, address)?;
     let log = LogStore::start(disk, contents).map_err(|error| folder::io_error(dir, error))?;
     Ok((log, Arc::new(snapshots)))
 }
