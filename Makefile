@@ -7,15 +7,24 @@ OTHER_PYTHONS = $(filter-out $(shell python3 -c 'import sys; print("%d.%d" % sys
 # $(call share,N) is one process for every N cores, and at least two.
 share = $(shell echo $$(($$(nproc) / $(1) > 2 ? $$(nproc) / $(1) : 2)))
 pytest = -m pytest -q --durations 5 --dist worksteal --numprocesses $(call share,$(1))
+# Where PYTHONDONTWRITEBYTECODE is set, each process would otherwise compile the package again.
+BYTECODE := -m compileall -q python/stencil
 # Work that reads no clock gives way to the tests that do.
 IDLE := nice -n 19
+# OpenBLAS starts a thread for each core. With this they sleep when idle. Otherwise they spin, and
+# importing NumPy costs ten times the CPU on 32 cores (journal/quick-ci.md).
+export OPENBLAS_THREAD_TIMEOUT := 4
+# Nothing in the first group reads a clock, so it may all run at once.
+FIRST := debug-build python wheel lint test-sim $(MORE_BUILDS)
 # Each group runs side by side, and fills the machine. More load would break the tests' time limits.
 GROUPS := "test-python lint-python $(MORE_BUSY_SUITES)" "test-rust" \
 	"$(MORE_WAITING_SUITES) test-planted test-dashboard test-python-faults test-wheel"
-BUILDS := system-tools debug-build python wheel
+FAILURES := target/failed-stages
+stages = $(MAKE) --no-print-directory --jobs $(call share,$(1)) --output-sync=recurse --keep-going
 
-.PHONY: $(BUILDS) faketime g++ gdb gfortran strace network-tools mpi chromium toolchain \
-	docs audit clean demo formats fuzz lint lint-python test test-quick test-wheel test-rust \
+.PHONY: system-tools faketime g++ gdb gfortran strace network-tools mpi chromium toolchain \
+	debug-build python other-pythons wheel docs audit clean demo formats fuzz lint lint-python \
+	test test-quick test-wheel test-rust test-sim \
 	test-planted test-known-issues test-root test-slurm test-python test-python-faults test-other-pythons test-dashboard
 
 # Starts a cluster sized to this machine, runs a short ocean job, and checks it against the reference.
@@ -26,18 +35,20 @@ demo: toolchain
 # Builds once, and then runs each group of suites. `.ci/run` adds those that need root.
 # The debug build takes several gigabytes, so it is deleted after a pass, unless KEEP_BUILD is set.
 test:
+	@mkdir -p target && : >$(FAILURES)
 	@$(MAKE) --no-print-directory timed-system-tools
-	@$(MAKE) --no-print-directory --jobs $(call share,8) --output-sync=recurse timed-debug-build timed-python timed-wheel timed-lint
-	@code=0; for group in $(GROUPS); do \
-		$(MAKE) --no-print-directory --jobs $(call share,8) --output-sync=recurse --keep-going \
-			$$(printf 'timed-%s ' $$group) BUILT="$(BUILDS)" || code=1; \
-	done; exit $$code
+	@+code=0; $(call stages,5) $(FIRST:%=timed-%) || code=1; \
+	grep -qxE 'debug-build|python' $(FAILURES) || for group in $(GROUPS); do \
+		$(call stages,8) $$(printf 'timed-%s ' $$group) BUILT="system-tools $(FIRST)" || code=1; \
+	done; \
+	[ $$code = 0 ] || echo "== Failed stages:" $$(cat $(FAILURES)); exit $$code
 	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/lint target/maturin target/wheel target/python3.* python/stencil/*.so)
 
 # Makes one target, and says how long that took. Empty MAKEFLAGS keep Cargo from sharing make's jobs.
 timed-%:
 	@began=$$(date +%s); \
-	if MAKEFLAGS= $(MAKE) --no-print-directory $(BUILT:%=--old-file=%) $*; then verdict=passed; else verdict=FAILED; fi; \
+	if MAKEFLAGS= $(MAKE) --no-print-directory $(BUILT:%=--old-file=%) $*; then verdict=passed; \
+	else verdict=FAILED; echo $* >>$(FAILURES); fi; \
 	echo "== $* $$verdict in $$(($$(date +%s) - began)) s"; [ $$verdict = passed ]
 
 # Unit tests, the simulator's scenarios, and jobs on small real clusters. It needs only Rust.
@@ -66,8 +77,11 @@ lint-python: .venv/ready
 formats: toolchain
 	STENCIL_WRITE_FORMATS=1 cargo test -q -p stencil-formats --test listings the_listings_are
 
-test-rust: debug-build network-tools
+test-rust: debug-build network-tools test-sim
 	testing/rust-tests.sh
+
+test-sim: debug-build
+	$(IDLE) testing/rust-tests.sh --test=sim
 
 test-python: python gdb mpi strace
 	.venv/bin/python $(call pytest,2)
@@ -84,7 +98,11 @@ test-other-pythons: python
 VERSION_TESTS := branches builtins caches capture captured_objects contract effects f2py generated_blocks generated_captures guards \
 	installed jit open_files ordinary_files package_cases repeat rerun_data reruns restart settings sharing shipping syntax versions withheld
 test-python3.%: python target/python3.%/ready
+	target/python3.$*/venv/bin/python $(BYTECODE)
 	target/python3.$*/venv/bin/python $(call pytest,6) $(VERSION_TESTS:%=python/tests/test_%.py)
+
+other-pythons:
+	$(MAKE) --no-print-directory --jobs $(OTHER_PYTHONS:%=target/python%/ready)
 
 .PRECIOUS: target/python3.%/ready
 target/python3.%/ready: pyproject.toml
@@ -126,7 +144,7 @@ debug-build: toolchain
 
 # Installs the package in .venv, so that edits to its Python half need no rebuild.
 python: toolchain gfortran .venv/ready
-	. .venv/bin/activate && maturin develop --locked
+	. .venv/bin/activate && maturin develop --locked && python $(BYTECODE)
 
 .venv/ready: pyproject.toml
 	python3 -m venv .venv

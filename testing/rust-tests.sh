@@ -1,13 +1,12 @@
 #!/usr/bin/env bash
 # Runs what `cargo test --workspace` does, with most test programs side by side.
+# It leaves the simulator to `make test-sim`. Given one of Cargo's target options, it runs only that.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 if [[ $# -gt 0 ]]; then
-    # The simulator reads no clock and uses every core, so it gives way to the other tests.
-    [[ $1 == --test=sim ]] && niceness=19 || niceness=0
     code=0
-    said=$(nice -n $niceness cargo test --workspace --locked --no-fail-fast --quiet "$1" 2>&1) || code=1
+    said=$(cargo test --workspace --locked --no-fail-fast --quiet "$1" 2>&1) || code=1
     printf '%s\ncargo test %s took %s s\n' "$said" "$1" $SECONDS
     exit $code
 fi
@@ -15,7 +14,7 @@ fi
 list_programs='
 import json, sys
 targets = [it for package in json.load(sys.stdin)["packages"] for it in package["targets"]]
-print(*sorted({"--test=" + it["name"] for it in targets if it["kind"] == ["test"]}))'
+print(*sorted({"--test=" + it["name"] for it in targets if it["kind"] == ["test"]} - {"--test=sim"}))'
 programs=$(cargo metadata --no-deps --format-version 1 | python3 -c "$list_programs")
 code=0
 side_by_side() { xargs --max-args 1 --max-procs $((($(nproc) + 3) / 4)) testing/rust-tests.sh <<<"$*" || code=1; }
