@@ -4,6 +4,7 @@ It has a snapshot with later entries, and keys that were made for this test alon
 """
 
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -26,3 +27,18 @@ def test_its_jobs_go_on_from_their_checkpoints(tmp_path: Path) -> None:
         reference, continued = (json.loads(run("bench", *OCEAN.split(), *it)[0]) for it in venues)
         assert continued["digest"] == reference["digest"]
         assert all(cluster.job(name)["id"] == it["id"] for name, it in jobs.items())
+
+
+def test_a_newer_format_is_refused_by_its_number_and_left_alone(tmp_path: Path) -> None:
+    shutil.unpack_archive(HERE / "clusters/2c8e4fa.tar.xz", tmp_path)
+    marker = tmp_path / "lab/c0/log/format"
+    marker.write_text(re.sub(r"format \d+", "format 99", marker.read_text()))
+
+    def contents() -> dict[Path, bytes | bool]:
+        return {it: it.is_file() and it.read_bytes() for it in tmp_path.rglob("*")}
+
+    before = contents()
+    errors = run("up", "--cluster", tmp_path / "lab", code=2)[1]
+    known = re.search(r"\(format (\d+),", run("--version")[0])
+    assert known and f"has format 99, and this program reads formats 1 to {known[1]}" in errors
+    assert contents() == before

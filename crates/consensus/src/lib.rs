@@ -33,6 +33,7 @@ pub use log::Log;
 pub use member::recover::recover;
 pub use raft::leadership::COMMAND_BYTES_MAX;
 pub use raft::leadership_transfer::Callers;
+pub use raft::store::folder::check_format;
 pub use status::{Role, Status, Waiting};
 pub use update::{SnapshotReply, Update};
 pub use witness::{WitnessConfig, serve_witness};

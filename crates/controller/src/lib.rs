@@ -18,7 +18,7 @@ mod tests;
 
 pub use action::{Action, ConnId, Now, Outgoing, TICK_MS, Ticket};
 pub use controller::Controller;
-pub use server::{Config, ServeError, recover, serve, serve_on};
+pub use server::{Config, LOG_FOLDER, ServeError, recover, serve, serve_on};
 pub use state::{AttemptOp, Command, State};
 #[cfg(fuzzing)]
 pub use tests::fuzzing;

@@ -35,7 +35,7 @@ Exit codes: 0 done, 1 job failed, 2 bad input, 3 refused, 4 outcome unknown (ret
 
 /// Runs iterative jobs of very many tiny tasks on a cluster, to bit-exact results.
 #[derive(clap::Parser)]
-#[command(name = "stencil", bin_name = "stencil", version, after_help = EXIT_CODES)]
+#[command(name = "stencil", bin_name = "stencil", version = version(), after_help = EXIT_CODES)]
 pub(crate) struct CommandLine {
     /// Print only JSON, one object a line
     #[arg(long, global = true, help_heading = "General")]
@@ -152,4 +152,10 @@ impl Command {
             Self::Completions(args) => completions::run(args),
         }
     }
+}
+
+/// Builds work together if they have the same protocol, and read every format up to their own.
+fn version() -> &'static str {
+    let (release, format) = (env!("CARGO_PKG_VERSION"), stencil_formats::FORMAT);
+    format!("{release} (format {format}, protocol {})", stencil_net::PROTOCOL_VERSION).leak()
 }

@@ -55,6 +55,12 @@ pub(crate) fn up(
         Some(layout) => (layout, Vec::new()),
         None => Layout::found(&cluster, shape)?,
     };
+    // Nodes must not start on the stores of a cluster whose controllers will refuse their logs.
+    for part in layout.parts(&cluster) {
+        let log = cluster.join(part.name).join(stencil_controller::LOG_FOLDER);
+        stencil_consensus::check_format(&log)
+            .map_err(|error| Error::bad_input(error.to_string()))?;
+    }
     let census = Census::take(&cluster);
     layout.fit(shape, |name| census.has(name))?;
     // The leader inherits this limit. It has a connection to everyone, and two to each node.

@@ -24,7 +24,8 @@ use crate::state::Op;
 use crate::{Command, Controller, Now, TICK_MS};
 
 /// The log's folder, within the controller's.
-const LOG_FOLDER: &str = "log";
+/// Where a controller keeps its log, within its data folder.
+pub const LOG_FOLDER: &str = "log";
 /// A log that fails again within this time of being opened is not opened once more.
 const REOPEN_GAP: Duration = Duration::from_secs(30);
 /// Readers wait while this many inputs do.

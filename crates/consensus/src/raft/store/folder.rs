@@ -85,26 +85,39 @@ fn create(dir: &Path, text: &str, create_log: fn(&Path) -> io::Result<()>) -> io
     File::open(dir.join(".."))?.sync_all()
 }
 
-fn check(dir: &Path, text: &str, cluster: &str, address: &str) -> Result<(), OpenError> {
+/// Refuses a log that is of a format which this build cannot read. It changes nothing, and leaves
+/// any other fault for the opening to find.
+pub fn check_format(dir: &Path) -> Result<(), OpenError> {
+    owners(dir, &fs::read_to_string(dir.join("format")).unwrap_or_default()).map(drop)
+}
+
+/// The cluster and the address in a `format` file, unless that is unreadable.
+fn owners<'a>(dir: &Path, text: &'a str) -> Result<Option<(&'a str, &'a str)>, OpenError> {
     // A file that was cut short must not pass for one of another format or cluster.
     let is_whole = text.ends_with('\n') && text.lines().count() >= 3;
     let mut lines = text.lines().filter(|_| is_whole);
     let found = lines.next().and_then(|line| line.strip_prefix(HEADING)?.parse::<u32>().ok());
-    let found = found.map(|it| if UNNUMBERED_LAYOUTS.contains(&it) { 1 } else { it });
-    let layout = text.lines().nth(3).and_then(|line| line.parse::<u32>().ok());
-    match (found, lines.next(), lines.next()) {
-        (Some(found), ..) if found > FORMAT => {
+    let owners = lines.next().zip(lines.next());
+    let layout = lines.next().and_then(|line| line.parse::<u32>().ok());
+    match found {
+        Some(found) if found > FORMAT && !UNNUMBERED_LAYOUTS.contains(&found) => {
             Err(OpenError::OtherFormat { dir: dir.into(), found, known: FORMAT })
         }
-        (Some(FORMAT), ..) if layout.is_some_and(|it| it != LAYOUT) => {
+        Some(FORMAT) if layout.is_some_and(|it| it != LAYOUT) => {
             Err(OpenError::OtherLayout(dir.into()))
         }
-        (Some(_), Some(owner), _) if owner != cluster => Err(OpenError::OtherCluster(dir.into())),
-        (Some(_), _, Some(owner)) if owner != address => {
+        _ => Ok(found.and(owners)),
+    }
+}
+
+fn check(dir: &Path, text: &str, cluster: &str, address: &str) -> Result<(), OpenError> {
+    match owners(dir, text)? {
+        Some((owner, _)) if owner != cluster => Err(OpenError::OtherCluster(dir.into())),
+        Some((_, owner)) if owner != address => {
             Err(OpenError::OtherAddress { dir: dir.into(), address: owner.into() })
         }
-        (Some(_), Some(_), Some(_)) => Ok(()),
-        _ => Err(damaged(dir, "the format file is unreadable")),
+        Some(_) => Ok(()),
+        None => Err(damaged(dir, "the format file is unreadable")),
     }
 }
 
