@@ -27,9 +27,8 @@ acknowledge_at_two_copies() {
     plant checkpoint/src/inventory/mod.rs 'fewest as u32' '3'
     plant checkpoint/src/inventory/mod.rs '(!agrees)' '(agrees && !agrees)'
     plant checkpoint/src/inventory/verify.rs '>= COPIES' '>= 2'
-    plant checkpoint/src/inventory/confirmation.rs 'count() < COPIES' 'count() < 2'
-    plant checkpoint/src/inventory/confirmation.rs '..COPIES =>' '..2 =>'
-    plant checkpoint/src/inventory/confirmation.rs 'fewest.try_into().unwrap_or(u32::MAX)' '3'
+    plant checkpoint/src/inventory/confirmation.rs '>= COPIES' '>= 2'
+    plant checkpoint/src/inventory/confirmation.rs 'Enough(fewest)' 'Enough(fewest.max(3))'
 }
 
 no_sync() {

@@ -85,6 +85,7 @@ pub fn control(
         let config = Config {
             dir: bench.dir.join(index.to_string()),
             machine: fixtures::machine_name(index as u32),
+            domain: Default::default(),
             listen: addresses[index].clone(),
             advertise: addresses[index].clone(),
             controllers: addresses.clone(),

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use stencil_protocol::MachineName;
+use stencil_protocol::{CorrelatedLoss, FailureDomain, MachineName};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::COPIES;
@@ -29,13 +29,17 @@ pub type Holder = (MachineName, SocketAddr);
 /// So `n` machines form only `n` sets of three, which few triple failures hit; each holds the data
 /// of exactly three; and one that comes or goes changes the sets of only two others. If their
 /// states differ much in size, [`Copysets::balance`] reorders the ring, and if they must be sent
-/// quickly, [`Copysets::stripe`] divides each among several sets.
+/// quickly, [`Copysets::stripe`] divides each among several sets. Where machines have zones or are
+/// durable, [`Inventory::spread`](crate::Inventory::spread) then replaces some holders.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Copysets {
     ring: Vec<Holder>,
     /// The indices of `ring`, in the order of their machines' [`place`].
     by_place: Vec<u32>,
     is_striped: bool,
+    /// The sets of each machine on the ring, as indices of the ring, if holders have been replaced.
+    #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
+    listed: Vec<Vec<Vec<u32>>>,
 }
 
 impl Copysets {
@@ -50,7 +54,7 @@ impl Copysets {
         ring.sort_by(|a, b| place(&a.0).cmp(&place(&b.0)));
         ring.dedup_by(|a, b| a.0 == b.0);
         let by_place = (0..ring.len() as u32).collect();
-        (!ring.is_empty()).then_some(Self { ring, by_place, is_striped: false })
+        (!ring.is_empty()).then_some(Self { ring, by_place, is_striped: false, listed: Vec::new() })
     }
 
     /// Whether each set has three machines.
@@ -93,17 +97,46 @@ impl Copysets {
         self.is_striped = self.are_full();
     }
 
+    /// Replaces holders in each set that one correlated loss would take whole, if the ring has
+    /// machines that the loss would spare. The one that is in the fewest sets so far steps in.
+    pub(crate) fn spread<'a>(&mut self, domain_of: impl Fn(&MachineName) -> &'a FailureDomain) {
+        let domains = Vec::from_iter(self.ring.iter().map(|(name, _)| domain_of(name)));
+        let mut sets = Vec::from_iter((0..self.ring.len()).map(|owner| self.sets_at(owner)));
+        let mut loads = vec![0_u32; self.ring.len()];
+        sets.iter().flatten().flatten().for_each(|&index| loads[index as usize] += 1);
+        for set in sets.iter_mut().flatten() {
+            // The owner keeps its own copy. Two replacements are enough for the two kinds of loss.
+            for place in (1..set.len()).rev() {
+                let holders = set.iter().map(|&index| domains[index as usize]);
+                let substitute = CorrelatedLoss::taking_all(holders).find_map(|loss| {
+                    let spared = (0..domains.len()).filter(|&it| !loss.takes(domains[it]));
+                    spared.min_by_key(|&it| loads[it])
+                });
+                let Some(substitute) = substitute else { break };
+                loads[std::mem::replace(&mut set[place], substitute as u32) as usize] -= 1;
+                loads[substitute] += 1;
+            }
+        }
+        self.listed = sets;
+    }
+
     /// The sets that hold `owner`'s data. Each begins with `owner` itself, if it is on the ring.
     pub fn of(&self, owner: &MachineName) -> Vec<Vec<&Holder>> {
-        let (first, count) = (self.position(owner) as isize, self.ring.len());
+        let holders = |set: Vec<u32>| set.into_iter().map(|it| &self.ring[it as usize]).collect();
+        self.sets_at(self.position(owner)).into_iter().map(holders).collect()
+    }
+
+    /// The sets of the machine at this index of the ring, as indices too.
+    fn sets_at(&self, owner: usize) -> Vec<Vec<u32>> {
+        let count = self.ring.len();
         let shapes = match count {
+            _ if let Some(sets) = self.listed.get(owner) => return sets.clone(),
             _ if !self.is_striped => NEXT_TWO,
             SIX_LINKS_MACHINES_MIN.. => SIX_LINKS,
             _ => FOUR_LINKS,
         };
-        let holder =
-            |offset: &isize| &self.ring[(first + offset).rem_euclid(count as isize) as usize];
-        shapes.iter().map(|shape| shape.iter().take(count).map(holder).collect()).collect()
+        let index = |offset: &isize| (owner as isize + offset).rem_euclid(count as isize) as u32;
+        shapes.iter().map(|shape| shape.iter().take(count).map(index).collect()).collect()
     }
 
     /// Every machine, starting from `owner`'s place.

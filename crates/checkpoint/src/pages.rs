@@ -34,7 +34,7 @@ pub struct PageWriter {
 /// What [`PageWriter::poll`] found.
 #[derive(Debug, Default)]
 pub struct Storing {
-    /// How many of the leading pages are on three machines.
+    /// How many of the leading pages are on three machines, which no avoidable loss would all take.
     pub safe: u64,
     /// How many are on three machines, or else on all but one whose disk fails. Repairs add the rest.
     pub placed: u64,
@@ -58,7 +58,8 @@ impl PageWriter {
             let copies = inventory.holders(pack).count();
             if copies >= wanted {
                 if in_flight.is_empty() {
-                    storing.safe += u64::from(storing.safe == storing.placed && copies >= COPIES);
+                    let is_safe = copies >= COPIES && !inventory.is_exposed(pack);
+                    storing.safe += u64::from(storing.safe == storing.placed && is_safe);
                     storing.placed += 1;
                 }
                 continue;
@@ -67,7 +68,7 @@ impl PageWriter {
                 Some(&deadline_ms) if now_ms < deadline_ms => deadline_ms,
                 earlier => {
                     self.is_late |= earlier.is_some();
-                    let targets = candidates(pack, inventory, now_ms).take(wanted - copies);
+                    let targets = targets(pack, wanted - copies, inventory, now_ms).into_iter();
                     let order = store_request(pack, StoreRequest::StorePage(pack, bytes.clone()));
                     let before = storing.orders.len();
                     storing.orders.extend(targets.map(|name| (name.clone(), order.clone())));
@@ -106,18 +107,20 @@ pub fn missing_pages(
     Some(first..=missing.next_back().unwrap_or(first))
 }
 
-/// The machines that lack this page, the best first. Consecutive pages start at different machines.
-fn candidates(
-    pack: PackId,
-    inventory: &Inventory,
-    now_ms: u64,
-) -> impl Iterator<Item = &MachineName> {
+/// The best `count` machines that lack this page. Consecutive pages start at different machines.
+fn targets(pack: PackId, count: usize, inventory: &Inventory, now_ms: u64) -> Vec<&MachineName> {
     let lacks = |name: &&MachineName| inventory.holders(pack).all(|holder| holder != *name);
     let mut names: Vec<_> = inventory.connected().filter(lacks).collect();
     let first = (pack.field.index() * COPIES) % names.len().max(1);
     names.rotate_left(first);
     names.sort_by_key(|name| inventory.page_rank(name, now_ms));
-    names.into_iter()
+    let mut chosen = Vec::new();
+    while chosen.len() < count && !names.is_empty() {
+        let threat = inventory.threat(inventory.holders(pack).chain(chosen.iter().copied()));
+        let best = names.iter().position(|name| inventory.answers(&threat, name));
+        chosen.push(names.remove(best.unwrap_or(0)));
+    }
+    chosen
 }
 
 /// The leader's side of reading one page back. It asks each holder in turn.

@@ -195,7 +195,13 @@ fn conduct(folder: PathBuf, witnesses: Option<usize>) -> Outcome {
     for machine in (0..witnesses.unwrap_or(0)).map(|n| format!("witness-{n}")) {
         let (file, controllers) = (cluster.folder.join(&machine), cluster.addresses.clone());
         let access = access.clone();
-        runtime.spawn(serve_witness(WitnessConfig { file, machine, controllers, access }));
+        runtime.spawn(serve_witness(WitnessConfig {
+            file,
+            machine,
+            domain: Default::default(),
+            controllers,
+            access,
+        }));
     }
     std::thread::sleep(Duration::from_secs(2));
     cluster.time_commits()?;

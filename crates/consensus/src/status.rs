@@ -13,6 +13,8 @@ pub struct Status {
     pub leader: Option<Address>,
     /// The machines whose nodes are witnesses, by its own log. Empty during a change of them.
     pub witnesses: Vec<String>,
+    /// How many of them must record a commit.
+    pub witness_quorum: usize,
     /// What keeps it from taking full part.
     pub waiting: Option<Waiting>,
     /// The term and the index of its log's last entry. Of two logs, the newer has the greater.

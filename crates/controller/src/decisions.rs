@@ -63,6 +63,7 @@ impl Before {
                 excluded: Some(state.excluded.clone()),
                 readmission: match op {
                     Op::Readmit { reason, .. } => Some(reason.clone()),
+                    Op::Leaving(_) => Some("the node that was stopping has ended".into()),
                     _ => None,
                 },
             },
@@ -84,6 +85,7 @@ impl Before {
         {
             let (decision, text) = match exclusion {
                 Exclusion::Drained => ("drain", "drained, since an operator asked for it".into()),
+                Exclusion::Leaving => ("drain", "drained, since its node was told to stop".into()),
                 Exclusion::Quarantined(Quarantine { reason, .. }) => {
                     ("quarantine", format!("quarantined, since {reason}"))
                 }

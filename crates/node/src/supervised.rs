@@ -10,6 +10,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_signal};
 use serde::de::DeserializeOwned;
@@ -84,8 +85,10 @@ fn obey(
     let answer = rustix::thread::gettid().as_raw_pid().to_be_bytes();
     loop {
         socket.get_mut().write_all(&answer)?;
-        if let Directive::Leader(address) = read(&mut socket)? {
-            leader.send_replace(Some(address));
+        match read(&mut socket)? {
+            Directive::Leader(address) => drop(leader.send_replace(Some(address))),
+            Directive::Hurry(ms) => stencil_checkpoint::lift_throttles(Duration::from_millis(ms)),
+            Directive::Ping => {}
         }
     }
 }

@@ -8,6 +8,7 @@
 
 pub mod client;
 mod core_time;
+mod domain;
 pub mod environment;
 pub mod export;
 #[cfg(any(test, fuzzing))]
@@ -26,6 +27,7 @@ pub mod words;
 pub mod worker;
 
 pub use core_time::CoreTime;
+pub use domain::{CorrelatedLoss, FailureDomain};
 pub use grain::GrainTuning;
 pub use ids::*;
 pub use stencil_placement::{Epoch, RankId};

@@ -46,6 +46,8 @@ pub enum FromNode {
     Verified { checkpoint: CheckpointId, pack: PackId },
     /// The page of a record that [`StoreRequest::ReadPage`] asked for.
     Page(PackId, Bytes),
+    /// It has been told to stop, and waits for [`ToNode::MayStop`].
+    Leaving,
 }
 
 /// A process whose output the node captures.
@@ -78,6 +80,10 @@ pub struct Hello {
     pub packs: Vec<(PackId, u64)>,
     /// The jobs whose drivers it runs.
     pub drivers: Vec<JobId>,
+    /// Which machines it may fail with.
+    pub domain: FailureDomain,
+    /// As in [`FromNode::Leaving`].
+    pub is_leaving: bool,
 }
 
 /// The marks that nodes have left in one store's folder as they started, each machine's latest.
@@ -198,6 +204,10 @@ pub enum ToNode {
     Controllers(Vec<String>),
     /// It has what was printed up to this number, so the next session need not.
     PrintsTaken(u64),
+    /// A machine is being drained, so send saves and repairs at full speed for a while.
+    Hurry,
+    /// The machines that stay have taken over all that they can from this leaving one.
+    MayStop,
 }
 
 /// What the leader has a node's store do.

@@ -1,5 +1,7 @@
 //! What a cluster tells people about itself.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use stencil_model::{Failure, FieldId, Iteration};
 
@@ -39,8 +41,21 @@ pub struct ClusterStatus {
     pub log_end: Option<(u64, u64)>,
     /// The machines whose nodes are witnesses for the controllers' log, unless those are changing.
     pub witnesses: Vec<MachineName>,
+    /// How many of them must record a commit that a controller misses.
+    pub witness_quorum: usize,
+    /// Where the saved work is. Only the leader knows.
+    pub copies: CopyStatus,
     /// The CPU time that its process has used.
     pub cpu_ms: u64,
+}
+
+/// How the copies of saved checkpoints and of jobs' records lie on the connected machines.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyStatus {
+    /// The fewest that any pack has, unless nothing is saved.
+    pub copies_min: Option<u32>,
+    /// The losses that would take every copy of some pack.
+    pub fatal_losses: BTreeSet<CorrelatedLoss>,
 }
 
 /// What keeps a drained machine from being removed.
@@ -108,6 +123,9 @@ pub struct Process {
     pub cores: Option<u32>,
     /// For a worker, the job that holds it.
     pub job: Option<String>,
+    /// Which machines it may fail with.
+    #[serde(default)]
+    pub domain: FailureDomain,
 }
 
 /// One job.

@@ -26,7 +26,7 @@ mod world;
 pub use clients::{USERS, with_restart_points};
 pub use conclude::{Counts, Report};
 pub use dice::Dice;
-pub use faults::Mishap;
+pub use faults::{Mishap, ZONE_SEEDS};
 pub use moment::{Entry, Moment};
 pub use plate::{flawed_plate, layered_plate, plate};
 pub use ring::{fickle_ring, ring, ring_of_several_kernels};

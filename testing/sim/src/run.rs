@@ -8,7 +8,7 @@ use stencil_protocol::client::{JobSpec, Request};
 use crate::faults::Storm;
 use crate::{
     BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LAYOUT_SEEDS,
-    LONE_LOSS_SEEDS, MS, Report, SECOND, Setup, World,
+    LONE_LOSS_SEEDS, MS, Report, SECOND, Setup, World, ZONE_SEEDS,
 };
 
 /// One seed in this many has no faults, and only operators who shuffle the placement.
@@ -60,6 +60,9 @@ fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
     world.is_stormy = has_faults;
     if has_faults && world.setup.seed / LONE_LOSS_SEEDS % 2 == 1 && world.dice.one_in(2) {
         world.pick_off_workers();
+    }
+    if has_faults && ZONE_SEEDS.contains(&world.setup.seed) {
+        world.strike_domains();
     }
     let settles = is_gray && world.dice.one_in(2);
     let duration = match settles {

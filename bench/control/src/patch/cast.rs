@@ -42,5 +42,7 @@ pub fn node(numbers: Range<u32>) -> FromNode {
         workers: numbers.map(worker).map(process).collect(),
         packs: Vec::new(),
         drivers: Vec::new(),
+        domain: Default::default(),
+        is_leaving: false,
     }))
 }

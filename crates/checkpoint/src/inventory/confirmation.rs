@@ -73,17 +73,28 @@ impl Inventory {
                 || self.drained.contains(name);
             (Some(machine.session) == call.sessions[name] && !is_given_up).then_some(machine)
         };
-        let mut fewest = usize::MAX;
+        let (mut fewest, mut is_waiting) = (u32::MAX, false);
         for holders in &call.holders {
-            let remaining = holders.iter().filter_map(asked);
-            if remaining.clone().count() < COPIES {
-                return ConfirmationStatus::Void;
+            let answer = |name| Some((name, asked(name)?.answered >= call.id));
+            match self.status_of_answers(&Vec::from_iter(holders.iter().filter_map(answer))) {
+                ConfirmationStatus::Void => return ConfirmationStatus::Void,
+                ConfirmationStatus::Waiting => is_waiting = true,
+                ConfirmationStatus::Enough(count) => fewest = fewest.min(count),
             }
-            fewest = fewest.min(remaining.filter(|machine| machine.answered >= call.id).count());
         }
-        match fewest {
-            ..COPIES => ConfirmationStatus::Waiting,
-            _ => ConfirmationStatus::Enough(fewest.try_into().unwrap_or(u32::MAX)),
+        if is_waiting { ConfirmationStatus::Waiting } else { ConfirmationStatus::Enough(fewest) }
+    }
+
+    /// Takes the holders of one pack that were asked, and whether each has answered. Three must, and
+    /// no avoidable loss may take them all.
+    pub(super) fn status_of_answers(&self, asked: &[(&MachineName, bool)]) -> ConfirmationStatus {
+        let answered = || asked.iter().filter(|it| it.1).map(|it| it.0);
+        if answered().count() >= COPIES && self.threat(answered()).is_none() {
+            ConfirmationStatus::Enough(answered().count() as u32)
+        } else if asked.len() >= COPIES && self.threat(asked.iter().map(|it| it.0)).is_none() {
+            ConfirmationStatus::Waiting
+        } else {
+            ConfirmationStatus::Void
         }
     }
 }

@@ -42,6 +42,10 @@ impl Copies {
         self.groups.get(&group_of(pack))?.packs.get(&pack.shard)
     }
 
+    pub fn entries(&self, group: GroupId) -> impl Iterator<Item = &Entry> {
+        self.groups.get(&group).into_iter().flat_map(|group| group.packs.values())
+    }
+
     pub fn pack_count(&self, group: GroupId) -> usize {
         self.groups.get(&group).map_or(0, |group| group.packs.len())
     }

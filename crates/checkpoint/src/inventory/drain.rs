@@ -33,17 +33,27 @@ impl Inventory {
         self.holders(pack).filter(|name| !self.drained.contains(name))
     }
 
-    /// Whether a job or a reader still relies on a copy on this machine. It costs O(1) for each pack
-    /// on the machine.
-    pub fn relies_on<'a>(&self, name: &MachineName, owner: impl Fn(JobId) -> Owner<'a>) -> bool {
-        self.packs_on(name)
-            .any(|pack| self.is_short_without_drained(pack, self.copies_wanted(pack, &owner)))
+    /// Whether a job or a reader still relies on a copy on this machine, if `copies_max` elsewhere
+    /// must do. It costs O(1) for each pack on the machine.
+    pub fn relies_on<'a>(
+        &self,
+        name: &MachineName,
+        copies_max: usize,
+        owner: impl Fn(JobId) -> Owner<'a>,
+    ) -> bool {
+        self.packs_on(name).any(|pack| {
+            let wanted = self.copies_wanted(pack, &owner).min(copies_max);
+            let is_in_use =
+                matches!(owner(pack.job), Owner::Live(it) if it.uses(pack.field, pack.checkpoint));
+            self.is_short_without_drained(pack, wanted) || (is_in_use && self.is_exposed(pack))
+        })
     }
 
     /// The packs that have too few copies without the drained machines.
     pub(super) fn packs_to_evacuate(&self) -> BTreeSet<PackId> {
         let packs = self.drained.iter().flat_map(|name| self.packs_on(name));
-        packs.filter(|&pack| self.is_short_without_drained(pack, self.copies_possible())).collect()
+        let wanted = self.copies_possible();
+        packs.filter(|&pack| self.is_short_without_drained(pack, wanted)).collect()
     }
 
     /// Whether enough machines that are not drained are connected to take this machine's copies.

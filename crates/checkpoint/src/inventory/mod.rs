@@ -5,6 +5,7 @@ mod copies;
 mod drain;
 mod reconcile;
 mod restore;
+mod spread;
 mod stalls;
 mod verify;
 
@@ -13,13 +14,15 @@ use std::net::SocketAddr;
 
 use stencil_protocol::node::{FromNode, Hello};
 use stencil_protocol::{
-    ASSUMED_BYTES_PER_MS, CheckpointId, ConfirmationId, JobId, MachineName, PackId, Timeouts,
+    ASSUMED_BYTES_PER_MS, CheckpointId, ConfirmationId, FailureDomain, JobId, MachineName, PackId,
+    Timeouts,
 };
 
 pub use self::confirmation::{ConfirmationStatus, ReplicaConfirmation};
 use self::copies::{Copies, GroupId};
 pub use self::reconcile::Owner;
 use self::reconcile::Repair;
+use self::spread::Spread;
 use self::stalls::Backlog;
 pub use self::verify::Reread;
 use self::verify::Verification;
@@ -49,6 +52,7 @@ pub struct Inventory {
     failed_at_ms: BTreeMap<MachineName, u64>,
     drained: BTreeSet<MachineName>,
     copies: Copies,
+    spread: Spread,
     /// What exports and drivers are reading.
     kept: BTreeSet<GroupId>,
     sessions: u64,
@@ -64,6 +68,7 @@ pub struct Inventory {
 struct Machine {
     session: u64,
     store: SocketAddr,
+    domain: FailureDomain,
     packs: BTreeSet<PackId>,
     /// The latest replica confirmation that it has answered in this session.
     answered: ConfirmationId,
@@ -107,6 +112,7 @@ impl Inventory {
         let machine = Machine {
             session,
             store,
+            domain: hello.domain.clone(),
             packs,
             answered,
             verifications,
@@ -114,6 +120,7 @@ impl Inventory {
             silent_since_ms,
             stored_at_ms,
         };
+        self.spread.suspect(machine.packs.iter().copied(), self.now_ms + self.grace_ms);
         self.machines.insert(name.clone(), machine);
     }
 
@@ -121,6 +128,7 @@ impl Inventory {
     pub fn disconnect(&mut self, name: &MachineName, now_ms: u64) {
         self.now_ms = now_ms;
         let Some(machine) = self.machines.remove(name) else { return };
+        self.spread.suspect(machine.packs.iter().copied(), now_ms + self.grace_ms);
         self.copies.set_away(name, machine.packs, now_ms + self.grace_ms);
         self.repairs.retain(|_, repair| repair.target.as_ref() != Some(name));
     }
@@ -144,11 +152,13 @@ impl Inventory {
                 let grace_ms =
                     if was_repair { 0 } else { self.grace_ms + bytes / ASSUMED_BYTES_PER_MS };
                 self.copies.add(pack, bytes, name, now_ms + grace_ms);
+                self.spread.suspect([pack], now_ms);
             }
             FromNode::Lost(pack) => {
                 machine.packs.remove(&pack);
                 machine.verifications.remove(&pack);
                 self.copies.remove(pack, name, 0);
+                self.spread.suspect([pack], now_ms);
             }
             FromNode::Verified { checkpoint, pack } => {
                 let asked = machine.verifications.get_mut(&pack);
@@ -234,7 +244,7 @@ impl Inventory {
     }
 
     /// Whether every pack that the pending checkpoint writes or inherits is synced on enough
-    /// machines that stay. It costs O(fields) while copies are still arriving.
+    /// machines that stay, and is not exposed. It costs O(fields) while copies are still arriving.
     pub fn safety(&self, manifest: &Manifest) -> Option<Safety> {
         let sources = manifest.pending_sources().filter(|_| self.machines.len() >= COPIES)?;
         for (&field, &checkpoint) in &sources {
@@ -243,7 +253,8 @@ impl Inventory {
                 return None;
             }
         }
-        self.safety_with(manifest, COPIES)
+        let is_spread = || !manifest.pending_packs().any(|pack| self.is_exposed(pack));
+        self.safety_with(manifest, COPIES).filter(|_| is_spread())
     }
 
     /// The evidence that each of the pending checkpoint's packs has so many copies.

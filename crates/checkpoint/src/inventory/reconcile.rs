@@ -13,8 +13,10 @@ use super::copies::{GroupId, group_of};
 use super::{DISK_BYTES_PER_MS_MIN, Inventory};
 use crate::{COPIES, Copysets, Manifest};
 
+/// While machines are being drained, only the limit for each target holds, and it is higher.
 const REPAIRS_MAX: usize = 256;
 const REPAIRS_PER_TARGET_MAX: usize = 4;
+const EVACUATIONS_PER_TARGET_MAX: usize = 16;
 /// A repair is given up after this long, and the time that the slowest disk would need.
 const REPAIR_TIMEOUT_MS: u64 = 15_000;
 const RETRY_MS: u64 = 1_000;
@@ -58,6 +60,7 @@ impl Inventory {
             });
         self.review_backlogs();
         self.expire_repairs();
+        self.review_spread();
         orders.extend(self.start_repairs(owner));
         orders
     }
@@ -137,13 +140,14 @@ impl Inventory {
             }
             _ => None,
         };
+        let (exposed, evacuated) = (self.packs_to_spread(), self.packs_to_evacuate());
         let short = self.copies.short().filter(|(pack, _)| !self.repairs.contains_key(pack));
         let due = short.filter_map(|(pack, at_ms)| {
             in_use(pack).filter(|&(_, manifest)| {
                 at_ms <= self.now_ms || self.has_lost_recipient(pack, manifest)
             })
         });
-        let leaving = self.packs_to_evacuate().into_iter().filter_map(in_use);
+        let leaving = evacuated.iter().copied().chain(exposed).filter_map(in_use);
         let leaving = leaving.filter(|(pack, manifest)| {
             !self.is_arriving(*pack, manifest) && !self.repairs.contains_key(pack)
         });
@@ -155,12 +159,21 @@ impl Inventory {
         }
         let Some(ring) = self.ring() else { return Vec::new() };
         due.sort_by_key(|&(pack, _)| self.copies.get(pack).map(|entry| entry.holders.len()));
-        let mut orders = Vec::new();
+        let (mut orders, mut busy) = (Vec::new(), BTreeMap::<_, usize>::new());
+        for target in self.repairs.values().filter_map(|repair| repair.target.clone()) {
+            *busy.entry(target).or_default() += 1;
+        }
         for (pack, manifest) in due {
-            if self.repairs.len() >= REPAIRS_MAX {
-                break;
+            let busy_max = match evacuated.contains(&pack) {
+                true => EVACUATIONS_PER_TARGET_MAX,
+                false if self.repairs.len() < REPAIRS_MAX => REPAIRS_PER_TARGET_MAX,
+                false => continue,
+            };
+            let has_room = |name: &MachineName| busy.get(name).is_none_or(|it| *it < busy_max);
+            if let Some(order) = self.start_repair(pack, manifest, &ring, has_room) {
+                *busy.entry(order.0.clone()).or_default() += 1;
+                orders.push(order);
             }
-            orders.extend(self.start_repair(pack, manifest, &ring));
         }
         orders
     }
@@ -191,6 +204,7 @@ impl Inventory {
         pack: PackId,
         manifest: &Manifest,
         ring: &Copysets,
+        has_room: impl Fn(&MachineName) -> bool,
     ) -> Option<(MachineName, ToNode)> {
         let entry = self.copies.get(pack)?;
         let planned = manifest.holders(pack);
@@ -210,18 +224,21 @@ impl Inventory {
             names.filter(|name| !entry.holders.contains(name))
         };
         let reluctance = |name: &&MachineName| self.reluctance(name, self.now_ms);
-        let willing = lacking().find(|name| reluctance(name).is_none());
+        let threat = self.threat(entry.holders.iter());
+        let suitable = || lacking().filter(|name| self.answers(&threat, name));
+        let willing = suitable().find(|name| reluctance(name).is_none());
+        let willing = willing.or_else(|| suitable().next().filter(|_| threat.is_some()));
         // The others take turns, since one that cannot reach a source is blamed like the source.
         let failures = |name| self.failed_repairs.get(&pack).and_then(|all| all.get(name));
         let rank = |name| {
             (self.is_stalled(name), self.drained.contains(name), failures(name), reluctance(&name))
         };
         let target = willing.or_else(|| lacking().min_by_key(|&name| rank(name)))?.clone();
-        let busy = self.repairs.values().filter(|other| other.target.as_ref() == Some(&target));
         let readable = entry.holders.iter().filter(|holder| !self.is_stalled(holder)).count();
         let is_useless = (self.drained.contains(&target) && readable >= COPIES)
-            || (self.is_stalled(&target) && self.is_replicated(pack));
-        if is_useless || busy.count() >= REPAIRS_PER_TARGET_MAX {
+            || (self.is_stalled(&target) && self.is_replicated(pack))
+            || (!self.answers(&threat, &target) && !self.is_short_without_stalled(pack));
+        if is_useless || !has_room(&target) {
             return None;
         }
         let mut sources: Vec<_> = entry.holders.iter().collect();

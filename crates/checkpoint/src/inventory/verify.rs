@@ -79,9 +79,9 @@ impl Inventory {
         pages.take_while(fits).collect()
     }
 
-    /// Whether three machines that stay have reported this pack.
+    /// Whether three machines that stay have reported this pack, and it is not exposed.
     pub fn is_replicated(&self, pack: PackId) -> bool {
-        self.staying_holders(pack).count() >= COPIES
+        self.staying_holders(pack).count() >= COPIES && !self.is_exposed(pack)
     }
 
     /// Asks each holder that stays to verify these packs, once for each pending checkpoint. A stalled
@@ -115,14 +115,11 @@ impl Inventory {
     /// How the verification of this pack for the pending checkpoint stands. It is void if too few
     /// of the copies that were to be read remain.
     pub fn verification_status(&self, manifest: &Manifest, pack: PackId) -> ConfirmationStatus {
-        let asked =
-            self.staying_holders(pack).filter_map(|it| self.machines[it].verifications.get(&pack));
-        let asked: Vec<_> = asked.filter(|it| Some(it.checkpoint) == manifest.pending()).collect();
-        match asked.iter().filter(|it| it.is_passed).count() {
-            passed if passed >= COPIES => ConfirmationStatus::Enough(passed as u32),
-            _ if asked.len() >= COPIES => ConfirmationStatus::Waiting,
-            _ => ConfirmationStatus::Void,
-        }
+        let asked = self.staying_holders(pack).filter_map(|name| {
+            let asked = self.machines[name].verifications.get(&pack)?;
+            (Some(asked.checkpoint) == manifest.pending()).then_some((name, asked.is_passed))
+        });
+        self.status_of_answers(&Vec::from_iter(asked))
     }
 
     /// Whether each of those packs has enough verified copies. It costs O(packs).

@@ -6,12 +6,20 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 /// In bytes a second. A transfer that is small for its deadline ends early.
 const RATE_MIN: f64 = 16e6;
 /// How much of the time lost in a stall is made up in one burst. The rest raises the rate.
 const CREDIT_MAX: Duration = Duration::from_millis(10);
+
+static LIFTED_UNTIL: Mutex<Option<Instant>> = Mutex::new(None);
+
+/// Has every save and repair that this process sends go at full speed, for so long from now.
+pub fn lift_throttles(time: Duration) {
+    *LIFTED_UNTIL.lock() = Some(Instant::now() + time);
+}
 
 /// The pace of one transfer.
 pub struct Throttle {
@@ -30,7 +38,10 @@ impl Throttle {
     /// Notes that `bytes` were sent, and waits until more may be.
     pub async fn rest_after(&mut self, bytes: usize) {
         let now = Instant::now();
-        if self.on_sent(now, bytes as u64) > now {
+        let due = self.on_sent(now, bytes as u64);
+        if LIFTED_UNTIL.lock().is_some_and(|until| now < until) {
+            self.due = now;
+        } else if due > now {
             sleep_until(self.due).await;
         }
     }

@@ -331,14 +331,14 @@ fn packs_and_pages_leave_drained_machines_before_those_are_called_unneeded() {
     drained.iter().for_each(|&holder| world.inventory.set_drained(&machine(holder), true));
     let is_needed = |world: &World, holder: &u16| {
         let (name, owner) = (machine(*holder), |_| Owner::Live(&world.manifest));
-        world.inventory.relies_on(&name, owner) || world.manifest.is_writing_to(&name)
+        world.inventory.relies_on(&name, 3, owner) || world.manifest.is_writing_to(&name)
     };
     world.settle(0);
     assert!(drained.iter().all(|holder| is_needed(&world, holder)));
     world.deliver(0);
     assert!(!world.acknowledge(), "its copies on drained machines do not count");
     let owner = |_| Owner::Live(&world.manifest);
-    assert!(drained.iter().all(|it| world.inventory.relies_on(&machine(*it), owner)));
+    assert!(drained.iter().all(|it| world.inventory.relies_on(&machine(*it), 3, owner)));
 
     world.settle(0);
     assert!(world.acknowledge());
@@ -355,7 +355,7 @@ fn a_drained_machine_stays_needed_while_too_few_others_are_up() {
     world.inventory.set_drained(&machine(0), true);
     world.disconnect(1);
     world.settle(60_000);
-    assert!(world.inventory.relies_on(&machine(0), |_| Owner::Live(&world.manifest)));
+    assert!(world.inventory.relies_on(&machine(0), 3, |_| Owner::Live(&world.manifest)));
     assert!(!world.inventory.can_evacuate(&machine(0), |_| Owner::Live(&world.manifest)));
 }
 
@@ -372,7 +372,7 @@ fn only_a_job_that_never_had_three_machines_is_content_with_one_copy_after_a_dra
         world.inventory.set_drained(&machine(0), true);
         world.settle(60_000);
         let owner = |_| Owner::Live(&world.manifest);
-        assert_eq!(world.inventory.relies_on(&machine(0), owner), has_had_three);
+        assert_eq!(world.inventory.relies_on(&machine(0), 3, owner), has_had_three);
         assert_eq!(world.inventory.can_evacuate(&machine(0), owner), !has_had_three);
     }
 }

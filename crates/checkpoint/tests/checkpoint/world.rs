@@ -50,6 +50,8 @@ impl World {
             workers: Vec::new(),
             packs: self.disks[usize::from(number)].iter().map(|&pack| (pack, 10)).collect(),
             drivers: Vec::new(),
+            domain: Default::default(),
+            is_leaving: false,
         });
     }
 

@@ -71,6 +71,9 @@ fn to_json(status: &Status, rows: &[Row]) -> Value {
     });
     let waiting =
         status.waiting.iter().map(|(address, why)| json!({ "address": address, "reason": why }));
+    let losses = status.survival.losses.iter().map(|(loss, harms)| {
+        json!({ "of": loss.to_string(), "survived": harms.is_empty(), "would_take": harms })
+    });
     json!({
         "leader": status.leader,
         "leader_cpu_s": status.leader_cpu.map(|cpu| cpu.as_secs_f64()),
@@ -78,6 +81,8 @@ fn to_json(status: &Status, rows: &[Row]) -> Value {
         "jobs": status.jobs.iter().map(jobs::to_json).collect::<Vec<_>>(),
         "excluded": excluded.collect::<Vec<_>>(),
         "witnesses": status.witnesses,
+        "copies_min": status.survival.copies_min,
+        "losses": losses.collect::<Vec<_>>(),
         "silent": status.silent,
         "waiting": waiting.collect::<Vec<_>>(),
     })
@@ -89,6 +94,7 @@ fn to_text(status: &Status, rows: &[Row]) -> String {
     if !status.jobs.is_empty() {
         sections.push(jobs::to_table(&status.jobs));
     }
+    sections.extend(Some(status.survival.remarks().join("\n")).filter(|it| !it.is_empty()));
     sections.extend(status.remarks());
     sections.join("\n\n")
 }
@@ -96,7 +102,7 @@ fn to_text(status: &Status, rows: &[Row]) -> String {
 fn cells(Row { process, connected }: &Row, status: &Status) -> [String; 6] {
     let Process { machine, index, .. } = process;
     let excluded = status.excluded.iter().find(|(excluded, _)| excluded == machine);
-    let (role, state) = match process.role {
+    let (role, mut state) = match process.role {
         Role::Controller => {
             ("controller", if process.leader { "leader" } else { "follower" }.into())
         }
@@ -107,6 +113,10 @@ fn cells(Row { process, connected }: &Row, status: &Status) -> [String; 6] {
             ("worker", format!("{doing}, {}", count(process.cores.unwrap_or(0), "core")))
         }
     };
+    if index.is_none() {
+        state.extend(process.domain.zone.iter().map(|zone| format!(", zone {zone}")));
+        state.extend(process.domain.is_durable.then_some(", durable"));
+    }
     [
         role.to_owned(),
         index.map_or(machine.to_string(), |index| format!("{machine}/{index}")),

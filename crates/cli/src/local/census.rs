@@ -158,6 +158,7 @@ impl Census {
             index: None,
             cores: None,
             job: None,
+            domain: Default::default(),
         })
     }
 

@@ -39,6 +39,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let config = Config {
         dir: data.path.clone(),
         machine: args.common.machine(),
+        domain: args.common.domain(),
         listen,
         advertise,
         controllers: cluster.controllers,

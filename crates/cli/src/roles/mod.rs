@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use stencil_net::{Access, Role, Service, connect_within};
-use stencil_protocol::{MachineName, Timeouts};
+use stencil_protocol::{FailureDomain, MachineName, Timeouts};
 use tokio::task::JoinSet;
 
 use crate::data_folder::DataFolder;
@@ -28,6 +28,12 @@ pub(crate) struct Common {
     /// The machine's name, which must be unique [default: the host name]
     #[arg(long, value_name = "NAME", value_parser = machine_name)]
     machine: Option<String>,
+    /// The machines that may fail together with this one, such as its rack [default: none]
+    #[arg(long, value_name = "NAME", value_parser = machine_name)]
+    zone: Option<String>,
+    /// This machine is never preempted. Durable nodes hold a copy of all saved work between them
+    #[arg(long)]
+    durable: bool,
     /// Log only to the data folder, and not to standard error too
     #[arg(long)]
     quiet: bool,
@@ -44,6 +50,10 @@ struct ClusterSettings {
 impl Common {
     fn machine(&self) -> MachineName {
         MachineName(self.machine.clone().unwrap_or_else(host::name))
+    }
+
+    fn domain(&self) -> FailureDomain {
+        FailureDomain { zone: self.zone.clone(), is_durable: self.durable }
     }
 
     fn cluster(&self) -> Result<ClusterSettings> {

@@ -2,13 +2,16 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use stencil_consensus::{WitnessConfig, serve_witness};
 use stencil_node::Config;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::Common;
 use crate::{Context, Error, Result, address, host};
 
+const SHUTDOWN_MAX: Duration = Duration::from_secs(1);
 const FILES_MIN: u64 = 256;
 /// The files that each worker costs its node: those to supervise it, and connections to the store
 /// from workers here and elsewhere.
@@ -61,6 +64,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let fills_machine = cpus.len() == workers as usize * cores as usize;
     let config = Config {
         machine: args.common.machine(),
+        domain: args.common.domain(),
         access: cluster.access,
         cluster_dir: cluster.folder,
         data_dir: data.path.clone(),
@@ -77,12 +81,31 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     let witness = WitnessConfig {
         file: data.path.join("witness"),
         machine: config.machine.0.clone(),
+        domain: config.domain.clone(),
         controllers: config.controllers.clone(),
         access: config.access.clone(),
     };
     let runtime = host::runtime()?;
     runtime.spawn(serve_witness(witness));
-    runtime.block_on(stencil_node::serve(config)).map_err(Error::bad_input)
+    let outcome = runtime.block_on(async { stencil_node::serve(config, termination()).await });
+    // A disk that hangs must not keep the process.
+    runtime.shutdown_timeout(SHUTDOWN_MAX);
+    outcome.map_err(Error::bad_input)
+}
+
+/// Completes at the first SIGTERM. If the node was started with that signal ignored, as the Slurm
+/// script starts it, it stays ignored.
+fn termination() -> impl Future<Output = ()> {
+    let kind = SignalKind::terminate();
+    let status = procfs::process::Process::myself().and_then(|it| it.status());
+    let is_ignored = status.is_ok_and(|it| it.sigign & (1 << (kind.as_raw_value() - 1)) != 0);
+    let signals = if is_ignored { None } else { signal(kind).ok() };
+    async move {
+        match signals {
+            Some(mut signals) => _ = signals.recv().await,
+            None => std::future::pending().await,
+        }
+    }
 }
 
 /// Checks the ports now, since a worker that cannot listen would only be restarted for ever.

@@ -1,5 +1,7 @@
 //! One view of the cluster, merged from every controller's.
 
+mod survival;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +12,7 @@ use stencil_protocol::client::{Reply, Request};
 use stencil_protocol::status::{ClusterStatus, DrainState, JobStatus, Process};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::survival::Survival;
 use super::leader::{Controllers, RETRY};
 use crate::{Error, Result};
 
@@ -38,6 +41,8 @@ pub struct Status {
     pub waiting: Vec<(String, String)>,
     /// The machines whose nodes are witnesses for the controllers' log, unless those are changing.
     pub witnesses: Vec<MachineName>,
+    /// Which losses the cluster would survive. Empty without a leader.
+    pub survival: Survival,
 }
 
 impl Status {
@@ -145,7 +150,7 @@ fn merge(mut views: Vec<&ClusterStatus>, silent: Vec<String>) -> Option<Status> 
         Some((view.controller.address.clone(), reason))
     };
     let leading = Some(best).filter(|view| view.controller.leader);
-    Some(Status {
+    let mut status = Status {
         leader_cpu: leader.as_ref().map(|_| Duration::from_millis(best.cpu_ms)),
         leader,
         processes,
@@ -155,7 +160,12 @@ fn merge(mut views: Vec<&ClusterStatus>, silent: Vec<String>) -> Option<Status> 
         witnesses: best.witnesses.clone(),
         silent,
         waiting: views.iter().filter_map(waits).collect(),
-    })
+        survival: Survival::default(),
+    };
+    if let Some(view) = leading {
+        status.survival = Survival::of(&status, &view.copies, view.witness_quorum);
+    }
+    Some(status)
 }
 
 #[cfg(test)]

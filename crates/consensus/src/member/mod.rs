@@ -331,6 +331,7 @@ impl Member {
             .or(stall)
             .or(has_outdated_excuse.then_some(Waiting::ForExcuseToEnd));
         let log_end = self.last_log_id().map(|id| (id.leader_id.term, id.index()));
-        Status { role, leader, witnesses: lists.settled_machines(), waiting, log_end }
+        let (witnesses, witness_quorum) = (lists.settled_machines(), lists.current.write_quorum());
+        Status { role, leader, witnesses, witness_quorum, waiting, log_end }
     }
 }

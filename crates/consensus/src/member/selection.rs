@@ -65,15 +65,23 @@ impl Selection {
             *heard = pool.last_answer(id).map_or(*heard, |(_, at)| at.max(*heard));
             heard.elapsed() < failure
         });
-        let room = WitnessList::SIZE_MAX - chosen.len();
-        let candidates = pool.candidates(&listed, 2 * room);
+        // Each place gets two candidates, since a node may be connected and yet never answer.
+        let mut candidates = Vec::new();
+        for _ in 0..2 {
+            let others = pool.candidates(&[&listed[..], &candidates].concat(), usize::MAX);
+            let best = pool.choose(chosen.keys().copied().chain(others));
+            candidates.extend(best.into_iter().filter(|id| !listed.contains(id)));
+        }
         let answers = candidates.iter().filter_map(|&id| Some((id, pool.last_answer(id)?)));
         let responsive = answers.filter(|(_, (_, at))| at.elapsed() < failure / 2);
-        for (id, (machine, _)) in responsive.take(room) {
+        for (id, (machine, _)) in responsive {
             // A machine that lost its file must not be listed twice.
             chosen.retain(|_, other| *other != machine);
             chosen.insert(id, machine);
         }
+        let best = pool
+            .choose(listed.iter().chain(&candidates).copied().filter(|id| chosen.contains_key(id)));
+        chosen.retain(|id, _| best.contains(id));
         let to_excuse = || {
             let connected = chosen.iter().filter(|(id, _)| pool.is_connected(**id));
             let machines: Vec<_> = connected.map(|(_, machine)| machine).collect();

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use stencil_protocol::FailureDomain;
 
 use crate::rejoin::CatchUpPoint;
 use crate::{LogId, MemberId, WitnessId};
@@ -38,6 +39,29 @@ impl WitnessList {
             size => size.div_ceil(2),
         };
         Self { machines, write_quorum, excused: BTreeSet::new() }
+    }
+
+    /// Chooses the nodes for a list. Where it can, it leaves a write quorum outside every zone. Within
+    /// that limit it prefers durable nodes, then those of zones with few, and then the earlier ones.
+    pub fn choose(mut nodes: Vec<(WitnessId, &FailureDomain)>) -> Vec<WitnessId> {
+        let (mut chosen, mut in_zones) = (Vec::new(), BTreeMap::<&String, usize>::new());
+        while chosen.len() < Self::SIZE_MAX {
+            let rank = |&index: &usize| {
+                let FailureDomain { zone, is_durable } = nodes[index].1;
+                let beside = zone.as_ref().and_then(|it| in_zones.get(it)).copied().unwrap_or(0);
+                (beside >= Self::SIZE_MAX / 2, !is_durable, beside)
+            };
+            let Some(best) = (0..nodes.len()).min_by_key(rank) else { break };
+            let (id, domain) = nodes.remove(best);
+            domain.zone.iter().for_each(|zone| *in_zones.entry(zone).or_default() += 1);
+            chosen.push(id);
+        }
+        chosen
+    }
+
+    /// How many witnesses must record a mark.
+    pub fn write_quorum(&self) -> usize {
+        self.write_quorum
     }
 
     /// The other voters are each other's witnesses.
@@ -174,5 +198,34 @@ impl WitnessLists {
         absent.sort();
         absent.dedup();
         absent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many witnesses each group of like nodes gets.
+    fn chosen(groups: &[(&str, bool, u64)]) -> Vec<usize> {
+        let domains = Vec::from_iter(groups.iter().map(|&(zone, is_durable, _)| FailureDomain {
+            zone: Some(zone.to_owned()).filter(|it| !it.is_empty()),
+            is_durable,
+        }));
+        let of_group = |group: usize| {
+            let domain = &domains[group];
+            (0..groups[group].2)
+                .map(move |it| (WitnessId((100 * group as u64 + it).into()), domain))
+        };
+        let ids = WitnessList::choose((0..groups.len()).flat_map(of_group).collect());
+        (0..groups.len())
+            .map(|it| of_group(it).filter(|(id, _)| ids.contains(id)).count())
+            .collect()
+    }
+
+    #[test]
+    fn witnesses_span_zones_and_are_durable_where_they_can_be() {
+        assert_eq!(chosen(&[("a", false, 40), ("b", false, 5), ("c", false, 2)]), [3, 2, 2]);
+        assert_eq!(chosen(&[("", false, 40), ("", true, 5)]), [2, 5]);
+        assert_eq!(chosen(&[("a", true, 9), ("b", false, 9), ("c", true, 1)]), [3, 3, 1]);
     }
 }

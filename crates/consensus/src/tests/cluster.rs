@@ -103,6 +103,7 @@ impl Cluster {
             self.witnesses.push(Node::running(WitnessConfig {
                 file,
                 machine,
+                domain: Default::default(),
                 controllers,
                 access,
             }));

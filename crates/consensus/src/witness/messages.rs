@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::rejoin::{CatchUpPoint, History, Position};
 use crate::{Address, GroupId, WitnessId};
 
-/// A node's first message to a controller.
+/// A node's first message to a controller. It is sent together with its machine's failure domain.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WitnessHello {
     pub id: WitnessId,

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stencil_net::Connection;
+use stencil_protocol::FailureDomain;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::error::Fault;
 use crate::raft::link::DISK_TIMEOUT;
-use crate::rejoin::{Position, WitnessReplies};
+use crate::rejoin::{Position, WitnessList, WitnessReplies};
 use crate::witness::{WitnessHello, WitnessQuery, WitnessRecord};
 use crate::{GroupId, WitnessId};
 
@@ -31,6 +32,8 @@ struct Connected {
     /// The committed entry that each machine has last named for each group. It stays true when the
     /// node has gone.
     committed: BTreeMap<(GroupId, String), Position>,
+    /// What each node has said of its machine. It stays true when the node has gone.
+    domains: BTreeMap<WitnessId, FailureDomain>,
     /// The latest query. Marks only rise, so it can stand in for any earlier one.
     query: Option<WitnessQuery>,
     /// The number of that query.
@@ -65,11 +68,12 @@ impl WitnessPool {
 
     /// Serves one node's connection until it fails, or the node makes another.
     pub async fn serve(&self, mut connection: Connection) -> Result<(), Fault> {
-        let WitnessHello { id, machine, committed } =
+        let (WitnessHello { id, machine, committed }, domain) =
             timeout(DISK_TIMEOUT, connection.recv()).await??;
         self.state.send_modify(|state| {
             let named = committed.into_iter().map(|(of, it)| ((of, machine.clone()), it));
             state.committed.extend(named);
+            state.domains.insert(id, domain);
         });
         let asked = Arc::new(Notify::new());
         self.state.send_modify(|state| {
@@ -200,6 +204,14 @@ impl WitnessPool {
     pub fn candidates(&self, except: &[WitnessId], count: usize) -> Vec<WitnessId> {
         let state = self.state.borrow();
         state.nodes.keys().copied().filter(|id| !except.contains(id)).take(count).collect()
+    }
+
+    /// The best list of these nodes. Of equals, it takes the earlier.
+    pub fn choose(&self, ids: impl Iterator<Item = WitnessId>) -> Vec<WitnessId> {
+        let (state, unknown) = (self.state.borrow(), FailureDomain::default());
+        WitnessList::choose(
+            ids.map(|id| (id, state.domains.get(&id).unwrap_or(&unknown))).collect(),
+        )
     }
 
     /// The machine of `id`, and when it last answered on its present connection.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stencil_net::{Access, Service, connect_within};
+use stencil_protocol::FailureDomain;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -36,6 +37,8 @@ pub struct WitnessConfig {
     pub file: PathBuf,
     /// The machine that it runs on.
     pub machine: String,
+    /// Which machines that may fail with.
+    pub domain: FailureDomain,
     /// The controllers' addresses.
     pub controllers: Vec<Address>,
     /// The cluster's credentials.
@@ -102,12 +105,13 @@ impl Witness {
         address: &str,
         delay: &mut Duration,
     ) -> Result<io::Error, Fault> {
-        let WitnessConfig { access, machine, .. } = &self.config;
+        let WitnessConfig { access, machine, domain, .. } = &self.config;
         let mut connection =
             connect_within(address, access, Service::Witness, DIAL_TIMEOUT).await?;
         let records = self.records.clone();
         let committed = spawn_blocking(move || records.lock().committed()).await?;
-        connection.send(&WitnessHello { id: self.id, machine: machine.clone(), committed }).await?;
+        let hello = WitnessHello { id: self.id, machine: machine.clone(), committed };
+        connection.send(&(hello, domain)).await?;
         // A node that has not been chosen hears nothing at all.
         let mut query: WitnessQuery = connection.recv().await?;
         *delay = REDIAL_MIN;

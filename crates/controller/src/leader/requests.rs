@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_protocol::JobId;
 use stencil_protocol::client::{Refusal, Reply, Request, RetryKey};
+use stencil_protocol::{JobId, MachineName};
 
 use super::{Clock, Output, Proposal};
 use crate::state::{Ask, Op};
@@ -84,6 +84,13 @@ impl Requests {
             }
         }
         self.proposed.entry(key).or_default().push((conn, request));
+    }
+
+    /// Proposes which machines are leaving, unless another drain is on its way into the log.
+    pub fn propose_leaving(&mut self, machines: BTreeSet<MachineName>, out: &mut Output) {
+        if !self.is_proposing_drain(out) {
+            self.drain = out.propose(Op::Leaving(machines));
+        }
     }
 
     /// Whether the drained machines will change before anything that is proposed now is applied.

@@ -15,7 +15,7 @@ use connections::{Connections, Input};
 use stencil_consensus::{Log, Update};
 use stencil_net::{Access, Connection, Listener, Service};
 use stencil_protocol::status::Process;
-use stencil_protocol::{Incarnation, MachineName, Timeouts};
+use stencil_protocol::{FailureDomain, Incarnation, MachineName, Timeouts};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use turn::Turns;
@@ -38,6 +38,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// The machine that it runs on.
     pub machine: MachineName,
+    /// Which machines that may fail with.
+    pub domain: FailureDomain,
     /// The address to bind.
     pub listen: String,
     /// Where others reach it: one of `controllers`.
@@ -95,6 +97,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
     let Config {
         dir,
         machine,
+        domain,
         advertise,
         controllers,
         access,
@@ -108,6 +111,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
         pid: std::process::id(),
         data_dir: dir.display().to_string(),
         address: advertise.clone(),
+        domain,
         ..Process::default()
     };
     let threads = LogThreads::start()?;

@@ -105,6 +105,7 @@ impl Turns {
                     known.waiting.as_ref().is_some_and(|it| it.may_need_recovery());
                 status.waiting = known.waiting.map(|waiting| waiting.to_string());
                 status.witnesses = known.witnesses.into_iter().map(MachineName).collect();
+                status.witness_quorum = known.witness_quorum;
                 status.cpu_ms = cpu_ms();
             }
             Outgoing::Reply(Reply::Why(why)) => {

@@ -48,6 +48,8 @@ pub enum Op {
     Release(JobId),
     /// Of an encoded op of this size, too large for one entry: the bytes from this offset.
     Part { size: usize, offset: usize, bytes: Bytes },
+    /// These are the machines whose nodes have been told to stop. They count as drained.
+    Leaving(BTreeSet<MachineName>),
 }
 
 /// Why a machine gets no work, and until when. It also ends if a job cannot do without the machine.
@@ -285,6 +287,8 @@ pub struct WrittenExport {
 /// Something that a command did, which cannot be read from the state afterwards.
 #[derive(Clone, Debug)]
 pub(crate) enum Effect {
+    /// This machine has begun or ceased to leave.
+    DrainChanged(MachineName),
     /// The request with this key is settled. Without an answer its plan was stale: make another.
     Settled(RetryKey),
     /// This worker no longer has this assignment.

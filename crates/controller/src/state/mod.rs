@@ -10,7 +10,7 @@ mod parts;
 mod requests;
 mod shelf;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -53,6 +53,8 @@ pub struct State {
 pub(crate) enum Exclusion {
     Drained,
     Quarantined(Quarantine),
+    /// Drained until its node, which has been told to stop, is gone.
+    Leaving,
 }
 
 impl State {
@@ -75,6 +77,7 @@ impl State {
             Op::Readmit { machine, .. } if !self.is_drained(&machine) => {
                 self.excluded.remove(&machine);
             }
+            Op::Leaving(machines) => self.set_leaving(machines, cx),
             Op::ScriptEnded { job: id, end } => {
                 let ended = self.ended.iter_mut().find(|job| job.id == id).map(Arc::make_mut);
                 self.live
@@ -160,7 +163,25 @@ impl State {
     }
 
     pub(crate) fn is_drained(&self, machine: &MachineName) -> bool {
-        self.excluded.get(machine) == Some(&Exclusion::Drained)
+        matches!(self.excluded.get(machine), Some(Exclusion::Drained | Exclusion::Leaving))
+    }
+
+    pub(crate) fn drained(&self) -> impl Iterator<Item = &MachineName> {
+        self.excluded.keys().filter(|machine| self.is_drained(machine))
+    }
+
+    /// An operator's drain outlasts the node, so it is not replaced.
+    fn set_leaving(&mut self, machines: BTreeSet<MachineName>, cx: &mut Applying) {
+        let ended = self.excluded.extract_if(.., |machine, exclusion| {
+            *exclusion == Exclusion::Leaving && !machines.contains(machine)
+        });
+        cx.effects.extend(ended.map(|(machine, _)| Effect::DrainChanged(machine)));
+        for machine in machines {
+            if !self.is_drained(&machine) {
+                self.excluded.insert(machine.clone(), Exclusion::Leaving);
+                cx.effects.push(Effect::DrainChanged(machine));
+            }
+        }
     }
 
     pub(crate) fn is_quarantined(&self, machine: &MachineName) -> bool {

@@ -26,6 +26,8 @@ use workers::Workers;
 pub const TICK_MS: u64 = 50;
 /// How many reports of ended processes are kept for the next leader.
 const UNSENT_MAX: usize = 256;
+/// A node that has been told to stop does so after this long, even if its drain is unfinished.
+const LEAVING_MS_MAX: u64 = 120_000;
 
 id_type! {
     /// One connection to a controller. Never reused.
@@ -39,6 +41,8 @@ pub enum Directive {
     Leader(String),
     /// Show that you are alive.
     Ping,
+    /// Save at full speed for so many milliseconds.
+    Hurry(u64),
 }
 
 /// What a node wants done.
@@ -75,6 +79,10 @@ pub enum Action {
     },
     /// Kill this job's driver, and do not report its end.
     StopDriver(JobId),
+    /// Send repairs at full speed for so many milliseconds.
+    Hurry(u64),
+    /// End this process, and with it the workers and drivers.
+    Stop,
 }
 
 type Actions = VecDeque<Action>;
@@ -91,6 +99,10 @@ pub struct Node {
     /// wakes it blames nobody for the silence.
     now_ms: u64,
     heartbeat_due_ms: u64,
+    /// When it was told to stop.
+    leaving_since_ms: Option<u64>,
+    /// When a leader last spoke.
+    led_ms: u64,
     search: Search,
     workers: Workers,
     drivers: Drivers,
@@ -112,6 +124,8 @@ impl Node {
             ticked_ms: None,
             now_ms: 0,
             heartbeat_due_ms: 0,
+            leaving_since_ms: None,
+            led_ms: 0,
             search: Search::new(controllers),
             workers: Workers::new(workers, hello.incarnation),
             drivers: Drivers::default(),
@@ -132,7 +146,14 @@ impl Node {
     /// The first message of a session, for [`Action::Greet`].
     pub fn hello(&self, packs: Vec<(PackId, u64)>) -> FromNode {
         let (workers, drivers) = (self.workers.list(), self.drivers.list());
-        FromNode::Hello(Box::new(Hello { workers, packs, drivers, ..self.hello.clone() }))
+        let is_leaving = self.leaving_since_ms.is_some();
+        FromNode::Hello(Box::new(Hello {
+            workers,
+            packs,
+            drivers,
+            is_leaving,
+            ..self.hello.clone()
+        }))
     }
 
     /// The addresses at which it would look for a leader.
@@ -156,6 +177,18 @@ impl Node {
         if self.search.is_searching(self.now_ms) {
             self.drivers.note_outage();
         }
+        // Without a leader, the whole cluster is probably stopping. An election takes less time.
+        let is_unled = self.now_ms >= self.led_ms + self.timeouts.failure_ms();
+        if self.leaving_since_ms.is_some_and(|ms| is_unled || self.now_ms >= ms + LEAVING_MS_MAX) {
+            tracing::warn!(is_unled, "the node stops before its drain has ended");
+            self.actions.push_back(Action::Stop);
+        }
+    }
+
+    /// It has been told to stop. It first has the leader drain its machine.
+    pub fn on_notice(&mut self) {
+        self.leaving_since_ms.get_or_insert(self.now_ms);
+        self.broadcast(&FromNode::Leaving);
     }
 
     /// A dial succeeded.
@@ -180,7 +213,7 @@ impl Node {
             ToNode::Welcome(term, timeouts) => {
                 let is_another_log = term < self.search.term();
                 if let Some(address) = self.search.on_welcome(call, term, timeouts, now, actions) {
-                    self.timeouts = timeouts;
+                    (self.timeouts, self.led_ms) = (timeouts, now);
                     if is_another_log {
                         // Workers remember the terms and the jobs of the log before.
                         while self.workers.kill(|_| true, actions).is_some() {}
@@ -194,7 +227,15 @@ impl Node {
             }
             // Only the leader of the highest term seen gives orders.
             _ if !from_leader => {}
-            ToNode::Heartbeat => {}
+            ToNode::Heartbeat => self.led_ms = now,
+            ToNode::Hurry => {
+                let time_ms = self.timeouts.failure_ms();
+                let tell =
+                    |it: &WorkerProcess| Action::TellWorker(it.index, Directive::Hurry(time_ms));
+                actions
+                    .extend(self.workers.list().iter().map(tell).chain([Action::Hurry(time_ms)]));
+            }
+            ToNode::MayStop => actions.extend(self.leaving_since_ms.map(|_| Action::Stop)),
             ToNode::PrintsTaken(number) => self.prints.on_taken(number),
             ToNode::Controllers(addresses) => self.search.learn(&addresses, actions),
             ToNode::KillWorker { incarnation, reason } => {

@@ -25,6 +25,8 @@ impl Rig {
                 workers: Vec::new(),
                 packs: Vec::new(),
                 drivers: Vec::new(),
+                domain: Default::default(),
+                is_leaving: false,
             },
             &CONTROLLERS.map(String::from),
             1,

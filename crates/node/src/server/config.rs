@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use stencil_net::Access;
-use stencil_protocol::MachineName;
+use stencil_protocol::{FailureDomain, MachineName};
 use tokio::process::Command;
 
 /// What [`serve`](crate::serve) needs.
@@ -13,6 +13,8 @@ use tokio::process::Command;
 pub struct Config {
     /// The machine's name.
     pub machine: MachineName,
+    /// Which machines it may fail with.
+    pub domain: FailureDomain,
     /// The cluster's own credentials.
     pub access: Access,
     /// The folder that they came from, as an absolute path.

@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use stencil_checkpoint::{Folder, StoreError, StoreServer, mark_folder};
+use stencil_checkpoint::{Folder, StoreError, StoreServer, lift_throttles, mark_folder};
 use stencil_protocol::node::Hello;
 use stencil_protocol::{Incarnation, JobId};
 use tokio::sync::mpsc;
@@ -77,10 +77,14 @@ struct Server {
     calls: BTreeMap<CallId, call::Call>,
     workers: BTreeMap<u32, worker::Handle>,
     drivers: BTreeMap<JobId, Task>,
+    has_stopped: bool,
 }
 
-/// Runs a node. It returns only if it cannot start.
-pub async fn serve(config: Config) -> Result<(), ServeError> {
+/// Runs a node. Once `notice` completes, it has its machine drained, and returns.
+pub async fn serve(
+    config: Config,
+    notice: impl Future<Output = ()> + Send + 'static,
+) -> Result<(), ServeError> {
     let folder = config.data_dir.join("checkpoints");
     let store = StoreServer::start(&folder, config.store_listen(), &config.access).await?;
     let incarnation = Incarnation(rand::random());
@@ -96,6 +100,8 @@ pub async fn serve(config: Config) -> Result<(), ServeError> {
         workers: Vec::new(),
         packs: Vec::new(),
         drivers: Vec::new(),
+        domain: config.domain.clone(),
+        is_leaving: false,
     };
     tracing::info!(machine = %hello.machine, store = %hello.store, "the node started");
     let (events, inbox) = mpsc::channel(EVENTS_MAX);
@@ -107,17 +113,26 @@ pub async fn serve(config: Config) -> Result<(), ServeError> {
         calls: BTreeMap::new(),
         workers: BTreeMap::new(),
         drivers: BTreeMap::new(),
+        has_stopped: false,
     };
-    server.run(inbox).await
+    let shared = server.shared.clone();
+    let _notice = Task::spawn(async move {
+        notice.await;
+        tracing::info!("the node has been told to stop, and has its machine drained first");
+        shared.tell(|server| server.node.on_notice()).await;
+    });
+    server.run(inbox).await;
+    tracing::info!("the node stopped");
+    Ok(())
 }
 
 impl Server {
-    async fn run(mut self, mut inbox: mpsc::Receiver<Event>) -> ! {
+    async fn run(mut self, mut inbox: mpsc::Receiver<Event>) {
         let start = Instant::now();
         let mut ticks = tokio::time::interval(Duration::from_millis(TICK_MS));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (_, mut store_news) = self.store.subscribe();
-        loop {
+        while !self.has_stopped {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.node.on_tick(start.elapsed().as_millis() as u64),
@@ -165,6 +180,8 @@ impl Server {
                 self.drivers.insert(job, Task::spawn(run));
             }
             Action::StopDriver(job) => drop(self.drivers.remove(&job)),
+            Action::Hurry(time_ms) => lift_throttles(Duration::from_millis(time_ms)),
+            Action::Stop => self.has_stopped = true,
         }
     }
 }

@@ -41,6 +41,7 @@ pub(crate) fn new_controller(host: Host, pid: Pid) -> Controller {
         index: None,
         cores: None,
         job: None,
+        domain: Default::default(),
     })
 }
 

@@ -45,6 +45,8 @@ impl World {
             workers: Vec::new(),
             packs: Vec::new(),
             drivers: Vec::new(),
+            domain: self.domain_of(host),
+            is_leaving: false,
         };
         let logic = Node::new(hello, &controllers, self.machine(host).workers);
         let (calls, workers, drivers) = Default::default();
@@ -171,9 +173,22 @@ impl World {
                 let driver = self.start_driver(&name, Some((pid, job)));
                 self.node(pid).drivers.insert(job, driver);
             }
+            // Simulated transfers have no throttle.
+            Action::Hurry(_) => {}
+            Action::Stop => self.later(pid, 0, move |world| world.stop_node(pid)),
             Action::StopDriver(job) => {
                 self.node(pid).drivers.remove(&job).into_iter().for_each(|driver| self.end(driver));
             }
+        }
+    }
+
+    /// Ends a node that was told to stop. Once the faults are over, it is started again.
+    fn stop_node(&mut self, pid: Pid) {
+        let host = self.host_of(pid);
+        self.count("a node leaves after notice");
+        self.end(pid);
+        if self.healings > 0 {
+            self.boot(host);
         }
     }
 
@@ -181,6 +196,7 @@ impl World {
         let Some(&worker) = self.node(pid).workers.get(&index) else { return };
         self.later(worker, 50, move |world| match order {
             Directive::Leader(address) => world.follow_leader(worker, &address),
+            Directive::Hurry(_) => {}
             Directive::Ping => world.run_on(pid, move |world| {
                 world.tell_node(pid, |logic| logic.on_worker_answer(index));
             }),

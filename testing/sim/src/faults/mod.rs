@@ -4,6 +4,7 @@ mod gray;
 mod losses;
 mod random;
 mod storm;
+mod zones;
 
 use stencil_checker::{Fact, JobFact};
 use stencil_checkpoint::MemoryDisk;
@@ -13,6 +14,7 @@ use stencil_protocol::node::DriverEnd;
 
 pub use self::gray::Mishap;
 pub(crate) use self::storm::Storm;
+pub use self::zones::ZONE_SEEDS;
 use crate::{Host, Micros, Pid, Role, World};
 
 impl World {

@@ -16,6 +16,7 @@ mod scenarios;
 mod seeds;
 mod stragglers;
 mod stuck_tasks;
+mod zones;
 
 use stencil_client::job_spec;
 use stencil_model::Iteration;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use stencil_sim::{
     BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LAYOUT_SEEDS,
-    LONE_LOSS_SEEDS, START_AGAIN_SEEDS, Setup, run, sweep,
+    LONE_LOSS_SEEDS, START_AGAIN_SEEDS, Setup, ZONE_SEEDS, run, sweep,
 };
 
 /// Rare paths, and how often the seeds must reach each: about a third of what they do.
@@ -133,6 +133,12 @@ fn programs_with_every_order_of_axes_and_padded_views_keep_every_promise() {
 fn patches_that_start_a_job_again_keep_every_promise() {
     let paths = [("a patch starts its job again", 50)];
     check_seeds(START_AGAIN_SEEDS..START_AGAIN_SEEDS + 400, &paths);
+}
+
+#[test]
+fn zones_and_notices_keep_every_promise() {
+    let paths = [("fault: lose a zone", 20), ("a node leaves after notice", 40)];
+    check_seeds(ZONE_SEEDS.start..ZONE_SEEDS.start + 200, &paths);
 }
 
 #[test]

@@ -481,6 +481,7 @@ impl Checkpointer {
             if schedule.needs_stripes(deadline_ms) {
                 copysets.stripe();
             }
+            inventory.spread(&mut copysets);
             self.is_for_files = demand.is_for_files;
             // If part of the saved checkpoint is lost, this one inherits nothing.
             let (copysets, is_whole) = (Box::new(copysets), demand.is_saved_lost);

@@ -7,7 +7,7 @@ use super::allocator::plan_allocation;
 use super::memory_admission::fill_vacancies;
 use crate::State;
 use crate::leader::{Clock, Jobs, Registry};
-use crate::state::{Ask, PlannedPatch};
+use crate::state::{Ask, Job, PlannedPatch};
 
 /// What to log for a request that has a key.
 pub fn judge(
@@ -86,23 +86,7 @@ fn check_drain(
     }
     let running = state.live.values().filter(|job| job.is_running());
     for job in running.filter(|job| job.allocation.has_ranks_on(machine)) {
-        let (kept, evicted): (Vec<_>, Vec<_>) =
-            job.allocation.staying().partition(|(_, worker)| stays(&worker.name.machine));
-        let suits = |name| stays(name) && !job.unlike.contains_key(name);
-        let others = registry.replacements(job, state).filter(|it| suits(&it.name.machine));
-        let vacancies = job.allocation.strength.saturating_sub(kept.len()).max(evicted.len());
-        let can_move = match jobs.get(job.id).filter(|_| job.run.placed) {
-            Some(led) => {
-                let evicted = evicted.iter().map(|it| it.0).collect();
-                plan_allocation(job, &led.ranks, evicted, others.collect(), vacancies).is_some()
-            }
-            None => {
-                let kept = Vec::from_iter(kept.iter().map(|it| it.1));
-                let chosen = fill_vacancies(job, &kept, others.collect(), vacancies, 0);
-                chosen.is_some_and(|chosen| kept.len() + chosen.len() > 0)
-            }
-        };
-        if !can_move {
+        if !could_leave(state, registry, jobs, job, &stays) {
             let name = &job.spec.name;
             return refuse(format!(
                 "the workers left could not hold the job `{name}`; add a machine first"
@@ -110,4 +94,33 @@ fn check_drain(
         }
     }
     Ok(())
+}
+
+/// Whether a running job would fit on the machines for which `stays` holds.
+pub fn could_leave(
+    state: &State,
+    registry: &Registry,
+    jobs: &Jobs,
+    job: &Job,
+    stays: &dyn Fn(&MachineName) -> bool,
+) -> bool {
+    let (kept, evicted): (Vec<_>, Vec<_>) =
+        job.allocation.staying().partition(|(_, worker)| stays(&worker.name.machine));
+    let suits = |name: &MachineName| stays(name) && !job.unlike.contains_key(name);
+    if evicted.is_empty() {
+        return true;
+    }
+    let others = registry.replacements(job, state).filter(|it| suits(&it.name.machine));
+    let vacancies = job.allocation.strength.saturating_sub(kept.len()).max(evicted.len());
+    match jobs.get(job.id).filter(|_| job.run.placed) {
+        Some(led) => {
+            let evicted = evicted.iter().map(|it| it.0).collect();
+            plan_allocation(job, &led.ranks, evicted, others.collect(), vacancies).is_some()
+        }
+        None => {
+            let kept = Vec::from_iter(kept.iter().map(|it| it.1));
+            let chosen = fill_vacancies(job, &kept, others.collect(), vacancies, 0);
+            chosen.is_some_and(|chosen| kept.len() + chosen.len() > 0)
+        }
+    }
 }

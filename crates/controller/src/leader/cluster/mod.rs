@@ -3,6 +3,7 @@
 //! The `registry` lists them, and the `allocator` hands out what it lists.
 
 pub(super) mod allocator;
+pub(super) mod drains;
 pub(super) mod judge;
 pub(super) mod memory_admission;
 pub(super) mod registry;

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use stencil_protocol::client::Resources;
 use stencil_protocol::node::{FolderMarks, FromNode, Hello, ToNode, WorkerProcess};
 use stencil_protocol::worker::{self, ToWorker, WorkerInfo};
-use stencil_protocol::{Incarnation, JobId, MachineName, Timeouts, WorkerName};
+use stencil_protocol::{FailureDomain, Incarnation, JobId, MachineName, Timeouts, WorkerName};
 
 use crate::leader::Output;
 use crate::state::Job;
@@ -44,6 +44,9 @@ pub struct Node {
     /// The jobs whose drivers it runs, or was told to.
     pub drivers: BTreeSet<JobId>,
     pub heard_ms: u64,
+    pub domain: FailureDomain,
+    /// Whether it has been told to stop.
+    is_leaving: bool,
 }
 
 #[derive(Default)]
@@ -70,13 +73,35 @@ impl Registry {
     }
 
     pub fn add_node(&mut self, conn: ConnId, hello: Hello, now_ms: u64) {
-        let Hello { machine, incarnation, store, pid, data_dir, marks, workers, drivers, .. } =
-            hello;
+        let Hello {
+            machine,
+            incarnation,
+            store,
+            pid,
+            data_dir,
+            marks,
+            workers,
+            drivers,
+            domain,
+            is_leaving,
+            ..
+        } = hello;
         let (drivers, heard_ms) = (drivers.into_iter().collect(), now_ms);
         self.machines.insert(conn, machine.clone());
         let conn = Some(conn);
-        let node =
-            Node { conn, incarnation, store, pid, data_dir, marks, workers, drivers, heard_ms };
+        let node = Node {
+            conn,
+            incarnation,
+            store,
+            pid,
+            data_dir,
+            marks,
+            workers,
+            drivers,
+            heard_ms,
+            domain,
+            is_leaving,
+        };
         self.nodes.insert(machine, node);
         self.changed_ms = now_ms;
     }
@@ -89,6 +114,7 @@ impl Registry {
             FromNode::Workers(all) => (node.workers, self.changed_ms) = (all.clone(), now_ms),
             FromNode::WorkerEnded(process, _) => node.workers.retain(|it| it != process),
             FromNode::DriverEnded(job, _) => _ = node.drivers.remove(job),
+            FromNode::Leaving => node.is_leaving = true,
             _ => {}
         }
     }
@@ -163,6 +189,11 @@ impl Registry {
 
     pub fn connected_nodes(&self) -> impl Iterator<Item = (&MachineName, &Node)> {
         self.nodes.iter().filter(|(_, node)| node.conn.is_some())
+    }
+
+    /// The connected machines whose nodes have been told to stop.
+    pub fn leaving(&self) -> impl Iterator<Item = &MachineName> {
+        self.connected_nodes().filter(|(_, node)| node.is_leaving).map(|(name, _)| name)
     }
 
     pub fn machine_on(&self, conn: ConnId) -> Option<&MachineName> {

@@ -23,6 +23,10 @@ impl Leader {
         for effect in applied.effects {
             match effect {
                 Effect::Settled(key) => self.on_settled(state, key),
+                Effect::DrainChanged(machine) => {
+                    self.inventory.set_drained(&machine, state.is_drained(&machine));
+                    self.allocator.hurry();
+                }
                 Effect::Released { worker, assignment, ran_native_code } => {
                     if ran_native_code {
                         self.registry.mark_used(state, &worker, assignment.job, self.now.ms);

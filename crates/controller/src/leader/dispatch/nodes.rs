@@ -6,6 +6,7 @@ use stencil_protocol::node::{self, FromNode, Printer, ToNode};
 use stencil_protocol::{JobId, MachineName, WorkerName};
 
 use crate::leader::Leader;
+use crate::leader::cluster::drains::{View, newly_leaving};
 use crate::leader::cluster::registry::Node;
 use crate::state::{JobOp, Op};
 use crate::{ConnId, State};
@@ -160,6 +161,16 @@ impl Leader {
         for copies in repaired.chunk_by(|a, b| a.0.job == b.0.job) {
             self.out.propose(Op::Job(copies[0].0.job, JobOp::Repaired(copies.to_vec())));
         }
+    }
+
+    /// Drains the machines whose nodes have been told to stop, and moves all drains along.
+    pub(in crate::leader) fn review_drains(&mut self, state: &State) {
+        let Self { registry, inventory, jobs, now, out, .. } = self;
+        let view = View { state, registry, inventory, jobs, now: *now };
+        if let Some(machines) = newly_leaving(view) {
+            self.requests.propose_leaving(machines, out);
+        }
+        self.drains.review(view, out);
     }
 
     /// Ends the sessions of ranks that their node no longer lists.

@@ -1,11 +1,11 @@
 //! Describes the cluster and its jobs. It only reads the leader's components.
 
 use stencil_model::Topology;
-use stencil_protocol::MachineName;
-use stencil_protocol::status::{ClusterStatus, DrainState, JobStatus, Process, Role, ScriptState};
+use stencil_protocol::status::{ClusterStatus, CopyStatus, JobStatus, Process, Role, ScriptState};
 use stencil_protocol::status_snapshot::{Known, Map, StatusSnapshot};
 
 use crate::State;
+use crate::leader::cluster::drains::View;
 use crate::leader::{JobCoordinator, Leader};
 use crate::state::{Exclusion, Job, Quarantine};
 
@@ -19,6 +19,7 @@ pub(crate) fn bare_status(
     jobs.sort_by_key(|job| job.id);
     let excluded = state.excluded.iter().map(|(machine, exclusion)| match exclusion {
         Exclusion::Drained => (machine.clone(), "drained".into()),
+        Exclusion::Leaving => (machine.clone(), "drained, since its node is stopping".into()),
         Exclusion::Quarantined(Quarantine { reason, .. }) => {
             (machine.clone(), format!("quarantined: {reason}"))
         }
@@ -32,8 +33,11 @@ impl Leader {
         let mut status = bare_status(state, &self.process, Some(self.process.address.clone()));
         status.controller.leader = true;
         status.jobs.iter_mut().for_each(|job| self.complete(state, job));
-        let drained = state.excluded.keys().filter(|machine| state.is_drained(machine));
-        status.drains = drained.map(|it| (it.clone(), self.drain_state(state, it))).collect();
+        let Self { registry, inventory, jobs, now, .. } = self;
+        let view = View { state, registry, inventory, jobs, now: *now };
+        status.drains =
+            state.drained().map(|it| (it.clone(), self.drains.state_of(view, it))).collect();
+        status.copies = self.copy_status(state);
         for (machine, node) in self.registry.connected_nodes() {
             let process = Process {
                 role: Role::Node,
@@ -41,6 +45,7 @@ impl Leader {
                 pid: node.pid,
                 data_dir: node.data_dir.clone(),
                 address: node.store.to_string(),
+                domain: node.domain.clone(),
                 ..Process::default()
             };
             status.processes.push(process.clone());
@@ -99,23 +104,16 @@ impl Leader {
         })
     }
 
-    fn drain_state(&self, state: &State, machine: &MachineName) -> DrainState {
-        let jobs = || state.live.values();
-        let is_needed = self.inventory.relies_on(machine, |id| state.owner(id))
-            || jobs().any(|job| job.checkpoints.manifest.is_writing_to(machine));
-        if !self.now.has_heard_all() {
-            DrainState::Unknown
-        } else if self.registry.node_conn(machine).is_none() {
-            DrainState::Absent
-        } else if jobs().any(|job| job.allocation.has_ranks_on(machine)) {
-            DrainState::Working
-        } else if !is_needed {
-            DrainState::Safe
-        } else if self.inventory.can_evacuate(machine, |id| state.owner(id)) {
-            DrainState::Copying
-        } else {
-            DrainState::NoRoom
+    fn copy_status(&self, state: &State) -> CopyStatus {
+        let mut status = self.inventory.copy_status(|id| state.owner(id));
+        let is_incomplete = |job: &Job| {
+            self.inventory.lacks_saved(&job.checkpoints.manifest)
+                || job.checkpoints.lost_pages.is_some()
+        };
+        if state.live.values().any(is_incomplete) {
+            status.copies_min = Some(0);
         }
+        status
     }
 
     fn complete(&self, state: &State, status: &mut JobStatus) {

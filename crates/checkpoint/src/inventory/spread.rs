@@ -1,0 +1,117 @@
+//! Keeps each pack's copies from failing together (`journal/zones.md`).
+//!
+//! A pack is *exposed* to a correlated loss that would take all its copies, if some machine that the
+//! loss would spare can take a copy. New copysets avoid that, repairs end it, and no checkpoint is
+//! acknowledged while one of its packs or pages is exposed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_protocol::status::CopyStatus;
+use stencil_protocol::{CorrelatedLoss, FailureDomain, JobId, MachineName, PackId};
+
+use super::{Inventory, Owner};
+use crate::{COPIES, Copysets};
+
+/// Which packs may be exposed.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Spread {
+    /// The losses that would take every machine that can store a copy, or `None` if there is no such
+    /// machine or none has a domain. Nothing can be done about them.
+    unavoidable: Option<BTreeSet<CorrelatedLoss>>,
+    /// The packs whose holders have changed, and when to copy each if it is exposed.
+    suspects: BTreeMap<PackId, u64>,
+}
+
+impl Spread {
+    /// Notes that these packs have gained or lost a holder. A repair is never put off.
+    pub fn suspect(&mut self, packs: impl IntoIterator<Item = PackId>, repair_at_ms: u64) {
+        for pack in packs.into_iter().filter(|_| self.unavoidable.is_some()) {
+            let at_ms = self.suspects.entry(pack).or_insert(repair_at_ms);
+            *at_ms = repair_at_ms.min(*at_ms);
+        }
+    }
+}
+
+impl Inventory {
+    /// Replaces holders in the sets that one zone's loss, or a preemption, would take whole.
+    pub fn spread(&self, copysets: &mut Copysets) {
+        if self.spread.unavoidable.is_some() {
+            copysets.spread(|name| self.domain(name));
+        }
+    }
+
+    /// What the saved checkpoints and the records would survive, going by the copies that connected
+    /// machines hold now. It costs O(copies).
+    pub fn copy_status<'a>(&self, owner: impl Fn(JobId) -> Owner<'a>) -> CopyStatus {
+        let mut status = CopyStatus::default();
+        for group @ (job, checkpoint, field) in self.copies.groups() {
+            let Owner::Live(manifest) = owner(job) else { continue };
+            if manifest.uses(field, checkpoint) && manifest.pending() != Some(checkpoint) {
+                for entry in self.copies.entries(group) {
+                    let count = entry.holders.len() as u32;
+                    status.copies_min = Some(status.copies_min.map_or(count, |it| it.min(count)));
+                    let domains = entry.holders.iter().map(|it| self.domain(it));
+                    status.fatal_losses.extend(CorrelatedLoss::taking_all(domains));
+                }
+            }
+        }
+        status
+    }
+
+    /// The first avoidable loss that would take all of these connected machines. Those that are
+    /// drained or stalled do not count.
+    pub(crate) fn threat<'a>(
+        &'a self,
+        holders: impl Iterator<Item = &'a MachineName>,
+    ) -> Option<CorrelatedLoss> {
+        let unavoidable = self.spread.unavoidable.as_ref()?;
+        let holders = holders.filter(|it| !self.drained.contains(it) && !self.is_stalled(it));
+        let domains = Vec::from_iter(holders.map(|it| self.domain(it)));
+        CorrelatedLoss::taking_all(domains.iter().copied()).find(|it| !unavoidable.contains(it))
+    }
+
+    /// Whether one more copy would let this pack survive a loss that it would not now.
+    pub(crate) fn is_exposed(&self, pack: PackId) -> bool {
+        self.threat(self.holders(pack)).is_some()
+    }
+
+    /// Whether a copy on this connected machine would answer the threat, if there is one.
+    pub(crate) fn answers(&self, threat: &Option<CorrelatedLoss>, name: &MachineName) -> bool {
+        threat.as_ref().is_none_or(|it| !it.takes(self.domain(name)) && self.takes_copies(name))
+    }
+
+    /// Works out which losses can be avoided now. It costs O(machines), and O(copies) if they change.
+    pub(super) fn review_spread(&mut self) {
+        let domains = self.connected().filter(|it| self.takes_copies(it)).map(|it| self.domain(it));
+        let domains = Vec::from_iter(domains);
+        let unavoidable = (domains.iter().any(|it| **it != FailureDomain::default()))
+            .then(|| CorrelatedLoss::taking_all(domains.iter().copied()).collect());
+        if unavoidable != self.spread.unavoidable {
+            self.spread = Spread { unavoidable, suspects: BTreeMap::new() };
+            let packs = self.machines.values().flat_map(|it| &it.packs).copied();
+            self.spread.suspect(packs, self.now_ms + self.grace_ms);
+        }
+    }
+
+    /// The exposed packs whose grace is over. Those with too few copies are repaired anyway.
+    pub(super) fn packs_to_spread(&mut self) -> Vec<PackId> {
+        let is_due =
+            |this: &Self, pack| this.holders(pack).count() >= COPIES && this.is_exposed(pack);
+        let mut suspects = std::mem::take(&mut self.spread.suspects);
+        suspects.retain(|&pack, _| is_due(self, pack));
+        self.spread.suspects = suspects;
+        let waited = self.spread.suspects.iter().filter(|(_, at_ms)| **at_ms <= self.now_ms);
+        let leaving =
+            self.connected().filter(|it| self.drained.contains(it) || self.is_stalled(it));
+        let left = leaving.flat_map(|it| self.packs_on(it)).filter(|&pack| is_due(self, pack));
+        waited.map(|(&pack, _)| pack).chain(left).collect()
+    }
+
+    fn takes_copies(&self, name: &MachineName) -> bool {
+        !self.drained.contains(name) && !self.is_stalled(name) && self.is_sound(name, self.now_ms)
+    }
+
+    fn domain(&self, name: &MachineName) -> &FailureDomain {
+        &self.machines[name].domain
+    }
+}

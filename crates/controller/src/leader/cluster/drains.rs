@@ -1,0 +1,129 @@
+//! Sees drained machines off, whether an operator has drained them or their nodes have had SIGTERM
+//! (`journal/notice.md`).
+//!
+//! A node that has had SIGTERM is *leaving*. It will go whatever the leader says, so its drain is
+//! never refused. The drain ends with that run of the node, so a restart needs no `stencil undrain`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stencil_checkpoint::{COPIES, Inventory};
+use stencil_protocol::node::ToNode;
+use stencil_protocol::status::DrainState;
+use stencil_protocol::{CheckpointId, JobId, MachineName};
+
+use super::judge::could_leave;
+use crate::State;
+use crate::leader::{Clock, Jobs, Output, Registry};
+use crate::state::{Exclusion, Job};
+
+#[derive(Default)]
+pub struct Drains {
+    /// The checkpoints that were pending while a drained machine had ranks. Its workers may still be
+    /// writing them after their partitions have gone.
+    writing: BTreeMap<MachineName, BTreeMap<JobId, CheckpointId>>,
+}
+
+/// What a drain is judged by.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub state: &'a State,
+    pub registry: &'a Registry,
+    pub inventory: &'a Inventory,
+    pub jobs: &'a Jobs,
+    pub now: Clock,
+}
+
+/// The machines that the log should name as leaving, if it names others.
+pub fn newly_leaving(View { state, registry, now, .. }: View) -> Option<BTreeSet<MachineName>> {
+    let excluded_as = |how| state.excluded.iter().filter(move |it| *it.1 == how).map(|it| it.0);
+    let logged = BTreeSet::from_iter(excluded_as(Exclusion::Leaving));
+    let mut leaving = BTreeSet::from_iter(registry.leaving());
+    // One that is away may only be reconnecting.
+    let may_return =
+        |it: &&MachineName| registry.node_conn(it).is_none() && !registry.is_silent(it, now.ms);
+    leaving.extend(logged.iter().copied().filter(may_return));
+    excluded_as(Exclusion::Drained).for_each(|it| _ = leaving.remove(it));
+    (leaving != logged).then(|| leaving.into_iter().cloned().collect())
+}
+
+impl Drains {
+    /// Lifts the throttles while a drain is under way, and dismisses the leaving nodes that can do no
+    /// more. Call it at each heartbeat.
+    pub fn review(&mut self, view: View, out: &mut Output) {
+        let View { state, registry, .. } = view;
+        let drained = state.drained().filter(|it| registry.node_conn(it).is_some());
+        let (drained, mut earlier) = (Vec::from_iter(drained), std::mem::take(&mut self.writing));
+        for &machine in &drained {
+            let mut writing = earlier.remove(machine).unwrap_or_default();
+            let working = state.live.values().filter(|job| job.allocation.has_ranks_on(machine));
+            writing
+                .extend(working.filter_map(|it| Some((it.id, it.checkpoints.manifest.pending()?))));
+            self.writing.insert(machine.clone(), writing);
+        }
+        let is_under_way = |it: &&MachineName| {
+            matches!(self.state_of(view, it), DrainState::Working | DrainState::Copying)
+        };
+        let stuck = if drained.is_empty() { Vec::new() } else { stuck_jobs(view, out) };
+        let leaving = registry.leaving().filter(|it| state.is_drained(it));
+        let (done, busy): (Vec<_>, Vec<_>) =
+            leaving.partition(|it| self.may_stop(view, it, &stuck));
+        registry.tell_nodes(out, done.into_iter().map(|it| (it.clone(), ToNode::MayStop)));
+        if !busy.is_empty() || drained.iter().any(is_under_way) {
+            registry.node_conns().for_each(|conn| out.tell_node(conn, ToNode::Hurry));
+        }
+    }
+
+    /// What keeps a drained machine from being removed.
+    pub fn state_of(&self, view: View, machine: &MachineName) -> DrainState {
+        let View { state, registry, inventory, now, .. } = view;
+        let owner = |id| state.owner(id);
+        if !now.has_heard_all() {
+            DrainState::Unknown
+        } else if registry.node_conn(machine).is_none() {
+            DrainState::Absent
+        } else if state.live.values().any(|job| job.allocation.has_ranks_on(machine)) {
+            DrainState::Working
+        } else if !inventory.relies_on(machine, COPIES, owner) && !self.is_saving(state, machine) {
+            DrainState::Safe
+        } else if inventory.can_evacuate(machine, owner) {
+            DrainState::Copying
+        } else {
+            DrainState::NoRoom
+        }
+    }
+
+    /// Whether the machines that stay have taken over all that they can from a leaving one.
+    fn may_stop(&self, view: View, machine: &MachineName, stuck: &[JobId]) -> bool {
+        let View { state, inventory, now, .. } = view;
+        let staying = inventory.staying().take(COPIES).count();
+        let is_moving =
+            |job: &Job| job.allocation.has_ranks_on(machine) && !stuck.contains(&job.id);
+        let is_needed = state.live.values().any(is_moving)
+            || inventory.relies_on(machine, staying, |id| state.owner(id))
+            || (staying == COPIES && self.is_saving(state, machine));
+        now.has_heard_all() && (staying == 0 || !is_needed)
+    }
+
+    /// Whether a pending checkpoint is being written to this machine, or by it.
+    fn is_saving(&self, state: &State, machine: &MachineName) -> bool {
+        state.live.values().any(|job| {
+            let (manifest, own) = (&job.checkpoints.manifest, self.writing.get(machine));
+            let own = own.and_then(|all| all.get(&job.id));
+            manifest.is_writing_to(machine) || own.is_some_and(|&id| manifest.pending() == Some(id))
+        })
+    }
+}
+
+/// The jobs that cannot move off the leaving machines: they wait, or would not fit on the rest.
+fn stuck_jobs(View { state, registry, jobs, .. }: View, out: &Output) -> Vec<JobId> {
+    let is_stuck = |job: &&Job| {
+        let Some(led) = jobs.get(job.id) else { return false };
+        let stays = |it: &MachineName| !state.is_drained(it);
+        let is_at_rest = led.ranks.is_steady(job, out) || !job.run.placed;
+        registry.leaving().any(|it| job.allocation.has_ranks_on(it))
+            && (!job.waiting.is_empty()
+                || led.needs().lacks_workers
+                || (is_at_rest && !could_leave(state, registry, jobs, job, &stays)))
+    };
+    state.live.values().filter(is_stuck).map(|job| job.id).collect()
+}
