@@ -15,6 +15,7 @@
 #   STENCIL_EXPORT_EVERY   seconds between further exports      [none]
 #   STENCIL_SCRATCH        a local disk, or else /dev/shm       [$TMPDIR, or /tmp]
 #   STENCIL_NODE_OPTIONS   such as "--workers 2 --memory 40G"   [one worker with every core]
+#   STENCIL_INTERFACE      the network to use, such as ib0      [that of Slurm's addresses]
 #   STENCIL_RECOVER        a Slurm job whose stores were kept   [none]
 #   STENCIL_RERUN          0 lets a recovery repeat finished jobs [1]
 #
@@ -61,19 +62,29 @@ data_folder() {
     echo "${STENCIL_SCRATCH:-${TMPDIR:-/tmp}}/${STENCIL_CLUSTER##*/}-$name-$RANDOM$RANDOM"
 }
 
+# Runs on each node: prints its IPv4 address on the chosen interface.
+interface_address() {
+    ip -o -4 address show dev "$STENCIL_INTERFACE" | awk '{ sub("/.*", "", $4); print $4; exit }' | grep . ||
+        { echo "stencil: $SLURMD_NODENAME has no IPv4 address on $STENCIL_INTERFACE; correct STENCIL_INTERFACE" >&2; return 1; }
+}
+
 # Runs on each node: keeps a controller or a node running. USR2 stops it. It then removes its
 # folder, but only if the batch script has said that the cluster holds no work that is not exported.
 keep_running() {
-    local role=$1 child='' code=0 data
+    local role=$1 child='' code=0 data options=()
     data=$(data_folder "$role")
     echo "$data" >>"$STENCIL_CLUSTER/folder-$SLURMD_NODENAME-$role"
     shift
-    # A preemption's grace begins with a TERM to every process of every step. The export needs them.
+    # A node's zone is the path of switches that leads to it, if the site has described them.
+    [[ ${SLURM_TOPOLOGY_ADDR_PATTERN:-} != *switch* ]] || options+=(--zone "${SLURM_TOPOLOGY_ADDR%".$SLURMD_NODENAME"}")
+    [[ $role != node || -z ${STENCIL_INTERFACE:-} ]] || options+=(--advertise "$(interface_address)")
+    # A preemption's grace begins with a TERM to every process of every step. The export needs them,
+    # and a node that starts with TERM ignored does not drain its machine.
     trap '' TERM
     trap 'kill -KILL $child 2>/dev/null; wait; [[ -e $STENCIL_CLUSTER/disposable ]] && rm -rf "$data"; exit 0' USR2
     # Exit code 2 is a mistake in the set-up, which another try would not fix.
     while [[ $code != 2 ]]; do
-        "$STENCIL" "$role" --data "$data" --machine "$SLURMD_NODENAME" --quiet "$@" &
+        "$STENCIL" "$role" --data "$data" --machine "$SLURMD_NODENAME" --quiet "${options[@]}" "$@" &
         child=$!
         wait "$child"
         code=$?
@@ -87,7 +98,7 @@ start() {
     local role=$1 placement=$2
     shift 2
     # shellcheck disable=SC2086  # The placement is several words.
-    step $placement bash -c "$(declare -f data_folder keep_running); keep_running \"\$@\"" "$role" "$role" "$@" &
+    step $placement bash -c "$(declare -f data_folder interface_address keep_running); keep_running \"\$@\"" "$role" "$role" "$@" &
 }
 
 start_controller() { start controller "--nodes=1 --ntasks=1 --nodelist=$1" "${@:3}" --advertise "$2"; }
@@ -95,17 +106,36 @@ start_controller() { start controller "--nodes=1 --ntasks=1 --nodelist=$1" "${@:
 # Prints a free address on a node. It is none of the other arguments, since nodes may share a host.
 free_address() {
     local address port
-    address=$(sinfo --noheader --nodes="$1" --format=%o | head -n 1)
+    if [[ -n ${STENCIL_INTERFACE:-} ]]; then
+        address=$(on_node "$1" bash -c "$(declare -f interface_address); interface_address") || return
+    else
+        address=$(sinfo --noheader --nodes="$1" --format=%o | head -n 1)
+    fi
     while port=$(on_node "$1" "$STENCIL" free-port) || return
         [[ " ${*:2} " == *" $address:$port "* ]]; do :; done
     echo "$address:$port"
 }
 
+# Prints the nodes, the best for a controller last: the last node of each leaf switch, and before those
+# the last but one, and so on. Later nodes are better, since the first has the driver.
+hosts_by_merit() {
+    local host nodes n switch=0
+    local -A switch_of=() later=()
+    while read -r nodes; do
+        switch=$((switch + 1))
+        for host in $(scontrol show hostnames "$nodes"); do switch_of[$host]=$switch; done
+    done < <(scontrol show topology 2>/dev/null | sed -n '/ Level=0 /s/.* Nodes=\([^ ]*\).*/\1/p')
+    for ((n = ${#hosts[@]} - 1; n >= 0; n--)); do
+        switch=${switch_of[${hosts[n]}]:-0}
+        later[$switch]=$((${later[$switch]:-0} + 1))
+        echo "${later[$switch]} $n ${hosts[n]}"
+    done | sort -k1,1nr -k2,2n | cut -d ' ' -f 3
+}
+
 # Makes the cluster's folder, with a line for each controller in the file `placement`.
 create_cluster() {
-    local host addresses=()
-    # The last nodes, since the first has the driver.
-    local leaders=("${hosts[@]: -$((${#hosts[@]} >= 3 ? 3 : 1))}")
+    local host addresses=() leaders
+    mapfile -t leaders < <(hosts_by_merit | tail -n $((${#hosts[@]} >= 3 ? 3 : 1)))
     for host in "${leaders[@]}"; do
         addresses+=("$(free_address "$host" "${addresses[@]}")")
     done
@@ -196,7 +226,7 @@ replace_controller() {
         is_allocated "$host" || gone=$host old=$address
     done <"$placement"
     [[ -n $gone ]] || return 0
-    spare=$(printf '%s\n' "${hosts[@]}" | grep -vxFf <(cut -d ' ' -f 1 "$placement") | tail -n 1) || return
+    spare=$(hosts_by_merit | grep -vxFf <(cut -d ' ' -f 1 "$placement") | tail -n 1) || return
     new=$(free_address "$spare" "$(xargs <"$placement")") || return
     # The spare may itself have had a controller, which was replaced.
     on_node "$spare" bash -c "$(declare -f data_folder); rm -rf \"\$(data_folder controller)\"" || return

@@ -87,6 +87,10 @@ EOF
     for n in 1 2 3 4; do
         echo "NodeName=n$n NodeHostname=$(hostname -s) NodeAddr=127.0.0.1 Port=${ports[n]} CPUs=2"
     done >>"$SLURM_CONF"
+    if [[ ${tests[$1]} == *switch* ]]; then
+        echo TopologyPlugin=topology/tree >>"$SLURM_CONF"
+        printf 'SwitchName=%s\n' 'a Nodes=n1' 'b Nodes=n2' 'c Nodes=n[3-4]' 'top Switches=a,b,c' >"$root/topology.conf"
+    fi
     munged --foreground --force --key-file="$root/munge.key" --socket="$root/munge.socket" \
         --pid-file="$root/munge.pid" --seed-file="$root/munge.seed" >"$root/munge.log" 2>&1 &
     daemons+=($!)
@@ -156,6 +160,20 @@ test_a_lost_node_is_survived() {
     rm -rf "$STENCIL_SCRATCH"/*-n4-*
     expect_end 0
     expect_digest "${JOB[@]}"
+}
+
+test_zones_follow_the_switches_and_the_interface_can_be_chosen() {
+    STENCIL_INTERFACE=absent submit astray 4 "${JOB[@]}"
+    expect_end 1
+    grep -q "no IPv4 address on absent" "slurm-$id.out"
+    STENCIL_INTERFACE=lo submit racked 4 "${JOB[@]}" --checkpoint-every 1
+    eventually has_event racked checkpoint_saved
+    local status
+    status=$("$STENCIL" status --cluster "stencil-$id")
+    [[ $(grep '^controller' <<<"$status" | grep -o 'zone top\.[abc]' | sort -u | wc -l) == 3 ]]
+    [[ $(grep -c '^node.*zone top\.c' <<<"$status") == 2 ]]
+    expect_end 0
+    expect_digest "${JOB[@]}" --checkpoint-every 1
 }
 
 # Its kernel blows up at step 30 if it is given the argument `unstable`. With `stuck`, its first driver stops there.

@@ -58,6 +58,8 @@ impl Throttle {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
 
     const CHUNK: u64 = 250_000;
@@ -81,6 +83,16 @@ mod tests {
             assert!((times[times.len() / 2] - halfway_s).abs() < 0.1);
             assert!((24.9..25.01).contains(times.last().unwrap()));
         }
+    }
+
+    #[tokio::test]
+    async fn a_transfer_does_not_rest_while_throttles_are_lifted() {
+        let mut throttle = Throttle::new(1 << 40, Duration::from_secs(1 << 20));
+        assert!(throttle.rest_after(1 << 30).now_or_never().is_none());
+        lift_throttles(Duration::from_secs(600));
+        assert!(throttle.rest_after(1 << 30).now_or_never().is_some());
+        lift_throttles(Duration::ZERO);
+        assert!(throttle.rest_after(1 << 30).now_or_never().is_none());
     }
 
     #[test]

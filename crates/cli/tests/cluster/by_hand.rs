@@ -18,13 +18,13 @@ fn free_address() -> String {
 }
 
 /// A cluster's folder from `stencil init`, and room for data folders.
-struct Site {
+pub struct Site {
     root: TempDir,
-    addresses: Vec<String>,
+    pub addresses: Vec<String>,
 }
 
 impl Site {
-    fn new(controllers: usize) -> Self {
+    pub fn new(controllers: usize) -> Self {
         let addresses: Vec<_> = (0..controllers).map(|_| free_address()).collect();
         let site = Self { root: TempDir::new().unwrap(), addresses };
         json_lines(
@@ -33,7 +33,7 @@ impl Site {
         site
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.root.path().join(name)
     }
 
@@ -43,11 +43,11 @@ impl Site {
         command
     }
 
-    fn start(&self, words: &str) -> Background {
+    pub fn start(&self, words: &str) -> Background {
         Background::start(self.command(words).arg("--quiet").stderr(Stdio::inherit()))
     }
 
-    fn await_connected(&self, processes: usize) {
+    pub fn await_connected(&self, processes: usize) {
         let cluster = self.path("cluster");
         eventually("all have joined", || Lab(&cluster).processes().len() == processes);
     }

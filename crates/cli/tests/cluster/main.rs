@@ -12,6 +12,7 @@ mod supervision;
 mod support;
 mod timeouts;
 mod watching;
+mod zones;
 
 /// Takes a moment.
 const SHORT_JOB: &str = "bench ring --grid 4x4 --steps 20 --task-us 10";

@@ -1,6 +1,7 @@
 //! Machines that fail together, and machines that leave with notice.
 
 use stencil_protocol::CorrelatedLoss;
+use stencil_protocol::status::JobState;
 use stencil_sim::{ZONE_SEEDS, with_restart_points};
 
 use crate::*;
@@ -9,7 +10,7 @@ use crate::*;
 fn zoned_ring(seed: u64) -> World {
     let mut world = cluster(ZONE_SEEDS.start + seed, 12);
     let spec = JobSpec { record_page_bytes: 1024, ..spec(NAME) };
-    world.add_job(spec, with_restart_points(ring(24, 3000), 1000), false);
+    world.add_job(spec, with_restart_points(ring(24, 8000), 1000), false);
     wait_for_event(&mut world, is_saved);
     world
 }
@@ -52,6 +53,7 @@ fn machines_that_get_notice_leave_with_no_rollback_and_take_nothing_with_them() 
         let has_left = |world: &mut World| leaving.iter().all(|&it| world.pids_on(it).is_empty());
         assert!(world.run_until(15 * SECOND, has_left));
         leaving.into_iter().for_each(|host| world.scrap(host));
+        assert_eq!(world.status().jobs[0].state, JobState::Running);
         assert!(world.holders(JOB).values().all(|holders| holders.len() >= 3));
         assert_spread(&world);
         assert!(!conclude(world).contains_key("a rollback to a checkpoint"));
