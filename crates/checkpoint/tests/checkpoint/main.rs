@@ -5,6 +5,7 @@ mod inventory;
 mod manifest;
 mod packs;
 mod schedule;
+mod spread;
 mod store;
 mod transfer;
 mod world;

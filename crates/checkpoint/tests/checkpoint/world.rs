@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use stencil_checkpoint::{Inventory, Manifest, Owner};
 use stencil_model::{FieldId, PartitionId};
 use stencil_protocol::node::{FromNode, Hello, StoreOrder, ToNode};
-use stencil_protocol::{Incarnation, MachineName, PackId};
+use stencil_protocol::{FailureDomain, Incarnation, MachineName, PackId};
 
 use crate::{JOB, address, machine};
 
@@ -19,6 +19,7 @@ pub struct World {
     /// Copies that workers have yet to deliver.
     pub unsent: Vec<(u16, PackId)>,
     pub is_striped: bool,
+    pub domains: Vec<FailureDomain>,
 }
 
 pub fn number(name: &MachineName) -> u16 {
@@ -31,11 +32,24 @@ pub fn owned_by(owner: u16) -> Vec<PartitionId> {
 
 impl World {
     pub fn new(machines: u16) -> Self {
+        Self::of(vec![FailureDomain::default(); machines.into()])
+    }
+
+    pub fn of(domains: Vec<FailureDomain>) -> Self {
+        let machines = domains.len() as u16;
         let (manifest, inventory) = (Manifest::new(JOB, 0), Inventory::new(0, Default::default()));
         let disks = vec![BTreeSet::new(); machines.into()];
-        let mut world =
-            Self { now_ms: 0, manifest, inventory, disks, unsent: Vec::new(), is_striped: false };
+        let mut world = Self {
+            now_ms: 0,
+            manifest,
+            inventory,
+            disks,
+            unsent: Vec::new(),
+            is_striped: false,
+            domains,
+        };
         (0..machines).for_each(|number| world.connect(number));
+        world.reconcile(0);
         world
     }
 
@@ -50,7 +64,7 @@ impl World {
             workers: Vec::new(),
             packs: self.disks[usize::from(number)].iter().map(|&pack| (pack, 10)).collect(),
             drivers: Vec::new(),
-            domain: Default::default(),
+            domain: self.domains[usize::from(number)].clone(),
             is_leaving: false,
         });
     }
@@ -73,6 +87,7 @@ impl World {
         if self.is_striped {
             copysets.stripe();
         }
+        self.inventory.spread(&mut copysets);
         fields.iter().for_each(|&field| self.manifest.mark_written(FieldId(field)));
         let names: Vec<_> = (0..self.disks.len() as u16).map(machine).collect();
         let ranks = names.iter().map(|name| (name, owned_by(number(name))));

@@ -1,0 +1,98 @@
+//! Copies on machines that may fail together.
+
+use std::collections::BTreeSet;
+
+use stencil_checkpoint::Owner;
+use stencil_protocol::{CorrelatedLoss, FailureDomain};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::machine;
+use crate::world::{World, number};
+
+fn domain(zone: u16, is_durable: bool) -> FailureDomain {
+    FailureDomain { zone: Some(format!("z{zone}")), is_durable }
+}
+
+fn fatal_losses(world: &World) -> BTreeSet<CorrelatedLoss> {
+    world.inventory.copy_status(|_| Owner::Live(&world.manifest)).fatal_losses
+}
+
+/// The sets of 1,200 machines with large states, and the most that one machine is in.
+fn sets(domain_of: impl Fn(u16) -> FailureDomain) -> (BTreeSet<Vec<u16>>, usize) {
+    let world = World::of((0..1200).map(domain_of).collect());
+    let mut copysets = world.inventory.copysets(0).unwrap();
+    copysets.stripe();
+    world.inventory.spread(&mut copysets);
+    let (mut sets, mut loads) = (BTreeSet::new(), vec![0; 1200]);
+    for set in (0..1200).flat_map(|owner| copysets.of(&machine(owner))) {
+        let set = BTreeSet::from_iter(set.iter().map(|holder| number(&holder.0)));
+        assert_eq!(set.len(), 3);
+        set.iter().for_each(|&it| loads[usize::from(it)] += 1);
+        sets.insert(Vec::from_iter(set));
+    }
+    (sets, loads.into_iter().max().unwrap())
+}
+
+/// The share of `trials` losses that take a whole set. `is_lost` takes a trial and a machine.
+fn odds(sets: &BTreeSet<Vec<u16>>, trials: u16, is_lost: impl Fn(u16, u16) -> bool) -> f64 {
+    let is_fatal = |&trial: &u16| sets.iter().any(|set| set.iter().all(|&it| is_lost(trial, it)));
+    (0..trials).filter(is_fatal).count() as f64 / f64::from(trials)
+}
+
+/// `--nocapture` shows the table of `journal/zones.md`.
+#[test]
+fn no_rack_and_no_wave_of_preemptions_takes_a_whole_set_of_a_large_cluster() {
+    let is_durable = |machine: u16| machine.is_multiple_of(10);
+    // One preemptible machine in nine, which is a tenth of all.
+    let is_preempted = |trial: u16, machine: u16| {
+        let draw = xxh3_64(&[trial.to_le_bytes(), machine.to_le_bytes()].concat());
+        !is_durable(machine) && draw.is_multiple_of(9)
+    };
+    for zone_size in [40, 400] {
+        let report = |name: &str, (sets, load): (BTreeSet<_>, usize)| {
+            let zone = odds(&sets, 1200 / zone_size, |zone, it| it / zone_size == zone);
+            let wave = odds(&sets, 1000, is_preempted);
+            println!("zones of {zone_size}, {name}: zone {zone:.3}, wave {wave:.3}, load {load}");
+            (zone, wave)
+        };
+        assert!(report("untold", sets(|_| FailureDomain::default())).1 > 0.5);
+        assert_eq!(report("zones", sets(|it| domain(it / zone_size, false))).0, 0.0);
+        let both = sets(|it| domain(it / zone_size, is_durable(it)));
+        assert_eq!(report("zones and durable", both), (0.0, 0.0));
+    }
+}
+
+#[test]
+fn a_checkpoint_waits_until_no_pack_lies_in_one_zone() {
+    let mut world = World::of((0..5).map(|it| domain(it / 4, false)).collect());
+    world.begin(&[0]);
+    // The only machine of the second zone is cut off from the writers, and others step in.
+    for (holder, pack) in std::mem::take(&mut world.unsent) {
+        (0..4).filter(|&it| it == holder || holder == 4).for_each(|it| world.store(it, pack));
+    }
+    assert!(!world.acknowledge());
+    for pack in world.disks[0].clone() {
+        world.store(4, pack);
+    }
+    assert!(world.acknowledge());
+}
+
+#[test]
+fn packs_and_pages_are_copied_to_a_durable_machine_that_joins_or_takes_over() {
+    let mut world = World::of((0..7).map(|it| domain(it % 2, it >= 5)).collect());
+    (5..7).for_each(|durable| world.disconnect(durable));
+    world.settle(0);
+    world.save(&[0]);
+    let page = world.manifest.page(0);
+    (0..3).for_each(|holder| world.store(holder, page));
+    assert_eq!(fatal_losses(&world), [CorrelatedLoss::Preemptible].into());
+
+    for durable in [5, 6] {
+        world.connect(durable);
+        world.disconnect(11 - durable);
+        world.settle(0);
+        world.settle(60_000);
+        assert_eq!(fatal_losses(&world), [].into());
+        assert!(world.holders(page).contains(&durable));
+    }
+}
