@@ -213,8 +213,7 @@ mod tests {
         }));
         let of_group = |group: usize| {
             let domain = &domains[group];
-            (0..groups[group].2)
-                .map(move |it| (WitnessId((100 * group as u64 + it).into()), domain))
+            (0..groups[group].2).map(move |it| (WitnessId(100 * group as u64 + it), domain))
         };
         let ids = WitnessList::choose((0..groups.len()).flat_map(of_group).collect());
         (0..groups.len())
