@@ -171,6 +171,21 @@ def missed_paths(preloaded, command, folder):
     return seen - noted
 
 
+def test_an_answer_is_read_although_linux_reports_the_end_before_it(preloaded, tmp_path):
+    """Linux does so about once in a million calls. Here `strace` does it for every call."""
+    address = f"stencil-test-{os.urandom(16).hex()}-required"
+    variables = ["-E", f"LD_PRELOAD={preloaded}", "-E", f"STENCIL_PATHS={address}:program"]
+    strace = ["strace", "-e", "inject=recvmsg:retval=0:when=1+2", "-o", "log", *variables]
+    (tmp_path / "in").write_text("1")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+        listener.bind(f"\0{address}")
+        listener.listen()
+        threading.Thread(target=observe, args=(listener, set()), daemon=True).start()
+        assert subprocess.check_output([*strace, "cat", "in", "in"], cwd=tmp_path) == b"11"
+        listener.shutdown(socket.SHUT_RDWR)
+    assert "INJECTED" in (tmp_path / "log").read_text()
+
+
 @pytest.mark.parametrize("language", PROGRAMS)
 def test_no_path_is_missed(preloaded, tmp_path, language):
     folder, (compiler, source) = tmp_path / "work", PROGRAMS[language]

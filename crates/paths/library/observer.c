@@ -102,7 +102,11 @@ static int exchange(struct iovec *parts, size_t count, struct path *other) {
         error = errno;
     pthread_sigmask(SIG_SETMASK, &before, NULL);
     if (!error) {
-        long answered = TEMP_FAILURE_RETRY(syscall(SYS_recvmsg, connection, &received, 0));
+        // Linux can report the end of a connection ahead of an answer that came just before it.
+        // The next read then gives that answer, and never waits.
+        long answered = 0;
+        for (int reads = 0; reads < 2 && !answered; reads++)
+            answered = TEMP_FAILURE_RETRY(syscall(SYS_recvmsg, connection, &received, 0));
         if (answered <= 0) error = answered ? errno : ECONNRESET;
     }
     syscall(SYS_close, connection);
