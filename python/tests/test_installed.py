@@ -316,6 +316,24 @@ def test_no_stand_in_takes_the_place_of_what_cannot_travel(lab, held):
     assert "`ocean.held`" in lab(script(lines), code=2, ocean=model)
 
 
+ASKING = """
+import collections.abc as abc, threading
+held = None
+def step(t):
+    kinds = list, dict, tuple, type(threading.Lock()), abc.Iterable, abc.Hashable, abc.Callable
+    return float(sum(isinstance(held, it) << at for at, it in enumerate(kinds)))
+"""
+
+
+def test_a_lock_and_what_holds_it_keep_their_classes(lab):
+    text = script(f"ocean.held = {it}" for it in ("[lock]", "{1: lock}", "lock", "(lock,)"))
+    lab(f"import threading; lock = threading.Lock(){text}", ocean=ASKING)
+
+
+def test_and_so_does_its_method(lab):
+    lab(script(["import threading; ocean.held = threading.Lock().acquire"]), ocean=ASKING)
+
+
 TIMERS = """
 import threading
 _all = []
@@ -782,6 +800,12 @@ def test_a_choice_travels_however_it_is_made(lab, kind):
 @pytest.mark.parametrize("line", ["add_ice()", "add_stage(ocean.Locked())"])
 def test_what_a_package_has_added_travels_with_a_new_lock(lab, line):
     lab(script([f"ocean.{line}"]), ocean=CHOICES, constants=ORDERS)
+
+
+@pytest.mark.parametrize("line", ["add_ice()", "add_stage(ocean.Locked())"])
+def test_but_is_refused_if_it_cannot_travel(lab, line):
+    model = CHOICES.replace("threading.Lock()", "(it for it in ())")
+    assert "job.setup" in lab(script([f"ocean.{line}"]), code=2, ocean=model, constants=ORDERS)
 
 
 REBUILT = """
