@@ -71,6 +71,7 @@ lint: toolchain
 lint-python: .venv/ready
 	.venv/bin/ruff format --check $(PYTHON_SOURCES)
 	.venv/bin/ruff check $(PYTHON_SOURCES)
+	.venv/bin/ruff check --select F,W testing/audit
 	.venv/bin/mypy
 
 # Run it after changing a type that is sent or stored. The versions follow from what it writes.
