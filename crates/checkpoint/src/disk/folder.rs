@@ -11,7 +11,7 @@ use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl, statvfs};
 use super::Disk;
 
 /// How much is written or read at once. Smaller files go through the page cache.
-const BLOCK_BYTES: usize = 2 << 20;
+pub(crate) const BLOCK_BYTES: usize = 2 << 20;
 /// What direct writes need of their memory, offset and length.
 const ALIGNMENT: usize = 4096;
 

@@ -4,6 +4,7 @@ mod folder;
 
 use std::io;
 
+pub(crate) use self::folder::BLOCK_BYTES;
 pub use self::folder::Folder;
 pub(crate) use self::folder::sync_parents;
 

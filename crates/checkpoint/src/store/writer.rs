@@ -4,7 +4,7 @@ use stencil_protocol::PackId;
 use stencil_protocol::node::FromNode;
 
 use super::{Listing, Store, StoreError, TEMP_SUFFIX};
-use crate::Disk;
+use crate::disk::{BLOCK_BYTES, Disk};
 use crate::pack::{Damage, Decoder, file_name};
 
 /// A store leaves this fraction of its disk free, up to so many bytes. A controller may share the disk,
@@ -92,7 +92,12 @@ impl<D: Disk> PackWriter<'_, D> {
 
     fn try_append(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
         self.decoder.feed(bytes)?;
-        if let Some((free, total)) = self.store.disk.space()
+        // On NFS, each look at the free space is a request to the server. A file grows only when
+        // one of its blocks is full, or at its end.
+        let (written, block) = (self.listing.bytes, BLOCK_BYTES as u64);
+        let fills_block = written % block + bytes.len() as u64 >= block;
+        if (written == 0 || fills_block || self.decoder.is_whole())
+            && let Some((free, total)) = self.store.disk.space()
             && free < bytes.len() as u64 + RESERVE_BYTES_MAX.min(total / RESERVE_DIVISOR)
         {
             return Err(StoreError::Full);
