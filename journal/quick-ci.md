@@ -30,5 +30,38 @@ These are single runs, each beside one or two other suites.
 | The wheel, built and tried | 111 |
 
 The Python tests took at least 115 CPU-minutes, without their clusters' own processes. About a third
-of them now run under three more versions of Python, where one was tested before. So the 15 minutes
-are missed. The next step is to make a host start with less CPU, since most tests start several.
+of them now run under three more versions of Python, where one was tested before. The whole took 27 minutes.
+
+## Where CPU went to waste
+
+The groups stayed as they were, and we looked for work that no test needs. All figures are from a host
+at a load of 18 to 35. The small ones are means of five runs, in CPU-seconds.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| `OPENBLAS_THREAD_TIMEOUT=4` | `import numpy` | 1.71 | 0.15 |
+| | `import scipy.linalg` | 2.91 | 0.44 |
+| The package's bytecode is compiled once | Importing `stencil.Job` | 0.70 | 0.45 |
+| Both | 139 tests, chosen by a hash of their names, one run each | 640 | 501 |
+
+- **OpenBLAS starts a thread for each core, and each spins before it sleeps.** Every driver paid for that.
+  It may also explain part of the loads of 400 and 990 above; we did not check. `OPENBLAS_NUM_THREADS=1`
+  saves as much, but would ease the tests, since a driver's threads must differ from a host's one.
+- **Where `PYTHONDONTWRITEBYTECODE` is set,** each driver and host compiled the package again. We compile
+  only the package. Unsetting the variable would also cache the modules that tests rewrite within a second.
+- **Work that reads no clock moved into the first group,** whose builds leave cores idle as they end.
+  That is the simulator's tests, and the other Pythons' environments, which take 57 s.
+
+What is left is spread evenly. In a sample of 67 tests that took 193 CPU-seconds, pytest's own processes
+took 47, 123 hosts 38, 40 controllers 27, drivers about 25, workers 12 and nodes 9.
+
+## Considered and not done
+
+- Caching pytest's rewritten modules saves 2.4 s in each process, once.
+- C and Fortran objects were already cached, and compilers took about 1% of that sample.
+- The Python module compiles the workspace's crates a second time, in 57 s, though not their dependencies.
+- An optimised Python module would lose its debug assertions, or compile everything a third time.
+- Running the timed Rust programs or the known issues beside the Python tests might save six minutes.
+  That is what failed above, and we had no quiet host on which to show that it is now safe.
+
+These changes alone do not reach 15 minutes.
