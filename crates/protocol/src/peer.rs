@@ -1,7 +1,7 @@
 //! Between two workers of one job. A link that cannot reconnect is broken, and means a rollback.
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Accumulator, FieldId, PartitionId, Scalar, Side};
+use stencil_model::{Accumulator, PartitionId, Scalar, Side};
 
 use crate::*;
 
@@ -34,25 +34,38 @@ pub enum Content {
     Partials(RankId, Vec<Accumulator>),
     /// Their results, from the parent.
     Totals(Vec<Scalar>),
-    /// The bytes from this offset on, which follow, of one buffer of a moving partition.
-    /// An empty piece may come first, whose offset is the length.
-    Piece {
-        /// The partition.
-        partition: PartitionId,
-        /// The buffer.
-        of: MovingBuffer,
-        /// Where in the buffer the bytes belong.
-        offset: u64,
-    },
-    /// The rest of a moving partition, which follows. It comes after all the pieces.
-    PartitionTransfer(PartitionId),
+    /// A step in the move of this partition. The header names the patch that moves it.
+    Transfer(PartitionId, Transfer),
 }
 
-/// One of the buffers that a moving partition sends in pieces.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum MovingBuffer {
-    /// A field.
-    Field(FieldId),
-    /// A halo that it holds, by its place among those of all channels.
-    Halo(u64),
+/// A moving partition travels as one stream of bytes, at the pace that its receiver sets.
+/// Counts run from the start of the stream, so a repeat changes nothing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Transfer {
+    /// From the sender: the partition has stopped, and can be sent.
+    Offer(StreamSize),
+    /// From the receiver: there is room for more of it.
+    Credit {
+        /// The bytes before this may be sent.
+        until: u64,
+    },
+    /// From the sender: some of its bytes, which follow.
+    Piece {
+        /// Where in the stream they belong.
+        offset: u64,
+    },
+    /// From the receiver: a piece has arrived.
+    Receipt {
+        /// So have all the bytes before this.
+        until: u64,
+    },
+}
+
+/// The length of a moving partition's stream, in bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StreamSize {
+    /// That of its first part, which gives the lengths of the other parts.
+    pub description: u64,
+    /// That of all parts together.
+    pub total: u64,
 }

@@ -51,6 +51,8 @@ pub struct Setup {
     pub has_hot_spots: bool,
     /// Whether a restarted process listens where its predecessor did.
     pub reuses_ports: bool,
+    /// How many bytes of moving partitions a worker may hold beyond its share.
+    pub move_budget: u64,
     /// Whether to print every message, entry and fault.
     pub trace: bool,
     /// Whether to print frames between workers too.
@@ -73,6 +75,7 @@ impl Setup {
             think_time: if dice.one_in(2) { 0 } else { dice.scale(MS..=200 * MS) },
             has_hot_spots: dice.one_in(2),
             reuses_ports: dice.one_in(2),
+            move_budget: dice.choose(&[1 << 10, 16 << 10, 16 << 20]),
             trace: false,
             trace_frames: false,
         }

@@ -1,4 +1,4 @@
-//! Jobs that declare more than their workers may hold.
+//! Jobs that declare more than their workers may hold, and the memory that moves take.
 
 use stencil_client::model::{Dtype, Failure, Grid, PartitionId};
 use stencil_client::{Error, Exit, Job};
@@ -46,4 +46,55 @@ fn a_job_that_starts_on_too_small_a_worker_waits_for_a_larger_one() {
     touch(&mut job, "field", 1 << 20).unwrap();
     assert_eq!(bed.status("job").workers[0].0.machine.0, "m0");
     job.finish().unwrap();
+}
+
+/// Moves every partition of a running job three times, and returns the largest of the workers' peaks
+/// before and after, in MiB. Each of the three workers holds `count` partitions, and 192 MiB.
+fn peaks_around_moves(count: u64, checkpoint_every_s: u32) -> (u64, u64) {
+    let bed = Bed::new(3, 2);
+    let lab = bed.lab();
+    let _driver = lab.start(&format!(
+        "bench ring --grid 3x{count} --state-mib {} --steps 10000000 --task-us 5000 --kernel wait \
+         --no-balance --work-lost-max none --checkpoint-every {checkpoint_every_s} --name j",
+        192 / count
+    ));
+    let workers = lab.pids("worker");
+    let peak_mib = || {
+        let peak_kib = |pid: &u32| {
+            let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+            let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+            line.trim_end_matches("kB").trim().parse::<u64>().unwrap()
+        };
+        workers.iter().map(peak_kib).max().unwrap() >> 10
+    };
+    let pass =
+        |iteration: u64| eventually("it goes on", || bed.status("j").iteration.0 > iteration);
+    pass(10);
+    let before = peak_mib();
+    for _ in 0..3 {
+        lab.ask(&format!("move j --count {}", 3 * count));
+        pass(lab.events("j", "patched").last().unwrap()["iteration"].as_u64().unwrap() + 2);
+        assert!(bed.status("j").workers.iter().all(|&(_, held)| held == count));
+    }
+    assert_eq!(lab.count_events("j", "resumed"), 0);
+    (before, peak_mib())
+}
+
+#[test]
+fn exchanging_every_partition_takes_little_memory_however_large_they_are() {
+    for count in [1, 12] {
+        let (before, after) = peaks_around_moves(count, 3600);
+        println!("{count} partitions a worker: {before} MiB, and then {after}");
+        assert!(
+            after <= before + 96,
+            "{count} a worker: the peak rose from {before} to {after} MiB"
+        );
+    }
+}
+
+#[test]
+fn exchanging_every_partition_during_checkpoints_keeps_the_documented_limit() {
+    let (_, peak) = peaks_around_moves(12, 1);
+    println!("{peak} MiB");
+    assert!(peak <= 192 * 22 / 10 + 100, "a worker with 192 MiB of state peaked at {peak}");
 }

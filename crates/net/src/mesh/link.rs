@@ -84,6 +84,13 @@ impl Link {
         self.drive();
     }
 
+    /// Frees the memory of frames that have arrived, which the link would otherwise keep for later
+    /// ones. Call it after a burst that will not recur. It may wait for one turn of a flush.
+    pub fn trim(&self) {
+        self.outbound.lock().recycle_acknowledged(&self.queue);
+        self.queue.lock().drop_spares();
+    }
+
     /// Bytes pushed and not yet handed to the operating system. Zero if the link is broken.
     pub fn backlog(&self) -> usize {
         let backlog = self.backlog.load(Acquire);

@@ -86,7 +86,11 @@ impl Outbound {
                 return wire.stall();
             }
             let Some(record) = self.next_record(queue) else { return Ok(()) };
-            self.trim(&wire, &mut writer, queue);
+            if self.untrimmed_records >= TRIM_EVERY_RECORDS
+                || self.untrimmed_bytes >= TRIM_EVERY_BYTES
+            {
+                self.trim(&wire, &mut writer, queue);
+            }
             turn += record.len();
             self.untrimmed_records += 1;
             self.untrimmed_bytes += record.len();
@@ -102,15 +106,18 @@ impl Outbound {
         })
     }
 
-    /// Returns acknowledged records to the queue as spares, if enough have been sent.
+    /// Returns acknowledged records to the queue as spares.
+    pub fn recycle_acknowledged(&mut self, queue: &Mutex<Queue>) {
+        if let Some(wire) = self.wire.clone() {
+            self.trim(&wire, &mut wire.writer(), queue);
+        }
+    }
+
     fn trim(&mut self, wire: &Wire, writer: &mut RecordWriter, queue: &Mutex<Queue>) {
-        if self.untrimmed_records >= TRIM_EVERY_RECORDS || self.untrimmed_bytes >= TRIM_EVERY_BYTES
-        {
-            (self.untrimmed_records, self.untrimmed_bytes) = (0, 0);
-            let (unacknowledged, mut queue) = (wire.unacknowledged_bytes(), queue.lock());
-            while let Some(record) = writer.pop_acknowledged(unacknowledged) {
-                queue.recycle(record);
-            }
+        (self.untrimmed_records, self.untrimmed_bytes) = (0, 0);
+        let (unacknowledged, mut queue) = (wire.unacknowledged_bytes(), queue.lock());
+        while let Some(record) = writer.pop_acknowledged(unacknowledged) {
+            queue.recycle(record);
         }
     }
 }

@@ -66,6 +66,10 @@ impl Queue {
         }
     }
 
+    pub fn drop_spares(&mut self) {
+        self.spares.clear();
+    }
+
     fn write(&mut self, mut bytes: &[u8]) {
         while let inline = self.newest().inline()
             && let Some((front, rest)) = bytes.split_at_checked(INLINE_BYTES_MAX - inline.len())

@@ -11,11 +11,11 @@ mod kernel_history;
 mod load;
 mod partition;
 mod partition_times;
-mod partition_transfer;
 mod run;
 mod splitting;
 mod tape;
 mod task_kind;
+mod transfer;
 mod values;
 mod waiting_room;
 
@@ -36,6 +36,7 @@ use self::kernel_history::EarlierAttempts;
 pub use self::run::Affinity;
 use self::run::Run;
 pub use self::task_kind::TaskKind;
+use self::transfer::Budget;
 use self::waiting_room::WaitingRoom;
 
 /// A shard's fields as they were at a checkpoint. A kernel that writes one gets a copy first.
@@ -55,6 +56,8 @@ pub enum Action {
     Send(SocketAddr, Vec<u8>),
     /// Close the link to this address, if there is one. The next frame opens another.
     Redial(SocketAddr),
+    /// Free the memory that the link to this address keeps from frames that have arrived.
+    Trim(SocketAddr),
     /// Write a shard, and call [`Engine::on_not_saved`] if that fails.
     Save {
         /// Whose shard it is.
@@ -99,6 +102,7 @@ pub struct Engine {
     deeds: u64,
     earlier: EarlierAttempts,
     waiting_room: WaitingRoom,
+    move_budget: Budget,
     actions: VecDeque<Action>,
 }
 
@@ -117,8 +121,15 @@ impl Engine {
             deeds: 0,
             earlier: EarlierAttempts::default(),
             waiting_room: WaitingRoom::default(),
+            move_budget: Budget::default(),
             actions: VecDeque::new(),
         }
+    }
+
+    /// Sets how many bytes of moving partitions it may hold beyond its share. The simulator's
+    /// partitions are tiny, and would never use up the default.
+    pub fn with_move_budget(self, bytes: u64) -> Self {
+        Self { move_budget: Budget(bytes), ..self }
     }
 
     /// Begins a session with a controller, and returns its first message.
@@ -322,7 +333,8 @@ impl Engine {
         if let Some(debugging) = join.debugging.clone() {
             loader = Arc::new(stencil_kernels::debug::DebugLoader { inner: loader, debugging });
         }
-        let mut run = Box::new(Run::new(join, self.wiring, self.info.cores, loader));
+        let mut run =
+            Box::new(Run::new(join, self.wiring, self.info.cores, self.move_budget, loader));
         for frame in self.waiting_room.admit(assignment) {
             if let Some((header, payload)) = frame::decode(&frame) {
                 run.on_peer(header, Payload::Inline(payload));

@@ -56,7 +56,7 @@ fn column(kind: TaskKind) -> Option<usize> {
         TaskKind::Launch => Some(0),
         TaskKind::Edges => Some(1),
         TaskKind::Fused { .. } => Some(2),
-        TaskKind::Trial | TaskKind::Send | TaskKind::Departure { .. } => None,
+        TaskKind::Trial | TaskKind::Send => None,
     }
 }
 

@@ -1,7 +1,5 @@
 //! The kinds of task.
 
-use stencil_protocol::RankId;
-
 /// What a core does with a partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum TaskKind {
@@ -20,10 +18,5 @@ pub enum TaskKind {
     Fused {
         /// How many.
         launches: usize,
-    },
-    /// It sends the partition to another rank.
-    Departure {
-        /// The new owner.
-        to: RankId,
     },
 }

@@ -5,6 +5,7 @@ mod disks;
 mod effort;
 mod input_monitor;
 mod liveness;
+mod moves;
 
 use std::collections::BTreeMap;
 
@@ -22,6 +23,7 @@ use crate::{Host, Micros, Moment, Pid, World};
 
 pub(crate) struct Audit {
     pub input_monitor: InputMonitor,
+    pub moves: moves::Moves,
     /// Applies each entry at the instant that it is committed.
     observer: Controller,
     /// By [`JobId`].
@@ -68,6 +70,7 @@ impl Audit {
         crate::plate::register(&mut kernels);
         Self {
             input_monitor: InputMonitor::new(kernels),
+            moves: Default::default(),
             observer: new_controller(Host(0), Pid(0)),
             jobs: Vec::new(),
             packs: disks::Packs::default(),

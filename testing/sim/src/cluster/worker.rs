@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use stencil_model::{KernelId, PartitionId};
-use stencil_protocol::peer::{Content, Header};
+use stencil_protocol::peer::{Content, Header, Transfer};
 use stencil_protocol::worker::{FromWorker, ToWorker, WorkerFault, WorkerInfo};
 use stencil_protocol::{Assignment, Incarnation, JobId, Timeouts, WorkerName};
 use stencil_worker::{Action, Core, Engine, StallMeter, TaskKind};
@@ -53,6 +53,11 @@ impl World {
             if world.assignment_of(pid).is_some_and(is_stale) {
                 world.count("a frame arrives from before a rollback");
             }
+            match world.audit.moves.on_delivered(&frame, world.setup.move_budget) {
+                Ok(true) => world.count("a move uses its receiver's budget"),
+                Ok(false) => {}
+                Err(why) => world.complain(why),
+            }
             world.tell_worker(pid, |engine| engine.on_peer(&frame, None));
         });
     }
@@ -78,7 +83,8 @@ impl World {
         let info = WorkerInfo { name, incarnation, address, cores, memory_bytes: 1 << 30 };
         let process = WorkerProcess {
             node,
-            engine: Engine::new(info, self.audit.input_monitor.checking_loader()),
+            engine: Engine::new(info, self.audit.input_monitor.checking_loader())
+                .with_move_budget(self.setup.move_budget),
             idle: (0..cores).map(|_| (Core::default(), self.now)).collect(),
             leader: None,
             session: None,
@@ -296,7 +302,14 @@ impl World {
         if self.setup.trace_frames {
             self.trace(pid, format_args!("c{link} to {address}: {header:?}"));
         }
-        if let Content::PartitionTransfer(_) = header.content
+        if let Some(from) = self
+            .assignment_of(pid)
+            .filter(|it| (it.job, it.attempt) == (header.to.job, header.to.attempt))
+            && let Err(why) = self.audit.moves.on_sent(from, &frame, self.setup.move_budget)
+        {
+            self.complain(why);
+        }
+        if let Content::Transfer(_, Transfer::Offer(_)) = header.content
             && let Some(&receiver) = self.network.listeners.get(&address)
         {
             self.count("a partition moves");
@@ -327,6 +340,7 @@ impl World {
                     .into_iter()
                     .for_each(|id| self.abort(pid, id));
             }
+            Action::Trim(_) => {}
             Action::Save { assignment, write, data } => {
                 self.worker(pid).save = Some(self.save_shard(pid, assignment, &write, data));
             }

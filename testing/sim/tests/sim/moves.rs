@@ -1,6 +1,6 @@
 //! A drain moves partitions in one patch, whichever process fails while they travel.
 
-use stencil_protocol::client::Request;
+use stencil_protocol::client::{Moves, Request};
 use stencil_protocol::peer::{Content, Header};
 use stencil_sim::Entry;
 
@@ -24,8 +24,7 @@ fn wait_for_transfer_frames(world: &mut World, mut count: u64) -> Pid {
     wait(world, |moment| {
         let Moment::Frame(worker, frame) = moment else { return None };
         let (Header { content, .. }, _) = postcard::take_from_bytes(frame).unwrap();
-        count -=
-            u64::from(matches!(content, Content::Piece { .. } | Content::PartitionTransfer(_)));
+        count -= u64::from(matches!(content, Content::Transfer(..)));
         (count == 0).then_some(*worker)
     })
 }
@@ -98,5 +97,27 @@ fn losing_either_end_at_any_moment_costs_one_rollback() {
         assert!(world.status().jobs[0].workers.iter().all(|(name, _)| name.machine != machine));
         assert_eq!(world.status().jobs[0].attempt.0, 1);
         conclude(world);
+    }
+}
+
+/// Each patch moves every partition, so neighbours wait for the halos of those that wait for
+/// credit. The simulator checks every frame against the budget, which is less than one partition.
+#[test]
+fn workers_exchange_all_their_partitions_within_a_tiny_budget_between_checkpoints() {
+    for seed in 0..8 {
+        let mut world = World::new(Setup { move_budget: 8 << (seed % 4), ..setup(seed, 4) });
+        world.run_for(2 * SECOND);
+        world.add_job(spec(NAME), ring(PARTITIONS as u32, 2000), false);
+        for iteration in [100, 600, 1100] {
+            wait_for_task(&mut world, iteration);
+            for _ in 0..2 {
+                let moves = Moves::Count(PARTITIONS as u32);
+                world.request(|key| Request::Move { key, name: NAME.into(), moves });
+            }
+        }
+        let counts = conclude(world);
+        assert_eq!(counts["a partition moves"], 6 * PARTITIONS);
+        assert!(counts["a move uses its receiver's budget"] > 0);
+        assert!(!counts.keys().any(|path| path.starts_with("a rollback")));
     }
 }

@@ -24,7 +24,7 @@ use super::load::TIGHT_SLACK;
 use super::partition::Partition;
 use super::splitting::edges::{self, EarlyEdges};
 use super::tape::{Stamp, Tape, Work};
-use super::{TaskKind, frame, partition_transfer};
+use super::{TaskKind, frame};
 
 /// What the engine expects of a task, by which the runtime decides when its halos must leave.
 #[derive(Clone, Copy, Default)]
@@ -56,7 +56,7 @@ pub struct Core {
     wiring: u64,
     kind: TaskKind,
     id: PartitionId,
-    /// `None` between tasks, and once the partition has departed.
+    /// `None` between tasks.
     partition: Option<Box<Partition>>,
     /// The stamp of the task's first step.
     stamp: Stamp,
@@ -150,25 +150,17 @@ impl Core {
         on_band: impl FnMut(&str, Iteration),
         mut send: impl FnMut(SocketAddr, &[u8], &mut Buffer),
     ) {
-        let (Some(context), Some(partition)) = (self.context.take(), self.partition.take()) else {
+        let (Some(context), Some(mut partition)) = (self.context.take(), self.partition.take())
+        else {
             panic!("a core was told to execute without a task");
         };
         let mut header = std::mem::take(&mut self.header);
-        let mut post = |to: RankId, stamp, content, payload: &mut Buffer| {
+        let post = |to: RankId, stamp, content, payload: &mut Buffer| {
             frame::encode(&context.header(to, stamp, content), &mut header);
             send(context.addresses[&to], &header, payload);
         };
-        if let TaskKind::Departure { to } = self.kind {
-            let mut piece = Buffer::default();
-            partition_transfer::send(*partition, |content, bytes| {
-                piece.assign(bytes);
-                post(to, self.stamp, content, &mut piece);
-            });
-        } else {
-            let mut partition = partition;
-            self.fault = self.compute(&context, &mut partition, on_band, post).err();
-            self.partition = Some(partition);
-        }
+        self.fault = self.compute(&context, &mut partition, on_band, post).err();
+        self.partition = Some(partition);
         (self.header, self.context) = (header, Some(context));
     }
 
@@ -195,7 +187,6 @@ impl Core {
                 sends.clear();
                 return Ok(());
             }
-            TaskKind::Departure { .. } => unreachable!("a departure computes nothing"),
         }
         sends.cut(&context.schema, partition);
         sends.post(context, partition, launches.first(), post)
@@ -265,10 +256,12 @@ impl Core {
         self.waited
     }
 
-    /// Ends a task, and returns its partition unless that has departed. After a fault the
+    /// Ends a task, and returns its partition. After a fault the
     /// core's scratch memory may be in any state, so it is dropped.
-    pub(super) fn release(&mut self) -> Result<Option<Box<Partition>>, WorkerFault> {
-        let Some(fault) = self.fault.take() else { return Ok(self.partition.take()) };
+    pub(super) fn release(&mut self) -> Result<Box<Partition>, WorkerFault> {
+        let Some(fault) = self.fault.take() else {
+            return Ok(self.partition.take().expect("a core with a task has its partition"));
+        };
         *self = Self::default();
         Err(fault)
     }

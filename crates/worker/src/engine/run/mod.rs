@@ -42,6 +42,7 @@ use super::kernel_history::KernelHistories;
 use super::load::WorkerLoad;
 use super::splitting::HaloLateness;
 use super::tape::{Mark, Stamp, Tape, TapeStep, Work};
+use super::transfer::{Budget, Transfers};
 use super::values::Values;
 use super::{Action, Core, Restored};
 
@@ -70,6 +71,7 @@ pub struct Run {
     kernel_histories: KernelHistories,
     watermark: Watermark,
     fetches: Fetches,
+    transfers: Transfers,
     /// The checkpoint's fields that no partition has taken yet. It is `None` until they have been read.
     restored: Option<BTreeMap<PartitionId, Vec<(FieldId, Buffer)>>>,
     /// The addresses to which a link has broken.
@@ -80,7 +82,13 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(join: Join, serial: u64, cores: u32, loader: Arc<dyn KernelLoader>) -> Self {
+    pub fn new(
+        join: Join,
+        serial: u64,
+        cores: u32,
+        budget: Budget,
+        loader: Arc<dyn KernelLoader>,
+    ) -> Self {
         let Join { assignment, incarnation, position, schema, templates, restore, .. } = join;
         let (mut outbox, restored) =
             (Outbox::new(assignment), restore.is_empty().then(BTreeMap::new));
@@ -104,6 +112,7 @@ impl Run {
             kernel_histories: KernelHistories::default(),
             watermark: Watermark::new(position),
             fetches: Fetches::default(),
+            transfers: Transfers::new(budget),
             restored,
             broken: BTreeSet::new(),
             has_yielded: false,
@@ -167,10 +176,7 @@ impl Run {
             Content::Totals(totals) => {
                 self.reductions.on_totals(stamp, &totals, &self.context, &mut self.outbox)
             }
-            Content::Piece { partition: id, of, offset } => {
-                self.incoming_partition(id, stamp).add_piece(of, offset, &payload)
-            }
-            Content::PartitionTransfer(id) => self.on_partition_transfer(id, stamp, &payload),
+            Content::Transfer(id, message) => self.on_transfer(id, stamp, message, &payload),
         }
         self.advance();
     }
@@ -253,11 +259,13 @@ impl Run {
     }
 
     /// Takes finished steps off the tape. A launch stays until its reductions are back, so by a
-    /// block's end all its values are known.
+    /// block's end all its values are known. A patch stays until its moves are finished.
     fn retire(&mut self) {
         while let Some(step) = self.tape.front()
             && step.remaining == 0
             && !(step.reduces() && self.reductions.is_open(step.stamp.tick))
+            && (!matches!(step.work, Work::Patch(_))
+                || self.transfers.is_finished(step.stamp.tick.position))
             && let Some(TapeStep { stamp, busy, files, work, .. }) = self.tape.pop()
         {
             self.watermark.add_busy(busy);

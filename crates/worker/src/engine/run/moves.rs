@@ -5,14 +5,41 @@ use std::collections::BTreeMap;
 
 use stencil_model::{PartitionId, Topology};
 use stencil_placement::SharePatch;
+use stencil_protocol::RankId;
+use stencil_protocol::peer::{Content, Transfer};
 use stencil_protocol::worker::Patch;
 
 use super::Run;
+use super::outbox::Outbox;
 use super::slot::{Expected, State};
+use crate::engine::context::Context;
 use crate::engine::load::Load;
 use crate::engine::partition::Partition;
-use crate::engine::partition_transfer::IncomingPartition;
 use crate::engine::tape::{Amendment, Mark, Stamp, Work};
+use crate::engine::transfer::Post;
+use crate::engine::{Action, frame};
+
+/// Turns the messages of transfers into actions.
+struct Frames<'a>(&'a Context, &'a mut Outbox);
+
+impl Post for Frames<'_> {
+    fn send(
+        &mut self,
+        to: RankId,
+        stamp: Stamp,
+        id: PartitionId,
+        message: Transfer,
+        payload: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let mut frame = frame::join(&self.0.header(to, stamp, Content::Transfer(id, message)), &[]);
+        payload(&mut frame);
+        self.1.push(Action::Send(self.0.addresses[&to], frame));
+    }
+
+    fn trim(&mut self, to: RankId) {
+        self.1.push(Action::Trim(self.0.addresses[&to]));
+    }
+}
 
 impl Run {
     pub(super) fn unroll_patch(&mut self, Patch { share, addresses, refresh }: Patch) {
@@ -27,11 +54,16 @@ impl Run {
         amendments
             .extend(reroutes.map(|some| (some[0].partition, Amendment::Reroute(some.to_vec()))));
         amendments.extend(relinks.into_iter().map(|(id, routes)| (id, Amendment::Relink(routes))));
-        let leaves = |(id, to): (_, Option<_>)| (id, to.map_or(Amendment::Remove, Amendment::Move));
-        amendments.extend(departures.iter().copied().map(leaves));
+        amendments.extend(departures.iter().map(|&(id, to)| (id, Amendment::Depart(to))));
         self.unroller.audiences.begin_patch(amendments.keys().copied());
         let stamp = self.unroller.stamp;
         self.push(Work::Patch(amendments));
+        self.transfers.begin(
+            stamp,
+            departures.iter().filter(|(_, to)| to.is_some()).count(),
+            arrivals.iter().filter_map(|arrival| Some((arrival.partition, arrival.from?))),
+            &mut Frames(&self.context, &mut self.outbox),
+        );
 
         departures.iter().for_each(|&(id, _)| self.unroller.audiences.remove(id));
         if let Some(branch) = branch {
@@ -40,7 +72,7 @@ impl Run {
         for arrival in arrivals {
             let id = arrival.partition;
             self.unroller.audiences.set(id, &arrival.routes);
-            let expected = Expected { arrival, stamp, cursor: self.tape.end() };
+            let expected = Expected { arrival, stamp, cursor: self.tape.end(), contents: None };
             self.slots.entry(id).or_default().expected.push_back(expected);
             self.admit(id);
         }
@@ -48,33 +80,37 @@ impl Run {
         self.push_exchanges(refresh.into_iter(), true);
     }
 
-    /// The incoming partition that brings `id` at the patch with this stamp.
-    pub(super) fn incoming_partition(
+    pub(super) fn on_transfer(
         &mut self,
         id: PartitionId,
         stamp: Stamp,
-    ) -> &mut IncomingPartition {
-        let incoming_partitions = &mut self.slots.entry(id).or_default().incoming_partitions;
-        let index = incoming_partitions
-            .iter()
-            .position(|(other, _)| *other == stamp)
-            .unwrap_or_else(|| {
-                incoming_partitions.push((stamp, IncomingPartition::default()));
-                incoming_partitions.len() - 1
-            });
-        &mut incoming_partitions[index].1
-    }
-
-    pub(super) fn on_partition_transfer(&mut self, id: PartitionId, stamp: Stamp, closing: &[u8]) {
-        if self.incoming_partition(id, stamp).close(closing) {
-            self.admit(id);
-        } else {
-            self.outbox.inconsistent(format!("partition {id} arrived damaged"));
+        message: Transfer,
+        payload: &[u8],
+    ) {
+        let frames = &mut Frames(&self.context, &mut self.outbox);
+        match self.transfers.on_message(stamp, id, message, payload, frames) {
+            Ok(None) => {}
+            Ok(contents) => {
+                let slot = self.slots.get_mut(&id).expect("only an expected partition has credit");
+                let expected = slot.expected.iter_mut().find(|it| it.stamp == stamp);
+                expected.expect("only an expected partition has credit").contents = contents;
+                self.admit(id);
+            }
+            Err(why) => self.outbox.inconsistent(format!("partition {id} {why}")),
         }
     }
 
-    pub(super) fn on_departed(&mut self, id: PartitionId) {
+    /// Takes a partition off the tape, at a patch that moves it `to` a rank or else removes it.
+    pub(super) fn depart(&mut self, mut partition: Partition, to: Option<RankId>) {
+        let id = partition.id;
+        self.count_passed(partition.cursor);
         let slot = self.slots.get_mut(&id).expect("a partition that departs has a slot");
+        partition.carried_state.times = std::mem::take(&mut slot.times);
+        if let Some(to) = to {
+            let stamp = self.tape.get(partition.cursor).expect("it is at the patch").stamp;
+            let frames = &mut Frames(&self.context, &mut self.outbox);
+            self.transfers.depart(partition, to, stamp, frames);
+        }
         slot.state = State::Away;
         self.worker_load.update(&mut slot.load, Load::default());
         if slot.is_unused() {
@@ -90,23 +126,13 @@ impl Run {
         let Some(slot) = self.slots.get_mut(&id).filter(|slot| slot.state == State::Away) else {
             return;
         };
-        let incoming_partition_for = |next: &Expected| {
-            slot.incoming_partitions.iter().position(|(s, p)| *s == next.stamp && p.is_closed())
-        };
-        let Some(next) = slot.expected.pop_front_if(|next| {
-            next.arrival.from.is_none() || incoming_partition_for(next).is_some()
-        }) else {
-            return;
-        };
+        let has_data = |next: &mut Expected| next.arrival.from.is_none() || next.contents.is_some();
+        let Some(next) = slot.expected.pop_front_if(has_data) else { return };
         let (mut partition, here) =
             (Box::new(Partition::new(id, next.cursor)), self.context.assignment.rank);
         partition.begin_patch(next.stamp.tick.position);
-        if let Some(index) = incoming_partition_for(&next) {
-            if slot.incoming_partitions.swap_remove(index).1.open(&mut partition).is_none() {
-                return self
-                    .outbox
-                    .inconsistent(format!("partition {id} arrived with data missing"));
-            }
+        if let Some(contents) = next.contents {
+            contents.finish(&mut partition).expect("all of its stream has arrived");
             partition.route(next.arrival.routes, here);
         } else {
             let restored = self.restored.as_mut().and_then(|restored| restored.remove(&id));
@@ -147,7 +173,7 @@ mod tests {
             restore: Vec::new(),
             debugging: None,
         };
-        let mut run = Run::new(join, 0, 1, Arc::new(Registry::default()));
+        let mut run = Run::new(join, 0, 1, Default::default(), Arc::new(Registry::default()));
         let arrival =
             |id| Arrival { partition: PartitionId(id), from: None, routes: Routes::default() };
         let first = SharePatch { arrivals: (0..100).map(arrival).collect(), ..Default::default() };

@@ -39,7 +39,7 @@ pub struct Affinity<'a> {
 /// A task's priority. The fields are compared in order, and the least task goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Urgency {
-    /// Sends and moves come before kernels: they are short, and others wait for them.
+    /// Sends come before kernels: they are short, and others wait for them.
     runs_kernel: bool,
     /// Then a partition that goes depth first: it has just run, so its fields are in the cache.
     is_cold: bool,
@@ -78,7 +78,7 @@ impl ReadyQueue {
         let Partition { id, cursor, last_core, .. } = *partition;
         let peer = partition.peers().first().copied();
         self.heap.push(Reverse(Urgency {
-            runs_kernel: !matches!(kind, TaskKind::Send | TaskKind::Departure { .. }),
+            runs_kernel: kind != TaskKind::Send,
             is_cold: !(may_go_deep && is_hot),
             cursor,
             is_whole: kind != TaskKind::Edges,

@@ -9,8 +9,8 @@ use crate::engine::inbox::Inbox;
 use crate::engine::load::Load;
 use crate::engine::partition::Partition;
 use crate::engine::partition_times::PartitionTimes;
-use crate::engine::partition_transfer::IncomingPartition;
 use crate::engine::tape::{Cursor, Stamp};
+use crate::engine::transfer::ArrivedPartition;
 
 /// A slot can exist while its partition is on another worker. Halos may arrive before the partition
 /// does, and a later patch may already have ordered a departing partition back.
@@ -25,8 +25,6 @@ pub struct Slot {
     pub load: Load,
     /// Its arrivals on the tape, earliest first.
     pub expected: VecDeque<Expected>,
-    /// By the stamp of the patch that moves it.
-    pub incoming_partitions: Vec<(Stamp, IncomingPartition)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,13 +54,12 @@ pub struct Expected {
     pub stamp: Stamp,
     /// The step after the patch.
     pub cursor: Cursor,
+    /// The partition's contents, once another worker has sent them.
+    pub contents: Option<Box<ArrivedPartition>>,
 }
 
 impl Slot {
     pub fn is_unused(&self) -> bool {
-        self.state == State::Away
-            && self.inbox.is_empty()
-            && self.expected.is_empty()
-            && self.incoming_partitions.is_empty()
+        self.state == State::Away && self.inbox.is_empty() && self.expected.is_empty()
     }
 }

@@ -34,15 +34,12 @@ impl Run {
         slot.state = State::Running(partition.cursor);
         let slack = self.worker_load.slack(slot.load.iteration_ns);
         let mut forecast = Forecast { length: Some(Duration::ZERO), slack, ..Forecast::default() };
-        match &self.tape.get(partition.cursor).expect("a ready partition is at a step").work {
-            Work::Launch(launch, _) => {
-                partition.last_core = affinity.map(|affinity| affinity.core);
-                forecast.length = slot.times.latest(launch.kernel, kind);
-                forecast.launch_length =
-                    slot.times.latest(launch.kernel, TaskKind::Launch).unwrap_or_default();
-            }
-            Work::Patch(_) => partition.carried_state.times = std::mem::take(&mut slot.times),
-            _ => {}
+        let step = self.tape.get(partition.cursor).expect("a ready partition is at a step");
+        if let Work::Launch(launch, _) = &step.work {
+            partition.last_core = affinity.map(|affinity| affinity.core);
+            forecast.length = slot.times.latest(launch.kernel, kind);
+            forecast.launch_length =
+                slot.times.latest(launch.kernel, TaskKind::Launch).unwrap_or_default();
         }
         core.assign(&self.context, &self.tape, partition, kind, forecast);
         true
@@ -50,14 +47,9 @@ impl Run {
 
     /// Undoes [`Self::start`]. The partition is not walked, since it counts the task's sends as made.
     pub fn put_back(&mut self, core: &mut Core) {
-        let Ok(Some(mut partition)) = core.release() else {
-            unreachable!("a task that has not run has its partition, and no fault");
-        };
+        let partition = core.release().expect("a task that has not run has no fault");
         let slot = self.slots.get_mut(&partition.id).expect("a running partition has a slot");
         let kind = core.task_kind();
-        if let TaskKind::Departure { .. } = kind {
-            slot.times = std::mem::take(&mut partition.carried_state.times);
-        }
         self.ready.push(&partition, kind, self.worker_load.slack(slot.load.iteration_ns), false);
         (slot.state, slot.partition) = (State::Ready(kind), Some(partition));
     }
@@ -69,14 +61,10 @@ impl Run {
         };
         match core.release() {
             Err(fault) => return self.outbox.halt(fault),
-            Ok(Some(partition)) => {
+            Ok(partition) => {
                 self.count_time(cursor, core, elapsed);
                 self.collect_files(cursor, core);
                 self.take_back(partition, core);
-            }
-            Ok(None) => {
-                self.count_passed(cursor);
-                self.on_departed(id);
             }
         }
         self.advance();

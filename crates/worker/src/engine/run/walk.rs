@@ -1,6 +1,7 @@
 //! Moves one partition along the tape until it has to wait.
 
 use stencil_model::{Buffer, Halo, PartitionId, Selection};
+use stencil_protocol::RankId;
 
 use super::Run;
 use super::slot::State;
@@ -14,8 +15,8 @@ use crate::engine::tape::{Amendment, Cursor, Stamp, TapeStep, Work};
 /// Why a partition cannot take its next step by itself.
 enum Stop {
     Wait(State),
-    /// A patch removes it from the job.
-    Removed,
+    /// A patch moves it to this rank, or else removes it from the job.
+    Departs(Option<RankId>),
     Inconsistent(&'static str),
 }
 
@@ -65,10 +66,7 @@ impl Run {
                 }
                 (slot.state, slot.partition) = (state, Some(partition));
             }
-            Stop::Removed => {
-                self.count_passed(partition.cursor);
-                self.on_departed(id);
-            }
+            Stop::Departs(to) => self.depart(*partition, to),
             Stop::Inconsistent(why) => self.outbox.inconsistent(format!("partition {id} {why}")),
         }
     }
@@ -175,10 +173,7 @@ impl Run {
                 partition.begin_patch(stamp.tick.position);
                 match amendments.get_mut(&id) {
                     None => {}
-                    Some(&mut Amendment::Move(to)) => {
-                        return Err(Stop::Wait(State::Ready(TaskKind::Departure { to })));
-                    }
-                    Some(Amendment::Remove) => return Err(Stop::Removed),
+                    Some(&mut Amendment::Depart(to)) => return Err(Stop::Departs(to)),
                     Some(Amendment::Reroute(reroutes)) => partition.reroute(reroutes, here),
                     Some(Amendment::Relink(routes)) => {
                         partition.discard_messages_over_changed_links(routes, schema);

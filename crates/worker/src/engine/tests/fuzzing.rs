@@ -1,28 +1,32 @@
 //! Fuzz targets. None may panic, whatever its input.
 
-use stencil_protocol::peer::Content;
+use stencil_protocol::peer::StreamSize;
 
 use super::frame;
-use super::partition_transfer::IncomingPartition;
+use super::partition::Partition;
+use super::transfer::ArrivedPartition;
 
-/// Frames from another worker, each after a byte with its length. They may hold a moving partition.
-pub fn frames(mut input: &[u8]) {
-    let mut incoming_partition = IncomingPartition::default();
+/// Frames from another worker, each after a byte with its length. Their payloads are taken for the
+/// stream of a moving partition, whose sizes are the input's first two bytes.
+pub fn frames(input: &[u8]) {
+    let Some((&[description, total], mut input)) = input.split_first_chunk() else { return };
+    let size = StreamSize { description: description.into(), total: total.into() };
+    let mut partition = ArrivedPartition::new(size);
     while let Some((&length, rest)) = input.split_first() {
         let frame;
         (frame, input) = rest.split_at(rest.len().min(length.into()));
-        let Some((header, payload)) = frame::decode(frame) else { continue };
-        match header.content {
-            Content::Piece { of, offset, .. } => incoming_partition.add_piece(of, offset, payload),
-            _ => drop(incoming_partition.close(payload)),
+        if frame::decode(frame).is_some_and(|(_, payload)| partition.write(payload).is_none()) {
+            return;
         }
     }
+    partition.finish(&mut Partition::default());
 }
 
 #[test]
 fn damaged_frames_cause_no_panic() {
     // Six numbers of assignment, tick and epoch come before the content's tag.
-    let seed = |tag, fill| [&[55, 0, 0, 0, 0, 0, 0, tag][..], &[fill; 48]].concat().repeat(2);
+    let frame = |tag, fill| [&[55, 0, 0, 0, 0, 0, 0, tag][..], &[fill; 48]].concat();
+    let seed = |tag, fill| [vec![40, 90], frame(tag, fill).repeat(2)].concat();
     let seeds: Vec<_> = (0..6).flat_map(|tag| [seed(tag, 0), seed(tag, 1)]).collect();
     stencil_mangle::check("frames", frames, &seeds, 10_000);
 }

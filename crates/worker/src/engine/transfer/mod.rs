@@ -1,0 +1,205 @@
+//! Carries moving partitions between workers, within a budget of memory (`journal/bounded-moves.md`).
+//!
+//! A sender *offers* a partition once it has stopped at the patch. The receiver gives *credit* for
+//! some of its bytes, the sender sends those as *pieces*, and the receiver gives a *receipt* for
+//! each. A worker takes its patches one at a time, and gives credit for one by this rule:
+//!
+//! ```text
+//! credit given <= receipts for its own departures + its net gain in the patch + the budget
+//! ```
+//!
+//! So it never holds more than the budget beyond the larger of its shares before and after.
+//!
+//! **No patch can deadlock.** Take the earliest one that is unfinished. A partition needs only halos
+//! from before that patch to reach it, so every offer is made, whoever waits behind the patch. Bytes
+//! that have credit are always accepted, so a sender's window always opens again. If nothing could
+//! move, then every worker with bytes still to receive would have used its budget, and by the rule
+//! would have more left to send than to receive. But over all workers those two sums are equal.
+//!
+//! This module knows nothing of the tape, of tasks or of threads.
+
+mod pages;
+mod receiver;
+mod sender;
+mod stream;
+
+use std::collections::BTreeMap;
+
+use stencil_model::PartitionId;
+use stencil_protocol::peer::Transfer;
+use stencil_protocol::{Position, RankId};
+
+use self::receiver::Receiver;
+use self::sender::Sender;
+pub use self::stream::Writer as ArrivedPartition;
+use super::partition::Partition;
+use super::tape::Stamp;
+
+/// The bytes that a worker may take in before it has made room for them. It may have as many on
+/// their way to other workers.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget(pub u64);
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self(16 << 20)
+    }
+}
+
+impl Budget {
+    /// A connection keeps memory for the largest frame that it has brought, so pieces are small.
+    fn piece(self) -> u64 {
+        self.for_one_partition().min(64 << 10)
+    }
+
+    /// Credit is spread over several senders, since any one of them may be busy with other receivers.
+    fn for_one_partition(self) -> u64 {
+        self.0.div_ceil(4)
+    }
+}
+
+/// Where frames for other workers go.
+pub trait Post {
+    /// Sends a message about partition `id`. `payload` appends the bytes that follow it.
+    fn send(
+        &mut self,
+        to: RankId,
+        stamp: Stamp,
+        id: PartitionId,
+        message: Transfer,
+        payload: impl FnOnce(&mut Vec<u8>),
+    );
+
+    /// A partition has reached this rank, so the link to it need not keep the memory that it used.
+    fn trim(&mut self, to: RankId);
+}
+
+/// This worker's part in one patch.
+struct Patch {
+    stamp: Stamp,
+    receiver: Receiver,
+    /// How many departing partitions have yet to stop. It is `None` until the patch is known.
+    unstopped: Option<usize>,
+    /// The bytes of those that have stopped, and how many of them have receipts.
+    departing: u64,
+    departed: u64,
+}
+
+impl Patch {
+    /// The most credit that the rule allows. The net gain is unknown until all departures have
+    /// stopped, and offers that are still to come can only raise it.
+    fn credit_limit(&self, budget: Budget) -> Option<u64> {
+        let gain = self.receiver.offered().saturating_sub(self.departing);
+        (self.unstopped == Some(0)).then(|| gain.saturating_add(self.departed + budget.0))
+    }
+
+    fn is_finished(&self) -> bool {
+        self.unstopped == Some(0) && self.departed == self.departing && !self.receiver.awaits_any()
+    }
+}
+
+/// All of one run's moves.
+///
+/// Call [`Self::begin`] for each patch in order, [`Self::depart`] for each partition that stops at
+/// one, and [`Self::on_message`] for each frame. A patch must not be reported as done until it
+/// [is finished](Self::is_finished), since a worker that then leaves the job closes its links.
+pub struct Transfers {
+    budget: Budget,
+    /// Those that are unfinished. An offer may come before its patch is known here.
+    patches: BTreeMap<Position, Patch>,
+    /// Every patch before this position is finished.
+    finished: Position,
+    sender: Sender,
+}
+
+impl Transfers {
+    pub fn new(budget: Budget) -> Self {
+        assert!(budget.0 > 0, "with no budget, two full workers could not swap partitions");
+        Self { budget, patches: BTreeMap::new(), finished: Position(0), sender: Sender::default() }
+    }
+
+    /// Learns of a patch that sends away so many partitions, and brings these from these ranks.
+    pub fn begin(
+        &mut self,
+        stamp: Stamp,
+        departures: usize,
+        arrivals: impl Iterator<Item = (PartitionId, RankId)>,
+        post: &mut impl Post,
+    ) {
+        let patch = self.patch(stamp);
+        (patch.stamp, patch.unstopped) = (stamp, Some(departures));
+        patch.receiver.expect(arrivals);
+        self.advance(post);
+    }
+
+    /// Takes a partition that has stopped at the patch with this stamp.
+    pub fn depart(&mut self, partition: Partition, to: RankId, stamp: Stamp, post: &mut impl Post) {
+        let bytes = self.sender.offer(partition, to, stamp, post);
+        let patch = self.patch(stamp);
+        patch.departing += bytes;
+        *patch.unstopped.as_mut().expect("a patch begins before a partition reaches it") -= 1;
+        self.advance(post);
+    }
+
+    /// Takes a message about partition `id`, and returns the partition if that completes it. Repeats
+    /// are ignored. An error says what is wrong with the partition, and the run must then stop.
+    pub fn on_message(
+        &mut self,
+        stamp: Stamp,
+        id: PartitionId,
+        message: Transfer,
+        payload: &[u8],
+        post: &mut impl Post,
+    ) -> Result<Option<Box<ArrivedPartition>>, &'static str> {
+        let (key, mut arrived) = ((stamp.tick.position, id), None);
+        if self.is_finished(key.0) {
+            return Ok(None);
+        } else if self.patch(stamp).stamp != stamp {
+            return Err("was moved in another epoch");
+        }
+        match message {
+            Transfer::Offer(size) => self.patch(stamp).receiver.on_offer(id, size),
+            Transfer::Credit { until } => self.sender.on_credit(key, until),
+            Transfer::Piece { offset } => {
+                arrived = self.patch(stamp).receiver.on_piece(id, stamp, offset, payload, post)?
+            }
+            Transfer::Receipt { until } => {
+                self.patch(stamp).departed += self.sender.on_receipt(key, until, post)
+            }
+        }
+        self.advance(post);
+        Ok(arrived)
+    }
+
+    /// Whether all that the patch at `position` moves to or from this worker has arrived.
+    pub fn is_finished(&self, position: Position) -> bool {
+        position < self.finished
+    }
+
+    fn patch(&mut self, stamp: Stamp) -> &mut Patch {
+        self.patches.entry(stamp.tick.position).or_insert_with(|| Patch {
+            stamp,
+            receiver: Receiver::default(),
+            unstopped: None,
+            departing: 0,
+            departed: 0,
+        })
+    }
+
+    fn advance(&mut self, post: &mut impl Post) {
+        while let Some(mut earliest) = self.patches.first_entry() {
+            let patch = earliest.get_mut();
+            if let Some(limit) = patch.credit_limit(self.budget) {
+                patch.receiver.give_credit(limit, self.budget, patch.stamp, post);
+            }
+            if !patch.is_finished() {
+                break;
+            }
+            self.finished = earliest.remove_entry().0.next();
+        }
+        self.sender.send(self.budget, post);
+    }
+}
+
+#[cfg(test)]
+mod tests;

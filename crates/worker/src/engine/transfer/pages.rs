@@ -1,0 +1,27 @@
+//! Gives part of a buffer's memory back to the operating system.
+
+#![allow(unsafe_code)]
+
+use std::ops::Range;
+
+use rustix::mm::{Advice, madvise};
+use stencil_model::Buffer;
+
+/// Huge pages stay whole, or else the next field to use them would fault in 512 small ones.
+const GRAIN_BYTES: usize = 2 << 20;
+
+/// Frees the whole grains within `range`, which then read as zeros. Returns where the next call
+/// should begin.
+pub fn release(buffer: &mut Buffer, range: Range<usize>) -> usize {
+    let advice = if buffer.is_shared() { Advice::LinuxRemove } else { Advice::LinuxDontNeed };
+    let bytes = &mut buffer[range.clone()];
+    let skipped = bytes.as_ptr().align_offset(GRAIN_BYTES);
+    let length = bytes.len().saturating_sub(skipped) / GRAIN_BYTES * GRAIN_BYTES;
+    if length == 0 {
+        return range.start;
+    }
+    // SAFETY: the pages lie within a slice that is borrowed mutably, and zeros are valid bytes.
+    // If the advice is refused, they only stay in memory until the buffer is dropped.
+    let _ = unsafe { madvise(bytes[skipped..].as_mut_ptr().cast(), length, advice) };
+    range.start + skipped + length
+}

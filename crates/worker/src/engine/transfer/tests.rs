@@ -1,0 +1,152 @@
+//! Random exchanges between workers whose links deliver in any order, and repeat frames.
+
+use std::collections::VecDeque;
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+use stencil_model::{Buffer, FieldId};
+use stencil_protocol::Tick;
+
+use super::*;
+
+const WORKERS: usize = 4;
+
+#[derive(Clone)]
+struct Frame(Stamp, PartitionId, Transfer, Vec<u8>);
+
+/// One worker's links, by receiver.
+#[derive(Default)]
+struct Links([VecDeque<Frame>; WORKERS]);
+
+impl Post for Links {
+    fn send(
+        &mut self,
+        to: RankId,
+        stamp: Stamp,
+        id: PartitionId,
+        message: Transfer,
+        payload: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let mut bytes = Vec::new();
+        payload(&mut bytes);
+        self.0[to.index()].push_back(Frame(stamp, id, message, bytes));
+    }
+
+    fn trim(&mut self, _: RankId) {}
+}
+
+fn stamp(patch: usize) -> Stamp {
+    Stamp { tick: Tick { position: Position(patch as u64), step: 0 }, ..Stamp::default() }
+}
+
+fn partition(id: usize, bytes: usize) -> Partition {
+    let mut partition = Partition::new(PartitionId(id as u32), Default::default());
+    partition.set_field(FieldId(0), Buffer::from(&vec![id as u8; bytes][..]));
+    partition
+}
+
+enum Event {
+    Begin(usize),
+    Stop(usize),
+    Deliver(usize, usize),
+}
+
+/// Each partition has a size, and an owner before and after each of the patches. `choices` decide
+/// the order of events.
+fn exchange(budget: u64, partitions: &[(usize, [usize; 4])], choices: &[(Index, bool)]) {
+    let patches = 3;
+    let size = |id: usize| stream::Reader::new(partition(id, partitions[id].0)).1.total;
+    let owner = |id: usize, patch: usize| partitions[id].1[patch];
+    let ids = || 0..partitions.len();
+    let share = |worker, patch| ids().filter(|&id| owner(id, patch) == worker).map(size).sum();
+    let limits: [u64; WORKERS] =
+        std::array::from_fn(|worker| (0..=patches).map(|it| share(worker, it)).max().unwrap());
+
+    let mut workers: [_; WORKERS] =
+        std::array::from_fn(|_| (Transfers::new(Budget(budget)), Links::default()));
+    let mut held: [u64; WORKERS] = std::array::from_fn(|worker| share(worker, 0));
+    let mut begun = [0; WORKERS];
+    // The next patch of each partition, and the partition unless it is on its way.
+    let mut at = Vec::from_iter(ids().map(|id| (0, Some(partition(id, partitions[id].0)))));
+    let mut delivered: Vec<(usize, Frame)> = Vec::new();
+
+    for (choice, repeats) in choices.iter().cycle() {
+        let can_stop = |&id: &usize| at[id].1.is_some() && at[id].0 < begun[owner(id, at[id].0)];
+        let links = (0..WORKERS).flat_map(|from| (0..WORKERS).map(move |to| (from, to)));
+        let links = links.filter(|&(from, to)| !workers[from].1.0[to].is_empty());
+        let mut events = Vec::from_iter(links.map(|(from, to)| Event::Deliver(from, to)));
+        events.extend((0..WORKERS).filter(|&worker| begun[worker] < patches).map(Event::Begin));
+        events.extend(ids().filter(can_stop).map(Event::Stop));
+        if events.is_empty() {
+            break;
+        }
+        match *choice.get(&events) {
+            Event::Begin(worker) => {
+                let (patch, (transfers, links)) = (begun[worker], &mut workers[worker]);
+                let moved = || ids().filter(|&id| owner(id, patch) != owner(id, patch + 1));
+                let departures = moved().filter(|&id| owner(id, patch) == worker).count();
+                let arrivals = moved().filter(|&id| owner(id, patch + 1) == worker);
+                let source = |id| (PartitionId(id as u32), RankId(owner(id, patch) as u32));
+                transfers.begin(stamp(patch), departures, arrivals.map(source), links);
+                begun[worker] += 1;
+            }
+            Event::Stop(id) => {
+                let patch = at[id].0;
+                let (from, to) = (owner(id, patch), owner(id, patch + 1));
+                at[id].0 += 1;
+                if let Some(partition) = at[id].1.take_if(|_| from != to) {
+                    let (transfers, links) = &mut workers[from];
+                    transfers.depart(partition, RankId(to as u32), stamp(patch), links);
+                }
+            }
+            Event::Deliver(from, to) => {
+                let frame = workers[from].1.0[to].pop_front().unwrap();
+                let Frame(stamp, id, message, bytes) = &frame;
+                held[from] -= bytes.len() as u64;
+                held[to] += bytes.len() as u64;
+                assert!(held[to] <= limits[to] + budget);
+                let (transfers, links) = &mut workers[to];
+                let arrived = transfers.on_message(*stamp, *id, *message, bytes, links).unwrap();
+                if let Some(arrived) = arrived {
+                    let empty = Partition::new(*id, Default::default());
+                    arrived.finish(at[id.index()].1.insert(empty)).unwrap();
+                }
+                delivered.push((to, frame));
+            }
+        }
+        if *repeats && !delivered.is_empty() {
+            let (to, Frame(stamp, id, message, bytes)) = choice.get(&delivered);
+            let (transfers, links) = &mut workers[*to];
+            assert!(transfers.on_message(*stamp, *id, *message, bytes, links).unwrap().is_none());
+        }
+        for (_, links) in &workers {
+            let in_flight: usize = links.0.iter().flatten().map(|frame| frame.3.len()).sum();
+            assert!(in_flight as u64 <= budget);
+        }
+    }
+    assert!(workers.iter().all(|(it, _)| it.is_finished(Position(patches as u64 - 1))), "deadlock");
+    for (id, (_, moved)) in at.into_iter().enumerate() {
+        assert_eq!(moved.unwrap().fields, partition(id, partitions[id].0).fields);
+    }
+}
+
+proptest! {
+    #[test]
+    fn any_patches_finish_within_the_budget(
+        budget in 1..200u64,
+        partitions in prop::collection::vec((0..300usize, prop::array::uniform4(0..WORKERS)), 1..12),
+        choices in prop::collection::vec(any::<(Index, bool)>(), 1..200),
+    ) {
+        exchange(budget, &partitions, &choices);
+    }
+
+    /// A cycle, a swap and another cycle, of partitions that are far larger than the budget.
+    #[test]
+    fn full_workers_exchange_all_that_they_hold(
+        budget in 1..50u64,
+        choices in prop::collection::vec(any::<(Index, bool)>(), 1..200),
+    ) {
+        let owners = |first| [first, (first + 1) % 4, ((first + 1) % 4) ^ 1, first];
+        exchange(budget, &Vec::from_iter((0..4).map(|first| (500, owners(first)))), &choices);
+    }
+}
