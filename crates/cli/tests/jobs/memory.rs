@@ -48,13 +48,13 @@ fn a_job_that_starts_on_too_small_a_worker_waits_for_a_larger_one() {
     job.finish().unwrap();
 }
 
-/// Moves every partition of a running job three times, and returns the largest of the workers' peaks
-/// before and after, in MiB. Each of the three workers holds `count` partitions, and 192 MiB.
+/// Swaps every partition of a running job three times, and returns the largest of the workers' peaks
+/// before and after, in MiB. Each of its two workers holds `count` partitions, and 192 MiB.
 fn peaks_around_moves(count: u64, checkpoint_every_s: u32) -> (u64, u64) {
     let bed = Bed::new(3, 2);
     let lab = bed.lab();
     let _driver = lab.start(&format!(
-        "bench ring --grid 3x{count} --state-mib {} --steps 10000000 --task-us 5000 --kernel wait \
+        "bench ring --grid 2x{count} --use-workers 2 --state-mib {} --steps 10000000 --task-us 5000 --kernel wait \
          --no-balance --work-lost-max none --checkpoint-every {checkpoint_every_s} --name j",
         192 / count
     ));
@@ -72,7 +72,7 @@ fn peaks_around_moves(count: u64, checkpoint_every_s: u32) -> (u64, u64) {
     pass(10);
     let before = peak_mib();
     for _ in 0..3 {
-        lab.ask(&format!("move j --count {}", 3 * count));
+        lab.ask(&format!("move j --count {}", 2 * count));
         pass(lab.events("j", "patched").last().unwrap()["iteration"].as_u64().unwrap() + 2);
         assert!(bed.status("j").workers.iter().all(|&(_, held)| held == count));
     }
