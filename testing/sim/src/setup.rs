@@ -75,7 +75,7 @@ impl Setup {
             think_time: if dice.one_in(2) { 0 } else { dice.scale(MS..=200 * MS) },
             has_hot_spots: dice.one_in(2),
             reuses_ports: dice.one_in(2),
-            move_budget: dice.choose(&[1 << 10, 16 << 10, 16 << 20]),
+            move_budget: dice.choose(&[1 << 10, 16 << 10, 4 << 20]),
             trace: false,
             trace_frames: false,
         }

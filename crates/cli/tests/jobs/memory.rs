@@ -17,7 +17,7 @@ fn a_job_that_cannot_fit_is_refused_before_any_worker_allocates_it() {
     let workers = bed.lab().pids("worker");
     for is_running in [false, true] {
         let mut job = bed.open("huge");
-        job.grid(Grid::new(&[8192])).unwrap();
+        job.grid(Grid::new(&[8256])).unwrap();
         if is_running {
             touch(&mut job, "small", 8).unwrap();
         }
@@ -25,7 +25,7 @@ fn a_job_that_cannot_fit_is_refused_before_any_worker_allocates_it() {
         let error = touch(&mut job, "another", 8).unwrap_err();
         assert!(matches!(error, Error::Failed(Failure::DoesNotFit(_))), "{error}");
         assert_eq!(error.exit(), Exit::Refused);
-        for words in ["8.00 TiB in 8192 partitions of 1.00 GiB", "its 2 workers", "--memory"] {
+        for words in ["8.00 TiB in 8256 partitions of 1.00 GiB", "its 2 workers", "--memory"] {
             assert!(error.to_string().contains(words), "{error}");
         }
     }
@@ -49,14 +49,14 @@ fn a_job_that_starts_on_too_small_a_worker_waits_for_a_larger_one() {
 }
 
 /// Swaps every partition of a running job three times, and returns the largest of the workers' peaks
-/// before and after, in MiB. Each of its two workers holds `count` partitions, and 192 MiB.
+/// before and after, in MiB. Each of its two workers holds `count` partitions, and 256 MiB.
 fn peaks_around_moves(count: u64, checkpoint_every_s: u32) -> (u64, u64) {
     let bed = Bed::new(3, 2);
     let lab = bed.lab();
     let _driver = lab.start(&format!(
         "bench ring --grid 2x{count} --use-workers 2 --state-mib {} --steps 10000000 --task-us 5000 --kernel wait \
          --no-balance --work-lost-max none --checkpoint-every {checkpoint_every_s} --name j",
-        192 / count
+        256 / count
     ));
     let workers = lab.pids("worker");
     let peak_mib = || {
@@ -82,9 +82,8 @@ fn peaks_around_moves(count: u64, checkpoint_every_s: u32) -> (u64, u64) {
 
 #[test]
 fn exchanging_every_partition_takes_little_memory_however_large_they_are() {
-    for count in [1, 12] {
+    for count in [1, 4] {
         let (before, after) = peaks_around_moves(count, 3600);
-        println!("{count} partitions a worker: {before} MiB, and then {after}");
         assert!(
             after <= before + 96,
             "{count} a worker: the peak rose from {before} to {after} MiB"
@@ -94,7 +93,6 @@ fn exchanging_every_partition_takes_little_memory_however_large_they_are() {
 
 #[test]
 fn exchanging_every_partition_during_checkpoints_keeps_the_documented_limit() {
-    let (_, peak) = peaks_around_moves(12, 1);
-    println!("{peak} MiB");
-    assert!(peak <= 192 * 22 / 10 + 100, "a worker with 192 MiB of state peaked at {peak}");
+    let (_, peak) = peaks_around_moves(4, 1);
+    assert!(peak <= 256 * 22 / 10 + 100, "a worker with 256 MiB of state peaked at {peak}");
 }

@@ -42,7 +42,7 @@ pub struct Budget(pub u64);
 
 impl Default for Budget {
     fn default() -> Self {
-        Self(16 << 20)
+        Self(4 << 20)
     }
 }
 

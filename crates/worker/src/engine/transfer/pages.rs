@@ -7,16 +7,18 @@ use std::ops::Range;
 use rustix::mm::{Advice, madvise};
 use stencil_model::Buffer;
 
-/// Huge pages stay whole, or else the next field to use them would fault in 512 small ones.
-const GRAIN_BYTES: usize = 2 << 20;
+/// A buffer is freed in steps of this size, so that few huge pages are split.
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A multiple of every size of ordinary page.
+pub const PAGE_BYTES: usize = 64 << 10;
 
-/// Frees the whole grains within `range`, which then read as zeros. Returns where the next call
-/// should begin.
-pub fn release(buffer: &mut Buffer, range: Range<usize>) -> usize {
+/// Frees the whole pages of `grain` bytes within `range`, which then read as zeros. Returns where
+/// the next call should begin.
+pub fn release(buffer: &mut Buffer, range: Range<usize>, grain: usize) -> usize {
     let advice = if buffer.is_shared() { Advice::LinuxRemove } else { Advice::LinuxDontNeed };
     let bytes = &mut buffer[range.clone()];
-    let skipped = bytes.as_ptr().align_offset(GRAIN_BYTES);
-    let length = bytes.len().saturating_sub(skipped) / GRAIN_BYTES * GRAIN_BYTES;
+    let skipped = bytes.as_ptr().align_offset(grain);
+    let length = bytes.len().saturating_sub(skipped) / grain * grain;
     if length == 0 {
         return range.start;
     }

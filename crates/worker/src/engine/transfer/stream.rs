@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{Buffer, FieldId};
 use stencil_protocol::peer::StreamSize;
 
-use super::pages;
+use super::pages::{self, HUGE_PAGE_BYTES, PAGE_BYTES};
 use crate::engine::partition::{CarriedState, Partition};
 
 #[derive(Serialize, Deserialize)]
@@ -61,13 +61,18 @@ impl Reader {
         let end = out.len() + count;
         while let Some(buffer) = self.buffers.front_mut() {
             let unread = &buffer[self.read..];
-            let (taken, rest) = unread.split_at(unread.len().min(end - out.len()));
+            let taken = &unread[..unread.len().min(end - out.len())];
             out.extend_from_slice(taken);
             self.read += taken.len();
-            if !rest.is_empty() {
-                if let Some(buffer) = Arc::get_mut(buffer) {
-                    self.freed = pages::release(buffer, self.freed..self.read);
-                }
+            if let Some(buffer) = Arc::get_mut(buffer) {
+                // The allocator would keep the ends of a freed buffer for seconds, and may put the
+                // buffers that arrive elsewhere.
+                self.freed = match self.read == buffer.len() {
+                    true => pages::release(buffer, 0..self.read, PAGE_BYTES),
+                    false => pages::release(buffer, self.freed..self.read, HUGE_PAGE_BYTES),
+                };
+            }
+            if self.read < buffer.len() {
                 return;
             }
             self.buffers.pop_front();
