@@ -2,10 +2,12 @@
 
 import functools
 import linecache
+import time
 from contextlib import nullcontext
 
 import numpy as np
 import pytest
+from support import wait_for
 from test_restart import abandon
 
 import stencil
@@ -260,3 +262,27 @@ def test_a_resume_may_discard_captured_data_at_other_steps(cluster, tmp_path, mo
     exported(cluster, f"discards{waits}", tmp_path, drive)
     with stencil.Job(f"discards{waits}", cluster=cluster.folder) as job:
         assert drive(job, 12, 20_000).fetch()[0] == 84
+
+
+def test_no_checkpoint_comes_between_a_first_launch_and_the_sum_that_guards_it(cluster, tmp_path):
+    def force(u, amount):
+        u += amount
+
+    def drive(job, amount):
+        u = job.grid((4,), (2,)).field("u")
+        for step in job.steps(3):
+            job.launch(force if step == 2 else add, write(u), amount if step == 2 else 1.0)
+            time.sleep(1 if step == 2 else 0)
+            total = float(u.sum())
+            if step == 1 and np.isnan(amount):
+                wait_for(lambda: cluster.events(name, "checkpoint_saved"))
+        return total
+
+    name = "guarded first launch"
+    options = {"cluster": cluster.folder, "checkpoint_every": 0.1}
+    with pytest.raises(stencil.Error, match="NaN"), stencil.Job(name, **options) as job:
+        drive(job, np.nan)
+    cluster.run("export", name, tmp_path)
+    cluster.run("resume", tmp_path)
+    with stencil.Job(name, **options) as job:
+        assert drive(job, 5.0) == 28

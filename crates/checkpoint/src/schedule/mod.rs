@@ -77,6 +77,13 @@ pub struct Demand {
 impl Demand {
     /// A history this large is worth a checkpoint before one is due.
     pub const HISTORY_BYTES_EARLY: u64 = 256 << 20;
+
+    /// Whether something waits for the checkpoint.
+    pub fn is_awaited(self) -> bool {
+        let Self { is_saved_lost, is_suspending, is_exporting, is_for_files, history_bytes } = self;
+        let is_history_long = history_bytes > Self::HISTORY_BYTES_EARLY;
+        is_saved_lost || is_suspending || is_exporting || is_for_files || is_history_long
+    }
 }
 
 /// How often a job checkpoints, and why.
@@ -271,11 +278,8 @@ impl Schedule {
 
     /// The same for a checkpoint that may be in demand. Something then waits for it, so it hurries.
     pub fn begin_for(&mut self, now_ms: u64, demand: Demand) -> u32 {
-        let Demand { is_saved_lost, is_suspending, is_exporting, is_for_files, history_bytes } =
-            demand;
-        let is_awaited = is_saved_lost || is_suspending || is_exporting || is_for_files;
         let deadline_ms = self.begin(now_ms);
-        if is_awaited || history_bytes > Demand::HISTORY_BYTES_EARLY { 0 } else { deadline_ms }
+        if demand.is_awaited() { 0 } else { deadline_ms }
     }
 
     /// Whether a checkpoint with this deadline would take more than half of one link.

@@ -161,6 +161,9 @@ pub enum AttemptOp {
         deadline_ms: u32,
         is_whole: bool,
         above: Option<CheckpointId>,
+        /// Whether nothing waits for it, so that it can be put off to a cut of the script's own.
+        #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
+        may_defer: bool,
     },
     /// The pending checkpoint is saved.
     Acknowledge(Box<Acknowledgement>),

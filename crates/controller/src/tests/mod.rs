@@ -3,6 +3,7 @@
 mod cap;
 mod commits;
 mod confirmation;
+mod deferral;
 mod driver;
 mod exports;
 mod falling_back;

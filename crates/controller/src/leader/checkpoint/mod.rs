@@ -32,6 +32,8 @@ use crate::state::{
 /// A history this large is worth even a provisional checkpoint, if there are too few machines.
 const HISTORY_BYTES_PROVISIONAL: u64 = 512 << 20;
 const OBSERVE_EVERY_MS: u64 = 100;
+/// How long a checkpoint is put off, once its job has got to the place where it was due.
+const DEFERRAL_MS_MAX: u64 = 10_000;
 
 /// The leader's side of one job's checkpoints.
 #[derive(Default)]
@@ -54,6 +56,8 @@ pub(super) struct Checkpointer {
     /// The machines that have each kept a checkpoint from being saved, since one last was.
     cut_off: BTreeSet<MachineName>,
     failed_write: Option<FailedWrite>,
+    /// Since when the job has been at or beyond the place from which its checkpoint is put off.
+    deferred_since_ms: Option<u64>,
     next_observation_ms: u64,
 }
 
@@ -90,6 +94,7 @@ impl Checkpointer {
                 let logged = |ms: u64| ms.saturating_add(granted_ms);
                 let pending = job.checkpoints.pending.as_ref();
                 let pending_ms = pending.map(|it| since(it.began_ms).max(logged(since_pending_ms)));
+                let pending_ms = pending_ms.or(job.run.deferral.position().map(|_| 0));
                 schedule.inherit(
                     if has_unsaved { age_ms.max(logged(since_saved_ms)) } else { 0 },
                     pending_ms,
@@ -459,9 +464,15 @@ impl Checkpointer {
             || job.checkpoints.is_provisional();
         let is_stuck = self.is_stuck_on_history(job);
         let Some(schedule) = &mut self.schedule else { return };
-        if !(job.run.placed && has_news && schedule.should_begin(now.ms, demand)) {
+        let deferred = job.run.deferral.position();
+        deferred.inspect(|_| schedule.on_unreached(now.ms));
+        let is_passed = deferred.is_some_and(|position| position <= job.run.committed);
+        self.deferred_since_ms = is_passed.then(|| self.deferred_since_ms.unwrap_or(now.ms));
+        let is_late = self.deferred_since_ms.is_some_and(|ms| now.ms >= ms + DEFERRAL_MS_MAX);
+        if !(job.run.placed && has_news && (is_late || schedule.should_begin(now.ms, demand))) {
             return;
         }
+        let may_defer = !(is_late || schedule.is_held() || demand.is_awaited());
         let wants_provisional = ((demand.is_for_files || is_stuck) && now.has_heard_all())
             || (job.checkpoints.replicated().is_none()
                 && (demand.history_bytes > HISTORY_BYTES_PROVISIONAL || demand.is_saved_lost));
@@ -486,7 +497,7 @@ impl Checkpointer {
             // If part of the saved checkpoint is lost, this one inherits nothing.
             let (copysets, is_whole) = (Box::new(copysets), demand.is_saved_lost);
             let above = inventory.highest_id(job.id);
-            let begin = AttemptOp::Checkpoint { copysets, deadline_ms, is_whole, above };
+            let begin = AttemptOp::Checkpoint { copysets, deadline_ms, is_whole, above, may_defer };
             self.proposal = out.propose_for_attempt(job, begin);
         }
         self.check_machines(job, inventory.staying().count(), now, out);

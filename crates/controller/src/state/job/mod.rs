@@ -293,10 +293,13 @@ impl Job {
             AttemptOp::Fetch(key, fetch) => self.want_fetch(key, fetch, cx),
             AttemptOp::Patch(patch) => drop(self.apply_patch(*patch, cx)),
             AttemptOp::StartAgain(patch) => self.start_again(*patch, cx),
-            AttemptOp::Checkpoint { copysets, deadline_ms, is_whole, above } => {
+            AttemptOp::Checkpoint { copysets, deadline_ms, is_whole, above, may_defer } => {
                 let manifest = self.checkpoints.manifest_mut();
                 above.into_iter().for_each(|id| manifest.skip_ids_below(id.next()));
-                self.checkpoint(&copysets, deadline_ms, is_whole, cx)
+                match may_defer {
+                    true => self.checkpoint_at_next_cut(*copysets, deadline_ms, cx),
+                    false => self.checkpoint(&copysets, deadline_ms, is_whole, cx),
+                }
             }
             AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, true, cx),
             AttemptOp::AcknowledgeProvisionally(it) => self.acknowledge(*it, false, cx),

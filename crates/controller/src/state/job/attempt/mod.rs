@@ -3,6 +3,7 @@
 //! Only this module and those in it change a [`Run`].
 
 mod commit;
+mod deferral;
 mod membership;
 mod patches;
 mod saving;
@@ -52,6 +53,8 @@ pub(crate) struct Run {
     /// As last logged.
     pub horizon: Option<Horizon>,
     pub unsaved: Unsaved,
+    #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
+    pub deferral: deferral::Deferral,
     /// A fetch that waits for the sequencer.
     fetch: Option<Fetch>,
     /// How many batches have had blocks. The first are small, since nobody knows their cost yet.

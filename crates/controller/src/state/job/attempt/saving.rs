@@ -55,6 +55,7 @@ impl Job {
         cx: &Applying,
     ) {
         let is_provisional = !copysets.are_full();
+        self.run.deferral.cancel();
         if !self.run.placed || self.checkpoints.pending.is_some() {
             return;
         }

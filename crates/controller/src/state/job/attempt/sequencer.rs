@@ -43,6 +43,7 @@ impl Job {
         while let Some(blocks) = self.next_batch_blocks()
             && self.sequence_batch(blocks, cx)
         {
+            self.order_deferred_checkpoint(cx);
             self.drop_committed(cx);
         }
         self.order_fetch(cx);
@@ -109,6 +110,7 @@ impl Job {
     fn sequence_batch(&mut self, blocks_max: u64, cx: &mut Applying) -> bool {
         let (start, mut batch) = (self.run.sequenced, self.open_batch());
         while let Some((statement, next)) = self.history.read(self.run.sequenced) {
+            let waits = self.run.deferral.after(&statement);
             match statement {
                 Statement::Block(_) | Statement::Upload(..) if !self.run.placed => {
                     self.place(cx);
@@ -129,12 +131,14 @@ impl Job {
             }
             let is_untimed = self.run.untimed_from == Some(self.run.sequenced.blocks);
             self.run.sequenced = next;
+            self.run.deferral.move_to(waits);
             if next.blocks - start.blocks == blocks_max
                 || is_untimed
                 || next.statement.0 - start.statement.0 == BATCH_STATEMENTS
                 || next.bytes - start.bytes >= BATCH_BYTES
                 || self.run.links_ahead() >= AHEAD_LINKS
                 || self.is_paused()
+                || self.run.deferral.is_due()
             {
                 break;
             }
