@@ -22,10 +22,11 @@ It was found by reading the promises against the code. `tests/falling_back.rs` i
 
 ## How it works
 
-A provisional checkpoint moves the history's base, but the statements since the saved one stay while
-they are under 256 MiB. They count towards the 1 GiB at which a driver is held, so that bound stands.
-The quarter leaves the driver room: with the whole 1 GiB kept, the checkpoint that is meant to free it
-would free nothing.
+A provisional checkpoint moves the history's base, but the statements since the saved one stay until
+the driver needs their room, which is when the controllers hold 1 GiB. At first they were dropped at
+256 MiB, so that the checkpoint which is meant to free the history would free something. That gave up
+three quarters of the cases for nothing: it is enough to drop them when the bound is reached, and to
+count only the newer statements when asking whether another checkpoint would help.
 
 Before the ledger of files, nobody could know whether those statements might be repeated, since the
 driver had been told that it could change its inputs. Now it is a fact in the log. The job goes back
@@ -52,7 +53,27 @@ again. So the state remembers where the abandoned checkpoint lay, and the driver
 The field was an `Option`. It is now an enum whose first two variants have the same bytes, so stored
 logs need no migration. A fallback in such a log can only be exported, as its statements are gone.
 
+## A script that is free to change its inputs
+
+That rule left the commonest case waiting: tasks read a file, the script waits, and nothing changes.
+
+| Option | Verdict |
+|---|---|
+| Replay on trial, and return to the provisional checkpoint if a task finds another version | A task that has read the wrong file may have written records of output by then, and nothing would write them again. Not built |
+| Go back whenever a launch is outstanding, since the driver states its changes before each | Only before kernels that can use files. To do so before every launch and read would cost each a look at every input. Written, and dropped before it ran |
+| **Ask the driver, and have it hold the script** | Chosen. A healthy job pays nothing |
+
+The leader sends the version that tasks found in each file that they have read since the saved checkpoint.
+The driver compares those only while its script is blocked in a call of Stencil's, which it soon is, since the job stands still.
+If they agree it says so, and does not return to the script until the leader lets it. If not, it looks again every second, so to put a file back is enough.
+
+The script believes that those tasks will never run again. So the replay pauses where the lost checkpoint lay, and saves there
+before anything later is ordered or the script is let go. If a holder returns first, the question is withdrawn.
+
 ## What remains
 
-If files have changed, or the driver is free to change them, or the history is longer, the job still waits for a holder, and `stencil export`
-writes the saved checkpoint. [No rule avoids that](bugs/saved-28-too-few-disks-for-a-long-history.md).
+These are limits, and the job's notice names the remedy: `stencil export` writes the saved checkpoint.
+
+- An input has been replaced. Its earlier contents are nowhere, and the tasks would compute with others.
+- Tasks have changed files. The script has been told that those are final, and may have used or edited them, so to repeat the tasks could undo that.
+- Over 1 GiB of statements lie between the two. [No rule avoids that](bugs/saved-28-too-few-disks-for-a-long-history.md).

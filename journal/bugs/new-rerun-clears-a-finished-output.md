@@ -24,4 +24,4 @@ But if the reruns were killed in between, the job ended with its finished output
 But the rerun of a live job is not guarded, and one that begins with `shutil.rmtree("out")` deleted the whole output, and then failed. To do so only when the disks are full would make that rarer, and no less a loss.
 To guard that rerun too was not tried. It needs a new state in the log, for a job that has ended but keeps its workers, which the script's next job would then lack.
 
-**Test.** `test_a_script_that_is_run_again_after_its_job_*` and `test_a_whole_command_is_not_run_again_after_its_job`.
+**Test.** `test_a_script_that_is_run_again_after_its_job_*`. A whole command [has since been given a guard](../scripts-to-their-end.md), and is run again too.

@@ -4,7 +4,7 @@ Reports: provisional holders, rest of saved 28.
 
 **How it shows.** A job has saved on three machines. With one left, its driver is held after 1 GiB of uploads. With two it goes on, but if both are then lost, it waits although the third is back with the saved checkpoint.
 
-**Cause.** To go on from the saved checkpoint takes every statement since. The controllers keep 1 GiB of those, and a provisional checkpoint [drops them](saved-28-uploads-with-two-machines.md).
+**Cause.** To go on from the saved checkpoint takes every statement since. The controllers keep 1 GiB of those, and then [drop those before a provisional checkpoint](../falling-back.md).
 
 **Why no rule serves both.** Let a job add each step's upload to a large field, and let the uploads be random bytes. Some of its three disks are away, and it has uploaded as much as the controllers and the driver can keep.
 

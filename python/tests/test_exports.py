@@ -6,7 +6,6 @@ import re
 import shutil
 import socket
 import subprocess
-import sys
 import tempfile
 import threading
 from contextlib import contextmanager, suppress
@@ -544,10 +543,3 @@ platform.processor(), ctypes.CDLL(ctypes.util.find_library("c")).getpid()
     Path("model.py").write_text(f"{start}{EPILOGUE}")
     cluster.run("submit", "model.py", "--name", name, "--wait", "--", tmp_path, 1)
     assert Path("runs").read_text() == "21.0 6.0\n" * 2
-
-
-def test_a_whole_command_is_not_run_again_after_its_job(cluster, name, tmp_path):
-    Path("model.py").write_text(EPILOGUE)
-    command = f"cd {tmp_path}; rm -rf out; exec {sys.executable} model.py . 1"
-    cluster.run("submit", "--name", name, "--wait", "--", "sh", "-c", command, code=4)
-    assert xarray.open_zarr("out", chunks=None).u.values[:, 0, 0].tolist() == [*range(1, 7)]

@@ -5,8 +5,10 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 import warnings
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
@@ -112,6 +114,56 @@ def test_a_job_that_has_lost_its_third_machine_goes_on_and_keeps_its_saved_check
             for pid in machine:
                 with suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGCONT)
+
+
+def test_a_job_goes_back_to_its_saved_checkpoint_while_its_inputs_are_as_they_were(tmp_path):
+    cluster, wind = Cluster(tmp_path / "cluster", machines=3, cores=1), tmp_path / "wind"
+    np.savetxt(wind, [10])
+
+    def force(u):
+        u += np.loadtxt(wind)
+
+    def put_back_later():
+        wait_for(lambda: cluster.events(job.name, "waiting"))
+        time.sleep(3)
+        rollbacks.extend(cluster.events(job.name, "resumed"))
+        os.replace(tmp_path / "kept", wind)
+
+    with (
+        cluster,
+        ExitStack() as cleanup,
+        stencil.Job(cluster=cluster.folder, checkpoint_every=1e6) as job,
+    ):
+        u, rollbacks = job.grid((4,), (4,)).field("u"), []
+        job.launch(force, write(u))
+        job.wait()
+        packs = {*cluster.folder.rglob("*.pack")}
+        third = cluster.pids("node", machine="m2")[0]
+        os.kill(third, signal.SIGSTOP)
+        cleanup.callback(os.kill, third, signal.SIGCONT)
+        job.launch(force, write(u))
+        job.wait()
+        assert len(cluster.events(job.name, "checkpoint_saved")) == 1
+
+        workers = cluster.pids("worker")
+        for pid in workers:
+            os.kill(pid, signal.SIGSTOP)
+        for pack in {*cluster.folder.rglob("*.pack")} - packs:
+            pack.unlink(missing_ok=True)
+        for pid in workers:
+            os.kill(pid, signal.SIGKILL)
+        subprocess.run(f"cd {tmp_path}; mv wind kept; echo 99 > wind", shell=True, check=True)
+        with ThreadPoolExecutor() as pool:
+            operator = pool.submit(put_back_later)
+            assert u.fetch().tolist() == [20] * 4
+            operator.result()
+        assert "provisional" not in str(rollbacks)
+        assert "provisional" in str(cluster.events(job.name, "resumed"))
+
+        # The script is free to change the file again, so no rollback may read it.
+        save_unheard(wind, 1000)
+        roll_back(cluster, job.name)
+        assert u.fetch().tolist() == [20] * 4
 
 
 def test_every_kind_of_input_survives_a_rollback(own_cluster, tmp_path, monkeypatch):

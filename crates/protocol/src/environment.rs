@@ -7,6 +7,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stencil_model::secrets::{Key, conceal, is_listed, reveal};
 
+/// Names a file, in a submitted command that is run again after its job has finished. The file is
+/// absent until a driver opens that job, empty while the driver has it, and not empty afterwards.
+pub const GUARD_MARK_VARIABLE: &str = "STENCIL_GUARD_MARK";
+
 /// Begins each piece of a job's code that describes its first driver. No driver discards those, and no
 /// export holds them.
 pub const NOTE: &[u8] = b"The job's first driver had ";

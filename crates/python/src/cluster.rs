@@ -90,8 +90,6 @@ impl Cluster {
             JobSpec { iterations: iterations.map(Iteration), balance, ..job_spec(&name) };
         (spec.number_in_script, spec.name_in_script) = (number, asked);
         spec.is_named_as_first = is_first;
-        // Only a script can be kept from harming a finished job's files, and not a whole command.
-        spec.has_epilogue = std::env::var_os("STENCIL_SUBMITTED_FROM").is_some();
         (spec.workers, spec.spares) = workers_and_spares;
         [spec.checkpoint_every_ms, spec.work_lost_max_ms, spec.driver_grace_ms] =
             seconds.map(|seconds| Some((seconds? * 1e3).round() as u64));

@@ -30,6 +30,9 @@ def main() -> int:
     # It must be called after the script's own handlers, which wait for its children.
     succeeded_in: list[int] = []
     atexit.register(refuse_unused_export, succeeded_in)
+    if naming.has_finished(os.environ.get("STENCIL_JOB", "")):
+        # An earlier script of the same submitted command has repeated the job.
+        os.environ.pop("STENCIL_FINISHED", None)
     try:
         files.observe()
         run(script)

@@ -9,6 +9,7 @@ mod debug;
 mod drain;
 mod events;
 mod export;
+mod guard;
 mod init;
 mod jobs;
 mod logs;
@@ -109,6 +110,9 @@ pub(crate) enum Command {
     /// Hold a temporary cluster until standard input closes
     #[command(hide = true)]
     Keeper(Shape),
+    /// Run a submitted command again, and keep it from destroying the results of its finished job
+    #[command(hide = true)]
+    Guard(guard::Args),
     /// Print a port that a controller on this host could use
     #[command(hide = true)]
     FreePort,
@@ -146,6 +150,7 @@ impl Command {
             Self::ReplaceController(args) => replace::run(args, context),
             Self::Recover(args) => recover::run(args, context),
             Self::Worker(args) => roles::worker::run(args, context),
+            Self::Guard(args) => guard::run(args),
             Self::FreePort => init::free_port(context),
             Self::Keeper(shape) => local::keep(&context.program, &shape),
             Self::Bench(bench) => bench.run(context),

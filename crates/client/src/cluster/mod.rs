@@ -2,6 +2,7 @@
 
 mod background;
 mod events;
+mod guard_mark;
 mod key;
 mod leader;
 mod link;
@@ -106,11 +107,11 @@ impl Cluster {
     pub fn open(&self, spec: JobSpec) -> Result<Job> {
         let (expected, driver, name) = (spec.iterations, Key::Fresh.resolve(), spec.name.clone());
         let spec = spec::with_environment(spec);
-        let keeps_last_fetch = spec.has_epilogue && spec.submission.is_some();
+        let is_submitted = spec.submission.is_some();
         let (reply, connection) = self.ask_as_driver(&name, Request::Open(driver, spec))?;
         let Reply::Opened(opened) = reply else { return Err(unexpected(&reply)) };
         let claim = Claim { job: opened.job, driver, name };
-        let remote = Remote::start(self, claim, opened, connection, keeps_last_fetch);
+        let remote = Remote::start(self, claim, opened, connection, is_submitted);
         let job = Job::over(Box::new(remote));
         job.monitor().expect(expected);
         Ok(job)

@@ -1,11 +1,13 @@
 //! A cluster as a job's backend: the driver's thread's side of a [`Link`].
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
+use stencil_model::files::Version;
 use stencil_model::{Pieces, Scalar, Selection, Statement, ValueId};
 use stencil_net::Connection;
+use stencil_paths::{Access, Versions};
 use stencil_protocol::Incarnation;
 use stencil_protocol::client::{Claim, DriverNumber, Opened, Outcome, Past, Refusal};
 use stencil_protocol::node::DriverRefusal;
@@ -13,6 +15,7 @@ use stencil_protocol::status::Traffic;
 
 use super::Cluster;
 use super::background::Running;
+use super::guard_mark::GuardMark;
 use super::link::Link;
 use super::refusals::report_refusal;
 use crate::backend::Interrupter;
@@ -26,6 +29,8 @@ const REFILL: u64 = 16 * BATCH;
 const FAREWELL: Duration = Duration::from_secs(5);
 /// A driver gives up storing its last answers if the stores take nothing for this long.
 const STORING_PAUSE_MAX: Duration = Duration::from_secs(30);
+/// How often a driver that waits looks whether the inputs that its job needs have been put back.
+const INPUTS_PERIOD: Duration = Duration::from_secs(1);
 
 pub(super) struct Remote {
     claim: Claim,
@@ -35,6 +40,7 @@ pub(super) struct Remote {
     builtins: Option<Vec<String>>,
     auto_tiles: Option<Vec<u32>>,
     keeps_last_fetch: bool,
+    _guard_mark: Option<GuardMark>,
     is_finishing: bool,
     interrupter: Interrupter,
     _link_task: Running,
@@ -47,7 +53,7 @@ impl Remote {
         claim: Claim,
         opened: Opened,
         connection: Connection,
-        keeps_last_fetch: bool,
+        is_submitted: bool,
     ) -> Self {
         let link = Arc::new(Link::default());
         link.session.lock().set_memory_limit(stencil_forensics::cgroup::memory_limit());
@@ -65,7 +71,8 @@ impl Remote {
             link,
             builtins: opened.builtins,
             auto_tiles: opened.auto_tiles,
-            keeps_last_fetch,
+            keeps_last_fetch: is_submitted,
+            _guard_mark: GuardMark::if_guarded(is_submitted),
             is_finishing: false,
             interrupter: cluster.interrupter.clone(),
             _link_task: cluster.background.spawn(run),
@@ -75,13 +82,22 @@ impl Remote {
     /// Waits until `look` finds something, or the session ends.
     fn wait_for<T>(&mut self, mut look: impl FnMut(&mut Session) -> Option<T>) -> Result<T> {
         let mut session = self.link.session.lock();
-        let mut is_flushed = false;
+        let (mut is_flushed, mut checked) = (false, None);
         loop {
-            if let Some(found) = look(&mut session) {
+            let is_held = session.input_check.holds_script() && session.end().is_none();
+            if !is_held && let Some(found) = look(&mut session) {
                 return Ok(found);
             }
             if let Some(end) = session.end() {
                 return Err(self.error(end));
+            }
+            if checked.is_none_or(|it: Instant| it.elapsed() > INPUTS_PERIOD)
+                && let Some((number, files)) = session.input_check.question()
+            {
+                if MutexGuard::unlocked(&mut session, || are_unchanged(&files)) {
+                    session.input_check.answer(number);
+                }
+                (checked, is_flushed) = (Some(Instant::now()), false);
             }
             if std::mem::replace(&mut is_flushed, true) {
                 self.link.heard.wait_for(&mut session, Interrupter::PERIOD);
@@ -106,6 +122,22 @@ impl Remote {
             End::Broken(what) => Error::Protocol(what),
         }
     }
+}
+
+/// Whether tasks would find these files as they did. These looks are no uses by the script.
+fn are_unchanged(files: &[(String, Version)]) -> bool {
+    static VERSIONS: LazyLock<Versions> = LazyLock::new(Versions::default);
+    let was_paused = stencil_paths::set_paused(true);
+    let are_unchanged = files.iter().all(|(path, found)| {
+        let access = match found {
+            Version::Names { .. } => Access::List,
+            Version::Contents { .. } | Version::Large { .. } => Access::Read,
+            Version::Absent | Version::Folder | Version::File { .. } => Access::Look,
+        };
+        VERSIONS.of(path.as_ref(), access).agrees_with(*found)
+    });
+    stencil_paths::set_paused(was_paused);
+    are_unchanged
 }
 
 impl Backend for Remote {

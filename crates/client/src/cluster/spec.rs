@@ -37,7 +37,15 @@ pub(super) fn with_environment(spec: JobSpec) -> JobSpec {
     let debug_folder = spec.debug_folder.clone().or(std::env::var("STENCIL_DEBUG_FOLDER").ok());
     // A job that was made from an export for this driver may have ended since.
     let is_rerun = spec.is_rerun || std::env::var("STENCIL_RESUMED").as_ref() == Ok(&spec.name);
-    with_rerun(JobSpec { submission, driver_grace_ms, debug_folder, is_rerun, ..spec })
+    let has_epilogue = submission.is_some();
+    with_rerun(JobSpec {
+        submission,
+        driver_grace_ms,
+        debug_folder,
+        is_rerun,
+        has_epilogue,
+        ..spec
+    })
 }
 
 /// Notes if a batch script is running this process again.

@@ -2,6 +2,7 @@
 
 mod edits;
 mod fetch;
+mod inputs;
 mod record_copy;
 mod replay;
 mod stream;
@@ -26,6 +27,7 @@ use stencil_protocol::status::Traffic;
 
 pub(crate) use self::edits::{Cause, OTHER_LAUNCHES, RecordedCut};
 use self::fetch::Fetcher;
+use self::inputs::InputCheck;
 use self::record_copy::RecordCopy;
 use self::replay::{Replay, Stop};
 pub use self::stream::RUN_AHEAD_BYTES_MAX;
@@ -90,6 +92,7 @@ pub struct Session {
     /// Whether any does, or is about to be issued.
     reads_files: bool,
     file_news: Vec<FileNews>,
+    pub(crate) input_check: InputCheck,
     /// How many statements the leader has said are committed, those of earlier drivers included.
     committed: Option<StatementId>,
     steady_attempt: Option<Attempt>,
@@ -183,6 +186,7 @@ impl Session {
             ToDriver::Refused(refusal) => self.close(End::Refused(refusal)),
             ToDriver::Controllers(_) => {} // They concern whoever makes the connections.
             ToDriver::Files(news) => self.file_news.push(*news),
+            ToDriver::CheckInputs(number, files) => self.input_check.ask(number, files),
             ToDriver::WantPage(number) => self.wanted_page = Some(number),
             ToDriver::Record(offset, bytes) => {
                 self.record.add(offset, &bytes);
@@ -226,6 +230,9 @@ impl Session {
         if let Some((first, mut batch)) = self.stream.next_batch() {
             batch.iter_mut().for_each(|statement| self.values.fill_in(statement.args_mut()));
             return Some(FromDriver::Issue(first, batch));
+        }
+        if let Some(answer) = self.input_check.poll() {
+            return Some(answer);
         }
         if let Some(value) = self.awaited
             && sent.awaited.replace(value) != Some(value)
@@ -600,6 +607,9 @@ impl Session {
         });
         self.on_pages_stored(progress.withheld_page);
         self.saved = self.saved.max(progress.saved);
+        if !progress.holds_script {
+            self.input_check = InputCheck::default();
+        }
         (self.committed, self.steady_attempt) = (Some(committed), progress.steady_attempt);
         self.iterations = self.iterations.max(iterations);
         (self.cores, self.is_leader_full) = (progress.cores, progress.is_full);

@@ -138,6 +138,8 @@ pub enum JobOp {
     ReadsFiles,
     /// The driver from before a recovery is back, and can tell whether the log lacks a checkpoint.
     DriverReturned(RetryKey),
+    /// The job is not to end while its submitted script could need an answer that is not stored.
+    KeepForScript,
 }
 
 /// A change to one attempt.
@@ -178,7 +180,10 @@ pub enum AttemptOp {
     /// The job now rolls back to the pending checkpoint, but keeps the saved one too.
     AcknowledgeProvisionally(Box<Acknowledgement>),
     /// The provisional checkpoint is out of reach, so the job rolls back to the saved one.
-    FallBack,
+    FallBack {
+        /// Whether the driver has found the job's inputs unchanged, and holds its script.
+        is_checked: bool,
+    },
 }
 
 /// How far ahead of the committed position blocks are sequenced.

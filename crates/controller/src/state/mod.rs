@@ -79,12 +79,10 @@ impl State {
             }
             Op::Leaving(machines) => self.set_leaving(machines, cx),
             Op::ScriptEnded { job: id, end } => {
-                let ended = self.ended.iter_mut().find(|job| job.id == id).map(Arc::make_mut);
-                self.live
-                    .get_mut(&id)
-                    .or(ended)
-                    .into_iter()
-                    .for_each(|job| job.end_script(end.clone()));
+                match self.ended.iter_mut().find(|job| job.id == id) {
+                    Some(ended) => Arc::make_mut(ended).end_script(end, cx),
+                    None => self.change_job(id, cx, |job, cx| job.end_script(end, cx)),
+                }
             }
             Op::Release(id) => {
                 let ended = self.ended.iter_mut().find(|job| job.id == id);

@@ -23,6 +23,7 @@ pub struct Driver {
     pub notices: Vec<String>,
     pub refusal: Option<Refusal>,
     pub outcome: Option<Outcome>,
+    pub input_check: Option<(u64, Vec<(String, stencil_model::files::Version)>)>,
     /// Whether it ignores what it is sent.
     pub is_deaf: bool,
 }
@@ -49,6 +50,7 @@ impl Driver {
             notices: Vec::new(),
             refusal: None,
             outcome: None,
+            input_check: None,
             is_deaf,
         };
         driver.connect(world);
@@ -144,6 +146,7 @@ impl Driver {
                 ToDriver::Notice(text) => self.notices.push(text),
                 ToDriver::Refused(refusal) => self.refusal = Some(refusal),
                 ToDriver::Ended(outcome) => self.outcome = Some(outcome),
+                ToDriver::CheckInputs(number, files) => self.input_check = Some((number, files)),
                 ToDriver::Traffic(_)
                 | ToDriver::Resources(_)
                 | ToDriver::WantPage(_)

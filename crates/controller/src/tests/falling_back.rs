@@ -2,13 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use stencil_model::files::{FileChange, FileUse};
+use stencil_model::files::{FileChange, FileUse, Version};
 use stencil_model::{DriverUse, FieldId, FileNote, PartitionId, Serial, Slice, Statement};
+use stencil_protocol::client::{FromDriver, Progress};
 use stencil_protocol::status::JobState;
 
 use super::input_files::{is_saved, seldom_saving, step_and_ask};
 use super::*;
 use crate::state::{AttemptOp, Command, Op};
+
+const WIND: Version = Version::Contents { len: 3, hash: 7 };
 
 type Work = fn(&mut World, &mut Driver);
 const NOTHING: Work = |_, _| ();
@@ -46,7 +49,7 @@ fn let_a_task_use_a_file(world: &mut World, driver: &mut Driver, change: Option<
         kernel: Default::default(),
         partition: PartitionId(0),
         path: "/sea/wind".into(),
-        found: None,
+        found: change.is_none().then_some(WIND),
         change,
         left: None,
         set_up: None,
@@ -57,10 +60,17 @@ fn let_a_task_use_a_file(world: &mut World, driver: &mut Driver, change: Option<
     driver.connect(world);
 }
 
+/// In tests, the controllers keep 16 MiB of a job's statements.
+fn upload(world: &mut World, driver: &mut Driver, mebibytes: usize) {
+    let slice = Slice { partition: PartitionId(0), offset: 0, bytes: vec![0; 1 << 19].into() };
+    driver.issue(world, vec![Statement::Upload(FieldId(0), vec![slice]); 2 * mebibytes]);
+}
+
 #[test]
 fn it_goes_on_from_the_saved_checkpoint() {
-    for work in [NOTHING, READING] {
-        let (mut world, mut driver) = lose_the_provisional_holders(work, work);
+    let uploading: Work = |world, driver| upload(world, driver, 15);
+    for (work, later) in [(NOTHING, NOTHING), (READING, READING), (uploading, NOTHING)] {
+        let (mut world, mut driver) = lose_the_provisional_holders(work, later);
         let saved = world.job("job").checkpoint.unwrap();
         let rollbacks = world.rollbacks("job");
         let fallen = rollbacks.iter().find(|(_, why)| why.contains("provisional"));
@@ -89,19 +99,60 @@ fn it_waits_if_the_work_since_cannot_be_repeated() {
             let note = FileNote::Used { path, how, known: u64::MAX, is_lasting: false };
             driver.issue(world, vec![Statement::Files(vec![note])]);
         },
-        |world, driver| {
-            let bytes = vec![0; 1 << 19].into();
-            let slice = Slice { partition: PartitionId(0), offset: 0, bytes };
-            driver.issue(world, vec![Statement::Upload(FieldId(0), vec![slice]); 10]);
-        },
+        |world, driver| upload(world, driver, 17),
     ];
     // In the last, the driver is free to change the file without a word.
     let cases = works.into_iter().map(|work| (work, READING)).chain([(READING, NOTHING)]);
     for (index, (work, later)) in cases.enumerate() {
         let (mut world, mut driver) = lose_the_provisional_holders(work, later);
         assert!(matches!(world.job("job").state, JobState::WaitingForMachines(_)), "{index}");
+        driver.connect(&mut world);
+        driver.listen(&mut world);
+        assert!(driver.has_heard("`stencil export job DIR`"), "{index}: {:?}", driver.notices);
         world.machines[0].is_up = true;
         world.run(10_000);
         driver.finish(&mut world);
     }
+}
+
+#[test]
+fn it_goes_back_once_its_driver_has_checked_the_inputs_and_saves_before_that_is_let_go() {
+    let (mut world, mut driver) = lose_the_provisional_holders(READING, NOTHING);
+    driver.connect(&mut world);
+    driver.listen(&mut world);
+    let (number, files) = driver.input_check.take().unwrap();
+    assert_eq!(files, [("/sea/wind".into(), WIND)]);
+    let (promised, committed) = (driver.progress.saved, driver.progress.committed);
+    driver.iterate(&mut world, 1);
+    driver.say(&mut world, FromDriver::InputsUnchanged(number + 1));
+    world.run(5000);
+    assert!(matches!(world.job("job").state, JobState::WaitingForMachines(_)));
+
+    driver.say(&mut world, FromDriver::InputsUnchanged(number));
+    let mut has_gone_back = false;
+    for _ in 0..3000 {
+        world.run(10);
+        driver.listen(&mut world);
+        let Progress { saved, holds_script, .. } = driver.progress;
+        has_gone_back |= saved < promised;
+        assert!(saved >= promised || (holds_script && driver.progress.committed == committed));
+    }
+    assert!(has_gone_back && !driver.progress.holds_script);
+    driver.finish(&mut world);
+}
+
+#[test]
+fn a_driver_that_has_checked_the_inputs_is_let_go_if_a_holder_returns() {
+    let (mut world, mut driver) = lose_the_provisional_holders(READING, NOTHING);
+    driver.connect(&mut world);
+    driver.listen(&mut world);
+    let (number, _) = driver.input_check.take().unwrap();
+    world.machines[0].is_up = true;
+    world.run(10_000);
+    driver.say(&mut world, FromDriver::InputsUnchanged(number));
+    world.run(1000);
+    driver.listen(&mut world);
+    assert!(!driver.progress.holds_script);
+    assert!(world.rollbacks("job").iter().all(|(_, why)| !why.contains("provisional")));
+    driver.finish(&mut world);
 }

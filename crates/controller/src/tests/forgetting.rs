@@ -1,6 +1,6 @@
 //! A job that has ended is forgotten only once nobody needs it.
 
-use stencil_model::Statement;
+use stencil_model::{Answer, FieldId, Selection, Statement};
 use stencil_protocol::client::{Exporting, FromDriver, Outcome, Refusal, Reply};
 use stencil_protocol::node::{DriverEnd, FromNode};
 use stencil_protocol::status::{JobState, ScriptState};
@@ -128,4 +128,41 @@ fn the_record_of_a_finished_job_is_kept_until_its_reader_has_been_gone_for_its_g
     assert!(world.machines[0].packs.is_empty());
     second.connect(&mut world);
     assert_eq!(second.refusal, Some(Refusal::Ended("job".into())));
+}
+
+#[test]
+fn a_job_whose_last_answer_is_not_stored_frees_its_workers_and_ends_with_its_script() {
+    for is_killed in [false, true] {
+        let (mut world, spec) = (World::new(3), JobSpec { has_epilogue: true, ..spec("job") });
+        let submission = Some((JobId(0), fixtures::machine_name(0)));
+        let submitted = JobSpec { submission, ..spec.clone() };
+        world.order(|key| Request::Submit { key, spec, driver: <_>::default() }).unwrap();
+        world.run(1000);
+        let mut driver = Driver::open(&mut world, submitted.clone(), 6);
+        driver.iterate(&mut world, 3);
+        world.run(2000);
+        let selection = Selection { field: FieldId(0), partitions: None, indices: Vec::new() };
+        let answer = Answer::Withheld { selection, bytes: 2 << 20, digest: 0 };
+        driver.issue(&mut world, vec![Statement::Fetched(answer)]);
+        driver.issue(&mut world, vec![Statement::Finish]);
+        world.run(2000);
+        driver.listen(&mut world);
+        assert_eq!(driver.outcome, Some(Outcome::Finished));
+        world.fail_over();
+        world.run(100_000);
+        let status = world.job("job");
+        assert_eq!((status.state, status.workers.len()), (JobState::Suspended, 0));
+
+        world.machines[0].drivers.clear();
+        let end = if is_killed { DriverEnd::Killed } else { DriverEnd::Exited(0, String::new()) };
+        world.node_says(0, FromNode::DriverEnded(JobId(0), end));
+        world.run(10_000);
+        assert_eq!(world.machines[0].drivers.len(), usize::from(is_killed));
+        if is_killed {
+            Driver::open(&mut world, submitted, 6);
+            world.run(2000);
+        }
+        let wanted = if is_killed { JobState::Running } else { JobState::Ended(Outcome::Finished) };
+        assert_eq!(world.job("job").state, wanted);
+    }
 }

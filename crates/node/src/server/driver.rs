@@ -80,7 +80,7 @@ async fn live(
     controllers: Vec<String>,
 ) -> io::Result<DriverEnd> {
     let home = shared.config.data_dir.join("drivers").join(job.to_string());
-    let mut command = command(&shared.config, &driver.command)?;
+    let mut command = command(&shared.config, &driver.command, has_finished)?;
     if let Some(variables) = variables {
         let own = std::env::vars_os().map(|(name, value)| (name.into_vec(), value.into_vec()));
         let restored = match variables.restore(&own.collect()) {
@@ -138,10 +138,15 @@ async fn live(
     })
 }
 
-fn command(config: &Config, words: &[String]) -> io::Result<Command> {
+fn command(config: &Config, words: &[String], has_finished: bool) -> io::Result<Command> {
     let (program, args) = words.split_first().ok_or(io::Error::other("the command is empty"))?;
+    // `stencil run` protects a finished job's files by itself. Any other program needs a guard.
+    let is_own = program == "stencil";
     let mut command =
-        if program == "stencil" { config.own_command() } else { Command::new(program) };
+        if is_own || has_finished { config.own_command() } else { Command::new(program) };
+    if has_finished && !is_own {
+        command.args(["guard", "--", program]);
+    }
     command.args(args);
     Ok(command)
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stencil_model::files::Version;
 use stencil_model::{
     Iteration, RestartPoint, Scalar, Selection, Slice, Statement, StatementId, Structure, ValueId,
 };
@@ -203,6 +204,9 @@ pub enum FromDriver {
     AwaitSave(StatementId),
     /// Some of its kernels can read files. It says so before it issues the first that can.
     ReadsFiles,
+    /// The files of the [`ToDriver::CheckInputs`] with this number are as it says. The script now
+    /// stands still, for as long as [`Progress::holds_script`] asks.
+    InputsUnchanged(u64),
 }
 
 /// To a job's driver.
@@ -238,6 +242,8 @@ pub enum ToDriver {
     Controllers(Vec<String>),
     /// What tasks have done with files: all of it on each connection, and then what is new.
     Files(Box<FileNews>),
+    /// The job can go on only by repeating tasks that found these files. The number names the request.
+    CheckInputs(u64, Vec<(String, Version)>),
 }
 
 /// What a job's automatic tiles are chosen for.
@@ -274,4 +280,6 @@ pub struct Progress {
     pub is_full: bool,
     /// The job's attempt, unless its workers are repeating committed statements. A rollback changes it.
     pub steady_attempt: Option<Attempt>,
+    /// Whether the last [`ToDriver::CheckInputs`] stands, or its tasks may yet be repeated.
+    pub holds_script: bool,
 }

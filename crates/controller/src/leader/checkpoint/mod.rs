@@ -290,7 +290,7 @@ impl Checkpointer {
         // not replace one that was. The exceptions are a job that needs it to shorten its history,
         // and an export that would need no record.
         let is_for_export = job.exports.request.is_some() && job.history.is_at_point(pending.mark);
-        let is_history_short = job.history_bytes() <= Demand::HISTORY_BYTES_EARLY;
+        let is_history_short = job.history_bytes_since_base() <= Demand::HISTORY_BYTES_EARLY;
         let is_unreportable = job.checkpoints.needs_lost_pages(&job.history, pending.mark);
         if is_unreportable && is_history_short && !is_for_export {
             return Err("a part of the job's record is lost, so no driver could continue from it");
@@ -298,7 +298,8 @@ impl Checkpointer {
         // A driver may wait in every step, and one checkpoint in each interval has the whole proof.
         let is_extra = self.is_for_files
             && job.checkpoints.not_saved.is_none()
-            && job.checkpoints.has_replicated();
+            && job.checkpoints.has_replicated()
+            && job.history_bytes() <= Demand::HISTORY_BYTES_EARLY;
         let trust_ms = if is_extra { schedule.policy().interval_ms } else { 0 };
         let safety = match pending.is_provisional {
             _ if !may_save => None,

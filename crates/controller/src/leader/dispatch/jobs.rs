@@ -119,6 +119,7 @@ impl Leader {
         led.ledger.update(job, &led.ranks, has_advanced, is_held, now, out);
 
         let is_history_full = led.checkpoints.is_history_full(job);
+        led.hosting.allow_parking(job, out);
         led.driver.log_statements(job, out);
         led.driver.throttle(job, is_history_full, now.ms, out);
         led.record.poll(job, led.driver.conn(), &self.inventory, &self.registry, now, out);
@@ -169,7 +170,7 @@ impl Leader {
             is_suspending: led.driver.absence().wants_checkpoint(job),
             is_exporting: job.is_export_checkpoint_due(led.driver.conn().is_some(), now.wall_ms),
             is_for_files: led.driver.wants_checkpoint_for_files(job, now),
-            history_bytes: job.history_bytes(),
+            history_bytes: job.history_bytes_since_base(),
         };
         let Some(pending) = &job.checkpoints.pending else {
             if ranks.is_sound() && !checkpoints.is_leaving_cut_off(state, job) {
@@ -232,6 +233,7 @@ impl Leader {
 
     /// Looks for faults in a running job, and rolls it back once they have all shown themselves.
     fn review_recovery(&mut self, state: &State, job: &Job) {
+        let is_checked = self.jobs.touch(job.id).driver.has_checked_inputs();
         let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
         let unsaved_ms = led.checkpoints.unsaved_ms();
         let JobCoordinator { recovery, slow_eviction, ranks, notices, driver, .. } = led;
@@ -263,12 +265,12 @@ impl Leader {
                 notices.set(Topic::Workers, None);
                 if !ranks.are_held_back() && job.waiting.is_empty() && !recovery.is_thwarted() {
                     notices.set(Topic::Machines, None);
-                } else if recovery.has_checkpoint(job, inventory, notices, now, out) {
+                } else if recovery.has_checkpoint(job, is_checked, inventory, notices, now, out) {
                     ranks.admit_held_back(job, inventory, out);
                 }
             }
             Need::Rollback { lost } => {
-                if recovery.has_checkpoint(job, inventory, notices, now, out) {
+                if recovery.has_checkpoint(job, is_checked, inventory, notices, now, out) {
                     self.roll_back(state, job, &lost);
                 }
             }

@@ -61,6 +61,8 @@ struct Session {
     told_files: Option<u64>,
     /// When the last of those uses was logged. A replay changes only this.
     told_files_ms: u64,
+    /// The number of the open request to check the job's inputs, and whether they are unchanged.
+    input_check: Option<(u64, bool)>,
     /// Whether the controllers hold too much of what it has issued.
     is_full: bool,
     throttled: bool,
@@ -80,6 +82,11 @@ impl Driver {
         self.session.as_ref()?.awaited
     }
 
+    /// Whether the driver has found the job's inputs unchanged, and keeps its script from them.
+    pub fn has_checked_inputs(&self) -> bool {
+        self.session.as_ref().and_then(|it| it.input_check).is_some_and(|it| it.1)
+    }
+
     /// Whether a checkpoint should begin here, since input files may be about to change. A driver that
     /// is gone may be run again at any moment, and may write those before it opens the job.
     /// A job that has used very many paths needs one too.
@@ -89,6 +96,7 @@ impl Driver {
             && job.history.base.statement < goal
             && goal <= job.run.sequenced.statement
             || job.is_ledger_full()
+            || job.owes_save_for_inputs()
     }
 
     /// Whether the job is saving such work of a driver that is gone, and can do so with no other.
@@ -193,6 +201,9 @@ impl Driver {
                 if job.files.inputs() != InputFiles::Changing {
                     out.propose_for_job(job, JobOp::InputFilesChange);
                 }
+            }
+            FromDriver::InputsUnchanged(number) => {
+                session.input_check.iter_mut().for_each(|it| it.1 |= it.0 == number)
             }
             FromDriver::ReadsFiles if job.reads_files => {}
             FromDriver::ReadsFiles => _ = out.propose_for_job(job, JobOp::ReadsFiles),
@@ -344,6 +355,13 @@ impl Driver {
             out.tell_driver(session.conn, ToDriver::Files(news.into()));
         }
         session.told_files.get_or_insert(0);
+        if !job.needs_input_check() {
+            session.input_check = None;
+        } else if session.input_check.is_none() {
+            session.input_check = Some((now.ms, false));
+            let request = ToDriver::CheckInputs(now.ms, job.inputs_since_fallback());
+            out.tell_driver(session.conn, request);
+        }
         let is_repeating =
             job.run.blocks_ahead() > 0 && job.run.committed_mark.blocks < job.committed.blocks;
         let news = Progress {
@@ -358,6 +376,8 @@ impl Driver {
             cores: job.allocation.cores,
             withheld_page: job.history.record.first_withheld_page(),
             is_full: session.is_full,
+            holds_script: session.input_check.is_some()
+                || job.history.base.statement < job.files.ledger().abandoned_save,
             ..Progress::default()
         };
         let mut due = session.told.replace(news.clone()).as_ref() != Some(&news)
@@ -372,7 +392,7 @@ impl Driver {
             let progress = Progress { committed, first_value, values, ..news };
             out.tell_driver(session.conn, ToDriver::Progress(progress));
         }
-        if let Some(outcome) = job.outcome()
+        if let Some(outcome) = job.outcome().or(job.is_parked().then_some(&Outcome::Finished))
             && !std::mem::replace(&mut session.told_end, true)
         {
             if let Some(shelved) = state.shelved(job.id) {

@@ -58,7 +58,8 @@ impl DriverAbsence {
         let silence_ms = now.ms - *self.heard_ms.get_or_insert(now.ms);
         if silence_ms < grace_ms(job, now) || job.history.finished {
             self.goal = None;
-            if job.phase == Phase::Suspended && (is_connected || job.history.finished) {
+            let is_wanted = (is_connected || job.history.finished) && !job.is_parked();
+            if job.phase == Phase::Suspended && is_wanted {
                 self.proposal = out.propose_for_job(job, JobOp::Wake);
             }
             return None;

@@ -28,6 +28,7 @@ pub struct Hosting {
     /// The key of the job's driver when this leader last started the submitted one.
     started_after: Option<RetryKey>,
     proposal: Proposal,
+    parking: Proposal,
     not_before_ms: u64,
     futile_runs: u32,
     /// How many statements were logged when the last run ended.
@@ -56,6 +57,11 @@ fn script_end(end: DriverEnd) -> Option<ScriptState> {
     Some(ScriptState::Failed { reason })
 }
 
+/// Whether the job's work is done, and its script would be run again if it were lost.
+fn is_in_epilogue(job: &Job) -> bool {
+    job.can_repeat_script() || job.is_parked()
+}
+
 fn lack_of_secret(name: &str) -> String {
     format!("no node has the value of the secret `{name}` with which it first ran")
 }
@@ -79,7 +85,10 @@ impl Hosting {
     ) {
         let submitted = job.drivers.submitted.as_ref().filter(|_| !job.exports.is_importing);
         let (Some(submitted), now_ms) = (submitted, now.ms) else { return };
-        let is_finishing = job.history.finished && !job.can_repeat_script();
+        let is_finishing = match job.is_parked() {
+            true => !self.has_lost_script(job, registry, now),
+            false => job.history.finished && !job.can_repeat_script() && !job.was_parked(),
+        };
         if is_finishing || now_ms < self.not_before_ms || !out.is_applied(self.proposal) {
             return;
         }
@@ -120,13 +129,21 @@ impl Hosting {
         }
     }
 
+    /// Call it before the driver's statements are logged, since the last may be among them.
+    pub fn allow_parking(&mut self, job: &Job, out: &mut Output) {
+        let is_due = job.outcome().is_none() && job.has_epilogue_ahead() && !job.drivers.may_park;
+        if is_due && out.is_applied(self.parking) {
+            self.parking = out.propose_for_job(job, JobOp::KeepForScript);
+        }
+    }
+
     /// Whether the script of a finished job is to be run again. Its node may first report its exit.
     pub fn has_lost_script(&mut self, job: &Job, registry: &Registry, now: Clock) -> bool {
         let is_missing = |host: &MachineName| match registry.node(host) {
             Some(node) if node.conn.is_some() => !node.drivers.contains(&job.id),
             _ => registry.is_silent(host, now.ms),
         };
-        if !job.can_repeat_script() || !job.drivers.host.as_ref().is_some_and(is_missing) {
+        if !is_in_epilogue(job) || !job.drivers.host.as_ref().is_some_and(is_missing) {
             self.missing_since_ms = None;
             return false;
         }
@@ -149,13 +166,13 @@ impl Hosting {
         if !futile {
             self.divergent.clear();
         }
-        let has_ended = job.history.finished || job.outcome().is_some();
-        if (!has_ended || job.can_repeat_script()) && self.tries_elsewhere(&end, machine, registry)
-        {
+        let is_woken = job.was_parked() && !job.is_parked();
+        let has_ended = (job.history.finished && !is_woken) || job.outcome().is_some();
+        if (!has_ended || is_in_epilogue(job)) && self.tries_elsewhere(&end, machine, registry) {
             return;
         }
         if has_ended {
-            self.epilogue_kills += u32::from(job.can_repeat_script());
+            self.epilogue_kills += u32::from(is_in_epilogue(job));
             let too_often = (self.epilogue_kills > EPILOGUE_KILLS_MAX).then(|| {
                 let reason = "it keeps being killed after finishing the job".into();
                 ScriptState::Failed { reason }

@@ -288,6 +288,7 @@ impl Recovery {
     pub fn has_checkpoint(
         &mut self,
         job: &Job,
+        is_checked: bool,
         inventory: &Inventory,
         notices: &mut Notices,
         now: Clock,
@@ -300,15 +301,24 @@ impl Recovery {
         let is_known = is_readable || now.has_heard_all();
         if is_known
             && !is_readable
-            && job.can_fall_back()
+            && job.can_fall_back(is_checked)
             && manifest.of_fallback().is_some_and(|it| inventory.can_restore(&it))
         {
             if out.is_applied(self.waiting) {
-                self.waiting = out.propose_for_attempt(job, AttemptOp::FallBack);
+                self.waiting = out.propose_for_attempt(job, AttemptOp::FallBack { is_checked });
             }
             return false;
         }
-        let text = format!("the job waits for a copy of its checkpoint, from {}", list(&needed));
+        let mut text =
+            format!("the job waits for a copy of its checkpoint, from {}", list(&needed));
+        if let Some(why) = job.why_not_falling_back() {
+            let name = &job.spec.name;
+            text += &format!(
+                ". That one is provisional, and {why}. If none of those machines can return, write \
+                 the saved one with `stencil export {name} DIR`, cancel the job, and run its script \
+                 with `--resume-from DIR`"
+            );
+        }
         notices.set(Topic::Machines, (is_known && !is_readable).then_some(&text));
         if is_known && needed != job.waiting && out.is_applied(self.waiting) {
             self.waiting = out.propose_for_job(job, JobOp::Wait(needed));

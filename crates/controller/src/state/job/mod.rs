@@ -267,6 +267,7 @@ impl Job {
             JobOp::ExportDue => self.exports.want_periodic(self.committed.statement, cx.time_ms),
             JobOp::InputFilesChange => self.files.set_inputs(InputFiles::Changing),
             JobOp::ReadsFiles => self.reads_files = true,
+            JobOp::KeepForScript => self.drivers.allow_parking(),
             JobOp::DriverReturned(key) if self.is_driven_by(key) => self.on_driver_caught_up(),
             JobOp::DriverReturned(_) => {}
             JobOp::Imported => self.end_import(cx),
@@ -304,7 +305,7 @@ impl Job {
             AttemptOp::Acknowledge(acknowledgement) => self.acknowledge(*acknowledgement, true, cx),
             AttemptOp::AcknowledgeProvisionally(it) => self.acknowledge(*it, false, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
-            AttemptOp::FallBack => self.fall_back(cx),
+            AttemptOp::FallBack { is_checked } => self.fall_back(is_checked, cx),
             AttemptOp::Hung(iteration, reason) => {
                 self.events.push(cx.time_ms, iteration, EventKind::Hung { reason })
             }

@@ -3,13 +3,13 @@
 use stencil_model::{Failure, ModelError, Statement, StatementId, Structure};
 use stencil_protocol::MachineName;
 use stencil_protocol::client::{
-    Fetch, InputFiles, JobSpec, Past, Refusal, ResultKind, Results, RetryKey,
+    Fetch, InputFiles, JobSpec, Outcome, Past, Refusal, ResultKind, Results, RetryKey,
 };
 use stencil_protocol::node::Driver;
 use stencil_protocol::status::ScriptState;
 
 use crate::state::parts::drivers::Drivers;
-use crate::state::{Applying, Effect, Job, Rollback};
+use crate::state::{Applying, Effect, Job, Phase, Rollback};
 
 impl Job {
     pub fn is_driven_by(&self, key: RetryKey) -> bool {
@@ -31,8 +31,28 @@ impl Job {
         self.drivers.is_held && self.history.finished && self.has_epilogue_ahead()
     }
 
-    pub(super) fn has_epilogue_ahead(&self) -> bool {
+    /// Whether a submitted script is running, which may have work left when the job has finished.
+    pub fn has_epilogue_ahead(&self) -> bool {
         self.spec.has_epilogue && self.drivers.script == Some(ScriptState::Running)
+    }
+
+    /// Whether its last statement is committed, and yet it has not ended, since it was parked.
+    pub fn was_parked(&self) -> bool {
+        self.outcome().is_none() && self.history.finished && self.committed == self.history.head
+    }
+
+    /// Whether all its work is done, and it keeps its checkpoint and history only until its script has
+    /// ended. A rerun of that script wakes it, to compute the answers that no disk took.
+    pub fn is_parked(&self) -> bool {
+        self.was_parked() && self.phase == Phase::Suspended && !self.is_driver_catching_up()
+    }
+
+    /// Whether a rerun of its script would lack an answer, if the job ended now.
+    pub(super) fn must_park(&self) -> bool {
+        self.drivers.may_park
+            && self.has_epilogue_ahead()
+            && !self.history.record.withheld().is_empty()
+            && self.checkpoints.lost_pages.is_none()
     }
 
     /// The first fetch whose withheld answer went with an earlier driver. The job must be rolled back
@@ -73,7 +93,7 @@ impl Job {
     pub fn results(&self) -> Results {
         let ledger = self.files.ledger();
         let mut results = ledger.results(self.history.newest_point().map(|it| it.at.record));
-        if self.outcome().is_some() {
+        if self.outcome().is_some() || self.was_parked() {
             for (path, version) in ledger.left_by_drivers() {
                 results.entry(path).or_insert(ResultKind::Rewritten(version));
             }
@@ -137,8 +157,11 @@ impl Job {
         self.drivers.move_to(machine);
     }
 
-    pub fn end_script(&mut self, end: ScriptState) {
+    pub fn end_script(&mut self, end: ScriptState, cx: &Applying) {
         self.drivers.end_script(end);
+        if self.is_parked() {
+            self.end(Outcome::Finished, cx);
+        }
     }
 
     pub fn open(&mut self, key: RetryKey, spec: JobSpec, cx: &mut Applying) {
@@ -218,6 +241,7 @@ impl Job {
                 self.committed = self.history.head;
             }
         }
+        self.bound_fallback_history();
     }
 
     fn append(&mut self, statement: Statement) -> Result<(), Failure> {

@@ -26,6 +26,9 @@ pub(crate) struct Drivers {
     /// Whether the job has finished, and its driver may still need it: to read the record, or to be
     /// left running until it has written its results.
     pub is_held: bool,
+    /// Whether the job is parked, and not ended, if it finishes with answers that are not stored.
+    #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
+    pub may_park: bool,
 }
 
 impl Drivers {
@@ -57,6 +60,10 @@ impl Drivers {
         if self.submitted.is_some() {
             self.host = Some(machine);
         }
+    }
+
+    pub fn allow_parking(&mut self) {
+        self.may_park = true;
     }
 
     pub fn end_script(&mut self, end: ScriptState) {

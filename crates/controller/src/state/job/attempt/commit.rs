@@ -38,16 +38,28 @@ impl Job {
         }
         let mark = self.run.committed_mark;
         // A replay passes old marks again, and none of that is announced.
-        if mark.statement <= self.committed.statement || self.outcome().is_some() {
-            return;
+        if mark.statement > self.committed.statement && self.outcome().is_none() {
+            let before = std::mem::replace(&mut self.committed, mark);
+            self.history.record_committed(before, mark);
+            if mark.iteration > before.iteration {
+                self.note(EventKind::Committed, cx);
+            }
         }
-        let before = std::mem::replace(&mut self.committed, mark);
-        self.history.record_committed(before, mark);
-        if mark.iteration > before.iteration {
-            self.note(EventKind::Committed, cx);
-        }
-        if self.history.finished && mark == self.history.head {
+        if self.has_run_to_the_end() && !self.must_park() {
             self.end(Outcome::Finished, cx);
         }
+    }
+
+    /// Frees the workers of a job that has run to the end, and that its script may need again.
+    pub(super) fn park_if_done(&mut self, cx: &mut Applying) {
+        if self.is_running() && self.has_run_to_the_end() {
+            let reason = "its work is done, but no disk took what its script fetched; it ends with \
+                          that script, and computes the data again if the script is killed";
+            self.suspend(reason.into(), cx);
+        }
+    }
+
+    fn has_run_to_the_end(&self) -> bool {
+        self.history.finished && self.run.committed_mark == self.history.head
     }
 }

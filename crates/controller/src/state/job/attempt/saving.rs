@@ -1,6 +1,7 @@
 //! Orders checkpoints, and takes their acknowledgements.
 
 use stencil_checkpoint::{COPIES, Copysets};
+use stencil_model::files::Version;
 use stencil_protocol::status::EventKind;
 use stencil_protocol::worker::Order;
 
@@ -12,8 +13,6 @@ const NO_THIRD_COPY: &str = "no checkpoint can be saved, since no third machine 
 
 /// The driver is held back while the controllers keep this much of its history.
 pub(crate) const HISTORY_BYTES_MAX: u64 = if cfg!(test) { 16 << 20 } else { 1 << 30 };
-/// A provisional checkpoint keeps no more of it than this, so that the driver has room to go on.
-const FALLBACK_HISTORY_BYTES_MAX: u64 = HISTORY_BYTES_MAX / 4;
 
 impl Job {
     /// Where its oldest statement that may be repeated lies.
@@ -26,10 +25,63 @@ impl Job {
         self.history.head.bytes - self.oldest_mark().bytes
     }
 
+    /// The size of those that another checkpoint would free, even a provisional one.
+    pub fn history_bytes_since_base(&self) -> u64 {
+        self.history.head.bytes - self.history.base.bytes
+    }
+
     /// Whether it rolls back to a provisional checkpoint, but could repeat all since the saved one.
-    pub fn can_fall_back(&self) -> bool {
+    /// `is_checked` says that the driver has found the inputs unchanged, and holds its script.
+    pub fn can_fall_back(&self, is_checked: bool) -> bool {
         let (oldest, saved) = (self.oldest_mark().record, self.history.base.record);
-        self.are_files_as_at_fallback() && !self.files.ledger().has_released_since(oldest, saved)
+        let is_released = self.files.ledger().has_released_since(oldest, saved);
+        self.are_files_as_at_fallback()
+            && (!is_released || (is_checked && !self.waiting.is_empty()))
+    }
+
+    /// Whether it waits for machines, and only its driver's word is lacking for it to go back.
+    pub fn needs_input_check(&self) -> bool {
+        !self.waiting.is_empty() && self.can_fall_back(true) && !self.can_fall_back(false)
+    }
+
+    /// What the tasks since the saved checkpoint have found in the files that they read.
+    pub fn inputs_since_fallback(&self) -> Vec<(String, Version)> {
+        let news = self.files.ledger().news(Some(self.oldest_mark().record), 0);
+        let read = news.into_iter().flat_map(|it| it.paths).filter(|(_, uses)| uses.is_read);
+        read.filter_map(|(path, uses)| Some((path, uses.version.or(uses.left)?))).collect()
+    }
+
+    /// What keeps it from going back to a saved checkpoint that is older than its provisional one.
+    pub fn why_not_falling_back(&self) -> Option<&'static str> {
+        self.checkpoints.fallback.get().filter(|_| !self.can_fall_back(false))?;
+        Some(if self.are_files_as_at_fallback() {
+            "the job goes back to the saved one by itself once its driver waits for it, and finds \
+             the files that tasks have read since as they were"
+        } else {
+            "the work since the saved one cannot be repeated, since files that its tasks used have \
+             changed, or the controllers had no room for all of it"
+        })
+    }
+
+    /// Whether it has fallen back and come to the abandoned checkpoint's place, and orders nothing
+    /// more until it has saved there again. Its driver believes that no task before that place is run
+    /// again, so it may change their inputs as soon as it hears of progress.
+    pub fn owes_save_for_inputs(&self) -> bool {
+        let (ledger, base, here) = (self.files.ledger(), self.history.base, self.run.sequenced);
+        here.statement == ledger.abandoned_save
+            && ledger.has_released_since(base.record, here.record)
+    }
+
+    /// Drops the statements before a provisional checkpoint, once the driver needs their room.
+    pub(in crate::state::job) fn bound_fallback_history(&mut self) {
+        if self.history_bytes() > HISTORY_BYTES_MAX && self.checkpoints.fallback.base().is_some() {
+            self.forget_fallback_history();
+        }
+    }
+
+    fn forget_fallback_history(&mut self) {
+        self.checkpoints.keep_fallback_only_for_export();
+        self.history.forget_before_base();
     }
 
     fn are_files_as_at_fallback(&self) -> bool {
@@ -37,8 +89,8 @@ impl Job {
         base.is_some_and(|base| self.files.ledger().can_repeat_from(base.mark.record))
     }
 
-    pub fn fall_back(&mut self, cx: &mut Applying) {
-        if self.can_fall_back() {
+    pub fn fall_back(&mut self, is_checked: bool, cx: &mut Applying) {
+        if self.can_fall_back(is_checked) {
             let ledger = self.files.ledger_mut();
             ledger.abandoned_save = ledger.abandoned_save.max(self.history.base.statement);
             self.checkpoints.fall_back(&mut self.history);
@@ -117,11 +169,10 @@ impl Job {
                 EventKind::CheckpointSaved { checkpoint, machines_min, bytes, policy, left_out };
             self.events.push(cx.time_ms, iteration, saved);
         }
-        let is_too_long = self.history_bytes() > FALLBACK_HISTORY_BYTES_MAX
+        let is_too_long = self.history_bytes() > HISTORY_BYTES_MAX
             || self.files.ledger().is_full(self.oldest_mark().record, self.history.base.record);
         if is_too_long || !self.are_files_as_at_fallback() {
-            self.checkpoints.keep_fallback_only_for_export();
-            self.history.forget_before_base();
+            self.forget_fallback_history();
         }
         // A retry may give the ids of later kernels to others.
         let declared = self.history.base_structure.schema().kernels.len();

@@ -46,8 +46,11 @@ impl Job {
             self.order_deferred_checkpoint(cx);
             self.drop_committed(cx);
         }
-        self.order_fetch(cx);
+        if !self.owes_save_for_inputs() {
+            self.order_fetch(cx);
+        }
         self.drop_committed(cx);
+        self.park_if_done(cx);
     }
 
     /// Returns whether the job's workers have room for all that it has declared.
@@ -75,6 +78,7 @@ impl Job {
         self.is_paused_for_export()
             || self.files.inputs() == InputFiles::AwaitDriver
             || self.is_ledger_full()
+            || self.owes_save_for_inputs()
             || self.lost_fetch() == Some(self.run.sequenced.statement)
     }
 
