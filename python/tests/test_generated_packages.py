@@ -1,28 +1,34 @@
 """Generated graphs in installed packages reach kernels as plain Python has them, or are refused.
 
 The script and its set-up functions change them through random aliases, between launches for which
-it does not wait. After a refusal, the remedy must work. `GENERATED_FIRST` and `GENERATED_COUNT`
-give the seeds.
+it does not wait. After a refusal, the remedy must work. The script must also be right if its driver
+is killed at a random line, and is run again. `GENERATED_FIRST` and `GENERATED_COUNT` give the seeds.
 """
 
 import os
 import random
 import re
+import signal
 
 import pytest
 from laboratory import Laboratory
 from object_graphs import PRELUDE, Graph
+from support import Cluster
 
 FIRST = int(os.environ.get("GENERATED_FIRST", 0))
 SEEDS = range(FIRST, FIRST + int(os.environ.get("GENERATED_COUNT", 20)))
 BATCHES = [SEEDS[at : at + 4] for at in range(0, len(SEEDS), 4)]
 
 SCRIPT = """
-import ocean, stencil
+import os, signal, ocean, stencil
 from ocean import measure
 
 pairs = []
 def compare(kernel): pairs.append((job.launch(kernel, reduce="max"), kernel()))
+def die_once():
+    if os.path.exists("die"):
+        [float(it) for it, _ in pairs[:-1]]
+        os.kill(os.getpid(), signal.SIGKILL)
 
 try:
     with stencil.Job() as job:
@@ -54,17 +60,38 @@ def write_case(seed, with_remedy):
     return [re.sub(rf"\b(?=g{seed}_)", privacy, it) for it in texts]
 
 
-@pytest.mark.parametrize("seeds", BATCHES, ids=str)
-def test_a_graph_in_a_package_is_right_or_refused_with_a_remedy(tmp_path, seeds, record_property):
+def remedied(folder, seeds):
+    """Gives the remedy to each case that is refused. Returns the laboratory, the lines of the
+    script that then runs rightly, and the refused seeds."""
     refused, ocean = set(), "import tools\nfrom tools import measure"
     while True:
         cases = [write_case(seed, seed in refused) for seed in seeds]
         package, lines = map("".join, zip(*cases, strict=True))
-        laboratory = Laboratory(tmp_path, tools=PRELUDE + package, ocean=ocean)
+        laboratory = Laboratory(folder, tools=PRELUDE + package, ocean=ocean)
         if not (printed := laboratory.run(SCRIPT.format(lines))[0]):
-            break
+            return laboratory, lines.splitlines(keepends=True), refused
         # A refusal that names a class, and no variable, may be that of any case.
         named = {*map(int, re.findall(r"`tools\._?(?:g|extra)(\d+)", printed)[:1])} or {*seeds}
         assert not named <= refused, f"the remedy was refused too: {printed}"
         refused |= named
-    record_property("refused", len(refused))
+
+
+@pytest.mark.parametrize("seeds", BATCHES, ids=str)
+def test_a_graph_in_a_package_is_right_or_refused_with_a_remedy(tmp_path, seeds, record_property):
+    record_property("refused", len(remedied(tmp_path, seeds)[2]))
+
+
+@pytest.mark.parametrize("seeds", BATCHES[::5], ids=str)
+def test_a_graph_in_a_package_is_right_across_a_killed_driver(tmp_path, seeds, monkeypatch):
+    laboratory, lines, _ = remedied(tmp_path, seeds)
+    launches = [at for at, line in enumerate(lines) if "compare(" in line]
+    lines.insert(random.Random(seeds[0]).choice(launches[1:]) + 1, "        die_once()\n")
+    script = SCRIPT.format("".join(lines))
+    monkeypatch.setenv("PYTHONPATH", laboratory.path)
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        where = "--cluster", cluster.folder, "--name", "graphs"
+        (tmp_path / "die").touch()
+        assert laboratory.run(script, -signal.SIGKILL, where)[0] == ""
+        (tmp_path / "die").unlink()
+        assert laboratory.run(script, 0, where)[0] == ""
+        assert [it["name"] for it in cluster.status()["jobs"]] == ["graphs"]
