@@ -77,13 +77,11 @@ def remedied(folder, seeds):
 
 
 @pytest.mark.parametrize("seeds", BATCHES, ids=str)
-def test_a_graph_in_a_package_is_right_or_refused_with_a_remedy(tmp_path, seeds, record_property):
-    record_property("refused", len(remedied(tmp_path, seeds)[2]))
-
-
-@pytest.mark.parametrize("seeds", BATCHES[::5], ids=str)
-def test_a_graph_in_a_package_is_right_across_a_killed_driver(tmp_path, seeds, monkeypatch):
-    laboratory, lines, _ = remedied(tmp_path, seeds)
+def test_a_graph_in_a_package_is_right_or_refused_with_a_remedy(
+    tmp_path, seeds, monkeypatch, record_property
+):
+    laboratory, lines, refused = remedied(tmp_path, seeds)
+    record_property("refused", len(refused))
     launches = [at for at, line in enumerate(lines) if "compare(" in line]
     lines.insert(random.Random(seeds[0]).choice(launches[1:]) + 1, "        die_once()\n")
     script = SCRIPT.format("".join(lines))

@@ -119,6 +119,14 @@ def is_cache(attribute: object) -> bool:
     return isinstance(attribute, str) and attribute.startswith("_") and "cache" in attribute
 
 
+def keeps_hash(thing: Any, attribute: str, value: Any) -> bool:
+    """Whether an object remembers its hash in this attribute. Hashes differ between processes."""
+    if not attribute.startswith("_") or "hash" not in attribute or attribute == "__hash__":
+        return False
+    is_hashable = type(type(thing).__hash__) is FunctionType
+    return is_hashable and (value is None or (type(value) is int and value == hash(thing)))
+
+
 def class_scope(kind: type) -> dict[str, Any]:
     """The dictionary behind `vars(kind)`."""
     return gc.get_referents(vars(kind))[0]  # type: ignore[no-any-return]

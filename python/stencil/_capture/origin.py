@@ -20,7 +20,6 @@ TOOLS = frozenset(
     {
         *("stencil", "cloudpickle", "cffi", "_cffi_backend", "pycparser", "psutil", "tqdm"),
         *("IPython", "ipykernel", "pytest", "_pytest", "pluggy", "setuptools", "pkg_resources"),
-        *("colorama", "xdist", "execnet"),
     }
 )
 """The listed libraries whose variables describe a process, and never a model."""

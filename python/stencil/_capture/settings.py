@@ -80,6 +80,8 @@ class Group(NamedTuple):
     is_data: bool = True
     """If not, they count as code, which a driver that skips steps may have edited. Imports change
     such settings, and the skipped steps may have made some."""
+    table: Callable[[Any], object] | None = None
+    """The library's own dictionary of these, which is therefore not sent as a variable too."""
 
 
 def _one(module: str, getter: str, setter: str, default: Any = ABSENT) -> Group:
@@ -112,7 +114,10 @@ def _options(
             if key in now and key in values:
                 write(owner, key, values[key])
 
-    return Group(module, read, write_all, guard=lambda it, guards: _guard_all(table(it), guards))
+    def guard(owner: Any, guards: Guards) -> None:
+        _guard_all(table(owner), guards)
+
+    return Group(module, read, write_all, guard=guard, table=table)
 
 
 def _flattened(options: Values, prefix: str = "") -> Iterator[tuple[str, Any]]:
@@ -406,6 +411,11 @@ def _is_ready(module: str) -> bool:
 def imported() -> list[str]:
     """The names of the groups whose modules this process has."""
     return [name for name, group in TABLE.items() if _is_ready(group.module)]
+
+
+def tables() -> list[object]:
+    """The dictionaries in which those modules keep their settings."""
+    return [table(module_of(name)) for name in imported() if (table := TABLE[name].table)]
 
 
 def read() -> Settings:

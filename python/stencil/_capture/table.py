@@ -10,8 +10,10 @@ plain data, so they can be compared with those of a later moment or of another p
 table changes nothing, and takes time in proportion to the objects and to the bytes of the arrays.
 """
 
+import gc
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 from stencil._capture.descriptions import (
@@ -107,6 +109,19 @@ class Table:
                     found.add(child)
                     pending.append(child)
         return found
+
+
+@contextmanager
+def without_collection() -> Iterator[None]:
+    """Pauses the collector of cycles. A large table is millions of tuples and no garbage, and the
+    collector would walk through them again and again while they are made."""
+    was_enabled = gc.isenabled()
+    try:
+        gc.disable()
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def differences(old: Sequence[Row], new: Sequence[Row]) -> list[Path]:

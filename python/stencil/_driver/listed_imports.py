@@ -25,10 +25,8 @@ _OF_THE_PROCESS = TOOLS.union(
     ("builtins", "sys", "os", "posix", "time", "site", "sysconfig", "importlib", "encodings"),
     ("logging", "warnings", "linecache", "tempfile", "threading", "multiprocessing", "typing"),
 )
-_SETTINGS = ("numba.core.config", "xarray.core.options", "dask.config")
+_SETTINGS = ("numba.core.config", "dask.config")
 """These travel as settings, or with the environment."""
-_TABLES = (("pandas._config.config", "_global_config"), ("xarray.core.options", "OPTIONS"))
-"""So do these tables of options, under whatever names other modules have for them."""
 _ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
 _DEPTH_MAX = 8
 
@@ -56,9 +54,8 @@ def holders(module: ModuleType) -> Iterator[tuple[str, Any]]:
 
 def summaries(module: ModuleType) -> Summaries:
     """What it and its `holders` hold now. Private containers are the library's own business."""
-    tables = {id(getattr(sys.modules.get(home), name, None)) for home, name in _TABLES}
     return {
-        (owner, name): _summary(value, 0 if name[:1] == "_" or id(value) in tables else _DEPTH_MAX)
+        (owner, name): _summary(value, 0 if name[:1] == "_" else _DEPTH_MAX)
         for owner, holder in holders(module)
         for name, value in [*vars(holder).items()]
     }

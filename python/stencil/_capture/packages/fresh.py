@@ -1,5 +1,6 @@
 """Imports modules in a new process, to learn what they hold before any script has touched them."""
 
+import gc
 import importlib
 import importlib.util
 import os
@@ -23,6 +24,8 @@ THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "
 _PROGRAM = f"""
 import pickle, sys
 sys.path[:], sys.argv[:], question = pickle.load(sys.stdin.buffer)
+from stencil._driver import compilers
+compilers.in_host = True
 from {__name__} import _answer
 _answer(*question)
 """
@@ -78,6 +81,7 @@ def _answer(modules: Modules, is_listed: bool) -> None:
             # A host that can import it all the same finds that it differs from this table.
             with suppress(Exception, SystemExit):
                 _import(name, file)
+        gc.disable()
         loaded = view.modules_named(name for name, _ in modules)
         if is_listed:
             pickle.dump({name: listed_imports.summaries(it) for name, it in loaded.items()}, out)

@@ -95,7 +95,13 @@ def describe(thing: Any) -> Description:
         own = [names.get(it, it) for it in own]
         own = sorted(own, key=repr) if issubclass(kind, set | frozenset | weakref.WeakSet) else own
         children = [((how, names.get(name, name)), it) for (how, name), it in children]
-    return Description(own, [it for it in children if not _keeps_hash(thing, *it)])
+    if type(kind.__hash__) is FunctionType:
+        children = [
+            (step, it)
+            for step, it in children
+            if step[0] != ATTRIBUTE or not introspect.keeps_hash(thing, step[1], it)
+        ]
+    return Description(own, children)
 
 
 def _names_by_value(children: Iterable[tuple[Step, Any]]) -> dict[Any, Any]:
@@ -132,14 +138,6 @@ def _as_key(key: Any, depth: int) -> str:
     else:
         return descriptions.label(key)
     return kind.__name__ + "".join(sorted(_as_key(it, depth) for it in items))
-
-
-def _keeps_hash(thing: Any, step: Step, value: Any) -> bool:
-    """Whether an object remembers its hash there. That of a string differs between processes."""
-    if step[0] != ATTRIBUTE or is_public(step) or "hash" not in step[1] or step[1] == "__hash__":
-        return False
-    is_hashable = type(type(thing).__hash__) is FunctionType
-    return is_hashable and (value is None or (type(value) is int and value == hash(thing)))
 
 
 def table_of(roots: Mapping[str, Any], describe: Describe = describe) -> Table:

@@ -18,7 +18,7 @@ from stencil._capture.introspect import ABSENT, CACHED_FUNCTION
 from stencil._capture.packages import assigning, messages, view
 from stencil._capture.packages.assigning import Contents, Edit
 from stencil._capture.packages.messages import Expected, Names, Scope
-from stencil._capture.table import Path, Row, child_at, differences
+from stencil._capture.table import Path, Row, child_at, differences, without_collection
 from stencil._hosting.admission import Outdated
 from stencil._hosting.effects import refuse
 from stencil._hosting.packages.imports import Imports
@@ -140,10 +140,12 @@ class Packages:
         old = view.modules_named(scope.modules) if self._has_a_past else {}
         if scope.fresh not in self._unlike:
             self.switch(State())
-            rows: list[Row] = messages.unpacked(scope.fresh)
+            with without_collection():
+                rows: list[Row] = messages.unpacked(scope.fresh)
             self._imports.loading(functools.partial(_import_all, scope.modules, rows[0]))
-            ours = messages.concealed(self.learn(scope.modules))
-            self._unlike[scope.fresh] = differences(rows, ours)
+            with without_collection():
+                ours = messages.concealed(self.learn(scope.modules))
+                self._unlike[scope.fresh] = differences(rows, ours)
         for path in self._unlike[scope.fresh]:
             if (
                 path in self._own

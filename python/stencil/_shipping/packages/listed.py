@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil._capture import introspect
+from stencil._capture import introspect, settings
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import TOOLS, is_users
 from stencil._capture.packages import fresh, view
@@ -44,6 +44,8 @@ class Library:
         """By module, its changes, each with whether it is sent only to kernels that name it."""
         self.homes: dict[int, tuple[Variable, tuple[int, ...]]] = {}
         """By id, the public data that hosts have too: its variable, and its place in tuples."""
+        self._tables: list[object] = []
+        """The dictionaries whose contents travel as settings, whatever variables hold them."""
         self._read(())
 
     def version(self) -> int:
@@ -63,6 +65,7 @@ class Library:
     def _read(self, broken: Collection[str]) -> None:
         names = (it for it in [*sys.modules] if it.startswith(self._name) and it not in self._first)
         new = [it for it in names if it.partition(".")[0] == self._name and _is_compared(it)]
+        self._tables = settings.tables()
         if early := tuple((it, None) for it in new if it not in listed_imports.as_imported):
             self._ask_about(early)
         for name in (*sorted(new, key=lambda it: (len(it), it)), *sorted(broken)):
@@ -89,6 +92,8 @@ class Library:
             if self._is_new(scope, module):
                 self._guards.namespace(scope)
             for name, value in [*scope.items()]:
+                if type(value) is dict and any(value is it for it in self._tables):
+                    continue
                 old, new = first.get((owner, name)), now.get((owner, name), "")
                 variable = Variable(module, owner, name, value)
                 if type(new) is str and name[0] != "_":

@@ -4,7 +4,7 @@ import builtins
 import ctypes
 import functools
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -12,13 +12,15 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stencil._capture import code_names, fortran
+from stencil._capture.code_names import nested
 from stencil._capture.descriptions import ATOMS, ATTRIBUTE, Description, Step, namespace, value_of
 from stencil._capture.guards import Guards
 from stencil._capture.interrupts import WeakValues
+from stencil._capture.introspect import CACHED_FUNCTION
 from stencil._capture.origin import is_listed, is_users
 from stencil._capture.packages import fresh, messages, view
 from stencil._capture.packages.assigning import OWN, can_refill, changed_steps
-from stencil._capture.table import Path, Row, Table, child_at, differences
+from stencil._capture.table import Path, Row, Table, child_at, differences, without_collection
 from stencil._driver import listed_imports
 from stencil._shipping.packages import pairing
 from stencil._shipping.packages.pairing import Partners, Place
@@ -49,6 +51,7 @@ NOTHING_SET_UP = SetUp()
 class Survey:
     """Some packages and all that they refer to, at one moment."""
 
+    @without_collection()
     def __init__(
         self, packages: Collection[str], names: Collection[str], set_up: SetUp, is_after_call: bool
     ) -> None:
@@ -226,14 +229,28 @@ class Survey:
         """Each walk may find more packages, all of whose modules the next one then starts from."""
         self._described: dict[int, tuple[Any, Description]] = {}
         self._held: dict[int, dict[Any, Any]] = {}
+        self._may_import: list[CodeType] = []
         while True:
-            packages, names = {*self.packages}, {*self.builtins}
-            self.modules = _modules_of(packages)
+            self.modules, names = _modules_of(self.packages), {*self.builtins}
             self._described.pop(id(builtins), None)
             table = view.table_of(view.modules_named(dict(self.modules)), self._describe)
             self.builtins |= changed_builtins().keys() & self.words
-            if (packages, names) == (self.packages, self.builtins):
-                return table
+            if (self.modules, names) == (_modules_of(self.packages), self.builtins):
+                self._follow_imports()
+                if self.modules == _modules_of(self.packages):
+                    return table
+
+    def _follow_imports(self) -> None:
+        """Adds the packages that functions import as they run. A host refuses any that this misses.
+
+        Parsing is slow, so it is kept for the functions that name a package which is not yet here.
+        """
+        while self._may_import:
+            code = self._may_import.pop()
+            named = {it.partition(".")[0] for each in nested(code) for it in each.co_names}
+            if any(it in sys.modules for it in named - self.packages):
+                imports = code_names.names(code).imports
+                self.packages.update(it.partition(".")[0] for it, level, _ in imports if not level)
 
     def _is_entered(self, thing: Any) -> bool:
         """The user's objects are left to the pickler, unless a set-up function has made them."""
@@ -260,25 +277,33 @@ class Survey:
             if not is_listed(module):
                 self.words |= (words := _words(thing.__code__))
                 self._with_handles.update([module] if words & _HANDLES else ())
-                yield from _imported_by(thing.__code__, words)
+                loaded = [it for it in words - sys.stdlib_module_names if it in sys.modules]
+                if words & COMPUTED_IMPORTS:
+                    yield from loaded
+                elif loaded:
+                    self._may_import.append(thing.__code__)
 
     def _compare_with_import(self) -> None:
-        is_bare = len(self.modules) == 1
-        self._imported = rows = _ONLY_BUILTINS if is_bare else fresh.rows(self.modules, 0)
-        self._pair(rows, set())
-        if is_bare:
-            return
+        if len(self.modules) == 1:
+            return self._pair(_ONLY_BUILTINS, set())
+        self._imported = rows = fresh.rows(self.modules, 0)
         found, paths, places = differences(rows, self.table.rows), set[Path](), set[Place]()
+        is_paired = False
         for seed in range(1, _HASH_SEEDS if found else 1):
             other = fresh.rows(self.modules, seed)
             if not paths.issuperset(unlike := differences(rows, other)):
                 paths.update(unlike)
                 places |= pairing.unstable(rows, other)
                 self._is_unstable = messages.overlapping(it for it in paths if not _is_assigned(it))
+                is_paired = False
+            # Pairing is slow, so it is repeated only when that may end the search.
+            if seed == 1 or not (is_paired or self._has_doubtful_order()):
                 self._pair(rows, self._of_the_process(rows, places))
-            doubtful = {it[0] for it in self.differences if not self.is_unstable(it)}
-            if not any(map(self._is_reordered, doubtful)):
+                is_paired = True
+            if is_paired and not self._has_doubtful_order():
                 break
+        if not is_paired:
+            self._pair(rows, self._of_the_process(rows, places))
         self.fresh = messages.packed(messages.concealed(rows))
         self.excused = messages.packed(
             sorted({((ATTRIBUTE, "builtins"),), *found, *paths}, key=repr)
@@ -290,6 +315,8 @@ class Survey:
 
     def _of_the_process(self, rows: list[Row], unstable: set[Place]) -> set[Place]:
         """The private ones among those places, unless the script has assigned them."""
+        if not unstable:
+            return unstable
         public, assigned = view.public_rows(rows), set[Place]()
         for root, module in rows[0].children.items():
             for step, child in rows[int(module)].children.items():
@@ -299,11 +326,17 @@ class Survey:
             it for it in unstable - assigned if it[0] not in public or not view.is_public(it[1])
         }
 
+    def _has_doubtful_order(self) -> bool:
+        """Whether one more fresh import could show that a difference is not the script's doing."""
+        doubtful = {it[0] for it in self.differences if not self.is_unstable(it)}
+        return any(map(self._is_reordered, doubtful))
+
     def _is_reordered(self, number: int) -> bool:
         """Whether it may differ only as something does that was made from a set of strings."""
         ours = pairing.references(self.table, number).values()
         theirs = self.partners[id(self.table.things[number])].children.values()
-        return len(ours) == len(theirs) and set(ours) == set(theirs) and len(ours) > 1
+        is_cache = type(self.table.things[number]) is CACHED_FUNCTION
+        return len(ours) > 1 and not is_cache and Counter(ours) == Counter(theirs)
 
 
 _surveys: WeakValues[Any, Survey] = WeakValues()
@@ -377,11 +410,3 @@ def _words(code: CodeType) -> frozenset[str]:
     inner = (_words(it) for it in code.co_consts if type(it) is CodeType)
     strings = (it for it in code.co_consts if type(it) is str and " " not in it)
     return frozenset(code.co_names).union(strings, *inner)
-
-
-def _imported_by(code: CodeType, words: frozenset[str]) -> list[str]:
-    """The loaded modules that it imports as it runs. A host refuses any that this misses."""
-    loaded = [it for it in words if it in sys.modules and it not in sys.stdlib_module_names]
-    if not loaded or words & COMPUTED_IMPORTS:
-        return loaded
-    return [name for name, level, _ in code_names.names(code).imports if not level]
