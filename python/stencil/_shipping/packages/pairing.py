@@ -4,13 +4,13 @@ Any pairing gives right answers, since a host assigns whatever differs within a 
 copy of each object that has no partner. A good one leaves little to send.
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from types import ModuleType
 from typing import Any, NamedTuple
 
 from stencil._capture.descriptions import Step
-from stencil._capture.introspect import CODE
+from stencil._capture.introspect import CACHED_FUNCTION, CODE
 from stencil._capture.packages import view
 from stencil._capture.packages.assigning import OWN, can_assign, can_refill
 from stencil._capture.table import Path, Row, Table
@@ -158,6 +158,14 @@ def _differing(table: Table, number: int, partner: Partner) -> Iterator[Step]:
     if (now := references(table, number)) != partner.children:
         steps = now | partner.children
         yield from (it for it in steps if now.get(it, ...) != partner.children.get(it, ...))
+
+
+def is_reordered(table: Table, number: int, partner: Partner) -> bool:
+    """Whether an object differs only as one does that was made from a set of strings."""
+    if type(table.things[number]) is CACHED_FUNCTION or not any(_differing(table, number, partner)):
+        return False
+    ours = references(table, number).values()
+    return len(ours) > 1 and Counter(ours) == Counter(partner.children.values())
 
 
 def after_sending(

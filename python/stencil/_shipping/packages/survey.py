@@ -4,7 +4,7 @@ import builtins
 import ctypes
 import functools
 import sys
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Iterator
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -16,7 +16,6 @@ from stencil._capture.code_names import nested
 from stencil._capture.descriptions import ATOMS, ATTRIBUTE, Description, Step, namespace, value_of
 from stencil._capture.guards import Guards
 from stencil._capture.interrupts import WeakValues
-from stencil._capture.introspect import CACHED_FUNCTION
 from stencil._capture.origin import is_listed, is_users
 from stencil._capture.packages import fresh, messages, view
 from stencil._capture.packages.assigning import OWN, can_refill, changed_steps
@@ -310,8 +309,8 @@ class Survey:
         )
 
     def _pair(self, rows: list[Row], own: set[Place]) -> None:
-        partners = pairing.with_import(self.table, rows, own, self.set_up.partners)
-        self.partners, self.differences = pairing.compare(self.table, partners)
+        self._paired = pairing.with_import(self.table, rows, own, self.set_up.partners)
+        self.partners, self.differences = pairing.compare(self.table, self._paired)
 
     def _of_the_process(self, rows: list[Row], unstable: set[Place]) -> set[Place]:
         """The private ones among those places, unless the script has assigned them."""
@@ -328,15 +327,14 @@ class Survey:
 
     def _has_doubtful_order(self) -> bool:
         """Whether one more fresh import could show that a difference is not the script's doing."""
-        doubtful = {it[0] for it in self.differences if not self.is_unstable(it)}
-        return any(map(self._is_reordered, doubtful))
-
-    def _is_reordered(self, number: int) -> bool:
-        """Whether it may differ only as something does that was made from a set of strings."""
-        ours = pairing.references(self.table, number).values()
-        theirs = self.partners[id(self.table.things[number])].children.values()
-        is_cache = type(self.table.things[number]) is CACHED_FUNCTION
-        return len(ours) > 1 and not is_cache and Counter(ours) == Counter(theirs)
+        numbers, things = self.table.numbers, self.table.things
+        edited = {id(things[it[0]]) for it in self.differences if not self.is_unstable(it)}
+        lost = (self._paired.keys() - self.partners.keys()) & numbers.keys()
+        replaced = {it for it in lost if not self._is_unstable(self._paired[it].path)}
+        return any(
+            pairing.is_reordered(self.table, numbers[it], self._paired[it])
+            for it in edited | replaced
+        )
 
 
 _surveys: WeakValues[Any, Survey] = WeakValues()
