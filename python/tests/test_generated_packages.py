@@ -41,19 +41,25 @@ except stencil.Error as error:
 """
 
 
-def write_case(seed, with_remedy):
-    """Its part of the package, and its lines of the script."""
+def in_setup(*statements):
+    return [f"def configure(): {'; '.join(statements)}", "job.setup(configure)"]
+
+
+def write_case(seed, with_remedy, is_moved):
+    """Its part of the package, and its lines of the script. If it `is_moved`, set-up functions put
+    in the package what the script would hold itself."""
     graph, chance, owner = Graph(seed, own_pickling=True), random.Random(seed), "ocean.tools."
-    held, extra = f"held{seed}", f"{owner}extra{seed}"
-    lines = [f"{held} = [{graph.alias(owner)}]"]
+    held, extra = f"{owner * is_moved}held{seed}", f"{owner}extra{seed}"
+    holding = in_setup if is_moved else lambda it: [it]
+    lines = holding(f"{held} = [{graph.alias(owner)}]")
     kernels = graph.reading(owner, extra), graph.reading(owner, extra, held)
     for _ in range(4):
         changes = [graph.change(owner) for _ in range(chance.randint(0, 3))]
         if chance.random() < 0.03:
             changes.append(f"{extra}.append([(it for it in ()), {graph.alias(owner)}])")
         if (chance.random() < 0.1 or with_remedy) and changes:
-            changes = [f"def configure(): {'; '.join(changes)}", "job.setup(configure)"]
-        lines += changes + [f"{held}.append({graph.alias(owner)})"] * (chance.random() < 0.3)
+            changes = in_setup(*changes)
+        lines += changes + holding(f"{held}.append({graph.alias(owner)})") * (chance.random() < 0.3)
         lines += [f"compare(lambda: {it})" for it in chance.sample(kernels, chance.randint(1, 2))]
     texts = f"{graph.source}extra{seed} = []\n", "".join(f"        {it}\n" for it in lines)
     privacy = chance.choice(["", "_"])
@@ -63,15 +69,19 @@ def write_case(seed, with_remedy):
 def remedied(folder, seeds):
     """Gives the remedy to each case that is refused. Returns the laboratory, the lines of the
     script that then runs rightly, and the refused seeds."""
-    refused, ocean = set(), "import tools\nfrom tools import measure"
+    refused, moved, ocean = set(), set(), "import tools\nfrom tools import measure"
     while True:
-        cases = [write_case(seed, seed in refused) for seed in seeds]
+        cases = [write_case(seed, seed in refused, seed in moved) for seed in seeds]
         package, lines = map("".join, zip(*cases, strict=True))
         laboratory = Laboratory(folder, tools=PRELUDE + package, ocean=ocean)
         if not (printed := laboratory.run(SCRIPT.format(lines))[0]):
             return laboratory, lines.splitlines(keepends=True), refused
         # A refusal that names a class, and no variable, may be that of any case.
         named = {*map(int, re.findall(r"`tools\._?(?:g|extra)(\d+)", printed)[:1])} or {*seeds}
+        if named <= refused and not moved and "move it there" in printed:
+            # The package has dropped an object with its own pickling, which the script still holds.
+            moved = named
+            continue
         assert not named <= refused, f"the remedy was refused too: {printed}"
         refused |= named
 
