@@ -13,7 +13,7 @@ use std::sync::LazyLock;
 use libloading::os::unix::Library;
 use serde::{Deserialize, Serialize};
 use stencil_model::KernelError;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::float_modes::StartingModes;
 
@@ -162,10 +162,8 @@ fn sample(maths: &Library, name: &str, is_double: bool, is_binary: bool) -> Opti
             }
         }
     };
-    let mut hash = Xxh3::new();
-    let results = ARGUMENTS.iter().map(|&(x, y)| function(x, y));
-    results.filter(|result| !result.is_nan()).for_each(|result| hash.update(&result.to_le_bytes()));
-    Some(hash.digest())
+    let results = ARGUMENTS.iter().map(|&(x, y)| function(x, y)).filter(|result| !result.is_nan());
+    Some(xxh3_64(Vec::from_iter(results.map(f64::to_le_bytes)).as_flattened()))
 }
 
 /// One bit for each set of instructions that numerical libraries choose their code by.

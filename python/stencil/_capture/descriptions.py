@@ -21,7 +21,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from stencil._capture import caches
+from stencil._capture import caches, introspect
 from stencil._capture.introspect import ABSENT, CACHED_FUNCTION, cells, read, root, slots
 from stencil._capture.origin import is_listed
 
@@ -380,5 +380,4 @@ def _reader_of(kind: type) -> Callable[[Any], Description]:
     for base in kind.__mro__:
         if type(base).__hash__ is not None and (reader := _READERS.get(base)):
             return reader
-    pointers = len(slots(kind)) + (kind.__weakrefoffset__ > 0) + (kind.__dictoffset__ > 0)
-    return _nothing if kind.__basicsize__ == object.__basicsize__ + 8 * pointers else _compiled
+    return _nothing if kind is object or introspect.has_only_attributes(kind) else _compiled

@@ -17,11 +17,11 @@ from typing import Any
 import numpy as np
 
 from stencil import _native
+from stencil._capture.packages.fresh import THREAD_COUNTS
 from stencil._check import folder, trace
 from stencil._check.trace import Event, only
 from stencil._check.verdict import Difference, first_difference
 
-_THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
 _STACK_BYTES = 64 << 20
 """As much as a worker's threads have. Fortran puts whole arrays there."""
 _NAMES_MAX = 8
@@ -172,7 +172,7 @@ class Check:
             plan["outputs_max"] = 2 * len(self._serial.events)
         plan |= {"run": name, "token": self._token}
         command = [sys.executable, "-P", "-m", "stencil._check.driver", json.dumps(plan)]
-        variables = {"STENCIL_JOB": "check", **os.environ, **dict.fromkeys(_THREAD_COUNTS, "1")}
+        variables = {"STENCIL_JOB": "check", **os.environ, **dict.fromkeys(THREAD_COUNTS, "1")}
         # Hosts have the hash seed 0.
         variables |= {"PYTHONHASHSEED": "1", "STENCIL_REFERENCE": "1", "PWD": str(here)}
         shown: dict[str, Any] = {"stdout": sys.stderr} if self._is_json else {}

@@ -21,6 +21,7 @@ from stencil._capture import fortran, introspect, refusals
 from stencil._capture.datasets import is_read_on_demand
 from stencil._capture.guards import Guards, copy_of
 from stencil._capture.origin import SHIPPED, is_users_class
+from stencil._capture.packages.view import is_stream
 from stencil._capture.scratch import EVERY_VARIABLE
 from stencil._capture.withheld import Withheld
 from stencil.errors import BadInput
@@ -97,7 +98,7 @@ class Watch:
             self._watch_code(thing)
         self._scratch.update(introspect.parts(it.value for it in self._variables if it.is_scratch))
         for key, thing in {id(it): it for it in map(_whole, objects)}.items():
-            if key not in self._scratch:
+            if key not in self._scratch and not is_stream(thing):
                 self._watch_data(thing)
 
     def check(self) -> None:

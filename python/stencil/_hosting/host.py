@@ -5,6 +5,7 @@ import io
 import logging
 import mmap
 import os
+import re
 import signal
 import sys
 import traceback
@@ -18,7 +19,7 @@ import numpy as np
 
 from stencil import _native
 from stencil._capture.log_records import Sender
-from stencil._capture.origin import PACKAGE_FOLDER
+from stencil._capture.origin import PACKAGE_FOLDER, SHIPPED
 from stencil._capture.platform import UnlikeMachine
 from stencil._hosting import debugger, noting, open_files, trial
 from stencil._hosting.loading import Kernels, Loaded
@@ -178,9 +179,25 @@ def describe(error: BaseException, kernel: Loaded | None) -> str:
     text = "".join(traceback.format_exception(type(error), error, frames)).rstrip()
     if isinstance(error, ModuleNotFoundError):
         return f"{missing(error)}\n{text}" if kernel else missing(error)
+    if name := unsent_global(error):
+        text += (
+            f"\nIf `{name}` is a global variable, it was not sent, since only a string names it; "
+            f"add the line `_ = {name}` to that function."
+        )
     if "read-only" in str(error) or "readonly array" in str(error):
         text += "\nInputs are read-only; launch with write(field) to change one."
     return f"\n{text}" if frames else text
+
+
+def unsent_global(error: BaseException) -> str | None:
+    """A name that a library has looked for in vain, and found in a formula of the user's code."""
+    name = error.args[0] if type(error) is KeyError and error.args else None
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    if type(name) is not str or not name.isidentifier() or SHIPPED in frames[-1].f_globals:
+        return None
+    users = (it for it in frames if SHIPPED in it.f_globals and name not in it.f_globals)
+    formulas = (text for it in users for text in it.f_code.co_consts if type(text) is str)
+    return name if any(it != name and name in re.findall(r"\w+", it) for it in formulas) else None
 
 
 def map_arena(path: str) -> list[mmap.mmap]:

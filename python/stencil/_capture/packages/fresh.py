@@ -21,6 +21,9 @@ Modules = tuple[tuple[str, str | None], ...]
 THREAD_COUNTS = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
 """The environment variables that are 1 in every host."""
 
+_NO_SPINNING = {"OPENBLAS_THREAD_TIMEOUT": "4"}
+"""Otherwise each of OpenBLAS's threads spins for 30 ms or more as NumPy is imported."""
+
 _PROGRAM = f"""
 import pickle, sys
 sys.path[:], sys.argv[:], question = pickle.load(sys.stdin.buffer)
@@ -59,7 +62,7 @@ def _ask(modules: Modules, is_listed: bool, hash_seed: int) -> Any:
         done = subprocess.run(
             [sys.executable, "-P", "-c", _PROGRAM],
             input=pickle.dumps((sys.path, sys.argv, (modules, is_listed))),
-            env=os.environ | threads | {"PYTHONHASHSEED": str(hash_seed)},
+            env=_NO_SPINNING | os.environ | threads | {"PYTHONHASHSEED": str(hash_seed)},
             capture_output=True,
             check=False,
         )
