@@ -2,7 +2,7 @@
 
 The script and its set-up functions change them through random aliases, between launches for which
 it does not wait. After a refusal, the remedy must work. The script must also be right if its driver
-is killed at a random line, and is run again. `GENERATED_FIRST` and `GENERATED_COUNT` give the seeds.
+is killed at a random line, and is run again. `GENERATED_FIRST` and `GENERATED_COUNT` give seeds.
 """
 
 import os
