@@ -31,6 +31,14 @@ def test_a_package_may_be_given_both_standard_streams(tmp_path):
     Laboratory(tmp_path, ocean="streams = None").run(text)
 
 
+@pytest.mark.parametrize("at_import", ["", "colorama.init()", "out, err = sys.stdout, sys.stderr"])
+@pytest.mark.parametrize("in_script", ["pass", "ocean.colorama.init(autoreset=True)"])
+def test_a_package_may_keep_or_wrap_the_standard_streams(tmp_path, at_import, in_script):
+    pytest.importorskip("colorama")
+    text = script(in_script, "compare(lambda: print('sounding') or ocean.depth)")
+    Laboratory(tmp_path, ocean=f"import colorama, sys\ndepth = 5\n{at_import}").run(text)
+
+
 FORMULAS = """
 import sys
 def evaluate(formula): return 3 * sys._getframe(1).f_globals[formula.partition("*")[0]]

@@ -104,16 +104,12 @@ def shown(holder: Any, step: Step, children: dict[Step, Any]) -> list[Any]:
 
 
 def copies(values: Iterable[Any], own: Collection[int]) -> Table:
-    """The table by which `values` are compared with their copies in another process.
-
-    All standard streams count as one atom, since a host has one object for its output and errors.
-    """
+    """The table by which `values` are compared with their copies in another process."""
     table = Table({str(at): it for at, it in enumerate(values)}, view.copied_part(own))
-    streams = {at for at, thing in enumerate(table.things) if view.is_stream(thing)}
-    for at, (thing, row) in enumerate(zip(table.things, table.rows, strict=True)):
-        children = {step: b"stream" if it in streams else it for step, it in row.children.items()}
-        table.rows[at] = Row("", None, {}) if id(thing) in own else row._replace(children=children)
-    table.rows = concealed(table.rows)
+    table.rows = concealed(
+        Row("", None, {}) if id(thing) in own else row
+        for thing, row in zip(table.things, view.with_streams_alike(table).rows, strict=True)
+    )
     return table
 
 

@@ -142,10 +142,15 @@ def _as_key(key: Any, depth: int) -> str:
 
 def table_of(roots: Mapping[str, Any], describe: Describe = describe) -> Table:
     """The table of modules, or of other objects in packages."""
-    table = Table(roots, describe, has_identity)
-    for at, row in enumerate(table.rows):
-        if row.own is _STREAM:
-            table.rows[at] = row._replace(kind="")
+    return with_streams_alike(Table(roots, describe, has_identity))
+
+
+def with_streams_alike(table: Table) -> Table:
+    """Makes all standard streams one atom. A host has one object for its output and its errors."""
+    if streams := {at for at, thing in enumerate(table.things) if is_stream(thing)}:
+        for row in table.rows:
+            held = [step for step, child in row.children.items() if child in streams]
+            row.children.update(dict.fromkeys(held, _STREAM.encode()))
     return table
 
 
@@ -326,8 +331,11 @@ def is_stream(thing: Any) -> bool:
         return True
     if not issubclass(type(thing), io.TextIOBase):
         return False
-    is_tools = type(thing).__module__.partition(".")[0] in TOOLS
-    return is_tools or any(thing is it for it in (sys.__stdin__, sys.__stdout__, sys.__stderr__))
+    if thing is sys.__stdin__ or type(thing).__module__.partition(".")[0] in TOOLS:
+        return True
+    with contextlib.suppress(OSError, ValueError):
+        return thing.fileno() in (1, 2)
+    return False
 
 
 def _inside(thing: Any) -> Table:

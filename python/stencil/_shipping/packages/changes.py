@@ -285,6 +285,9 @@ class _Located(dict[int, tuple[Any, ...]]):
 
 
 def _how_found(thing: Any, partners: Partners) -> tuple[Any, ...]:
+    if view.is_stream(thing):
+        is_input = thing is sys.stdin or thing is sys.__stdin__
+        return restoring.installed, ("sys", "stdin" if is_input else "stdout")
     if id(thing) not in partners:
         return (_LOCKS[type(thing)], ()) if type(thing) in _LOCKS else ()
     has_a_name = isinstance(thing, ModuleType | np.ufunc) or fortran.is_fortran(thing)
