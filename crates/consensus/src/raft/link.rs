@@ -1,11 +1,14 @@
 //! A connection to one member, made when needed and dropped at any doubt.
 
 use std::io;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stencil_net::{Access, Connection, Service};
+use tokio::sync::oneshot;
 
 use crate::Address;
 use crate::raft::messages::Request;
@@ -16,6 +19,10 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// A member that has just shaken hands is alive, so its first reply, which may have to wait for a
 /// slow disk, gets longer. Votes and reports are always first replies.
 pub(crate) const DISK_TIMEOUT: Duration = Duration::from_secs(15);
+/// A dial takes three round trips. One that outlasts its call goes on, for this long in all.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// For how long the connection that it then makes is kept for another call.
+const LATE_CONNECTION_LIFE: Duration = Duration::from_secs(4);
 /// Large requests are given time to cross a link or a disk as slow as this.
 const SLOWEST_BYTES_PER_S: f64 = 2e6;
 const CHUNK_BYTES: usize = 1 << 20;
@@ -27,17 +34,20 @@ type Delay = (Address, [Duration; 2]);
 #[derive(Clone)]
 pub(crate) struct Dialer {
     access: Access,
+    /// The connections that were made too late for their calls, and when, oldest first.
+    late: Arc<Mutex<Vec<(Address, Instant, Connection)>>>,
     /// The addresses to which a test has cut the network.
     #[cfg(test)]
-    pub cut: std::sync::Arc<parking_lot::Mutex<Vec<Address>>>,
+    pub cut: Arc<Mutex<Vec<Address>>>,
     #[cfg(test)]
-    pub delays: std::sync::Arc<parking_lot::Mutex<Vec<Delay>>>,
+    pub delays: Arc<Mutex<Vec<Delay>>>,
 }
 
 impl Dialer {
     pub fn new(access: Access) -> Self {
         Self {
             access,
+            late: Default::default(),
             #[cfg(test)]
             cut: Default::default(),
             #[cfg(test)]
@@ -47,6 +57,47 @@ impl Dialer {
 
     pub fn link(&self, address: &str) -> Link {
         Link { dialer: self.clone(), address: address.into(), idle: None }
+    }
+
+    /// Gives up after [`TIMEOUT`], so that a dead member is noticed soon. A distant one is reached by
+    /// a later call, which takes the connection that this one began.
+    async fn connect(&self, address: &Address) -> io::Result<Connection> {
+        if let Some(connection) = self.take_late(address) {
+            return Ok(connection);
+        }
+        let (dialer, to, began) = (self.clone(), address.clone(), Instant::now());
+        let (sender, dialed) = oneshot::channel();
+        tokio::spawn(async move {
+            if let Err(Ok(connection)) = sender.send(within(DIAL_TIMEOUT, dialer.dial(&to)).await)
+                && began.elapsed() >= TIMEOUT
+            {
+                dialer.late.lock().push((to, Instant::now(), connection));
+            }
+        });
+        within(TIMEOUT, dialed)
+            .await
+            .or_else(|error| self.take_late(address).map(Ok).ok_or(error))?
+    }
+
+    async fn dial(&self, address: &Address) -> Result<Connection, stencil_net::Error> {
+        #[cfg(test)]
+        self.delay(address, |[there, back]| 3 * (there + back)).await;
+        stencil_net::connect(address, &self.access, Service::Raft).await
+    }
+
+    fn take_late(&self, address: &Address) -> Option<Connection> {
+        let mut late = self.late.lock();
+        late.retain(|(_, made, _)| made.elapsed() < LATE_CONNECTION_LIFE);
+        let newest = late.iter().rposition(|(to, ..)| to == address)?;
+        Some(late.remove(newest).2)
+    }
+
+    #[cfg(test)]
+    async fn delay(&self, address: &Address, share: fn([Duration; 2]) -> Duration) {
+        let found = self.delays.lock().iter().find(|it| it.0 == *address).cloned();
+        if let Some((_, delays)) = found {
+            tokio::time::sleep(share(delays)).await;
+        }
     }
 }
 
@@ -92,12 +143,7 @@ impl Link {
         within(TIMEOUT, self.uncut()).await?;
         let mut connection = match self.idle.take() {
             Some(connection) => connection,
-            None => {
-                #[cfg(test)]
-                within(TIMEOUT, self.delay(|[there, back]| 3 * (there + back))).await?;
-                let access = &self.dialer.access;
-                within(TIMEOUT, stencil_net::connect(&self.address, access, Service::Raft)).await?
-            }
+            None => self.dialer.connect(&self.address).await?,
         };
         #[cfg(test)]
         self.delay(|[there, _]| there).await?;
@@ -121,10 +167,7 @@ impl Link {
 
     #[cfg(test)]
     async fn delay(&mut self, share: fn([Duration; 2]) -> Duration) -> io::Result<()> {
-        let found = self.dialer.delays.lock().iter().find(|it| it.0 == self.address).cloned();
-        if let Some((_, delays)) = found {
-            tokio::time::sleep(share(delays)).await;
-        }
+        self.dialer.delay(&self.address, share).await;
         Ok(())
     }
 

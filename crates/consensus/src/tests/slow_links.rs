@@ -4,8 +4,9 @@ use std::time::{Duration, Instant};
 
 use super::cluster::{A_WHILE, Cluster};
 use super::witnesses::witnessed;
-use crate::Timing;
 use crate::raft::leadership_transfer::LeadershipTransfer;
+use crate::raft::messages::Request;
+use crate::{RunId, Timing};
 
 async fn slow_leader_is_replaced(cluster: Cluster, delays_ms: [u64; 2]) {
     let (x, slow) = (cluster.commit(1, 0).await, cluster.leader().await);
@@ -112,6 +113,17 @@ async fn members_that_are_all_far_apart_lead_and_elect() {
         is_served(&cluster).await;
     };
     tokio::join!(case(3, 100), case(3, 230), case(5, 160));
+}
+
+/// A dial takes three round trips, which is longer than any one call waits for it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_takes_seconds_to_dial_is_reached_by_a_later_call() {
+    let cluster = Cluster::running(3).await;
+    cluster.delay(0, 1, [600, 600]);
+    let (dialer, began) = (cluster.log(0).member.dialer.clone(), Instant::now());
+    while dialer.link(&cluster.address(1)).call::<RunId>(&Request::Run).await.is_err() {
+        assert!(began.elapsed() < Duration::from_secs(90), "it was never reached");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
