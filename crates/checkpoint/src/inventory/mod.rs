@@ -31,6 +31,8 @@ use crate::{COPIES, Copysets, Manifest};
 
 /// How long a machine that failed to store a pack is passed over.
 const SHUN_MS: u64 = 120_000;
+/// A machine earns a new grace once it has not disconnected for the length of so many.
+const STEADY_GRACES: u64 = 4;
 /// A disk that reads or writes more slowly than this is taken to have stopped.
 const DISK_BYTES_PER_MS_MIN: u64 = 5_000;
 
@@ -50,6 +52,8 @@ pub struct Inventory {
     machines: BTreeMap<MachineName, Machine>,
     /// When each machine last failed to store a pack.
     failed_at_ms: BTreeMap<MachineName, u64>,
+    /// For the machines that have lately disconnected: when their grace ends, and when they last did.
+    absences: BTreeMap<MachineName, (u64, u64)>,
     drained: BTreeSet<MachineName>,
     copies: Copies,
     spread: Spread,
@@ -125,11 +129,17 @@ impl Inventory {
     }
 
     /// Ends a node's session. Its copies stop counting at once, and are rebuilt after a grace.
+    ///
+    /// The grace runs from the first of a series of absences. A machine that keeps coming back, too
+    /// briefly to answer for its copies, would otherwise never be replaced.
     pub fn disconnect(&mut self, name: &MachineName, now_ms: u64) {
         self.now_ms = now_ms;
         let Some(machine) = self.machines.remove(name) else { return };
-        self.spread.suspect(machine.packs.iter().copied(), now_ms + self.grace_ms);
-        self.copies.set_away(name, machine.packs, now_ms + self.grace_ms);
+        self.absences.retain(|_, (_, last_ms)| now_ms < *last_ms + STEADY_GRACES * self.grace_ms);
+        let absence = self.absences.entry(name.clone()).or_insert((now_ms + self.grace_ms, 0));
+        absence.1 = now_ms;
+        self.spread.suspect(machine.packs.iter().copied(), absence.0);
+        self.copies.set_away(name, machine.packs, absence.0);
         self.repairs.retain(|_, repair| repair.target.as_ref() != Some(name));
     }
 

@@ -25,7 +25,6 @@ fn a_failure_undoes_no_more_than_the_cap_after_steps_slow_down() {
 
 /// The holder has no rank. It keeps returning, but too briefly to read its pages of the record again.
 #[test]
-#[ignore = "a known issue, which testing/known_issues runs"]
 fn a_capped_job_commits_within_the_bound_while_a_holders_link_to_the_leader_flaps() {
     for (rhythm_ms, delay_ms) in [([5000, 500], 100), ([4000, 1000], 100), ([3200, 100], 20)] {
         let slow = Setup { task_time: 50 * MS, cores_max: 1, sync_time: 20 * MS, ..setup(0, 4) };
