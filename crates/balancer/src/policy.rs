@@ -276,10 +276,13 @@ impl Balancer {
 }
 
 /// The time that is lost to a patch in which one rank would send or receive `bytes`, and whether the
-/// job should start again instead, which loses the time that it has run.
+/// job should start again instead, which loses the time that it takes to get as far again. That is more
+/// than it has run if its iterations have slowed, as they do on a slow network.
 fn stall(bytes: f64, span: &Span, now: &Situation) -> (f64, bool) {
     let transfer_ms = bytes / TRANSFER_BYTES_PER_MS + span.recent.iteration_ms() / 2.0;
     let is_quicker =
-        |age_ms: &f64| transfer_ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * age_ms);
-    now.age_ms.filter(is_quicker).map_or((transfer_ms, false), |age_ms| (age_ms, true))
+        |ms: &f64| transfer_ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * ms);
+    let replay_ms = now.iterations as f64 * span.recent.iteration_ms();
+    let restart_ms = now.age_ms.map(|age_ms| age_ms.max(replay_ms));
+    restart_ms.filter(is_quicker).map_or((transfer_ms, false), |restart_ms| (restart_ms, true))
 }

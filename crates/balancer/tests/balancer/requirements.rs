@@ -236,6 +236,17 @@ fn r2_a_large_job_that_has_just_begun_starts_again_and_sends_nothing() {
 }
 
 #[test]
+fn r2_a_young_job_does_not_start_again_once_its_iterations_have_become_slow() {
+    let mut run = start("ocean+large+fresh", 8);
+    (run.world.iterations, run.world.partition_bytes) = (40_000, 1 << 30);
+    run.is_balanced = false;
+    run.until(400);
+    run.world.slowness = Box::new(|_, _| 40.0);
+    run.is_balanced = true;
+    assert!(run.until(500).moves() > 0 && run.restarts == 0, "{:?}", run.patches);
+}
+
+#[test]
 fn r2_a_job_with_little_state_never_repeats_its_work() {
     let mut run = start("ocean+fresh", 8);
     assert!(run.until(200).moves() > 0 && run.restarts == 0, "{:?}", run.patches);
