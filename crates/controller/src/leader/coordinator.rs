@@ -44,7 +44,8 @@ impl JobCoordinator {
     pub fn needs(&self) -> JobNeeds {
         let lacks_workers = self.notices.get(Topic::Workers).is_some();
         let waiting_share = self.waiting_share();
-        JobNeeds { state_bytes: self.ranks.state_bytes(), lacks_workers, waiting_share }
+        let (state_bytes, unsaved_ms) = (self.ranks.state_bytes(), self.checkpoints.unsaved_ms());
+        JobNeeds { state_bytes, lacks_workers, unsaved_ms, waiting_share }
     }
 
     /// The share of its time that the busiest rank spends waiting. No reports come while a grant

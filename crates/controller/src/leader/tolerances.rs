@@ -15,6 +15,8 @@ pub(super) struct Tolerances {
     pub stutter_window_ms: u64,
     /// What a job may lose to an evicted machine between two commits, beside moving data: 12 s.
     pub eviction_stall_ms: u64,
+    /// What it must first lose to a machine that only a rollback could replace: 40 s.
+    pub exchange_stall_ms: u64,
     /// The shortest gap between a machine's messages that counts as lost time: 0.8 s.
     pub gap_min_ms: u64,
     /// The part of such a gap that may be ordinary delay: 0.4 s.
@@ -50,6 +52,7 @@ impl Tolerances {
             task_min_ms: 5 * failure,
             stutter_window_ms: 2 * failure,
             eviction_stall_ms: 4 * failure,
+            exchange_stall_ms: 40 * failure / 3,
             gap_min_ms: 4 * heartbeat,
             gap_allowance_ms: 2 * heartbeat,
             incident_memory_ms: 100 * failure,

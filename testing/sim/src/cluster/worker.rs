@@ -202,7 +202,7 @@ impl World {
     fn test_link(&mut self, pid: Pid, address: SocketAddr) {
         let Some(&peer) = self.network.listeners.get(&address) else { return };
         let (from, to) = (self.host_of(pid), self.host_of(peer));
-        let handshake = 6 * self.latency(from, to);
+        let handshake = 6 * (self.latency(from, to) + self.mesh_delay(from, to));
         self.later(pid, handshake, move |world| {
             if world.network.joins(from, to, true) && world.is_running(peer) {
                 world.perform_for_worker(pid, Action::Tell(FromWorker::LinkWorks { address }));

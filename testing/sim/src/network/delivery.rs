@@ -70,13 +70,17 @@ impl World {
         }
     }
 
+    /// What is added to the latency of a packet between workers on these hosts.
+    pub(crate) fn mesh_delay(&self, a: Host, b: Host) -> Micros {
+        [a, b].iter().filter_map(|it| self.network.mesh_delays.get(it)).sum()
+    }
+
     pub(super) fn transmit(&mut self, id: ConnectionId, side: usize, packet: Packet) {
         let [a, b] = &self.connection(id).ends;
         let (a, b) = (a.host, b.host);
         let (mut latency, now) = (self.latency(a, b), self.now);
         if self.connection(id).service == Service::Mesh {
-            latency +=
-                [a, b].iter().filter_map(|it| self.network.mesh_delays.get(it)).sum::<Micros>();
+            latency += self.mesh_delay(a, b);
         }
         let outgoing = &mut self.connection(id).ends[side].outgoing;
         let at = outgoing.back().map_or(0, |&(at, _)| at).max(now + latency);

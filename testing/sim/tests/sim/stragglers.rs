@@ -3,7 +3,7 @@
 use stencil_model::Statement;
 use stencil_programs::Call;
 use stencil_protocol::client::Request;
-use stencil_sim::{Micros, Mishap, START_AGAIN_SEEDS, ring_of_several_kernels};
+use stencil_sim::{Micros, Mishap, ring_of_several_kernels};
 
 use crate::*;
 
@@ -500,20 +500,43 @@ fn a_broken_link_and_then_an_end_that_hardly_runs_together_keep_the_bound() {
     replay_on_a_machine_that_stutters([2150 * MS, 200 * MS]);
 }
 
+/// Of two machines, one is out for a link that stays broken. The other, which is returned, has run the
+/// job for `alone`, and has then stuttered for `stutter`.
+fn stutter_beside_a_broken_link(before: Micros, alone: Micros, stutter: Micros) -> (World, Host) {
+    let (mut world, hosts) = unsaved(0, 4000);
+    world.run_for(before);
+    world.cut(&hosts[..1], &hosts[1..], true, FOR_EVER);
+    world.run_for(alone);
+    let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
+    world.stutter(busy, [2150 * MS, 200 * MS], stutter);
+    for _ in 0..300 {
+        world.run_for(SECOND);
+        assert!(!world.status().excluded.is_empty(), "both ends of a broken link are in use");
+    }
+    (world, busy)
+}
+
+/// The job has more to lose by a rollback than by the stutter, so nothing is to change.
 #[test]
 fn pauses_of_the_other_end_do_not_excuse_a_link_that_is_still_broken() {
-    let (mut world, hosts) = unsaved(0, 2000);
-    world.cut(&hosts[..1], &hosts[1..], true, FOR_EVER);
-    world.run_for(40 * SECOND);
-    let busy = *hosts.iter().find(|&&host| has_work(&mut world, host)).unwrap();
-    world.stutter(busy, [2150 * MS, 200 * MS], FOR_EVER);
-    world.run_for(300 * SECOND);
-    assert_eq!((rollbacks(&world), world.status().excluded.len()), (1, 1));
+    for before in [0, 400 * SECOND] {
+        let (mut world, _) = stutter_beside_a_broken_link(before, 400 * SECOND, FOR_EVER);
+        assert_eq!((rollbacks(&world), world.status().excluded.len()), (1, 1));
+    }
+}
+
+#[test]
+fn the_ends_of_a_broken_link_are_exchanged_once_a_stutter_has_cost_more_than_that() {
+    let (mut world, busy) = stutter_beside_a_broken_link(0, 40 * SECOND, FOR_EVER);
+    assert_eq!((rollbacks(&world), world.status().excluded.len()), (2, 1));
+    assert!(!has_work(&mut world, busy));
+
+    let (mut world, busy) = stutter_beside_a_broken_link(0, 40 * SECOND, 40 * SECOND);
+    assert_eq!((rollbacks(&world), has_work(&mut world, busy)), (1, true), "a short stutter");
 }
 
 /// An iteration takes 12 s of the job's only core. The sound machine is out for its link to that one.
 #[test]
-#[ignore = "a known issue, which testing/known_issues runs"]
 fn a_job_leaves_the_end_of_a_broken_link_that_stutters_for_the_other() {
     let mut world = World::new(Setup { task_time: 100 * MS, cores_max: 1, ..setup(0, 2) });
     world.run_for(2 * SECOND);
@@ -938,9 +961,8 @@ fn a_replay_commits_within_the_bound_though_every_network_is_slow() {
     assert!(problems.is_empty(), "{problems:?}");
 }
 
-/// The leader times only its own round trips, so it sees nothing.
+/// The leader's own round trips show nothing.
 #[test]
-#[ignore = "a known issue, which testing/known_issues runs"]
 fn a_replay_commits_within_the_bound_though_links_between_workers_are_slow() {
     let mut world = World::new(Setup { task_time: 200, cores_max: 1, ..setup(0, 5) });
     world.run_for(2 * SECOND);
@@ -1034,21 +1056,16 @@ fn a_machine_with_a_slow_network_costs_no_rollback_though_iterations_are_long() 
     assert!(rollback.is_none(), "{rollback:?}");
 }
 
-/// The simulator forces the new start, which a leader chooses only for larger partitions.
+/// A leader does not start such a job again, which the balancer's tests check.
 #[test]
-#[ignore = "a known issue, which testing/known_issues runs"]
-fn a_job_that_starts_again_on_a_slow_network_commits_within_the_bound() {
-    let problems = |seed| {
-        let mut world = World::new(Setup { task_time: 5 * MS, cores_max: 1, ..setup(seed, 1) });
-        world.run_for(2 * SECOND);
-        world.add_job(JobSpec { balance: true, ..spec(NAME) }, ring(4, 3000), false);
-        wait_for_task(&mut world, 500);
-        let hosts = [world.machine_hosts()[0], world.add_machine()];
-        hosts.into_iter().for_each(|host| world.slow_network(host, 157 * MS));
-        world.run_calmly(200 * SECOND);
-        world.conclude().problems
-    };
-    assert!(problems(0).is_empty(), "a plain patch fails too");
-    let problems = problems(START_AGAIN_SEEDS);
+fn a_job_that_takes_in_a_worker_on_a_slow_network_commits_within_the_bound() {
+    let mut world = World::new(Setup { task_time: 5 * MS, cores_max: 1, ..setup(0, 1) });
+    world.run_for(2 * SECOND);
+    world.add_job(JobSpec { balance: true, ..spec(NAME) }, ring(4, 3000), false);
+    wait_for_task(&mut world, 500);
+    let hosts = [world.machine_hosts()[0], world.add_machine()];
+    hosts.into_iter().for_each(|host| world.slow_network(host, 157 * MS));
+    world.run_calmly(200 * SECOND);
+    let problems = world.conclude().problems;
     assert!(problems.is_empty(), "{problems:?}");
 }

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use super::link_trips::LinkTrips;
 use super::round_trips::RoundTrips;
 use crate::leader::tolerances::Tolerances;
 
@@ -25,10 +26,13 @@ pub struct MachineRecord {
     gaps: Intervals,
     delays: Intervals,
     pub round_trips: RoundTrips,
-    /// Its least round trip of late, if that is far above a typical machine's.
+    pub link_trips: LinkTrips,
+    /// Its least round trip of late, to the leader or to its peers, if that is far above a typical machine's.
     pub distant_ms: Option<u64>,
     /// Whether this leader has quarantined it for its links.
     pub is_cut_off: bool,
+    /// Whether it has made way for the other end of its broken link, to which it can hand nothing over.
+    pub is_exchanged: bool,
     pub probations: Option<Probations>,
     /// Since when it has been healthy in its present quarantine.
     healthy_since_ms: Option<u64>,

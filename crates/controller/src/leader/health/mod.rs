@@ -9,9 +9,13 @@
 //! - `incidents`: quarantines that follow from rollbacks. `links` chooses the end of a broken link.
 //! - `quarantine`: the periodic review, which evicts machines that stutter and ends quarantines.
 //! - `round_trips`: the time that jobs lose to a machine's slow network, which counts as a stutter.
+//!   `link_trips` times the links between workers for it.
+//! - `exchange`: the eviction of the working end of a broken link, in favour of the other.
 //! - `stalls`: the eviction of one end of a link that keeps stalling.
 
+mod exchange;
 mod incidents;
+mod link_trips;
 mod links;
 mod machine;
 mod quarantine;
@@ -53,6 +57,8 @@ pub(super) struct Health {
     /// When the first machine last said that its link to the second keeps stalling, and for what
     /// share of the time.
     stalling_links: BTreeMap<(MachineName, MachineName), (u64, f64)>,
+    /// What each running job has lost to a stutter that goes on.
+    stutter_losses: BTreeMap<JobId, exchange::Loss>,
     /// The latest quarantine or readmission.
     proposal: Proposal,
     next_review_ms: u64,
@@ -64,6 +70,8 @@ pub(super) struct Health {
 pub struct JobNeeds {
     pub state_bytes: u64,
     pub lacks_workers: bool,
+    /// The time since the work began that a rollback would undo.
+    pub unsaved_ms: u64,
     /// The share of its time in which its workers have orders, and yet run no task.
     pub waiting_share: f64,
 }
@@ -102,6 +110,7 @@ impl Health {
         let kept_ms = self.tolerances.link_test_valid_ms + self.tolerances.stutter_window_ms;
         self.tested_links.retain(|_, at_ms| *at_ms + kept_ms > now_ms);
         self.tested_links.insert((from.clone(), to.clone()), now_ms);
+        self.record_of(from).link_trips.on_link_works(to, now_ms);
     }
 
     /// The longest time for which a machine has lately not run.

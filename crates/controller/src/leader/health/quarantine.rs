@@ -11,11 +11,11 @@ use crate::leader::recovery::could_go_on;
 use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
 
 /// A machine stutters if it loses this share of its time, beyond what a typical machine loses.
-const STUTTER_SHARE_MIN: f64 = 0.25;
+pub(super) const STUTTER_SHARE_MIN: f64 = 0.25;
 /// It is evicted only if that share also exceeds the cost of doing without it by this much.
 pub(super) const STUTTER_MARGIN: f64 = 0.15;
 /// A machine that loses less than this share is steady.
-const STEADY_SHARE_MAX: f64 = 0.1;
+pub(super) const STEADY_SHARE_MAX: f64 = 0.1;
 /// The most machines to which one quarantined machine's links are tested.
 const TESTED_PEERS_MAX: usize = 8;
 
@@ -38,14 +38,16 @@ impl Health {
         }
         self.next_review_ms = now.ms + self.tolerances.link_test_every_ms;
         self.review_round_trips(review, out);
+        self.count_stutter_losses(review);
         // An operator can end a quarantine too.
         for (machine, record) in &mut self.machines {
             if !state.is_quarantined(machine) {
-                record.is_cut_off = false;
+                (record.is_cut_off, record.is_exchanged) = (false, false);
                 record.observe_health(false, now.ms);
             }
         }
         let op = self.readmission(review, out).or_else(|| self.eviction(review));
+        let op = op.or_else(|| self.exchange(review));
         if let Some(op) = op.or_else(|| self.eviction_for_stalls(review)) {
             (self.proposal, self.next_review_ms) = (out.propose(op), now.ms);
         }
@@ -126,6 +128,9 @@ impl Health {
         let mut unsteady = self.excess_losses(1, review);
         unsteady.retain(|(_, lost)| *lost >= STEADY_SHARE_MAX);
         let mut proven = Vec::new();
+        let has_stand_in = state.excluded.keys().any(|it| {
+            state.is_quarantined(it) && !self.is_exchanged(it) && registry.usable_on(it).is_some()
+        });
         for (machine, exclusion) in &state.excluded {
             let Exclusion::Quarantined(quarantine) = exclusion else { continue };
             let is_steady = self.record_of(machine).distant_ms.is_none()
@@ -153,8 +158,10 @@ impl Health {
                     }
                 }
             };
+            // One that has just made way for another must not come back in its place.
+            let is_next = !self.is_exchanged(machine) || !has_stand_in;
             if let Some(reason) =
-                ended.or(is_needed.then_some("a job has too few workers without it"))
+                ended.or((is_needed && is_next).then_some("a job has too few workers without it"))
             {
                 return Some(self.readmit(machine, reason, now.ms));
             }
@@ -227,13 +234,27 @@ fn has_room_for_a_stutter(Review { state, registry, .. }: Review) -> bool {
 /// The share of its speed that a job would lose with a machine's cores, after replacements. It is
 /// all of it if the job would not fit in the memory that is left.
 pub(super) fn cost_of_losing(machine: &MachineName, job: &Job, review: Review) -> f64 {
+    cost_of_replacing(machine, None, job, review)
+}
+
+/// The same, if a machine that is quarantined would be `returning`.
+pub(super) fn cost_of_replacing(
+    machine: &MachineName,
+    returning: Option<&MachineName>,
+    job: &Job,
+    review: Review,
+) -> f64 {
     let Review { state, registry, needs, .. } = review;
     let stays = |worker: &&WorkerInfo| {
         worker.name.machine != *machine && !state.excluded.contains_key(&worker.name.machine)
     };
     let present = || job.allocation.staying().map(|(_, worker)| worker);
     let after = present().chain(registry.replacements(job, state)).filter(stays);
-    let after: Vec<_> = after.take(present().count()).collect();
+    let returning = returning.into_iter().flat_map(|name| {
+        let own = registry.all_usable().filter(move |it| it.name.machine == *name);
+        own.filter(|it| state.holder(&it.name).is_none())
+    });
+    let after: Vec<_> = after.chain(returning).take(present().count()).collect();
     let cores = |worker: &WorkerInfo| f64::from(worker.cores);
     let kept = after.iter().copied().map(cores).sum::<f64>() / present().map(cores).sum::<f64>();
     let memory: f64 = after.iter().map(|worker| worker.memory_bytes as f64).sum();

@@ -78,14 +78,14 @@ impl Health {
             !waiting.is_empty() || state.excluded.keys().any(|name| state.is_quarantined(name));
 
         let records = self.machines.values_mut();
-        let least: Vec<_> = records.map(|it| it.round_trips.review(window_ms, now.ms)).collect();
-        let mut known: Vec<_> = least.iter().flatten().copied().collect();
-        known.sort_unstable();
-        let typical_ms = known.get(known.len().saturating_sub(1) / 2).copied().unwrap_or(0);
-        // Long round trips vary more, and fewer of them fit in a window.
-        let margin_ms = DISTANT_MS.max(typical_ms / 2);
-        for ((machine, record), least_ms) in self.machines.iter_mut().zip(least) {
-            record.distant_ms = least_ms.filter(|&ms| ms >= typical_ms + margin_ms);
+        let from_leader =
+            far_above_typical(records.map(|it| it.round_trips.review(window_ms, now.ms)));
+        let records = self.machines.values_mut();
+        let from_peers =
+            far_above_typical(records.map(|it| it.link_trips.review(window_ms, now.ms)));
+        let distances = from_leader.into_iter().zip(from_peers).map(|(one, other)| one.or(other));
+        for ((machine, record), distant_ms) in self.machines.iter_mut().zip(distances) {
+            record.distant_ms = distant_ms;
             let is_held_up = |job: &Job| job.allocation.has_ranks_on(machine);
             if record.distant_ms.is_some()
                 && let Some(share) =
@@ -102,5 +102,32 @@ impl Health {
                 registry.tell_worker(out, worker, ToWorker::Ping);
             }
         }
+        if is_timing {
+            self.time_links(review, out);
+        }
     }
+
+    /// Has each machine test its link to one other. With two, a slow link would blame neither.
+    fn time_links(&mut self, Review { registry, now, .. }: Review, out: &mut Output) {
+        let workers = registry.worker_machines().filter_map(|it| registry.usable_on(it));
+        let workers = Vec::from_iter(workers);
+        let names = Vec::from_iter(workers.iter().map(|it| &it.name.machine));
+        for (own, worker) in workers.iter().enumerate().filter(|_| names.len() > 2) {
+            if let Some(peer) = self.record_of(names[own]).link_trips.begin(&names, own, now.ms) {
+                let test = ToWorker::TestLink { address: workers[peer].address };
+                registry.tell_worker(out, worker, test);
+            }
+        }
+    }
+}
+
+/// Keeps those of the machines' least round trips that are far above the median.
+fn far_above_typical(least: impl Iterator<Item = Option<u64>>) -> Vec<Option<u64>> {
+    let least = Vec::from_iter(least);
+    let mut known: Vec<_> = least.iter().flatten().copied().collect();
+    known.sort_unstable();
+    let typical_ms = known.get(known.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+    // Long round trips vary more, and fewer of them fit in a window.
+    let margin_ms = DISTANT_MS.max(typical_ms / 2);
+    least.into_iter().map(|it| it.filter(|&ms| ms >= typical_ms + margin_ms)).collect()
 }

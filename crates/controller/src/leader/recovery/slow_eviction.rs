@@ -74,7 +74,8 @@ impl SlowEviction {
         let is_urgent = is_replay && health.is_distant(machine);
         let weighed_ms = wait.unsaved_ms.min(if is_urgent { move_ms as u64 } else { u64::MAX });
         let rollback_ms = weighed_ms + ROLLBACK_OVERHEAD_MS;
-        let is_too_slow = wait.lost_ms >= rollback_ms as f64
+        let is_too_slow = health.is_exchanged(machine)
+            || wait.lost_ms >= rollback_ms as f64
             || wait.stalled_ms >= Tolerances::new(now.timeouts).eviction_stall_ms as f64 + move_ms;
         is_too_slow.then_some(machine)
     }

@@ -1,0 +1,91 @@
+//! Exchanges the two ends of a broken link, if the one that has the work begins to stutter
+//! (`journal/waits.md`).
+//!
+//! Nothing can be handed over across that link, so an exchange always costs a rollback. It is put off
+//! until the stutter has cost as much, or the job would otherwise miss the bound of promise 9.
+
+use std::mem::replace;
+
+use stencil_model::StatementId;
+use stencil_protocol::MachineName;
+
+use super::machine::STUTTER_WINDOWS;
+use super::quarantine::{STEADY_SHARE_MAX, STUTTER_MARGIN, STUTTER_SHARE_MIN, cost_of_replacing};
+use super::{Health, Review};
+use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
+
+/// The time that a job has lost to its machines' present stutter.
+#[derive(Default)]
+pub(super) struct Loss {
+    lost_ms: f64,
+    /// The latest committed statement, and the part of that time which was lost since.
+    committed: StatementId,
+    stalled_ms: f64,
+    reviewed_ms: u64,
+}
+
+impl Health {
+    /// Whether the machine has made way for another that it cannot reach.
+    pub fn is_exchanged(&self, machine: &MachineName) -> bool {
+        self.machines.get(machine).is_some_and(|it| it.is_exchanged)
+    }
+
+    /// Brings each job's [`Loss`] up to date.
+    pub(super) fn count_stutter_losses(&mut self, Review { state, now, .. }: Review) {
+        let mut earlier = std::mem::take(&mut self.stutter_losses);
+        for job in state.live.values().filter(|job| job.is_running()) {
+            let machines = job.allocation.staying().map(|(_, worker)| &worker.name.machine);
+            let share = machines.map(|it| self.stalled_share(it, now.ms)).fold(0.0, f64::max);
+            if share < STEADY_SHARE_MAX {
+                continue;
+            }
+            let first = Loss { reviewed_ms: now.ms, ..Loss::default() };
+            let mut loss = earlier.remove(&job.id).unwrap_or(first);
+            let lost_ms = share * (now.ms - replace(&mut loss.reviewed_ms, now.ms)) as f64;
+            let is_stalled =
+                replace(&mut loss.committed, job.committed.statement) == loss.committed;
+            loss.lost_ms += lost_ms;
+            loss.stalled_ms = if is_stalled { loss.stalled_ms + lost_ms } else { 0.0 };
+            self.stutter_losses.insert(job.id, loss);
+        }
+    }
+
+    /// Quarantines a machine that has stalled a job for too long, if its jobs would be faster on one
+    /// that is out only for its link to it. That one then passes its probation.
+    pub(super) fn exchange(&mut self, review: Review) -> Option<Op> {
+        let Review { state, registry, needs, now, .. } = review;
+        let is_overdue = |job: &&Job| {
+            let Some(loss) = self.stutter_losses.get(&job.id) else { return false };
+            let least_ms = self.tolerances.exchange_stall_ms as f64;
+            let undone_ms = needs(job.id).unsaved_ms as f64 - loss.lost_ms;
+            let is_replay = job.run.committed_mark.statement < job.committed.statement;
+            // No rollback keeps the bound for a replay, since all that it undid would add to the stall.
+            loss.lost_ms >= least_ms.max(undone_ms) || (loss.stalled_ms >= least_ms && !is_replay)
+        };
+        let overdue = Vec::from_iter(state.live.values().filter(is_overdue));
+        let is_in = |machine: &&MachineName| !state.excluded.contains_key(*machine);
+        let (busy, idle, lost) = state.excluded.iter().find_map(|(idle, exclusion)| {
+            let Exclusion::Quarantined(Quarantine { until, .. }) = exclusion else { return None };
+            let QuarantineEnd::Probation { peers, .. } = until else { return None };
+            let [busy] = Vec::from_iter(peers.iter().filter(is_in))[..] else { return None };
+            overdue.iter().find(|job| job.allocation.has_ranks_on(busy))?;
+            let lost =
+                self.machines.get(busy)?.lost_share(STUTTER_WINDOWS, now.ms, &self.tolerances);
+            let hosted = state.live.values().filter(|job| job.allocation.has_ranks_on(busy));
+            let cost = hosted.map(|job| cost_of_replacing(busy, Some(idle), job, review));
+            let is_repaid =
+                lost >= STUTTER_SHARE_MIN.max(cost.fold(0.0, f64::max) + STUTTER_MARGIN);
+            let is_sound = registry.usable_on(idle).is_some()
+                && self.lost_share(idle, now.ms) < STEADY_SHARE_MAX;
+            (is_repaid && is_sound && !self.link_works(busy, idle, now.ms))
+                .then_some((busy, idle, lost))
+        })?;
+        let reason = format!(
+            "it keeps stalling, for {:.0}% of the time, and its link to {idle} is broken",
+            lost * 100.0
+        );
+        let until = self.cut_off(busy, vec![idle.clone()], now.ms);
+        self.record_of(busy).is_exchanged = true;
+        Some(Op::Quarantine(busy.clone(), Quarantine { reason, until }))
+    }
+}
