@@ -346,7 +346,7 @@ So a case that a file says remains may have ended, and a script that it names in
 | edited setting | [A rerun with an edited formatter or weekday mixed two runs (narrowed)](new-edited-setting.md) |
 | unsent settings, lasting settings, setting made once, mixed builtin | [Some settings neither reached a kernel nor ended with a task (narrowed)](new-unsent-settings.md) |
 | harmful patch | [A patch that makes the moved tasks slower is never undone (open)](new-harmful-patch.md) |
-| flapping holder | [Capped jobs wait for checkpoints while a machine's link to the leader flaps (open)](new-flapping-holder.md) |
+| flapping holder | [Capped jobs wait for checkpoints while a machine's link to the leader flaps](new-flapping-holder.md) |
 | slow leader | [No controller led while the leader's network was slow](new-slow-leader.md) |
 | rest of slow leader | [No controller led while every quorum was slow (narrowed)](new-slow-quorums.md) |
 | package's dependency | [A package that a kernel's package imports was not compared](new-packages-dependency.md) |

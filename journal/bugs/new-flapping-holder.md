@@ -1,4 +1,4 @@
-# Capped jobs wait for checkpoints while a machine's link to the leader flaps (open)
+# Capped jobs wait for checkpoints while a machine's link to the leader flaps
 
 Reports: *flapping holder*, from [the nineteenth audit](../audits.md#the-nineteenth-audit).
 
@@ -14,3 +14,5 @@ Once m3 missed a reconnection, repairs began, and both jobs saved within 7 s. Th
 
 The simulator shows it, and bears out the cause. We tried seven rhythms, each with delays of 0, 20 and 100 ms. With pages of 1 MiB, none of the 21 stalled for over 4 s.
 With pages of 512 bytes, so that the flapping machine holds old ones, three stalled for 88 s, and three more for 31 to 53 s. The test runs those first three.
+
+**Later.** It has been fixed since: see [the waits](../waits.md).

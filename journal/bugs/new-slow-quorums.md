@@ -23,3 +23,5 @@ Followers also lose sight of the leader between heartbeats there. It was dropped
 Nine minutes of the audit's load, with 230 ms on every link between controllers while they were killed, paused and cut off, broke no promise (seed 31001, 60 faults). The longest stall was 33 s.
 With five controllers (seed 31003, 48 faults) one job missed the 60 s bound. An election took 18 s, and it then replayed 38 iterations at about one a second until the delay ended. Two of its machines shared a slow link, as in *rest of simulator seeds*.
 What remains is `log/controllers_are_far_apart.py` among the known issues, whose control is the first case with a failover.
+
+**Later.** The limit of 330 ms has been lifted since: see [the waits](../waits.md).

@@ -43,3 +43,5 @@ Having workers time their own links would tell a far leader from slow machines. 
 It then commits nothing new for 69 s, as it does on 907e83f. Not starting again on a slow network might avoid that. It was found too late to try.
 
 **Test.** `leader/new_start_on_a_slow_network`, `leader/only_available_machine_stutters`, `leader/most_machines_stutter`, `leader/every_network_is_slow` and `leader/links_between_workers_are_slow`, among the known issues. The three seeds are in `the_seeds_that_once_stalled_*`.
+
+**Later.** Slow links between workers, and the new start, have been mended since: see [the waits](../waits.md).

@@ -23,3 +23,5 @@ By that count the stall has fallen from 437 s to 77 s, so it still fails. It is 
 To pass, the job would have to roll back within 20 s of the first pause, and it takes 15 s or more to tell a stutter from a bad moment. That was not tried, since an eviction is promised to cost no rollback if the machine can hand over.
 
 **A regression of that fix, since mended.** At first a gap in a machine's network counted as a pause. In seed 110004179, where one of two machines was cut off for 1.5 s of every 1.9 s, the other then returned twice while the link still failed, and the job stalled for 81 s. Only pauses count now, and the seed is in `the_seeds_that_once_stalled_keep_every_promise`.
+
+**Later.** The ends are now exchanged: see [the waits](../waits.md).

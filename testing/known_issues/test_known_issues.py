@@ -64,6 +64,7 @@ def test_the_promise_holds(name, reason, tmp_path):
 def test_each_script_is_listed_and_each_bug_is_documented():
     scripts = {f"{it.parent.name}/{it.stem}" for it in HERE.glob("*/[a-z]*.py")}
     assert scripts == {name.split()[0] for name in CASES}
-    page = (HERE.parents[1] / "docs/known-issues.md").read_text()
+    docs = HERE.parents[1] / "docs"
+    page = (docs / "known-issues.md").read_text() + (docs / "promises.md").read_text()
     reports = {report for case in CASES.values() for report in case["reports"]}
     assert not {it for it in reports if not re.search(rf"\b{it}\b", page)}

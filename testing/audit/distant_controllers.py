@@ -1,6 +1,6 @@
 """Every link between controllers gets a lasting delay of 600 ms each way, and then the leader dies.
 
-With --control, the delay is 230 ms. It uses the audit's hosts, so it needs root, nftables and loop devices.
+Run it by hand. With --control, the delay is 230 ms. It needs root, nftables and loop devices.
 """
 
 import json
@@ -12,7 +12,6 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "audit"))
 from lab import Lab
 
 PRIVATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
