@@ -30,6 +30,15 @@ impl Health {
         self.machines.get(machine).is_some_and(|it| it.is_exchanged)
     }
 
+    /// Whether it has made way for a machine that has yet to return, and so must not return first.
+    pub(super) fn has_stand_in(&self, machine: &MachineName, review: Review) -> bool {
+        let Review { state, registry, .. } = review;
+        let could_return = |it: &MachineName| {
+            state.is_quarantined(it) && !self.is_exchanged(it) && registry.usable_on(it).is_some()
+        };
+        self.is_exchanged(machine) && state.excluded.keys().any(could_return)
+    }
+
     /// Brings each job's [`Loss`] up to date.
     pub(super) fn count_stutter_losses(&mut self, Review { state, now, .. }: Review) {
         let mut earlier = std::mem::take(&mut self.stutter_losses);

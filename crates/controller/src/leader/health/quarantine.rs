@@ -128,9 +128,6 @@ impl Health {
         let mut unsteady = self.excess_losses(1, review);
         unsteady.retain(|(_, lost)| *lost >= STEADY_SHARE_MAX);
         let mut proven = Vec::new();
-        let has_stand_in = state.excluded.keys().any(|it| {
-            state.is_quarantined(it) && !self.is_exchanged(it) && registry.usable_on(it).is_some()
-        });
         for (machine, exclusion) in &state.excluded {
             let Exclusion::Quarantined(quarantine) = exclusion else { continue };
             let is_steady = self.record_of(machine).distant_ms.is_none()
@@ -158,10 +155,9 @@ impl Health {
                     }
                 }
             };
-            // One that has just made way for another must not come back in its place.
-            let is_next = !self.is_exchanged(machine) || !has_stand_in;
+            let is_needed = is_needed && !self.has_stand_in(machine, review);
             if let Some(reason) =
-                ended.or((is_needed && is_next).then_some("a job has too few workers without it"))
+                ended.or(is_needed.then_some("a job has too few workers without it"))
             {
                 return Some(self.readmit(machine, reason, now.ms));
             }
