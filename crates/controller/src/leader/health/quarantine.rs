@@ -147,12 +147,8 @@ impl Health {
                     let must_wait = !peers.is_empty()
                         && (is_endless
                             || (is_too_soon && so_far_ms < self.tolerances.probation_in_replay_ms));
-                    match must_wait {
-                        true => (None, 0),
-                        false => {
-                            ((so_far_ms >= *healthy_ms).then_some("it is healthy again"), so_far_ms)
-                        }
-                    }
+                    let ended = (so_far_ms >= *healthy_ms).then_some("it is healthy again");
+                    if must_wait { (None, 0) } else { (ended, so_far_ms) }
                 }
             };
             let is_needed = is_needed && !self.has_stand_in(machine, review);
