@@ -82,6 +82,11 @@ keep_a_pending_checkpoint_through_a_rollback() {
     plant controller/src/state/parts/checkpoints.rs 'self.manifest.roll_back();' ''
 }
 
+ignore_zones() {
+    expected='would take every copy' first_seed=50000000
+    plant checkpoint/src/inventory/spread.rs '**it != FailureDomain::default()' 'it.zone.as_deref() == Some("")'
+}
+
 # plant FILE OLD NEW
 plant() {
     local file=$copy/crates/$1 text
@@ -125,7 +130,7 @@ catch() {
 [[ $# -gt 0 ]] || set -- no_stamp_check acknowledge_at_two_copies no_sync \
     resume_from_the_older_checkpoint \
     announce_a_replayed_iteration never_hold_back keep_a_pending_checkpoint_through_a_rollback \
-    keep_a_machine_whose_link_is_broken bear_with_a_stuck_task_for_long
+    keep_a_machine_whose_link_is_broken bear_with_a_stuck_task_for_long ignore_zones
 bugs=("$@") lanes=() code=0
 rm -rf "$built/planted"
 for ((lane = 0; lane < copies && lane < $#; lane++)); do

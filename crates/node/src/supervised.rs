@@ -15,6 +15,7 @@ use std::time::Duration;
 use rustix::process::{Signal, getpid, kill_process, set_parent_process_death_signal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use stencil_checkpoint::lift_throttles;
 use stencil_protocol::{Incarnation, WorkerName};
 use tokio::sync::watch;
 
@@ -85,10 +86,15 @@ fn obey(
     let answer = rustix::thread::gettid().as_raw_pid().to_be_bytes();
     loop {
         socket.get_mut().write_all(&answer)?;
-        match read(&mut socket)? {
-            Directive::Leader(address) => drop(leader.send_replace(Some(address))),
-            Directive::Hurry(ms) => stencil_checkpoint::lift_throttles(Duration::from_millis(ms)),
-            Directive::Ping => {}
+        // The node tells the time by a worker's answers, so a hurry gets none.
+        let directive = loop {
+            match read(&mut socket)? {
+                Directive::Hurry(ms) => lift_throttles(Duration::from_millis(ms)),
+                other => break other,
+            }
+        };
+        if let Directive::Leader(address) = directive {
+            leader.send_replace(Some(address));
         }
     }
 }

@@ -114,7 +114,9 @@ impl World {
             copies.extend(pages);
         }
         let is_whole = copies.values().all(|machines| machines.len() >= 3);
-        if is_whole || calm > REBUILD_MAX {
+        let exposure = self.exposure(&copies);
+        if (is_whole && exposure.is_none()) || calm > REBUILD_MAX {
+            exposure.into_iter().for_each(|what| self.complain(what));
             self.count("the disks are inspected after the faults");
             self.note(job, JobFact::Rebuilt(copies));
             self.hold(&job.name, false);

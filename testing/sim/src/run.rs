@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// One seed in this many has no faults, and only operators who shuffle the placement.
-const FAULT_FREE_EVERY: u64 = 8;
+pub(crate) const FAULT_FREE_EVERY: u64 = 8;
 
 /// One in this many has short tasks, so that the network and the log are what is slow; and one in
 /// that many has enough workers for a deep reduction tree.

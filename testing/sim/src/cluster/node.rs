@@ -174,7 +174,7 @@ impl World {
                 self.node(pid).drivers.insert(job, driver);
             }
             // Simulated transfers have no throttle.
-            Action::Hurry(_) => {}
+            Action::Hurry(_) => self.count("a node lifts its throttles"),
             Action::Stop => self.later(pid, 0, move |world| world.stop_node(pid)),
             Action::StopDriver(job) => {
                 self.node(pid).drivers.remove(&job).into_iter().for_each(|driver| self.end(driver));

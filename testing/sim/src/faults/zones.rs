@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
+use stencil_checker::Copies;
 use stencil_node::Node;
 use stencil_protocol::{CorrelatedLoss, FailureDomain};
 
+use crate::run::FAULT_FREE_EVERY;
 use crate::{Host, LONE_LOSS_SEEDS, MS, Micros, Role, SECOND, World};
 
 /// With these seeds, machines have zones and some are durable. Storms then also cut the power of a
@@ -22,6 +24,18 @@ impl World {
     /// The machines that this loss would take.
     pub fn taken_by(&self, loss: &CorrelatedLoss) -> Vec<Host> {
         self.machines.keys().copied().filter(|&it| loss.takes(&self.domain_of(it))).collect()
+    }
+
+    /// A pack that one loss would take whole, although that loss would spare some machine. Only seeds
+    /// without faults are judged, since a disk that has failed gets no copies for minutes.
+    pub(crate) fn exposure(&self, copies: &Copies) -> Option<String> {
+        let risks = self.machines.keys().flat_map(|&host| self.domain_of(host).risks());
+        risks.filter(|_| self.setup.seed.is_multiple_of(FAULT_FREE_EVERY)).find_map(|loss| {
+            let taken = Vec::from_iter(self.taken_by(&loss).into_iter().map(Host::machine_name));
+            let (pack, _) = copies.iter().find(|it| it.1.iter().all(|it| taken.contains(it)))?;
+            let is_avoidable = taken.len() < self.machines.len();
+            is_avoidable.then(|| format!("the loss of {loss} would take every copy of {pack}"))
+        })
     }
 
     /// Sends a machine's node SIGTERM.

@@ -38,7 +38,9 @@ fn a_job_goes_on_after_losing_a_zone_or_every_preemptible_machine_for_good() {
         assert_spread(&world);
         world.run_for(seed * 70 * MS);
         world.taken_by(&loss).into_iter().for_each(|host| world.scrap(host));
-        assert!(conclude(world).contains_key("a rollback to a checkpoint"));
+        let counts = conclude(world);
+        assert!(counts.contains_key("a rollback to a checkpoint"));
+        assert!(!counts.contains_key("a node lifts its throttles"));
     }
 }
 
@@ -56,7 +58,9 @@ fn machines_that_get_notice_leave_with_no_rollback_and_take_nothing_with_them() 
         assert_eq!(world.status().jobs[0].state, JobState::Running);
         assert!(world.holders(JOB).values().all(|holders| holders.len() >= 3));
         assert_spread(&world);
-        assert!(!conclude(world).contains_key("a rollback to a checkpoint"));
+        let counts = conclude(world);
+        assert!(!counts.contains_key("a rollback to a checkpoint"));
+        assert!(counts.contains_key("a node lifts its throttles"));
     }
 }
 
