@@ -60,8 +60,9 @@ Two cases have no rule:
 ## Generated cases
 
 `test_generated_packages.py` now also runs each script on a cluster, kills its driver after a random launch, and runs it again.
-327 scripts of four cases, with seeds from 1480 to 4999, took about 2,300 s of CPU before the run was stopped for time. That brings the
-test to 2,788 cases, short of the aim of 5,000, which would take about 3,900 s more. The last two changes, to hash seeds and to streams, came after that run.
+327 scripts of four cases, with seeds from 1480 to 4999, took about 2,300 s of CPU before the run was stopped for time. The last changes, to hash seeds and to
+streams, came after that run. Seeds 5000 to 5399 then passed on the final code, in 711 s. That brings the test to 3,188 cases, of which
+1,700 had a killed driver. The aim of 5,000 would take about 3,200 s more.
 
 No answer was wrong. The scripts from seeds 2080 and 2600 failed because the test gave the wrong remedy. A set-up function had removed an
 object with its own pickling from the package, and the script still held it. The refusal says to move it to the package, so the test
