@@ -57,3 +57,9 @@ in compiled code or in the standard library's own objects. The comparison of mac
 
 Commit 2c8e4fa exported 73 forms of state, and the new code resumed each. It gave plain Python's answer for 57. For the other 16 the export lacks
 the facts, and 2c8e4fa itself gives the same wrong answer, or also fails. None was refused.
+
+## The order of settings and variables
+
+A host took a kernel's settings before it undid the last kernel's changes to the variables of listed libraries. Tables of options never travel as
+variables, so 240 launches that switched the options of xarray, pandas, Dask and `warnings` were right. But a setter that the script had replaced for one
+kernel swallowed the next kernel's setting, silently. The variables are now undone first.

@@ -47,3 +47,15 @@ killed, two that are altered, and one that finishes.
 | No guard on lists, sets and dictionaries | By 18 of the 80 halves of the 40 default cases |
 | No numbers or arrays in a fingerprint | At seed 5, by an altered driver |
 | No guard on a closure's cell | Only at seed 190, so not by default. Another change before the same launch hides it |
+
+## Hashes of strings
+
+Under plain `python`, driver and hosts hash strings differently. A kept hash was looked for only in an attribute that equalled the object's hash, and
+only where Stencil copied the attributes itself. An object's own `__getstate__` went round that. Now the check reads all that a pickle really holds, for
+kernels and for restart points, and refuses two things:
+
+- A large integer that is the hash of any text in the pickle, or of any object there that holds text.
+- An attribute that changes its object's hash, although `==` ignores it. Equal objects have equal hashes, so it was computed from the others.
+
+Giving hosts the driver's key would need no refusal. It was not built, since each rerun has another key, and would then ship other data.
+Other arithmetic on a hash, such as a bucket's number in a list, is a result of chance in plain Python too.

@@ -36,6 +36,23 @@ They were measured before the rule for keys was added. Points are spaced to take
 
 ## What remains
 
-Pickle still hashes a key in a cycle before that has its attributes. If that raises an error, or the collection is a `frozenset`, the next
-driver fails. Saving such collections empty would mend the first, but would show them empty to the user's `__setstate__`.
 A class that pickles itself is trusted to do so exactly.
+
+## A point that cannot be loaded
+
+Pickle hashes a key in a cycle before that has its attributes. If that raised an error, or the collection was a `frozenset`, only the next
+driver failed, and the job's work was lost. So it was with a class whose `__new__` needs an argument.
+
+| Option | Verdict |
+|---|---|
+| Save such collections empty | Not built. The user's `__setstate__` would see them empty, and it mends neither a `frozenset` nor a constructor |
+| Refuse every key that reaches its collection | Not built. It refuses cycles that load rightly today, and misses the other causes |
+| Load each point in a forked process | Chosen. It tries what a new driver does, and the driver's own objects stay as they are |
+
+The child first gives declared objects their first attributes, as a new driver has them. It has no open files, and ends without a verdict if the
+user's code would write a file or start a program. It does not restore declared arrays, nor rewind containers that hold other objects, so a
+failure that depends on those is still found only by the next driver. States of plain data, arrays and plain objects do not fork.
+
+The generated test found a silent fault at seed 0. A dictionary was rebuilt only if it failed to find one of its keys, but it finds a key by its
+address whenever the stale hash picks the same slot. Such dictionaries are now always rebuilt. Subclasses of `dict` and `set` were not mended at all,
+and from Python 3.14 a tuple keeps its stale hash too.

@@ -59,6 +59,14 @@ So the value decides. One with a run of 12 letters and digits that is no lower-c
 credential. A task that starts a program, or lists `os.environ`, needs a machine with all the others. Both kinds stay concealed, and the log
 learns only which kind each is. The price is that a short unrelated password, which the nodes lack, refuses programs until the script pops it.
 
+### A credential that is really read
+
+That left a credential silent even where a command spelled its name. A host now compares its own secrets with the job's digests when it takes the
+variables, and names those that differ to the preloaded library. The library reports one that `getenv` is asked for, or that is a word of a program's
+arguments or of its script, at any depth of programs. The machine is then left out, as for any secret. Watching `getenv` and searching for the name were
+each rejected above for what they miss, but a miss is no worse than not looking, and together they see C, Fortran, shells and Python scripts.
+An unrelated token still stops nothing. What remains is a program that copies the environment, and computes the name or has it in a further file.
+
 ### No rule ends it
 
 Suppose that no secret can be recovered from the cluster's disks, and that an unrelated token never stops a job. The first driver inherits
@@ -69,3 +77,4 @@ Take two programs that copy their environment as they start, as a shell does. On
 same calls, so nothing that watches calls can tell them apart. The first must run, so the second runs too, and without `v` its answer is wrong.
 Running each with several made-up values would expose that one, but not a third, which prints 1 only if the hash of `T` is that of `v`. Only tracing
 the flow of data inside a program could. Under these two conditions, a program that computes with an inherited credential can be silently wrong.
+Dropping the second condition would end it: require every secret for any program. Then each login with a token that the nodes lack is refused.

@@ -41,3 +41,16 @@ Processor time in the driver, with 172 importable packages, on a machine with tw
 Each row is one run, so the first column's gain may be noise. In a profile, half of the first index went to reading the installers' lists of
 files. Versions alone would be cheaper, but would take two builds of one release for the same. Indexing only the packages that a kernel is known
 to use would bring the guess back.
+
+## An attempt to break it
+
+A model that had written none of this code ran ten kernels beside a machine that imitates an older processor: matrix products, FFTs, sorts, random
+draws, SciPy, and single, long and complex numbers. All gave the driver's bits.
+
+| The other machine has | Outcome | Now |
+|---|---|---|
+| Another `expl` or `cexp` | Silently wrong, since only functions of real floats and doubles were sampled | NumPy's functions of long doubles and complex numbers are sampled too |
+| `PYTHONOPTIMIZE=1`, and the kernel's package asserts | Refused, though the message blames the package | The same |
+| Another `/etc/localtime` | Found by reading: nothing compared or sent it | Python hosts get the first driver's zone in `TZ`. To leave such machines out would fail every job whose login node keeps local time |
+
+A native kernel that calls `localtime` still has its machine's zone, unless the script sets `TZ`.

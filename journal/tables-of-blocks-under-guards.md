@@ -37,8 +37,9 @@ Thirty-two kinds of state were advanced in a loop of each form, and compared wit
 arrays, pandas, xarray and SciPy, queues, files, generators of chance, and iterators. Twenty-six were refused. Six
 were silently wrong, all compiled iterators that cannot be pickled. Only those of `itertools` had their own memory
 compared. Now all such iterators do, which refuses `array.flat`, `np.ndenumerate`, a memory view's iterator and
-`struct.iter_unpack`. `np.nditer` and `re.finditer` keep their place in other memory, which is state in compiled
-code, and so beyond the contract's boundary.
+`struct.iter_unpack`. `np.nditer` and `re.finditer` keep their place in other memory, and so do `itertools.product`
+and a pipe. To assume that an iterator shows its position was the mistake. Own memory is now trusted only for the types in
+`_lints/positions.py`, and a block that reaches any other that cannot be pickled is refused.
 
 ## A branch still may not fill a cache
 

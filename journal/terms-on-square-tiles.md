@@ -31,3 +31,10 @@ At first the runs of `--check` all made trials. But nothing observes the files o
 in the serial one a trial disturbs the scratch that the run exists to show. Only the lasting run makes them now.
 
 Flipped and rolled terms keep their shape, and no trial can tell them from what was meant.
+
+## An attempt to break it
+
+A model that had written none of this code tried 17 ways to rearrange terms on nine tilings, and every order of three axes on eight more, with
+cubic tiles and as many levels as rows. Whatever changed the shape on some tile was right or refused. Three ways were wrong: `h.T.reshape(h.shape)`,
+`h.ravel("F").reshape(h.shape)`, and a transpose made only if the tile is square. Each keeps the tile's shape on every tile, as a flip does. Such a kernel
+returns the same array as one that means to give each cell the value of another, and that one must be accepted, so no rule can refuse it.

@@ -4,6 +4,7 @@ import functools
 import itertools
 import os
 import random
+import re
 import struct
 from types import SimpleNamespace
 
@@ -122,3 +123,44 @@ def test_a_loop_may_not_advance_a_compiled_iterator(make):
         for loop in job.repeat(9):
             total += float(np.ravel(np.array(next(items), object))[-1])
             loop.until(total >= 0)
+
+
+def piped():
+    reading, writing = os.pipe()
+    os.write(writing, b"line\n" * 9)
+    os.close(writing)
+    return open(reading, "rb")
+
+
+@pytest.mark.parametrize("form", ["with", "for", "when"])
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: re.finditer("a", "a" * 9),
+        lambda: (it.start() for it in re.finditer("a", "a" * 9)),
+        lambda: np.nditer(np.zeros(9)),
+        lambda: itertools.product([1] * 9),
+        piped,
+    ],
+)
+def test_nor_reach_one_whose_position_is_hidden(make, form):
+    def total_of(take):
+        with stencil.Job(reference=True) as job:
+            total = job.variable(0)
+            if form == "for":
+                for loop in job.repeat(9):
+                    total += take() is not None
+                    loop.until(total >= 1)
+            else:
+                with job.when(total == 0) if form == "when" else job.repeat(9) as block:
+                    total += take() is not None
+                    if form == "with":
+                        block.until(total >= 1)
+            return int(total)
+
+    items = make()
+    with pytest.raises(stencil.BadInput, match=r"items`, an iterator.*before the block"):
+        total_of(lambda: next(items))
+    first = repr(next(items))
+    getattr(items, "close", int)()
+    assert total_of(lambda: first) == 1

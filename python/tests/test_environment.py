@@ -266,3 +266,48 @@ def test_a_driver_hashes_strings_as_its_hosts_do(tmp_path):
     )
     in_host, in_driver = run("run", script, "--reference")[0].split()
     assert in_host == in_driver
+
+
+READS_A_CREDENTIAL = """
+import os, subprocess, sys, stencil
+
+KERNELS = {
+    "command": lambda: len(os.popen("printenv HASH_KEY").read()),
+    "script": lambda: len(subprocess.check_output([sys.executable, "reader.py"])),
+    "nested script": lambda: len(os.popen("sh -c ./reader.sh").read()),
+    "compiled": lambda: len(subprocess.check_output(["./reader", "YEK_HSAH"])),
+}
+with stencil.Job(workers=1) as job:
+    job.graph(1)
+    assert float(job.launch(KERNELS[sys.argv[1]], reduce="max")) == KERNELS[sys.argv[1]]() > 32
+"""
+READER = """#include <stdio.h>
+#include <stdlib.h>
+int main(int count, char **words) {
+  char name[9] = "";
+  for (int i = 0; i < 8; i++) name[i] = words[1][7 - i];
+  puts(getenv(name) ? getenv(name) : "");
+}
+"""
+
+
+def test_a_credential_that_a_program_reads_is_needed_too(tmp_path, monkeypatch):
+    def drive(way, code):
+        words = "run", "model.py", "--name", f"{way[:5]}-{code}", "--", way
+        return cluster.run(*words, cwd=tmp_path, env=os.environ | UNRELATED | key, code=code)[1]
+
+    (tmp_path / "model.py").write_text(READS_A_CREDENTIAL)
+    (tmp_path / "reader.py").write_text("import os\nprint(os.getenv('HASH_KEY'))")
+    (tmp_path / "reader.sh").write_text('#!/bin/sh\necho "${HASH_KEY}"')
+    (tmp_path / "reader.sh").chmod(0o700)
+    (tmp_path / "reader.c").write_text(READER)
+    subprocess.run(["cc", "reader.c", "-o", "reader"], cwd=tmp_path, check=True)
+    ways, key = ("command", "script", "nested script", "compiled"), {"HASH_KEY": "5f3a" * 8}
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        for way in ways:
+            assert re.search("`HASH_KEY`.*start the nodes with it", drive(way, 1))
+        monkeypatch.setenv("HASH_KEY", key["HASH_KEY"])
+        cluster.run("up", "--machines", 2, "--cores", 1)
+        for way in ways:
+            drive(way, 0)
+    assert not is_in(cluster.folder, key["HASH_KEY"].encode())

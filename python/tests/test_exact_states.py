@@ -1,7 +1,13 @@
 """What pickle would change in a `State` comes back as it was, or is refused with a remedy."""
 
+import os
+import subprocess
+import sys
+from pathlib import Path
+
 import pytest
 from state_scripts import Runner
+from support import Cluster
 from test_sharing import STEPS, STOP, runner, script  # noqa: F401
 
 import stencil
@@ -10,8 +16,16 @@ NODES = """class Node:
     number = 0
     def __hash__(self): return self.number
     def __eq__(self, other): return self.number == other.number
-def linked(kind):
-    nodes = Node(), Node()
+class Bare:
+    __hash__, __eq__ = Node.__hash__, Node.__eq__
+class Listed:
+    def __init__(self): self.numbers = [1]
+    def __hash__(self): return self.numbers[0]
+class Near(set): pass
+class Sized:
+    def __new__(cls, size): return super().__new__(cls)
+def linked(kind, node=Node):
+    nodes = node(), node()
     nodes[0].number, nodes[1].number = 1, 2
     for node in nodes:
         node.near = kind(nodes)
@@ -84,13 +98,19 @@ FORMS = {
     "dictionary of its own": ("0", "iter({'a': 7}.values())", "pass", "held.__next__()"),
     **{
         f"cycle through {kind}": ("0", f"linked({kind})", "pass", "held in state.held.near and 7")
-        for kind in ("set", "dict.fromkeys", "collections.Counter")
+        for kind in ("set", "dict.fromkeys", "collections.Counter", "Near")
     },
     "declared key": (
         "state.node = Node()",
         "0; data.number = 5; state.held = {(data, 1): 7}",
         "pass",
         "held.get((data, 1), 0)",
+    ),
+    "key in its old slot": (
+        "state.node = Node()",
+        "0; data.number = 8; state.held = {data: 7}; state.equal = copy.copy(data)",
+        "pass",
+        "held.get(state.equal, 0)",
     ),
     "declared member": (
         "state.seen = set(); state.node = Node()",
@@ -108,6 +128,33 @@ DETACHED = {
     "set": ("state.seen = {7}", "iter(data)"),
     "ordered": ("state.rates = collections.OrderedDict(a=7)", "iter(data.values())"),
     "deque": ("state.queue = collections.deque([7])", "iter(data)"),
+}
+# The script's data, what pickle would save but not load, and its remedy.
+UNLOADABLE = {
+    **{
+        f"cycle through {kind}": (
+            "0",
+            f"linked({kind}, Bare)",
+            f"linked(lambda nodes: {kind}(it.number for it in nodes), Bare)",
+        )
+        for kind in ("set", "dict.fromkeys", "frozenset", "Near")
+    },
+    "frozen cycle": ("0", "linked(frozenset)", "linked(set)"),
+    **{
+        name: (data, f"0; {change}; state.held = {held}", f"0; {change}; state.held = {mended}")
+        for name, data, change, held, mended in [
+            ("frozen", "state.it = Node()", "data.number = 5", "frozenset([data])", "{data}"),
+            ("late attribute", "state.it = Bare()", "data.number = 5", "{data}", "{data.number}"),
+            (
+                "frozen by a list",
+                "state.it = Listed(); state.numbers = data.numbers",
+                "data.numbers[0] = 5",
+                "frozenset([data])",
+                "{data}",
+            ),
+        ]
+    },
+    "constructor": ("0", "Sized(3)", "3"),
 }
 
 
@@ -127,8 +174,59 @@ def test_an_iterator_that_would_be_detached_must_be_copied(runner: Runner, form:
     assert runner.drive(text, STEPS) == (7, -1)
 
 
-def test_a_frozen_set_that_cannot_be_hashed_again_is_an_error(runner: Runner) -> None:  # noqa: F811
-    text = NODES + script("0", "linked(frozenset)", "pass", "held in state.held.near")
-    runner.drive(text, STOP, stops=True)
-    with pytest.raises(stencil.BadInput, match="with a set in its place"):
-        runner.drive(text, STEPS)
+@pytest.mark.parametrize("form", UNLOADABLE)
+def test_a_point_that_could_not_be_loaded_is_refused_as_it_is_saved(
+    runner: Runner,  # noqa: F811
+    form: str,
+) -> None:
+    data, held, mended = UNLOADABLE[form]
+    rest = "pass", "held.__sizeof__() and 7"
+    with pytest.raises(stencil.BadInput, match="could be saved, but not loaded"):
+        runner.drive(NODES + script(data, held, *rest).replace("=None", "=-1"), STEPS)
+    runner.drive(text := NODES + script(data, mended, *rest), STOP, stops=True)
+    assert runner.drive(text, STEPS) == (7, -1)
+
+
+def test_trying_a_point_leaves_no_trace(runner: Runner, tmp_path: Path) -> None:  # noqa: F811
+    noisy = f"""class Noisy:
+    loads = 0
+    def __getstate__(self): return 1
+    def __setstate__(self, _):
+        Noisy.loads += 1
+        open({str(tmp_path / "loaded")!r}, "w")
+"""
+    text = noisy + script("0", "Noisy()", "pass", "held.loads + 7")
+    assert runner.drive(text, STEPS) == (7, STEPS)
+    assert not (tmp_path / "loaded").exists()
+
+
+KEPT_HASH = """import os, sys, stencil
+class Unit:
+    def __init__(self, name): self.name, self._hash = name, hash(name)
+    def __eq__(self, other): return self.name == other.name
+    def __hash__(self): return self._hash
+with stencil.Job("kept hash", cluster=sys.argv[1], workers=1) as job:
+    job.graph(1)
+    state = stencil.State(by={})
+    for step in job.steps(4, state):
+        state.by[Unit("metre")] = state.by.get(Unit("metre"), 0) + 1
+        job.wait()
+        if str(step) == sys.argv[2]:
+            os._exit(9)
+    print(*state.by.values())
+"""
+
+
+def test_a_state_that_keeps_a_hash_needs_one_hash_key(cluster: Cluster, tmp_path: Path) -> None:
+    def drive(seed: int, last: int = -1) -> str:
+        words = sys.executable, script, cluster.folder, str(last)
+        variables = os.environ | {"PYTHONHASHSEED": str(seed)}
+        done = subprocess.run(words, env=variables, capture_output=True, text=True)
+        return done.stderr if done.returncode == 1 else done.stdout
+
+    always = "import stencil.state\nstencil.state._Pacer.is_due = lambda *_: True\nwith "
+    (script := tmp_path / "model.py").write_text(KEPT_HASH.replace("with ", always))
+    assert "PYTHONHASHSEED=0" in drive(77)
+    assert drive(0, last=2) == ""
+    assert "PYTHONHASHSEED=0" in drive(78)
+    assert drive(0) == "4\n"

@@ -166,3 +166,46 @@ def test_an_array_that_was_sent_before_a_set_up_call_can_change_in_it_and_after_
     compare, double = "compare(lambda: ocean.table.sum())", "def double(): ocean.table *= 2"
     lines = "import numpy", "ocean.table = numpy.ones(3)", double, "job.setup(double)", compare
     Laboratory(tmp_path, ocean="table = None").run(script(*lines, "ocean.table += 1", compare))
+
+
+KEY = """
+class Key:
+    def __init__(self, name): self.name, self.kept = name, {kept}
+    def __eq__(self, other): return self.name == other.name
+    def __hash__(self): return {read}
+"""
+KEEPING = {
+    "whole": ("hash(name)", "self.kept"),
+    "cut short": ("hash(name) % 100_003", "self.kept"),
+    "a part": ("hash(name)", "hash((self.kept, 2))"),
+    "nested": ("[hash((name, 2))]", "self.kept[0]"),
+}
+PICKLING = {
+    "plain": "",
+    "state": "    def __getstate__(self): return self.name, self.kept\n"
+    "    def __setstate__(self, state): self.name, self.kept = state\n",
+    "reduce": "    def __reduce__(self): return Key, ('',), vars(self)\n",
+}
+LOOKS_UP = "table = {Key('metre'): 7}", "compare(lambda: table.get(Key('metre'), 0))"
+
+
+@pytest.mark.parametrize("pickling", PICKLING)
+@pytest.mark.parametrize("keeping", KEEPING)
+def test_so_does_one_that_pickles_its_hash_in_any_way(tmp_path, keeping, pickling):
+    kept, read = KEEPING[keeping]
+    text = KEY.format(kept=kept, read=read) + PICKLING[pickling] + script(*LOOKS_UP)
+    assert "PYTHONHASHSEED=0" in run_plainly(tmp_path, "", text, 77)
+    assert run_plainly(tmp_path, "", text, 0) == 0
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        KEY.format(kept="123_456", read="hash(self.name)"),
+        KEY.format(kept="hash(name)", read="self.kept")
+        + "    def __reduce__(self): return Key, (self.name,)\n",
+    ],
+    ids=["computed", "computed on loading"],
+)
+def test_but_not_one_that_leaves_its_hash_behind(tmp_path, key):
+    assert run_plainly(tmp_path, "", key + script(*LOOKS_UP), 77) == 0

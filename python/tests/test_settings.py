@@ -411,3 +411,23 @@ def test_a_rerun_with_another_one_is_refused_but_a_resume_is_not(cluster, tmp_pa
     cluster.run("cancel", name)
     cluster.run("resume", tmp_path / "export")
     assert float(drive(day=2)) > 6 * 6
+
+
+def test_one_kernels_changes_to_a_library_do_not_take_in_the_next_ones_settings():
+    def weekday():
+        return calendar.firstweekday()
+
+    first = calendar.c
+    with stencil.Job(reference=True) as job, pytest.MonkeyPatch.context() as patch:
+        job.graph(1)
+        try:
+            calendar.setfirstweekday(3)
+            before = int(job.launch(weekday, reduce="max"))
+            calendar.setfirstweekday(0)
+            patch.setattr(calendar, "setfirstweekday", lambda day: None)
+            between = int(job.launch(lambda: calendar.setfirstweekday(1) or 5, reduce="max"))
+            patch.undo()
+            calendar.setfirstweekday(3)
+            assert (before, between, int(job.launch(weekday, reduce="max"))) == (3, 5, 3)
+        finally:
+            first.setfirstweekday(0)

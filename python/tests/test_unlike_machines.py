@@ -10,6 +10,7 @@ import random
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -20,7 +21,7 @@ from support import Cluster, wait_for
 
 import stencil
 from stencil import write
-from stencil._capture import software
+from stencil._capture import platform, software
 
 START = np.linspace(0, 9, 1 << 16)
 SOURCE = """#include <math.h>
@@ -686,6 +687,35 @@ def test_a_machine_that_preloads_other_maths_is_left_out(tmp_path):
             result, machines = run(cluster, kernel)
             assert result.tolist() == [*map(math.exp, START)]
             assert machines == {"m0", "m1"}
+
+
+@pytest.mark.parametrize(
+    ("function", "factor"),
+    [
+        ("long double expl(long double x) { return expm1l(x) + 1.0000001L; }", np.longdouble(1)),
+        ("double complex cexp(double complex z) { return cexpl(z) * 1.0000001; }", 1j),
+    ],
+    ids=["long double", "complex"],
+)
+def test_so_is_one_with_other_maths_for_wider_numbers(tmp_path, function, factor):
+    (other := tmp_path / "other.c").write_text(
+        f"#include <complex.h>\n#include <math.h>\n{function}"
+    )
+    subprocess.run(["cc", "-shared", "-fPIC", other, "-o", f"{other}.so", "-lm"], check=True)
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("LD_PRELOAD", f"{other}.so")
+            cluster.run("up", "--machines", 2, "--cores", 1)
+        result, machines = run(cluster, lambda u: u.__setitem__(..., np.exp(u * factor).real))
+    np.testing.assert_array_equal(result, np.exp(START * factor).real.astype(float))
+    assert machines == {"m0"}
+
+
+def test_a_kernel_has_the_time_zone_of_the_drivers_machine(mixed, monkeypatch):
+    monkeypatch.setattr(platform, "time_zone", lambda: b"SEA-9:17")
+    monkeypatch.delenv("TZ", raising=False)
+    result, machines = run(mixed, lambda u: u.fill(time.localtime(0).tm_min))
+    assert ({*result}, len(machines)) == ({17}, 3)
 
 
 SUBMITTED = """

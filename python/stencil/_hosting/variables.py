@@ -4,19 +4,24 @@ A variable is in doubt if the present driver has another value than the job's fi
 secret, of which only a digest travels (`journal/job-environment.md`).
 """
 
+import functools
 import os
 import sys
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import Any
 
 from stencil import _native
-from stencil._capture.platform import UnlikeMachine
+from stencil._capture.platform import ZONE, UnlikeMachine, time_zone
 from stencil._capture.settings import ARGUMENTS, Environment, is_secret
 from stencil._hosting.admission import is_called_by_kernel
 from stencil.errors import BadInput
 
 _STARTS_A_PROGRAM = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"}
+_DOUBTED = b"STENCIL_DOUBTED"
+"""Tells the preloaded library which reads to report (`crates/paths/library/variables.c`)."""
+_PIPE_BYTES = 1 << 16
 
 
 class Variables:
@@ -28,8 +33,11 @@ class Variables:
         self._own = {name: it for name, it in self.present.items() if _native.is_machines_own(name)}
         """Those of the machine, and those that listed libraries have set for themselves."""
         self._sent, self._wanted = Environment({}, frozenset(), ()), dict(self.present)
+        self._zone = time_zone()
         self._read: set[bytes] = set()
-        self._verified: set[tuple[bytes, bytes]] = set()
+        self._unlike: dict[bytes, str] = {}
+        """The secrets of which this machine has other values than the job, with words for that."""
+        self._reads, self._reports = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         self._listed: dict[int, object] = {}
         self._is_listening = False
         os.environ.__class__ = os.environb.__class__ = self._watching_class()
@@ -65,16 +73,14 @@ class Variables:
         return [*self._sent.arguments]
 
     def _is_in_doubt(self, name: bytes) -> bool:
-        value = self._sent.values.get(name) or b""
-        is_unverified = is_secret(value) and (name, value) not in self._verified
-        return is_unverified or name in self._sent.differing
+        return name in self._unlike or name in self._sent.differing
 
     def _note_read(self, name: bytes) -> None:
         if self._is_in_doubt(name) and is_called_by_kernel():
             self._read.add(name)
 
     def _note_all(self) -> None:
-        """Nothing shows which variables a program reads, or which are read from a copy."""
+        """Not every read by a program, or from a copy, can be seen."""
         for name in self._sent.required:
             self._note_read(name)
 
@@ -93,6 +99,14 @@ class Variables:
             name: self._inherited.get(name) if is_secret(value) else value
             for name, value in sent.values.items()
         }
+        if (zone := wanted.pop(ZONE, self._zone)) != self._zone and wanted.get(b"TZ") is None:
+            wanted[b"TZ"] = zone
+        secrets = (it for it in sent.values.items() if is_secret(it[1]))
+        found = ((name, _compare(name, it, self._inherited.get(name))) for name, it in secrets)
+        self._unlike = {name: it for name, it in found if it}
+        if self._unlike:
+            pipe = b"/proc/%d/fd/%d" % (os.getpid(), self._reports)
+            wanted[_DOUBTED] = b"=".join([pipe, *self._unlike, b""])
         self._sent, self._wanted = sent, {name: it for name, it in wanted.items() if it is not None}
         self.restore()
         return True
@@ -121,19 +135,30 @@ class Variables:
     def forget_reads(self) -> None:
         """What a package reads as a kernel is loaded shows in its variables, which are compared."""
         self._read.clear()
+        self._reported()
+
+    def _reported(self) -> list[bytes]:
+        """The names that compiled code and programs have read since the last call."""
+        with suppress(BlockingIOError):
+            return os.read(self._reads, _PIPE_BYTES).split(b"=")
+        return []
 
     def check(self) -> None:
         """Refuses a task that has read a variable whose value may not be its driver's."""
         self._read.update(filter(self._is_in_doubt, self._sent.spelled))
-        while self._read:
-            name = self._read.pop()
-            shown, value = os.fsdecode(name), self._sent.values.get(name) or b""
-            if name in self._sent.differing:
-                raise BadInput(
-                    f"it reads `{shown}`, of which this driver has another value than the job's "
-                    "first; run `stencil retry`, and then the script with the first value. To go "
-                    "on with another, export the job and resume it"
-                )
-            if difference := _native.compare_secret(name, value, self._inherited.get(name)):
-                raise UnlikeMachine(difference)
-            self._verified.add((name, value))
+        if self._unlike:
+            self._read.update(self._unlike.keys() & self._reported())
+        if not self._read:
+            return
+        name = min(self._read)
+        self._read.clear()
+        if name in self._sent.differing:
+            raise BadInput(
+                f"it reads `{os.fsdecode(name)}`, of which this driver has another value than the "
+                "job's first; run `stencil retry`, and then the script with the first value. To go "
+                "on with another, export the job and resume it"
+            )
+        raise UnlikeMachine(self._unlike[name])
+
+
+_compare = functools.lru_cache(1024)(_native.compare_secret)

@@ -1,6 +1,5 @@
 """Tables of all the Python state that a loop or a branch can reach."""
 
-import ctypes
 import dataclasses
 import io
 import logging
@@ -16,18 +15,20 @@ import numpy as np
 
 from stencil import _native
 from stencil._capture import code_names, descriptions, fortran, introspect, scratch
-from stencil._capture.descriptions import ATOMS, ATTRIBUTE, CELL, Description
+from stencil._capture.descriptions import ATOMS, ATTRIBUTE, CELL, PART, Description
 from stencil._capture.guards import copy_of
 from stencil._capture.interrupts import WeakKeys
 from stencil._capture.origin import is_listed, is_users
-from stencil._capture.table import Table
+from stencil._capture.table import Path, Table, show
+from stencil._lints import positions
 from stencil._lints.block_syntax import global_names
 from stencil._lints.tables import Tables
+from stencil.errors import BadInput
 from stencil.values import Vector
 
 GLOBAL = "global"
 """The kind of step from a function to a global variable that it names."""
-OUTER = (GLOBAL, CELL)
+_OUTER = (GLOBAL, CELL)
 
 _LARGE_BYTES = 1 << 16
 _LONG_ITEMS = 64
@@ -50,6 +51,8 @@ class Reach:
         self._imports: list[str] | None = None
         self._partial: list[tuple[dict[str, Any], int]] = []
         """The variables of each installed module in the latest table, and how many it shows."""
+        self._hidden = 0
+        """The id of the last iterator that was found to hide its position."""
         self.copies: list[_native.Memory] = []
         """While these live, the next table need not read the same large arrays again."""
 
@@ -62,6 +65,13 @@ class Reach:
             table = self.tables.make({**variables, **roots, **_surroundings()}, self._describe)
             is_whole = all(len(self._words & it.keys()) == shown for it, shown in self._partial)
             if self._imports is not None or (is_whole and imports == self._named_modules()):
+                if self._imports is None and (row := table.numbers.get(self._hidden)):
+                    raise BadInput(
+                        f"the block reaches `{label(table.path(row))}`, an iterator whose position "
+                        "cannot be seen, and the workers would not advance it as Python does; take "
+                        "what the block needs from it before the block, or give it to "
+                        "stencil.scratch if no result depends on it"
+                    )
                 self._imports = imports
                 return table
 
@@ -94,10 +104,9 @@ class Reach:
         if issubclass(kind, logging.Logger):
             return Description((thing.name, thing.level, thing.disabled))
         own, children = descriptions.describe(thing)
-        is_opaque = type(own) is str and descriptions.is_compiled_data(kind)
-        if (is_opaque and hasattr(kind, "__next__")) or (kind is io.TextIOWrapper and own is None):
-            # Only its own memory shows how far an iterator has come, if it cannot be pickled.
-            own = ctypes.string_at(id(thing), kind.__basicsize__)[object.__basicsize__ :]
+        if hasattr(kind, "__next__") and (own := positions.shown(thing, own)) is positions.HIDDEN:
+            # It counts as changed in every table.
+            self._hidden, own = id(thing), object()
         return Description(own, children)
 
     def _function(self, function: FunctionType) -> Description:
@@ -109,7 +118,7 @@ class Reach:
             self._words.update(code_names.names(code).words if self._imports is None else ())
             named = (((GLOBAL, it), space[it]) for it in global_names(code) if it in space)
             children = [*children, *named]
-        declared = {(it, name) for at, name in scratch.variables if at == module for it in OUTER}
+        declared = {(it, name) for at, name in scratch.variables if at == module for it in _OUTER}
         return Description(own, [it for it in children if it[0] not in declared])
 
     def _module(self, module: ModuleType) -> Description:
@@ -131,6 +140,13 @@ class Reach:
         if memory not in _checksums:
             _checksums[memory] = _native.checksum(memory.copy, 0)
         return Description((array.shape, array.strides, array.dtype, _checksums[memory]))
+
+
+def label(path: Path) -> str:
+    """Spells a path. It begins at the last variable on the way."""
+    start = max((at for at, (kind, _) in enumerate(path) if kind in _OUTER), default=0)
+    end = next((at for at in range(start, len(path)) if path[at][0] == PART), len(path))
+    return show(((ATTRIBUTE, path[start][1]), *path[start + 1 : end]))
 
 
 def is_handle(kind: type) -> bool:

@@ -22,10 +22,10 @@ import numpy as np
 from stencil._capture import scratch
 from stencil._capture.descriptions import ATTRIBUTE, PART, Step, is_listed_class, value_of
 from stencil._capture.introspect import ABSENT
-from stencil._capture.table import Path, Table, child_at, differences, show
+from stencil._capture.table import Path, Table, child_at, differences
 from stencil._lints import frames, syntax
 from stencil._lints.block_syntax import Block
-from stencil._lints.reach import OUTER, Reach, is_handle
+from stencil._lints.reach import Reach, is_handle, label
 from stencil._lints.tables import Tables
 
 _IMMUTABLE = (tuple, frozenset, slice, np.generic, np.dtype, MethodType, BuiltinMethodType)
@@ -114,7 +114,7 @@ def changes(old: Table, new: Table, first: Table) -> Iterator[Change]:
             before, now = (table.things[it] if isinstance(it, int) else None for table, it in pairs)
             # A handle that is still in its place differs only in that another place has lost it.
             if not (before is now and is_handle(type(now)) and id(now) in first.numbers):
-                yield Change(_label(path), before, now, len(path) == 1 and children[0] is None)
+                yield Change(label(path), before, now, len(path) == 1 and children[0] is None)
 
 
 def _exchanged(old: Table, new: Table, first: Table) -> Iterator[Path]:
@@ -156,10 +156,3 @@ def _is_filled_by_reading(holders: list[Any], path: Path, before: Any) -> bool:
     if is_private(holders[-1], path[-1]) and before in (None, value_of(None)):
         return True
     return any(is_private(*it) and "cache" in it[1][1] for it in zip(holders, path, strict=True))
-
-
-def _label(path: Path) -> str:
-    """It begins at the last variable on the way."""
-    start = max((at for at, (kind, _) in enumerate(path) if kind in OUTER), default=0)
-    end = next((at for at in range(start, len(path)) if path[at][0] == PART), len(path))
-    return show(((ATTRIBUTE, path[start][1]), *path[start + 1 : end]))

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Set
 from typing import NoReturn
 
 from stencil import _native
+from stencil._capture import platform
 from stencil._capture.platform import BLAS, DISPATCH, PROCESSOR, Facts
 from stencil._capture.settings import ARGUMENTS, Environment, is_secret
 from stencil._driver import venue
@@ -79,6 +80,11 @@ class FirstDriver:
         tokens = {it for it in secrets - _changed() if _TOKEN.search(_inherited().get(it, b""))}
         needed = secrets & spelled, secrets - tokens
         return Environment(values, differing, (*sys.argv,), self._other_folder(), *needed)
+
+    def time_zone(self) -> bytes:
+        """That of the first driver's machine, as a value of `TZ`."""
+        fact = "its time zone"
+        return os.fsencode(self._noted({fact: os.fsdecode(platform.time_zone())})[fact])
 
     def require_folder(self) -> None:
         """Refuses this driver if relative paths may lead elsewhere than for the job's first."""

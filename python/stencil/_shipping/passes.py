@@ -13,7 +13,7 @@ from stencil._capture import code_names, interrupts, scratch
 from stencil._capture.origin import is_listed, is_users, users_frames
 from stencil._capture.packages.messages import Scope
 from stencil._capture.packages.view import is_users_code
-from stencil._shipping import fortran_state
+from stencil._shipping import fortran_state, kept_hashes
 from stencil._shipping.packages.changes import Changes, Located
 from stencil._shipping.packages.survey import NOTHING_SET_UP, SetUp, survey
 from stencil._shipping.pickler import Pickler
@@ -116,6 +116,7 @@ def pickle_all(
         pickler.packages |= packages
         pickler.dump(fortran_state.of_kernel(changes.survey.packages, reach.words, pickler.guards))
         if pickler.is_final():
+            kept_hashes.check_for_hosts(pickler.trace if is_launch else ())
             return Pickled(pickler, changes, state)
 
 

@@ -134,6 +134,7 @@ class Surroundings:
         named = {os.fsencode(word) for word in around.words}
         wanted = () if around.words.isdisjoint(("environ", "environb", "getenv")) else named
         environment = self._first.environment(named.__contains__, wanted, around.spelled)
+        environment.values[platform.ZONE] = self._first.time_zone()
         changes = self._first.changes(wanted)
         # An import in a step that a later driver skips may have set one that no kernel names.
         data = [it for it in changes.items() if it[0] in named]

@@ -1,5 +1,6 @@
 """The objects that a state holds as its loop begins, and that are restored in place."""
 
+import gc
 import io
 import itertools
 import pickle
@@ -12,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from stencil._capture import interrupts, scratch
-from stencil._capture.descriptions import namespace
+from stencil._capture.descriptions import ATOMS, namespace
 from stencil._capture.introspect import attributes, is_flat, is_plain, root, slots
 from stencil._capture.origin import is_users_class
 from stencil._capture.restoring import fill_instance
@@ -34,6 +35,8 @@ class Declared:
         self.in_place = {path: it for path, it in self.restorable.items() if path in vars(state)}
         """The state's own variables, and what else `choose` has found to need that."""
         self._first_attributes: dict[str, dict[str, Any]] = {}
+        self._first_items: dict[str, Any] = {}
+        """The contents of the containers that hold only numbers and strings."""
         self._unsaved: set[int] = set()
         """What a container's class has given it, and cannot be pickled, such as a lock."""
 
@@ -47,6 +50,8 @@ class Declared:
         for path, it in self.in_place.items():
             if _is_plain_object(it) or _has_attributes_too(it):
                 self._first_attributes[path] = _members(it)
+            if isinstance(it, _CONTAINERS) and ATOMS.issuperset(map(type, gc.get_referents(it))):
+                self._first_items[path] = _contents(it)
             if _has_attributes_too(it):
                 self._unsaved.update(map(id, filter(_is_unpicklable, _members(it).values())))
 
@@ -76,10 +81,13 @@ class Declared:
         locked = [path for path, it in arrays if not it.flags.writeable]
         return {"contents": contents, "attributes": beside, "seeds": seeds, "locked": locked}
 
-    def restore(self, saved: dict[str, Any]) -> None:
-        """Gives the objects what a restart point has saved of them."""
-        for path in filter(self.restorable.__contains__, saved["contents"]):
-            _refill(path, self.restorable[path], saved["contents"][path])
+    def restore(self, saved: dict[str, Any], but_for: tuple[type, ...] = ()) -> None:
+        """Gives the objects what a restart point has saved of them, but for those of some types."""
+        # A key may be hashed by the attributes of an object that is restored here.
+        paths = filter(self.restorable.__contains__, saved["contents"])
+        for path in sorted(paths, key=lambda it: isinstance(self.restorable[it], dict | set)):
+            if not isinstance(self.restorable[path], but_for):
+                _refill(path, self.restorable[path], saved["contents"][path])
         for path, state in saved.get("seeds", {}).items():
             if seeds := _seeds(self.restorable.get(path)):
                 _refill(path, seeds, state)
@@ -87,6 +95,15 @@ class Declared:
             _set_attributes(self.restorable[path], *saved["attributes"][path])
         for path in filter(self.restorable.__contains__, saved.get("locked", ())):
             self.restorable[path].setflags(write=False)
+
+    def rewind(self) -> None:
+        """Gives the objects what a new driver's have before they are restored. Only a trial may."""
+        for path, first in self._first_attributes.items():
+            added = _members(self.in_place[path]).keys() - first.keys()
+            _set_attributes(self.in_place[path], first, [*added])
+        for path, first in self._first_items.items():
+            _refill(path, self.in_place[path], first)
+        self.restorable = self.in_place
 
     def _attributes(self, path: str) -> tuple[dict[str, Any], list[str]]:
         """Those to assign, and those to delete. The set-up makes the job and its grids again."""

@@ -1,39 +1,64 @@
 """Mends the sets and dictionaries of a state whose keys were hashed before they were restored."""
 
-from collections import Counter, OrderedDict, defaultdict
+import ctypes
+import sys
+from collections import OrderedDict
+from enum import Enum
 from typing import Any
 
-from stencil._capture.descriptions import ATOMS
-from stencil._state.describing import may_change
+from stencil._capture.descriptions import ATOMS, is_listed_class
 from stencil.errors import BadInput
 
-_KEYED = {set, frozenset, dict, defaultdict, OrderedDict, Counter}
+_KEYED = (OrderedDict, dict, set, frozenset)
 
 
 def entries_at_risk(thing: Any) -> list[Any]:
     """All the entries of a container, if any of its keys computes a hash from what it holds."""
-    if type(thing) not in _KEYED or not any(map(_has_own_hash, thing)):
+    if not (base := _base(thing)) or not any(map(_has_own_hash, base.__iter__(thing))):
         return []
-    return [*thing.items()] if isinstance(thing, dict) else [(it, None) for it in thing]
+    if isinstance(thing, dict):
+        return [*base.items(thing)]
+    return [(it, None) for it in base.__iter__(thing)]
 
 
 def rehash(container: Any, entries: list[Any]) -> None:
     """Call it once the keys are whole."""
-    if len(container) == len(entries) and all(key in container for key, _ in entries):
+    if not (base := _base(container)):
         return
-    if isinstance(container, frozenset):
+    for key, _ in entries:
+        _forget_hash(key)
+    # A dictionary may find its own key by its address, although the hash that it keeps is stale.
+    if base in (set, frozenset) and len(entries) == base.__len__(container):
+        if all(base.__contains__(container, key) for key, _ in entries):
+            return
+    if base is frozenset:
         raise BadInput(
-            "the saved state has a frozenset whose members were hashed before they were restored; "
-            "start the job again with a set in its place"
+            "a frozenset's members were hashed before they were restored; keep them with a set in "
+            "its place"
         )
-    container.clear()
-    container.update(dict(entries))
+    base.clear(container)
+    for key, value in entries:
+        base.add(container, key) if base is set else base.__setitem__(container, key, value)
+
+
+def _forget_hash(key: Any) -> None:
+    """From Python 3.14 a tuple keeps its hash, after its length. -1 stands for none."""
+    if sys.version_info >= (3, 14) and isinstance(key, tuple):
+        ctypes.c_ssize_t.from_address(id(key) + object.__basicsize__ + 8).value = -1
+        for it in tuple.__iter__(key):
+            _forget_hash(it)
+
+
+def _base(container: Any) -> Any:
+    """The methods of a subclass may convert what they are given."""
+    return next((it for it in _KEYED if issubclass(type(container), it)), None)
 
 
 def _has_own_hash(key: Any) -> bool:
     kind: Any = type(key)
     if kind in ATOMS:
         return False
-    if isinstance(key, tuple | frozenset):
+    if kind.__hash__ in (tuple.__hash__, frozenset.__hash__):
         return any(map(_has_own_hash, key))
-    return kind.__hash__ is not object.__hash__ and may_change(key)
+    is_by_value = kind.__hash__ is not object.__hash__ and not isinstance(key, Enum)
+    return is_by_value and not is_listed_class(kind)

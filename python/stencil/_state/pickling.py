@@ -17,7 +17,7 @@ from stencil._capture.table import Table, show
 from stencil._driver.core import JobCore
 from stencil._shipping import subclasses
 from stencil._shipping.reach import Call
-from stencil._state import iterators, keys, legacy, saved_code
+from stencil._state import iterators, keys, legacy, saved_code, trial
 from stencil._state.arrays import Arrays
 from stencil._state.constants import Constants, has_identity
 from stencil._state.declared import Declared
@@ -70,6 +70,11 @@ class Pickler(pickle.Pickler):
         for it in declared.in_place.values():
             self._examine_keys(it)
         self.scalars: list[Any] = []
+        self.pickled: list[Any] = []
+        """Each object that it has met, as often as it has."""
+        self.handles: dict[tuple[Any, ...], Any] = {}
+        """The values and variables of the job, by the start of their references."""
+        self._kinds: set[type] = set()
         self.tied: set[int] = set()
         """The rows of the script's objects that it has referred to."""
         self.copied: dict[int, Any] = {}
@@ -77,6 +82,7 @@ class Pickler(pickle.Pickler):
 
     def persistent_id(self, thing: Any) -> tuple[Any, ...] | None:
         """The reference that stands for `thing`, if any does."""
+        self.pickled.append(thing)
         if self._naming:
             self._naming = thing is _CONSTANT
         elif id(thing) in self._named:
@@ -95,8 +101,10 @@ class Pickler(pickle.Pickler):
         if id(thing) in self._parts:
             return "attribute", *self._parts[id(thing)]
         if isinstance(thing, Variable):
+            self.handles["variable", id(thing)] = thing
             return "variable", id(thing), thing._peek()
         if isinstance(thing, Value):
+            self.handles["value", len(self.scalars)] = thing
             self.scalars.append(thing._operand())
             return "value", len(self.scalars) - 1
         if isinstance(thing, Field):
@@ -116,6 +124,7 @@ class Pickler(pickle.Pickler):
         """How to save an object that has no reference."""
         if type(thing) is Call:
             return thing.parts
+        self._kinds.add(type(thing))
         if isinstance(thing, np.ndarray):
             return self.arrays.reduce(thing, self._in_memory_of)
         if isinstance(thing, np.void) and isinstance(thing.base, np.ndarray):
@@ -125,6 +134,10 @@ class Pickler(pickle.Pickler):
         if (is_sealed(thing) and not isinstance(thing, type)) or _is_copied_on_write(thing):
             return pickle.loads, (pickle.dumps(thing, PROTOCOL),)
         return _users_object(thing) if is_users_class(type(thing)) else NotImplemented
+
+    def may_fail_to_load(self) -> bool:
+        """Whether loading what it has pickled calls the user's code, or a package's."""
+        return bool(self.keyed) or any(map(trial.runs_own_code, self._kinds))
 
     def is_reachable(self, thing: Any) -> bool:
         """Whether a new driver will have it, from its script or from what has been pickled."""
@@ -187,7 +200,8 @@ class Unpickler(pickle.Unpickler):
         super().__init__(io.BytesIO(data))
         self._scalars, self._job, self._declared = scalars, job, declared
         self._code, self._constants, self._tied = code, constants, tied
-        self._variables: dict[int, Variable] = {}
+        self.handles: dict[tuple[Any, ...], Any] = {}
+        """As `Pickler.handles`. A trial is given those, since it cannot talk to the job."""
         self.has_code = False
         """Whether the pickle holds compiled code."""
 
@@ -204,6 +218,8 @@ class Unpickler(pickle.Unpickler):
         native = self._job._native
         if kind == _CONSTANT:
             return self._constants.own(key, *more) if more else key
+        if kind in ("value", "variable") and (kind, key) in self.handles:
+            return self.handles[kind, key]
         match kind:
             case "attribute":
                 return getattr(key, more[0])
@@ -212,9 +228,7 @@ class Unpickler(pickle.Unpickler):
                 is_marked, scalar = kind == "value" and any(more), self._scalars[key]
                 return Value._from_saved(native, bool(scalar) if is_marked else scalar)
             case "variable":
-                if key not in self._variables:
-                    self._variables[key] = Variable(native, more[0])
-                return self._variables[key]
+                return self.handles.setdefault((kind, key), Variable(native, more[0]))
             case "code":
                 return self._code.resolve(key, *more)
             case "field" if key in self._job._fields:

@@ -10,14 +10,25 @@ import numpy as np
 
 from stencil._capture.table import Table, show
 from stencil._driver.core import JobCore
-from stencil._state import edits, iterators, keys, legacy, order, references, saved_code, ties
+from stencil._shipping import kept_hashes
+from stencil._state import (
+    edits,
+    iterators,
+    keys,
+    legacy,
+    order,
+    references,
+    saved_code,
+    ties,
+    trial,
+)
 from stencil._state.carried import Surroundings
 from stencil._state.constants import Constants
 from stencil._state.declared import Declared
 from stencil._state.describing import Describer, is_ours, is_scratch, may_change
 from stencil._state.pickling import PROTOCOL, Pickler, Unpickler
 from stencil.errors import BadInput, Refused
-from stencil.values import Withdrawn
+from stencil.values import Variable, Withdrawn
 
 Point = tuple[bytes, list[Any]]
 """Its data, and the scalars to which that refers."""
@@ -94,6 +105,8 @@ class Codec:
         saved: dict[str, Any] = {}
         if data.startswith(_MARK):
             saved, data = pickle.loads(data[len(_MARK) :])
+            if saved.get("keeps a hash") and sys.flags.hash_randomization:
+                raise Refused(f"the saved state holds hashes of strings; {kept_hashes.REMEDY}")
             order.check_names(saved["names"], table)
             order.check_names(saved["labels"], self._labels)
             # Paths may lead through what only this script declares.
@@ -118,10 +131,7 @@ class Codec:
             print(f"`state.{name}` was not saved, and keeps its first value", file=sys.stderr)
         for change in edits.changes(saved.get("inputs", {}), self._inputs, saved["step"]):
             print(change, file=sys.stderr)
-        self._declared.restore(saved)
-        for container, entries in saved.get("keyed", ()):
-            keys.rehash(container, entries)
-        iterators.reposition(saved.get("positions", ()))
+        self._settle(saved)
         vars(self._state).update(saved["variables"])
         self._check_new_names(saved.get("shared", self._shared))
         self._restore_loose(saved.get("loose", {}))
@@ -137,6 +147,37 @@ class Codec:
     def forget_first(self) -> None:
         """Lets go of the first state, which only `restore` needs, and the loop may replace."""
         del self._first, self._declared.first, self._declared.restorable
+
+    def _settle(self, saved: dict[str, Any], but_for: tuple[type, ...] = ()) -> None:
+        self._declared.restore(saved, but_for)
+        for container, entries in saved.get("keyed", ()):
+            keys.rehash(container, entries)
+        iterators.reposition(saved.get("positions", ()))
+
+    def _check_loading(self, pickler: Pickler, table: Table) -> bool:
+        """Refuses a point that a new driver could not load. Says whether it holds a string's hash."""
+
+        def load() -> None:
+            self._declared.rewind()
+            tied = {row: table.things[row] for row in pickler.tied}
+            data, around = pickler.file.getvalue(), (self._declared, self._code, self._constants)
+            unpickler = Unpickler(data, [], self._job, *around, tied)
+            unpickler.handles = pickler.handles
+            # These are the job's, or may lie in memory that the driver shares with the trial.
+            self._settle(unpickler.load(), but_for=(Variable, np.ndarray))
+
+        if (found := kept_hashes.find(pickler.pickled)) and sys.flags.hash_randomization:
+            raise BadInput(
+                f"the state holds {found}, and strings have other hashes in the next driver; "
+                f"{kept_hashes.REMEDY}"
+            )
+        if pickler.may_fail_to_load() and (failure := trial.failure_of(load)):
+            raise BadInput(
+                f"the state could be saved, but not loaded again ({failure}); keep plain data in "
+                "it. If an object that is hashed by an attribute is a key or a member of a set, "
+                "keep the attribute there in place of the object"
+            )
+        return bool(found)
 
     def _encode(self, step: int, table: Table, more: dict[str, Any]) -> tuple[Point, list[Any]]:
         """Also returns what will come back as a copy."""
@@ -161,6 +202,7 @@ class Codec:
             raise BadInput(f"the state cannot be saved: {error}; keep plain data in it") from error
         pickler.arrays.check_lenders(pickler.copied.values())
         pickler.iterators.check(pickler.is_reachable)
+        saved["keeps a hash"] = self._check_loading(pickler, table)
         edges = ties.edges_to(pickler.tied, table) if pickler.tied else []
         # An item at a position may have changed places with another, so all of it is compared.
         rows = pickler.tied | {row for _, step, row in edges if ties.is_position(step)}

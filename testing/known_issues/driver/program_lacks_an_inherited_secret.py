@@ -1,10 +1,10 @@
-"""A kernel's program computes with the value of a token that only the driver inherited."""
+"""A kernel's program picks, by no whole name, a token that only the driver inherited."""
 
 from _kit import NoCase, loop, main
 
 FORCE = """
 def force(u):
-    u += len(os.popen("printenv HASH_KEY || printenv HASH_SALT").read())
+    u += len(os.popen("printenv | grep ^HASH_ | cut -d= -f2").read())
 """
 
 
