@@ -21,7 +21,7 @@ _CALLING = type(iter(int, 1))
 
 
 def shown(iterator: Any, own: Any) -> Any:
-    """`own`, which is from its description, if that has its position; else what has, or `HIDDEN`."""
+    """What shows its position, or else `HIDDEN`. That may be `own`, from its description."""
     kind = type(iterator)
     if kind is _CALLING:
         # It stands wherever the owner of the method that it calls does.

@@ -28,9 +28,9 @@ def rehash(container: Any, entries: list[Any]) -> None:
     for key, _ in entries:
         _forget_hash(key)
     # A dictionary may find its own key by its address, although the hash that it keeps is stale.
-    if base in (set, frozenset) and len(entries) == base.__len__(container):
-        if all(base.__contains__(container, key) for key, _ in entries):
-            return
+    may_be_whole = base in (set, frozenset) and len(entries) == base.__len__(container)
+    if may_be_whole and all(base.__contains__(container, key) for key, _ in entries):
+        return
     if base is frozenset:
         raise BadInput(
             "a frozenset's members were hashed before they were restored; keep them with a set in "

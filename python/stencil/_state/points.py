@@ -155,7 +155,7 @@ class Codec:
         iterators.reposition(saved.get("positions", ()))
 
     def _check_loading(self, pickler: Pickler, table: Table) -> bool:
-        """Refuses a point that a new driver could not load. Says whether it holds a string's hash."""
+        """Refuses a point that a new driver could not load. Says whether it keeps a hash."""
 
         def load() -> None:
             self._declared.rewind()
