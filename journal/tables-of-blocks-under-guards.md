@@ -37,9 +37,10 @@ Thirty-two kinds of state were advanced in a loop of each form, and compared wit
 arrays, pandas, xarray and SciPy, queues, files, generators of chance, and iterators. Twenty-six were refused. Six
 were silently wrong, all compiled iterators that cannot be pickled. Only those of `itertools` had their own memory
 compared. Now all such iterators do, which refuses `array.flat`, `np.ndenumerate`, a memory view's iterator and
-`struct.iter_unpack`. `np.nditer` and `re.finditer` keep their place in other memory, and so do `itertools.product`
-and a pipe. To assume that an iterator shows its position was the mistake. Own memory is now trusted only for the types in
-`_lints/positions.py`, and a block that reaches any other that cannot be pickled is refused.
+`struct.iter_unpack`. `np.nditer` and `re.finditer` keep their place in other memory, and so does
+`itertools.product`. To assume that an iterator shows its position was the mistake. Own memory is now trusted only for the types in
+`_lints/positions.py`, and a block that reaches any other that cannot be pickled is refused. Binary pipes were refused too at first,
+but a test's block reached one that it never read, through a module's loader. Their position is a raw descriptor's, and beyond the boundary.
 
 ## A branch still may not fill a cache
 

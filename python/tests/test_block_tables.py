@@ -125,13 +125,6 @@ def test_a_loop_may_not_advance_a_compiled_iterator(make):
             loop.until(total >= 0)
 
 
-def piped():
-    reading, writing = os.pipe()
-    os.write(writing, b"line\n" * 9)
-    os.close(writing)
-    return open(reading, "rb")
-
-
 @pytest.mark.parametrize("form", ["with", "for", "when"])
 @pytest.mark.parametrize(
     "make",
@@ -140,7 +133,6 @@ def piped():
         lambda: (it.start() for it in re.finditer("a", "a" * 9)),
         lambda: np.nditer(np.zeros(9)),
         lambda: itertools.product([1] * 9),
-        piped,
     ],
 )
 def test_nor_reach_one_whose_position_is_hidden(make, form):
@@ -162,5 +154,4 @@ def test_nor_reach_one_whose_position_is_hidden(make, form):
     with pytest.raises(stencil.BadInput, match=r"items`, an iterator.*before the block"):
         total_of(lambda: next(items))
     first = repr(next(items))
-    getattr(items, "close", int)()
     assert total_of(lambda: first) == 1

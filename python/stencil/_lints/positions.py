@@ -2,7 +2,6 @@
 
 import ctypes
 import io
-from contextlib import suppress
 from typing import Any
 
 from stencil._capture import descriptions
@@ -27,7 +26,8 @@ def shown(iterator: Any, own: Any) -> Any:
         # It stands wherever the owner of the method that it calls does.
         owner = getattr(iterator.__reduce__()[1][0], "__self__", None)
         return HIDDEN if owner is not None and _is_opaque(owner) else own
-    if not (_is_untold(iterator) if isinstance(iterator, io.IOBase) else _is_opaque(iterator)):
+    # A text file cannot tell its position while it is iterated over.
+    if not (_is_opaque(iterator) or (kind is io.TextIOWrapper and own is None)):
         return own
     base = next(filter(descriptions.is_listed_class, kind.__mro__))
     if f"{base.__module__}.{base.__name__}" not in _IN_OWN_MEMORY:
@@ -40,14 +40,3 @@ def _is_opaque(thing: Any) -> bool:
     return (
         descriptions.is_compiled_data(type(thing)) and type(descriptions.describe(thing).own) is str
     )
-
-
-def _is_untold(file: io.IOBase) -> bool:
-    """Whether it can be read, but cannot tell its position."""
-    with suppress(ValueError):
-        if file.readable():
-            try:
-                file.tell()
-            except OSError:
-                return True
-    return False
