@@ -45,15 +45,19 @@ static void report_names(const char *doubted, const char *text, size_t bytes) {
     }
 }
 
+// These are not listed for `attach.c`, since a native kernel's imports lead to the worker's own.
+DECLARE(char *, getenv, const char *);
+DECLARE(char *, secure_getenv, const char *);
+
 // This does not call the original, since an allocator may call it while that is being looked up.
-REPLACE(char *, getenv, const char *name) {
+char *replaced_getenv(const char *name) {
     const char *doubted = find_value("STENCIL_DOUBTED");
     if (doubted) report_names(doubted, name, strlen(name));
     return find_value(name);
 }
 
 // No library is preloaded where the two would differ.
-REPLACE(char *, secure_getenv, const char *name) { return replaced_getenv(name); }
+char *replaced_secure_getenv(const char *name) { return replaced_getenv(name); }
 
 // Returns whether `path` is a file.
 static bool report_names_in_file(const char *doubted, const char *path) {
