@@ -131,6 +131,8 @@ class Job(JobCore):
         syntax.remember_sources()
         try:
             self._native.discard_snapshots()
+            if self._trail:
+                self._trail.erase_marks(but_of=self._native.incarnation())
             files.follow(self._native, self.name, self._trail.folder if self._trail else None)
         except BaseException as error:
             self._leave(error)
@@ -503,6 +505,8 @@ class Job(JobCore):
         unfinished.discard(self)
         if error is not None and self._trail:
             self._trail.note_error()
+        elif self._trail:
+            self._trail.note_finish()
         self._launcher.close()
         self._loop_copies.clear()
         try:

@@ -73,6 +73,17 @@ def generate(seed: int) -> list[Step]:
     return steps
 
 
+def generate_for_driver(seed: int) -> list[Step]:
+    """Only the driver acts, and it also counts the lines of its log."""
+    steps = [replace(it, tiles=()) for it in generate(seed)]
+    steps = [replace(it, path=it.path.replace("#", "0")) for it in steps]
+    steps = [replace(it, other=it.other.replace("#", "0")) for it in steps]
+    if seed % 3 == 0:
+        for at, verb in zip(random.Random(seed).sample(range(STEPS), 2), ["log", "count"]):
+            steps[at] = replace(steps[at], tool="python", verb=verb, path=f"{seed}/log")
+    return steps
+
+
 def follow_guide(steps: list[Step], waits: bool = True) -> list[Step]:
     """Applies two remedies: tiles write files of their own, and the driver `waits` first."""
 
@@ -95,6 +106,8 @@ def name_each_version(steps: list[Step]) -> list[Step]:
             newest[path.replace("#", "0")] = own.replace("#", "0")
             tool = "netcdf" if path.endswith(".nc") else step.tool
             step = replace(step, tool=tool, verb="write", path=own)
+        elif step.verb == "count":
+            step = replace(step, verb="look", path=step.path + "ged")
         elif step.verb == "log":
             # Fortran looks at a file as it opens it.
             step = replace(step, is_repeated=step.tool != "fortran")
@@ -127,6 +140,8 @@ def act(tool: str, verb: str, path: str, other: str, number: int) -> int:
             file.write(f"{number}\n")
     elif not os.path.exists(path):
         pass
+    elif verb == "count":
+        return len(Path(path).read_text().split())
     elif verb in ("look", "read"):
         return 1 if verb == "look" else load(path)
     elif verb in ("remove", "rename"):

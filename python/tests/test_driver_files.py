@@ -218,6 +218,7 @@ for step in job.steps(6, stencil.State()):
         open("status", "w").write("warm")
     if step == 3:
         die()
+job.finish()
 print(*sorted({*open("steps.log").read().split()}), open("status").read())
 """
 

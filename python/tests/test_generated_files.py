@@ -117,6 +117,29 @@ def test_a_program_that_once_failed(harmed, fortran, tmp_path, record_property, 
     test_programs_that_use_files(harmed, fortran, tmp_path, record_property, seed, is_alone=True)
 
 
+@pytest.mark.parametrize("seed", range(FIRST, FIRST + COUNT, BATCH))
+def test_a_driver_that_uses_files_of_its_own(harmed, fortran, tmp_path, record_property, seed):
+    """No task uses them, so only the driver's marks can tell its rerun of their changes."""
+    draw, steps = random.Random(seed), programs.generate_for_driver(seed)
+    faults, command = {draw.randrange(2, programs.STEPS): "driver"}, draw.choice([[], RUN])
+    # Under plain `python` a driver's Fortran is not seen, which is a known issue.
+    if any(it.tool == "fortran" for it in steps):
+        command = RUN
+    launch = programs.Step((0,), "python", "look", f"{seed + 1}/a0.txt", "", 0, True)
+
+    def run(steps, command):
+        batch = {seed: steps, seed + 1: [launch] * programs.STEPS}
+        return refusal(batch, faults, command, harmed, fortran, tmp_path)
+
+    error = run(steps, command)
+    if error and not command and "Start the script with `stencil run`" in error:
+        error = run(steps, RUN)
+    if error:
+        record_property("refused", error)
+        assert any(it in error for it in REMEDIES), error
+        assert not (error := run(programs.name_each_version(steps), RUN)), error
+
+
 @pytest.mark.parametrize("first", range(FIRST, FIRST + COUNT, 3 * BATCH))
 def test_their_changes_are_undone(harmed, fortran, tmp_path, first):
     """A driver with Fortran of its own saves after each writer, which leaves nothing to undo."""

@@ -60,7 +60,9 @@ pub use backend::{Backend, Interrupt, TilingBasis};
 pub use cluster::{Cluster, Events, Key, Status, job_spec, report_refusal};
 pub use error::{Error, Exit, Misuse, Result};
 pub use handle::{FieldRef, KernelRef, Scope, SubsetRef, TopologyRef, Value, Variable};
-pub use job::{Bookmark, DriverState, FileAccess, FileTools, FileWatch, History, Job};
+pub use job::{
+    Bookmark, DriverState, EarlyUses, FileAccess, FileTools, FileWatch, History, Job, TrailUse,
+};
 pub use launch::{Captured, Launch, Param};
 pub use monitor::{Monitor, Progress};
 pub use reference::ReferenceBackend;

@@ -20,7 +20,7 @@ use stencil_model::{
     CHECKSUM_KERNEL, Kernel, KernelError, KernelLoader, KernelSource, KernelSpec, Registry, Schema,
 };
 
-pub use files::{FileRequest, KeptFiles, delete_copies, list_copies_in};
+pub use files::{FileRequest, KeptFiles, delete_copies, list_copies_in, store_of_marks};
 pub use native::{Bundle, DriverContext, NativeConfig, SetupCall};
 pub use platform::Platform;
 pub use signature::{Argument, Signature};

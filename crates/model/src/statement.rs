@@ -54,8 +54,6 @@ pub enum FileNote {
     Output(String),
     /// The next restart point holds the file at this absolute path, so a rerun may overwrite it.
     Restorable(String),
-    /// It has replaced what it had read at this absolute path, so a rerun would read something else.
-    Outdated(String),
 }
 
 /// How a driver has used a path. A change has the version that later tasks must find, if it is known.

@@ -1,13 +1,12 @@
 //! The files that a driver's process uses, as the preloaded library or Python's own hooks show them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::os::unix::fs::MetadataExt;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use pyo3::prelude::*;
 use stencil_client::protocol::client::{ResultKind, Results};
-use stencil_client::{self as client, FileAccess, FileTools, FileWatch};
+use stencil_client::{self as client, EarlyUses, FileAccess, FileTools, FileWatch, TrailUse};
 use stencil_model::files::Version;
 use stencil_paths::{Access, Answer, Call, Observer, Versions, is_exempt, resolve, set_paused};
 
@@ -15,10 +14,6 @@ use crate::convert::{BadInput, blocking};
 
 /// So many of the paths that the process has changed last are remembered.
 const CHANGES_MAX: usize = 1024;
-/// And so many of the files that it has read first.
-const READS_MAX: usize = 1 << 16;
-/// A larger file is not hashed as the script reads it, so any rewrite counts as a change.
-const COMPARED_BYTES_MAX: u64 = 1 << 20;
 
 static VERSIONS: LazyLock<Versions> = LazyLock::new(Versions::default);
 
@@ -27,6 +22,7 @@ pub const TOOLS: FileTools = FileTools {
         Some(VERSIONS.of(path.as_ref(), Access::Read)).filter(|&it| it != Version::Folder)
     },
     keep: stencil_kernels::KeptFiles::pieces_for,
+    marks: stencil_kernels::store_of_marks,
 };
 
 /// One for each process. A forked child makes its own.
@@ -56,7 +52,7 @@ struct Uses {
     finished: Option<Results>,
     has_opened_protected_job: bool,
     changes: VecDeque<(String, Change)>,
-    reads: BTreeMap<String, Read>,
+    early: EarlyUses,
     /// The folders whose next listing is no use of the script's, such as that by an import.
     excused: BTreeSet<String>,
     /// The file that a library is about to make anew. NetCDF first reads the old one's format.
@@ -72,14 +68,6 @@ struct Change {
     is_lost: bool,
     /// Whether it has made or replaced that, and not only added to an older one or updated it.
     is_made: bool,
-}
-
-/// What the process found when it first read a file.
-struct Read {
-    version: Option<Version>,
-    /// When the file had last changed, in milliseconds since 1970, unless the process had made it.
-    inherited_ms: Option<u64>,
-    is_overwritten: bool,
 }
 
 impl Uses {
@@ -102,17 +90,9 @@ impl Uses {
             || results.get(path).is_some_and(is_as_left))
     }
 
-    fn note_read(&mut self, path: &str) {
-        if self.reads.len() < READS_MAX
-            && !self.reads.contains_key(path)
-            && let Some(status) = std::fs::metadata(path).ok().filter(|it| it.is_file())
-        {
-            let version =
-                (status.len() <= COMPARED_BYTES_MAX).then(|| (TOOLS.version)(path)).flatten();
-            let changed_ms = status.ctime() * 1000 + status.ctime_nsec() / 1_000_000;
-            let inherited_ms = (!self.has_made(path)).then_some(changed_ms as u64);
-            self.reads.insert(path.into(), Read { version, inherited_ms, is_overwritten: false });
-        }
+    fn note_for_reruns(&mut self, path: &str, how: TrailUse) {
+        self.early.note(path, how);
+        self.watches().for_each(|it| it.note_for_reruns(path, how));
     }
 
     fn is_denied(&self, path: &str, access: FileAccess) -> bool {
@@ -126,19 +106,7 @@ impl Uses {
     }
 
     fn note(&mut self, path: &str, access: FileAccess) {
-        if access == FileAccess::Read {
-            self.note_read(path);
-        } else if let Some(read) =
-            self.reads.get_mut(path).filter(|_| access == FileAccess::Replace)
-        {
-            // Only the first replacement is known to be of the version that was read.
-            let found = read.version.filter(|_| !read.is_overwritten);
-            read.is_overwritten = true;
-            self.jobs
-                .iter()
-                .filter_map(Weak::upgrade)
-                .for_each(|it| it.note_overwritten(path, found));
-        }
+        self.early.note(path, TrailUse::Of(access));
         self.jobs.retain(|it| it.upgrade().inspect(|watch| watch.note(path, access)).is_some());
         if access >= FileAccess::Update {
             let earlier = self.changes.iter().rposition(|(it, _)| it == path);
@@ -170,7 +138,7 @@ impl Uses {
         }
         if !self.is_denied(path, access) {
             if call.access == Access::MoveAway {
-                self.watches().for_each(|it| it.note_renaming(path));
+                self.note_for_reruns(path, TrailUse::Of(FileAccess::Read));
             }
             self.note(path, access);
             return Answer::Proceed;
@@ -231,18 +199,13 @@ impl Files {
         if was_protected {
             (uses.before_job, uses.has_opened_protected_job) = (Arc::default(), true);
         }
-        for (path, read) in uses.reads.iter().filter(|it| it.1.is_overwritten) {
-            watch.note_overwritten(path, read.version);
-        }
     }
 
-    /// The files that the process has read and had not made, and those that it has made.
-    pub fn earlier_uses(&self, unobserved_since_ms: Option<u64>) -> (Vec<String>, Vec<String>) {
+    /// What the process has done since its last job ended, and the files that it has made.
+    pub fn earlier_uses(&self) -> (EarlyUses, Vec<String>) {
         let uses = self.shared.lock();
-        let is_older = |time_ms| unobserved_since_ms.is_none_or(|since_ms| time_ms <= since_ms);
-        let read = uses.reads.iter().filter(|it| it.1.inherited_ms.is_some_and(is_older));
         let made = uses.changes.iter().filter(|it| it.1.is_made);
-        (read.map(|it| it.0.clone()).collect(), made.map(|it| it.0.clone()).collect())
+        (uses.early.clone(), made.map(|it| it.0.clone()).collect())
     }
 }
 
@@ -332,13 +295,20 @@ impl Files {
         self.shared.lock().denied.as_deref().map(denial)
     }
 
-    fn note_renaming(&self, path: &str) {
-        unobserved(|| self.shared.lock().watches().for_each(|it| it.note_renaming(path)));
-    }
-
-    fn note_creation(&self, path: &str) {
-        self.shared.lock().creating = Some(path.into());
-        unobserved(|| self.shared.lock().watches().for_each(|it| it.note_creation(path)));
+    /// Notes what only Python can tell of a use that is about to be made.
+    fn note_for_reruns(&self, path: &str, kind: &str) -> PyResult<()> {
+        let how = match kind {
+            "question" => TrailUse::Question,
+            "touch" => TrailUse::Touch,
+            "creation" => TrailUse::Creation,
+            _ => TrailUse::Of(access(kind)?),
+        };
+        let mut uses = self.shared.lock();
+        if how == TrailUse::Creation {
+            uses.creating = Some(path.into());
+        }
+        unobserved(|| uses.note_for_reruns(path, how));
+        Ok(())
     }
 
     fn excuse_listing(&self, folder: String) {
@@ -359,7 +329,7 @@ impl Files {
     fn forget_losses(&self) {
         let mut uses = self.shared.lock();
         uses.changes.iter_mut().for_each(|(_, change)| change.is_lost = false);
-        uses.reads.clear();
+        uses.early = EarlyUses::default();
         if uses.has_opened_protected_job {
             uses.finished = None;
         }

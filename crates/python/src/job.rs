@@ -644,11 +644,13 @@ impl Job {
         unobserved_since_ms: Option<u64>,
         trail: Option<std::path::PathBuf>,
     ) -> PyResult<()> {
-        let watch =
-            self.call(|job| job.watch_files(files::TOOLS, &changed, unobserved_since_ms, trail))?;
+        let (early, made) = files.earlier_uses();
+        let watch = self.call(|job| {
+            job.note_made(made);
+            job.watch_files(files::TOOLS, &changed, unobserved_since_ms, &early, trail)
+        })?;
         files.add_job(&watch, was_protected);
-        let (read, made) = files.earlier_uses(unobserved_since_ms);
-        self.call(|job| job.check_earlier_uses(&read, made))
+        Ok(())
     }
 
     fn note_restorable(&self, path: String) -> PyResult<()> {

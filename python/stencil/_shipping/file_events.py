@@ -31,6 +31,8 @@ _EVENTS: dict[str, list[tuple[Access | None, int, int | None]]] = {
 }
 """For each path of an event: its access, and which details are the path and its open folder."""
 EVENTS = frozenset(_EVENTS)
+QUESTIONS = {"_announce", "stat", "exists", "lexists", "isfile", "is_file", "getsize", "glob"}
+"""The functions of `os`, `pathlib` and `glob` whose caller learns whether a file exists."""
 
 _SILENT = {
     ("os", "stat"): _LOOK,

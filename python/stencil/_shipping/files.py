@@ -24,7 +24,7 @@ from stencil._shipping import file_events
 from stencil.errors import Error, Refused
 
 _PROGRAMS = {"subprocess.Popen", "os.system", "os.posix_spawn", "os.fork"}
-_HEARD = file_events.EVENTS | _PROGRAMS | {"import", "ctypes.dlopen", "ctypes.dlsym"}
+_HEARD = file_events.EVENTS | _PROGRAMS | {"import", "os.utime", "ctypes.dlopen", "ctypes.dlsym"}
 _OWN_CODE = PACKAGE_FOLDER, "<frozen importlib", "<frozen zipimport"
 _LISTED_MAX = 1000
 """How many of the working directory's files are looked at."""
@@ -188,11 +188,15 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
             if _files.is_observed and "libc.so" in str(getattr(details[0], "_name", "")):
                 # The C library's own handle would lead past the preloaded one.
                 details[0]._handle = sys.modules["ctypes"].CDLL(None)._handle
+        elif event == "os.utime":
+            is_named = _jobs and isinstance(details[0], str | os.PathLike) and _is_scripts(caller)
+            if is_named and (path := _files.resolve(os.fsdecode(details[0]), True)):
+                _files.note_for_reruns(path, "touch")
         elif event not in _PROGRAMS:
             for path, access in file_events.uses(event, details):
                 _on_use(path, access, event, caller)
             if _thread.last_path and file_events.is_creation(event, details):
-                _files.note_creation(_thread.last_path)
+                _files.note_for_reruns(_thread.last_path, "creation")
         elif _is_scripts(caller):
             if _children_before is None and not _files.is_observed:
                 _children_before = _children()
@@ -217,9 +221,11 @@ def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | 
     for job in _driven_here():
         job.before_file_use(path, access)
     _thread.last_path = path
+    if access == "read" or (access == "look" and _is_question(by)):
+        _files.note_for_reruns(path, "question")
     if not _files.is_observed:
         if (event, access) == ("os.rename", "remove"):
-            _files.note_renaming(path)
+            _files.note_for_reruns(path, "read")
         _files.note(path, access)
 
 
@@ -236,6 +242,14 @@ def _is_scripts(frame: FrameType | None) -> bool:
         is_notebooks |= frame.f_globals.get("__name__") == "IPython.core.interactiveshell"
         frame = frame.f_back
     return frame is not None or not is_notebooks
+
+
+def _is_question(frame: FrameType | None) -> bool:
+    """Whether the script has called a function that only tells it about a file."""
+    called = ""
+    while frame and not _is_users_file(frame.f_code.co_filename):
+        called, frame = frame.f_code.co_name, frame.f_back
+    return called in file_events.QUESTIONS
 
 
 def _on_import(name: str, source: object) -> None:

@@ -1,10 +1,12 @@
-"""The folder in which a job's drivers mark the files that they are about to change.
+"""What the cluster's folder holds of the marks that a job's drivers leave before their changes.
 
 The client writes and compares the marks (`crates/client/src/job/files/trail.rs`).
 """
 
+import atexit
 import hashlib
 import os
+import shutil
 from contextlib import suppress
 from pathlib import Path
 
@@ -37,3 +39,24 @@ class Trail:
         """Notes that the user is told why this run ends."""
         with suppress(OSError):
             self._told.touch()
+
+    def note_finish(self) -> None:
+        """A submitted script is run again if it is killed after its job, so it keeps its marks."""
+        if "STENCIL_SUBMISSION" in os.environ:
+            atexit.register(self.erase_marks)
+        else:
+            self.erase_marks()
+        with files.unobserved():
+            shutil.rmtree(self.folder, ignore_errors=True)
+
+    @files.unobserved()
+    def erase_marks(self, but_of: int | None = None) -> None:
+        """Deletes the marks of the jobs that have had this name."""
+        for link in self.folder.with_suffix(".stores").glob("*"):
+            with suppress(OSError):
+                if (store := link.readlink()).name == str(but_of):
+                    continue
+                if store.parent.name.startswith(".stencil-marks-"):
+                    shutil.rmtree(store, ignore_errors=True)
+                link.unlink()
+                link.parent.rmdir()

@@ -32,7 +32,7 @@ use stencil_protocol::{Incarnation, JobId};
 
 use self::block::OpenBlock;
 use self::files::Files;
-pub use self::files::{FileAccess, FileTools, FileWatch};
+pub use self::files::{EarlyUses, FileAccess, FileTools, FileWatch, TrailUse};
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
 pub use self::scopes::{Bookmark, History};
@@ -236,6 +236,7 @@ impl Job {
     pub fn finish(&mut self) -> Result<()> {
         if !self.finishing {
             self.check_import_is_ahead(true)?;
+            self.check_repeated_updates()?;
             self.cut("finish")?;
             self.follow_record(Cause::Landmark)?;
             self.make_room()?;

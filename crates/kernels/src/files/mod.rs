@@ -23,4 +23,4 @@ pub(crate) use self::monitor::Occasion;
 pub(crate) use self::observed::Observed;
 pub use self::request::FileRequest;
 pub(crate) use self::stores::forget_copies;
-pub use self::stores::{delete_copies, list_copies_in};
+pub use self::stores::{delete_copies, list_copies_in, store_of_marks};

@@ -60,13 +60,22 @@ fn job_of(store: &Path) -> Option<u64> {
 /// The store for the files in `folder`. It lies as far out as it can, so that the script's own
 /// listings do not show it.
 pub fn find(folder: &Path, job: u64) -> Option<PathBuf> {
+    outermost(folder, &format!("{PREFIX}{job:016x}"))
+}
+
+/// The store for the marks that the drivers of all this user's jobs leave before their changes.
+pub fn store_of_marks(folder: &Path) -> Option<PathBuf> {
+    outermost(folder, &format!(".stencil-marks-{}", rustix::process::geteuid().as_raw()))
+}
+
+fn outermost(folder: &Path, name: &str) -> Option<PathBuf> {
     let existing = folder.ancestors().filter_map(|it| Some((it, it.metadata().ok()?.dev())));
     let device = existing.clone().next()?.1;
     let alike = Vec::from_iter(existing.take_while(|it| it.1 == device).map(|it| it.0));
     let candidates = alike.iter().rev().filter(|it| it.parent().is_some() || alike.len() == 1);
     candidates
         .filter(|it| rustix::fs::access(**it, rustix::fs::Access::WRITE_OK).is_ok())
-        .map(|it| it.join(format!("{PREFIX}{job:016x}")))
+        .map(|it| it.join(name))
         .find(|store| is_trusted(store))
 }
 

@@ -68,8 +68,6 @@ pub struct TaskUses {
     pub changed: Option<u64>,
     /// The place just after a driver last stated a change to it, or zero.
     pub changed_by_driver: u64,
-    /// The same for a change that replaced what the driver had read there.
-    pub outdated_by_driver: u64,
     /// What the next task must find there, if that is known.
     pub version: Option<Version>,
     /// What the last change left there, if that was a task's.

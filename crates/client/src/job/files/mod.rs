@@ -8,12 +8,13 @@
 mod access;
 mod inherited;
 mod known;
+mod marks;
 mod notes;
 mod trail;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use stencil_model::files::{FileUse, Version};
@@ -23,6 +24,8 @@ use stencil_protocol::client::{InputFiles, KernelFiles, Refusal, TaskUses};
 
 pub use self::access::FileAccess;
 use self::known::Known;
+use self::marks::Stores;
+pub use self::trail::{EarlyUses, TrailUse};
 pub use self::watch::FileWatch;
 use self::watch::changes_names;
 use crate::session::{Cause, Session};
@@ -40,11 +43,13 @@ pub struct FileTools {
     pub version: fn(&str) -> Option<Version>,
     /// The pieces to ship so that set-up calls can be repeated with the files that they have used.
     pub keep: fn(&[FileUse], &Schema) -> Vec<Vec<u8>>,
+    /// The user's own folder, on the same file system, for marks of the files in this folder.
+    pub marks: fn(&Path) -> Option<PathBuf>,
 }
 
 impl Default for FileTools {
     fn default() -> Self {
-        Self { version: |_| None, keep: |_, _| Vec::new() }
+        Self { version: |_| None, keep: |_, _| Vec::new(), marks: |_| None }
     }
 }
 
@@ -96,7 +101,7 @@ impl Files {
     }
 
     pub(super) fn on_finished(&self) {
-        self.watch.trail.erase();
+        self.watch.trail.close();
     }
 }
 
@@ -117,15 +122,13 @@ impl Job {
         tools: FileTools,
         changed: &[(String, bool)],
         unobserved_since_ms: Option<u64>,
+        early: &EarlyUses,
         trail: Option<PathBuf>,
     ) -> Result<Arc<FileWatch>> {
         let (past, watch) = (self.backend()?.past(), self.files.watch.clone());
         self.files.tools = tools;
         self.files.known.unobserved_since_ms = unobserved_since_ms;
         watch.protect(past.results.clone());
-        if let Some(folder) = trail {
-            watch.trail.open(folder, past.logged > StatementId::default(), unobserved_since_ms);
-        }
         let mut lost =
             changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
         if self.is_catching_up() {
@@ -149,7 +152,17 @@ impl Job {
             self.backend()?.wait_until(Session::await_save)?;
         }
         self.learn_of_files();
-        Ok(watch)
+        if let Some((folder, job)) = trail.zip(self.incarnation()) {
+            let links = folder.with_extension("stores");
+            let stores = Stores { job: job.0, find: tools.marks, links };
+            let is_rerun = past.logged > StatementId::default();
+            watch.trail.open(folder, stores, is_rerun, unobserved_since_ms);
+            watch.trail.add_early_uses(early);
+        }
+        for path in early.inherited(unobserved_since_ms) {
+            self.check_not_outdated(path, FileAccess::Read)?;
+        }
+        self.check_trail().map(|()| watch)
     }
 
     /// A result that has been destroyed since that time, and not by a task.
@@ -250,12 +263,9 @@ impl Job {
             self.follow_record(Cause::File)?;
         }
         self.check_as_left(path, access)?;
-        let is_rerun = self.session().is_some_and(|it| it.repeated_until().is_some());
-        if self.on_cluster.is_some()
-            || is_rerun && self.files.known.path(path).outdated_by_driver > 0
-        {
+        if self.on_cluster.is_some() {
             self.state_uses()?;
-            self.check_not_outdated(path, access, false)?;
+            self.check_not_outdated(path, access)?;
         }
         self.check_trail()?;
         // A rollback would have tasks read the path again, or put it back and write it again.
@@ -270,7 +280,8 @@ impl Job {
         }
         self.learn_of_files();
         if !is_observed && self.files.has_launched {
-            self.check_observed("starts a program")?;
+            let is_repeated = self.files.watch.trail.before_unobserved_program();
+            self.check_observed("starts a program", is_repeated)?;
         }
         if self.files.known.has_uses() && !self.block.is_in_loop() {
             // With no task left to run, a job that lacks machines must not hold the script up.

@@ -4,6 +4,7 @@ use stencil_model::{DriverUse, FileNote, Statement};
 use stencil_protocol::client::TaskUses;
 
 use super::access::{FileAccess, Stamp};
+use super::trail::Conflict;
 use super::{Files, REMEMBERED_MAX};
 use crate::session::Cause;
 use crate::{Job, Result};
@@ -21,12 +22,18 @@ impl Job {
 
     /// Takes the uses that the watch has been told of. They come after all that has been launched.
     pub(in crate::job) fn state_uses(&mut self) -> Result<()> {
+        if self.files.watch.trail.is_due() {
+            self.check_trail()?;
+        }
         if self.files.watch.is_empty() || self.block.is_in_loop() {
             return Ok(());
         }
         self.cut_if_free(Cause::Unasked)?;
         if self.files.watch.take_unobserved_code() {
-            self.check_observed("has compiled code, or a running program, that can open files")?;
+            self.check_observed(
+                "has compiled code, or a running program, that can open files",
+                false,
+            )?;
             self.note(FileNote::Unobserved {
                 known: self.files.before_uses.until,
                 is_lasting: true,
@@ -38,18 +45,10 @@ impl Job {
             let uses = self.files.known.path(&path);
             let is_change = access > FileAccess::Update
                 || access == FileAccess::Update && Stamp::of(&path) != before;
-            self.check_not_outdated(&path, access, false)?;
+            self.check_not_outdated(&path, access)?;
             self.check_as_left(&path, access)?;
-            if access >= FileAccess::Replace {
-                if place.is_some() && uses.changed.is_some() || uses.outdated_by_driver > 0 {
-                    self.files.rewritten.insert(path.clone());
-                }
-                if let Some(found) = self.files.watch.take_overwritten(&path)
-                    && place.is_none()
-                    && found.is_none_or(|it| Some(it) != (self.files.tools.version)(&path))
-                {
-                    self.note(FileNote::Outdated(path.clone()));
-                }
+            if access >= FileAccess::Replace && place.is_some() && uses.changed.is_some() {
+                self.files.rewritten.insert(path.clone());
             }
             if is_change && place.is_none() && self.id().is_some() {
                 // To hash a log each time would cost ever more.
@@ -92,14 +91,14 @@ impl Job {
         self.save_after_change(has_changed_input)
     }
 
-    /// Call it after [`Job::watch_files`], with the files that the process has read before then and
-    /// had not made itself, and with those that it has made.
-    pub fn check_earlier_uses(&mut self, read: &[String], made: Vec<String>) -> Result<()> {
-        read.iter().try_for_each(|path| self.check_not_outdated(path, FileAccess::Read, true))?;
-        let trail = &self.files.watch.trail;
-        read.iter().for_each(|path| trail.before_use(path, FileAccess::Read));
-        made.iter().for_each(|path| trail.on_creation(path));
+    /// Notes the files that the process has made before [`Job::watch_files`].
+    pub fn note_made(&mut self, made: Vec<String>) {
         self.files.rewritten.extend(made);
+    }
+
+    /// Call it before the job finishes, which is the last chance to refuse a repeated update.
+    pub(in crate::job) fn check_repeated_updates(&mut self) -> Result<()> {
+        self.files.watch.trail.compare_repeated(true);
         self.check_trail()
     }
 
@@ -107,58 +106,61 @@ impl Job {
     pub(super) fn check_trail(&mut self) -> Result<()> {
         // A task of this driver's may have written it again, as after a retry.
         let end = self.backend()?.past().end.record;
-        let is_inherited = |path: &String| self.files.known.path(path).changed < Some(end);
-        let Some(path) = self.files.watch.trail.take_conflict().filter(is_inherited) else {
+        let is_inherited =
+            |(path, _): &(String, _)| self.files.known.path(path).changed < Some(end);
+        let Some((path, why)) = self.files.watch.trail.take_conflict().filter(is_inherited) else {
             return Ok(());
         };
+        let what = match why {
+            Conflict::Read if path.ends_with('/') => format!(
+                "lists `{path}`, in which its earlier run later made or removed files. Give each \
+                 version of a file a name of its own, and open it by that name; or write to \
+                 another folder"
+            ),
+            Conflict::Read => format!(
+                "uses `{path}`, which its earlier run read or may have updated, and which has \
+                 changed since. Give each version of a file a name of its own, or have the script \
+                 make it anew, as by copying an original"
+            ),
+            Conflict::Doubled => format!(
+                "reads `{path}`, to which it has added the same steps twice. Read that log outside \
+                 the script, or have the script make it anew, or give each step's file a name of \
+                 its own"
+            ),
+            Conflict::Misled => format!(
+                "has asked whether `{path}` exists, which its earlier run changed after it had \
+                 asked. Keep that fact in a variable, or give each version of a file a name of its \
+                 own"
+            ),
+            Conflict::Updated => format!(
+                "has repeated an update of `{path}`, which changed the file again, so it may now \
+                 hold a record twice. Write records by their step's index, or give each version of \
+                 a file a name of its own, or use `job.output`"
+            ),
+        };
         self.refuse(format!(
-            "the script is being run again, and uses `{path}`, which its earlier run read or opened \
-             to update, and which has changed since. Give each version of a file a name of its own, \
-             or have the script make it anew, as by copying an original. The mended script can \
-             continue the job"
+            "the script is being run again, and {what}. The mended script can continue the job"
         ))
     }
 
-    /// Refuses to repeat steps with code that may use the files of later tasks unobserved.
-    pub(super) fn check_observed(&mut self, what: &str) -> Result<()> {
-        if self.files.known.unobserved_since_ms.is_none()
-            || !self.files.known.has_writers()
-            || self.session().is_none_or(|it| it.repeated_until().is_none())
-        {
+    /// Refuses to repeat steps with unobserved code, which may find the files of later tasks or, if
+    /// it `is_repeated`, what it did itself in the earlier run.
+    pub(super) fn check_observed(&mut self, what: &str, is_repeated: bool) -> Result<()> {
+        let is_rerun = self.session().is_some_and(|it| it.repeated_until().is_some());
+        let is_exposed = is_repeated || self.files.known.has_writers();
+        if self.files.known.unobserved_since_ms.is_none() || !is_rerun || !is_exposed {
             return Ok(());
         }
         self.refuse(format!(
             "the script is being run again, and {what}. Under plain `python`, Stencil cannot see \
-             whether that uses files which later tasks have written. Start the script with \
+             whether that uses files which later steps have changed. Start the script with \
              `stencil run`, and the job's name as `--name`, to continue the job"
         ))
     }
 
     /// Refuses a driver that is run again, if it would find a later version than its predecessor did.
-    pub(super) fn check_not_outdated(
-        &mut self,
-        path: &str,
-        access: FileAccess,
-        is_inherited: bool,
-    ) -> Result<()> {
-        let TaskUses { changed, changed_by_driver, outdated_by_driver, .. } =
-            self.files.known.path(path);
-        let since_ms = self.files.known.unobserved_since_ms.filter(|_| !is_inherited);
-        if access == FileAccess::Read
-            && changed.is_none()
-            && self
-                .session()
-                .and_then(|it| it.repeated_until())
-                .is_some_and(|it| it < outdated_by_driver)
-            && !self.files.rewritten.contains(path)
-            && since_ms.and_then(|it| Stamp::len_if_changed_after(path, it)).is_none()
-        {
-            return self.refuse(format!(
-                "the script is being run again, and reads `{path}`, which its earlier run read and \
-                 then replaced. Give each version of a file a name of its own, or keep what changes \
-                 in a variable and only write it. The mended script can continue the job"
-            ));
-        }
+    pub(super) fn check_not_outdated(&mut self, path: &str, access: FileAccess) -> Result<()> {
+        let TaskUses { changed, changed_by_driver, .. } = self.files.known.path(path);
         // A script may well look for old results as it starts.
         let is_compared = access > FileAccess::Look || self.files.has_launched;
         if let Some(changed) = changed.filter(|_| is_compared && access <= FileAccess::Update)

@@ -1,191 +1,417 @@
-//! Keeps a trail, on disk, of the files that a driver has read and is about to change.
+//! Keeps a rerun from depending on a change that its earlier run made later.
 //!
 //! The job's record hears of a change only at the driver's next call, and the driver may die first.
-//! The trail is written before the change, by whichever thread is told of it.
+//! So a [mark](Mark) is written before the change, by whichever thread is told of it. A rerun that
+//! finds a file *ahead* of its own moment may make it anew, and may add to it. It may not read it.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use stencil_model::Iteration;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use stencil_model::{Iteration, folder_of};
 
-use super::access::{FileAccess, Stamp};
+use super::access::FileAccess;
+use super::marks::{ABSENT, Found, Mark, Stores, hash};
 
-/// A larger file is known by its length and time.
-const HASHED_BYTES_MAX: u64 = 1 << 20;
 /// Beyond so many paths, those that the driver has only read or only written are forgotten.
 const PATHS_MAX: usize = 1 << 16;
 /// A moment is an iteration, with the number of ops since it began in so many low bits.
 const OP_BITS: u32 = 28;
 
-/// What drivers found in one file before they changed it.
-#[derive(Clone, Copy)]
-struct Mark {
-    /// From this moment until that of the last change, it had this digest.
-    since: u64,
-    until: u64,
-    digest: u64,
-    /// Whether a driver of the job had made it.
-    is_made: bool,
-    /// Whether the last change was made in place.
-    is_update: bool,
+/// A use of a path, in more detail than the job's ledger needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TrailUse {
+    /// One that the ledger is told of too.
+    Of(FileAccess),
+    /// The script itself asks whether it exists. Libraries also look at files that they only write.
+    Question,
+    /// It sets the file's time, which is how `touch` makes a file that is there already.
+    Touch,
+    /// A library makes the file anew, although it has named it as if to update it.
+    Creation,
 }
 
-/// What this driver has done with one file.
-#[derive(Clone, Copy, Debug, Default)]
+/// The uses that a process has made before its job opens, each with what it found.
+#[derive(Clone, Debug, Default)]
+pub struct EarlyUses {
+    seen: BTreeSet<(String, TrailUse)>,
+    uses: Vec<(String, TrailUse, Found)>,
+}
+
+impl EarlyUses {
+    /// Notes a use of an absolute path. Call it before the use is made.
+    pub fn note(&mut self, path: &str, how: TrailUse) {
+        if how != TrailUse::Of(FileAccess::Look)
+            && self.uses.len() < PATHS_MAX
+            && self.seen.insert((path.into(), how))
+        {
+            let is_read = |access| self.seen.contains(&(path.into(), TrailUse::Of(access)));
+            let is_hashed = is_read(FileAccess::Read) || is_read(FileAccess::Update);
+            self.uses.push((path.into(), how, Found::at(path, !is_hashed)));
+        }
+    }
+
+    /// The files whose first use was a read, unless they had changed since `time_ms`.
+    pub(super) fn inherited(&self, time_ms: Option<u64>) -> impl Iterator<Item = &String> {
+        let mut met = BTreeSet::new();
+        let firsts =
+            self.uses.iter().filter(move |it| it.1 != TrailUse::Question && met.insert(&it.0));
+        let reads = firsts.filter(|it| it.1 == TrailUse::Of(FileAccess::Read));
+        reads
+            .filter(move |(.., it)| {
+                it.len != ABSENT && it.changed_ms <= time_ms.unwrap_or(u64::MAX)
+            })
+            .map(|it| &it.0)
+    }
+}
+
+/// Why a rerun cannot go on with a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Conflict {
+    /// It reads or lists what is ahead.
+    Read,
+    /// It reads a log that has some lines twice.
+    Doubled,
+    /// It was told otherwise whether the file exists, and yet makes or removes it again.
+    Misled,
+    /// It has repeated an update, and that has changed the file.
+    Updated,
+}
+
+/// What this driver has done with one path.
+#[derive(Clone, Debug, Default)]
 struct Used {
+    /// How often it has used the contents.
     count: u64,
+    mark: Option<Mark>,
+    file: Option<PathBuf>,
     is_made: bool,
+    is_ahead: bool,
     /// Whether it has read it since it last replaced it.
     is_read: bool,
-    marked_at: Option<u64>,
+    /// From this moment on, the script may know whether it exists.
+    asked: Option<u64>,
+    /// The change by which the earlier driver made that answer untrue, and its moment.
+    misled: Option<(FileAccess, u64)>,
+    marked: Option<(FileAccess, u64)>,
+}
+
+/// Updates that this driver repeats. They must leave the file as they found it.
+#[derive(Debug)]
+struct Repeated {
+    hash: u64,
+    until: u64,
+    /// In how many moments it has been updated, and whether it has been compared since.
+    count: u64,
+    is_compared: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Trail {
     /// How far the script has come. Every run of it counts alike, wherever its blocks end.
     moment: AtomicU64,
+    /// Whether there is a conflict, or a repeated update.
+    is_due: AtomicBool,
     open: Mutex<Option<OpenTrail>>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct OpenTrail {
     folder: PathBuf,
+    stores: Stores,
     is_rerun: bool,
     unobserved_since_ms: Option<u64>,
+    /// The moments between which earlier drivers started unobserved programs. `first` is the time.
+    programs: Option<Mark>,
     used: BTreeMap<String, Used>,
     /// How many of those were left when some were last forgotten.
     kept: usize,
-    /// A file that this driver has not found as an earlier one did.
-    conflict: Option<String>,
+    repeated: BTreeMap<String, Repeated>,
+    conflict: Option<(String, Conflict)>,
     has_warned: bool,
 }
 
 impl Trail {
-    pub fn open(&self, folder: PathBuf, is_rerun: bool, unobserved_since_ms: Option<u64>) {
+    pub fn open(&self, folder: PathBuf, stores: Stores, is_rerun: bool, since_ms: Option<u64>) {
         if !is_rerun {
             _ = fs::remove_dir_all(&folder);
+            _ = fs::remove_file(folder.with_extension("programs"));
         }
-        *self.open.lock() =
-            Some(OpenTrail { folder, is_rerun, unobserved_since_ms, ..OpenTrail::default() });
+        *self.open.lock() = Some(OpenTrail {
+            programs: Mark::load(&folder.with_extension("programs")),
+            folder,
+            stores,
+            is_rerun,
+            unobserved_since_ms: since_ms,
+            used: BTreeMap::new(),
+            kept: 0,
+            repeated: BTreeMap::new(),
+            conflict: None,
+            has_warned: false,
+        });
     }
 
-    /// Deletes the trail of a job that has finished.
-    pub fn erase(&self) {
-        _ = self.open.lock().take().map(|it| fs::remove_dir_all(it.folder));
+    pub fn close(&self) {
+        *self.open.lock() = None;
     }
 
     pub fn on_op(&self) {
         self.moment.fetch_add(1, Relaxed);
+        self.compare_repeated(false);
     }
 
     pub fn on_iteration(&self, iteration: Iteration) {
         self.moment.fetch_max(iteration.0 << OP_BITS, Relaxed);
+        self.compare_repeated(false);
     }
 
-    pub fn before_use(&self, path: &str, access: FileAccess) {
-        if let Some(open) = &mut *self.open.lock() {
-            open.before_use(path, access, self.moment.load(Relaxed));
+    fn with_open<T>(&self, action: impl FnOnce(&mut OpenTrail, u64) -> T) -> Option<T> {
+        let mut open = self.open.lock();
+        let open = open.as_mut()?;
+        let outcome = action(open, self.moment.load(Relaxed));
+        self.is_due.store(open.conflict.is_some() || !open.repeated.is_empty(), Relaxed);
+        Some(outcome)
+    }
+
+    pub fn add_early_uses(&self, early: &EarlyUses) {
+        for (path, how, found) in &early.uses {
+            self.with_open(|open, now| open.before_use(path, *how, &|_| *found, now));
         }
     }
 
-    /// Notes that the file is made anew, although its first use may have seemed to be an update.
-    pub fn on_creation(&self, path: &str) {
-        if let Some(open) = &mut *self.open.lock()
-            && open.used.get(path).is_none_or(|it| it.count == 1 && !it.is_read)
-        {
-            open.conflict.take_if(|it| it == path);
-            open.used.insert(path.into(), Used { count: 2, is_made: true, ..Used::default() });
-            _ = fs::remove_file(open.file_for(path));
-        }
+    pub fn before_use(&self, path: &str, how: TrailUse) {
+        self.with_open(|open, now| {
+            // As it starts, a script may well list its inputs in a folder that has its results.
+            if how == TrailUse::Of(FileAccess::Look) && now > 0 && Path::new(path).is_dir() {
+                let names = format!("{path}/");
+                let found = |_| Found::at(&names, false);
+                return open.before_use(&names, TrailUse::Of(FileAccess::Read), &found, now);
+            }
+            open.before_use(path, how, &|is_log| Found::at(path, is_log), now);
+        });
     }
 
-    pub fn take_conflict(&self) -> Option<String> {
-        self.open.lock().as_mut()?.conflict.take()
+    /// Call it before `path` is made or removed.
+    pub fn before_other_names(&self, path: &str) {
+        self.with_open(|open, now| {
+            let names = format!("{}/", folder_of(path));
+            if open.used.get(&names).is_some_and(|it| it.is_read) {
+                let found = |_| Found::at(&names, false);
+                open.before_use(&names, TrailUse::Of(FileAccess::Replace), &found, now);
+            }
+        });
+    }
+
+    /// Notes a program whose uses are not shown, and says whether it repeats an earlier driver's.
+    pub fn before_unobserved_program(&self) -> bool {
+        let note = |open: &mut OpenTrail, now| {
+            if open.programs.is_some_and(|it| now <= it.until) {
+                return true;
+            }
+            let file = open.folder.with_extension("programs");
+            let mark = Mark::load(&file).unwrap_or_else(|| {
+                _ = fs::create_dir_all(folder_of(&file.to_string_lossy()));
+                _ = Mark::default().save(&file);
+                let first = Found::at(&file.to_string_lossy(), true).changed_ms;
+                Mark { first, since: now, ..Mark::default() }
+            });
+            _ = Mark { until: now, ..mark }.save(&file);
+            false
+        };
+        self.with_open(note).unwrap_or(false)
+    }
+
+    /// Compares the files whose updates are repeated, ever less often unless `is_final`.
+    pub fn compare_repeated(&self, is_final: bool) {
+        if !self.is_due() {
+            return;
+        }
+        self.with_open(|OpenTrail { repeated, conflict, .. }, now| {
+            repeated.retain(|path, it| {
+                let is_over = is_final || now > it.until;
+                let is_due = is_over || it.count.is_power_of_two() && !it.is_compared;
+                it.is_compared = true;
+                if is_due && !is_open(path) && hash(path) != it.hash {
+                    conflict.get_or_insert((path.clone(), Conflict::Updated));
+                }
+                !is_over
+            });
+        });
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.is_due.load(Relaxed)
+    }
+
+    pub fn take_conflict(&self) -> Option<(String, Conflict)> {
+        self.with_open(|open, _| open.conflict.take())?
     }
 }
 
 impl OpenTrail {
-    fn before_use(&mut self, path: &str, access: FileAccess, now: u64) {
-        let mut used = self.used.get(path).copied().unwrap_or_default();
-        let reads = matches!(access, FileAccess::Read | FileAccess::Update);
-        if used.count == 0 {
-            let is_there = fs::metadata(path).is_ok();
-            let mark = self.is_rerun.then(|| self.load(path)).flatten();
-            let is_remade = access >= FileAccess::Replace
-                || self
-                    .unobserved_since_ms
-                    .is_some_and(|it| Stamp::len_if_changed_after(path, it).is_some());
-            // A library may well write the same records again to a file that a driver has made.
-            let is_compared = |it: &Mark| match it.is_made {
-                true => access == FileAccess::Read && is_there && !it.is_update,
-                false => reads || access == FileAccess::Look && !is_there,
-            };
-            if let Some(mark) = mark.filter(|it| !is_remade && is_compared(it) && now <= it.until)
-                && (now < mark.since || digest(path) != Some(mark.digest))
-            {
-                self.conflict.get_or_insert_with(|| path.into());
-                return;
+    fn before_use(&mut self, path: &str, how: TrailUse, found: &dyn Fn(bool) -> Found, now: u64) {
+        let mut used = self.used.remove(path).unwrap_or_else(|| {
+            let file = self.is_rerun.then(|| self.stores.file_for(path)).flatten();
+            Used {
+                mark: file.as_deref().and_then(|it| self.stores.load(it)),
+                file,
+                ..Used::default()
             }
-            if access == FileAccess::Look || access == FileAccess::Read && !is_there {
-                return;
+        });
+        if how == TrailUse::Creation && used.count == 1 && !used.is_read {
+            self.conflict.take_if(|it| it.0 == path);
+            if used.asked.is_none() && used.mark.take().is_some() {
+                _ = used.file.as_ref().map(fs::remove_file);
             }
-            used.is_made = is_remade || !is_there || mark.is_some_and(|it| it.is_made);
         }
-        let changes = access == FileAccess::Update || used.is_read && access >= FileAccess::Replace;
-        if changes
-            && used.marked_at.replace(now) != Some(now)
-            && let Err(error) = self.mark(path, used.is_made, access == FileAccess::Update, now)
-            && !std::mem::replace(&mut self.has_warned, true)
-        {
-            let folder = self.folder.display();
-            eprintln!("warning: a rerun may repeat a change to `{path}`, as {folder}: {error}");
+        match self.judge(path, &mut used, how, found, now) {
+            Ok(Some(access)) => self.follow(path, &mut used, access, found, now),
+            Ok(None) => {}
+            Err(why) => {
+                used.count += 1;
+                self.conflict.get_or_insert((path.into(), why));
+            }
         }
-        used.is_read = access == FileAccess::Read || used.is_read && access < FileAccess::Replace;
-        used.count += 1;
         if self.used.len() > self.kept + PATHS_MAX {
-            self.used.retain(|_, it| it.marked_at.is_some());
+            self.used.retain(|_, it| it.mark.is_some());
             self.kept = self.used.len();
         }
         self.used.insert(path.into(), used);
     }
 
-    fn file_for(&self, path: &str) -> PathBuf {
-        self.folder.join(format!("{:032x}", xxh3_128(path.as_bytes())))
-    }
-
-    fn load(&self, path: &str) -> Option<Mark> {
-        let bytes = fs::read(self.file_for(path)).ok()?;
-        let words: [[u8; 8]; 5] = bytes.as_chunks().0.try_into().ok()?;
-        let [since, until, digest, is_made, is_update] = words.map(u64::from_le_bytes);
-        Some(Mark { since, until, digest, is_made: is_made != 0, is_update: is_update != 0 })
-    }
-
-    fn mark(&self, path: &str, is_made: bool, is_update: bool, now: u64) -> io::Result<()> {
-        let Some(digest) = digest(path) else { return Ok(()) };
-        let since = match self.load(path) {
-            Some(last) if last.digest == digest => last.since,
-            Some(last) => last.until + 1,
-            None => 0,
+    /// Compares a use with the earlier drivers' mark, and returns how it uses the contents.
+    fn judge(
+        &mut self,
+        path: &str,
+        used: &mut Used,
+        how: TrailUse,
+        found: &dyn Fn(bool) -> Found,
+        now: u64,
+    ) -> Result<Option<FileAccess>, Conflict> {
+        let access = match how {
+            TrailUse::Of(access) => access,
+            TrailUse::Question => FileAccess::Look,
+            TrailUse::Touch | TrailUse::Creation => FileAccess::Replace,
         };
-        let words =
-            [since.min(now), now, digest, is_made.into(), is_update.into()].map(u64::to_le_bytes);
-        fs::create_dir_all(&self.folder)?;
-        // A driver that died between emptying it and writing it would leave no mark.
-        let mut file =
-            File::options().write(true).create(true).truncate(false).open(self.file_for(path))?;
-        file.write_all(words.as_flattened())
+        if used.misled == Some((access, now)) {
+            return Err(Conflict::Misled);
+        } else if how == TrailUse::Touch {
+            return Ok(None);
+        }
+        let mark = used.mark.unwrap_or_default();
+        if used.count == 0 {
+            let here = found(used.mark.is_none() || mark.is_log || access == FileAccess::Look);
+            let is_there = here.len != ABSENT;
+            let is_remade = access >= FileAccess::Replace
+                || self.unobserved_since_ms.is_some_and(|it| here.changed_ms > it);
+            let is_ahead = match used.mark {
+                Some(mark) => mark.is_ahead(here, now) && (is_there || !mark.is_made),
+                None => self.programs.is_some_and(|it| {
+                    (it.since..=it.until).contains(&now) && here.changed_ms >= it.first
+                }),
+            };
+            // Other code looks at a file just before it writes it, so only an earlier look counts.
+            let asked = match how {
+                TrailUse::Question => Some(now),
+                _ => (now > 0 && access <= FileAccess::Update).then_some(now + 1),
+            };
+            used.asked = used.asked.into_iter().chain(asked).min();
+            if used.mark.is_some_and(|it| asked.is_some_and(|asked| asked <= it.first_until))
+                && !is_remade
+                && is_there == (mark.first == ABSENT)
+            {
+                if !is_there && now < mark.first_until {
+                    return Err(Conflict::Misled);
+                }
+                let change = if is_there { FileAccess::Replace } else { FileAccess::Remove };
+                used.misled = Some((change, mark.first_until));
+            }
+            // A file that was only made, as a cache is, has had no other contents.
+            let is_only_made = mark.last == ABSENT && !mark.is_doubled;
+            used.is_ahead = is_ahead && !is_remade && !(is_only_made && access == FileAccess::Read);
+            if access == FileAccess::Look || access == FileAccess::Read && !is_there {
+                return if used.is_ahead && !is_there { Err(Conflict::Read) } else { Ok(None) };
+            }
+            used.is_made = is_remade || !is_there || mark.is_made;
+        }
+        used.is_ahead &= used.mark.is_none() || mark.is_doubled || now <= mark.until;
+        match access {
+            FileAccess::Look => return Ok(None),
+            FileAccess::Replace | FileAccess::Remove => {
+                used.is_ahead = false;
+                used.is_made |= how == TrailUse::Creation;
+                used.misled.take_if(|_| access == FileAccess::Remove);
+                self.repeated.remove(path);
+            }
+            _ if !used.is_ahead || access == FileAccess::Add => {}
+            _ if mark.is_doubled => return Err(Conflict::Doubled),
+            // A library may well write the same records again to a file that a driver has made.
+            _ if mark.is_made && mark.is_update => {
+                let until = mark.until;
+                let it = self.repeated.entry(path.into()).or_insert_with(|| Repeated {
+                    hash: found(false).hash(path),
+                    until,
+                    count: 0,
+                    is_compared: true,
+                });
+                it.count += u64::from(std::mem::take(&mut it.is_compared));
+                used.count += 1;
+                return Ok(None);
+            }
+            _ => return Err(Conflict::Read),
+        }
+        Ok(Some(access))
+    }
+
+    /// Leaves a mark, if a rerun could find the change that is about to be made.
+    fn follow(
+        &mut self,
+        path: &str,
+        used: &mut Used,
+        access: FileAccess,
+        found: &dyn Fn(bool) -> Found,
+        now: u64,
+    ) {
+        let is_asked = used.asked.is_some_and(|it| it <= now);
+        let is_marked = match access {
+            FileAccess::Look | FileAccess::Read => false,
+            FileAccess::Update | FileAccess::Add => true,
+            _ => used.is_read || is_asked && used.mark.is_none(),
+        };
+        used.is_read = access == FileAccess::Read || used.is_read && access < FileAccess::Replace;
+        used.count += 1;
+        if !is_marked || used.marked.replace((access, now)) == Some((access, now)) {
+            return;
+        }
+        let (is_log, is_update) = (access == FileAccess::Add, access == FileAccess::Update);
+        let (last, is_made, is_doubled) = (found(is_log).digest, used.is_made, used.is_ahead);
+        if last == ABSENT && !is_log && !is_asked {
+            return;
+        }
+        let (first, first_until, since) = used.mark.map_or((last, now, 0), |it| {
+            (it.first, it.first_until, if it.last == last { it.since } else { it.until + 1 })
+        });
+        let (since, until) = (since.min(now), now);
+        let mark =
+            Mark { first, first_until, last, since, until, is_made, is_update, is_log, is_doubled };
+        used.mark = Some(mark);
+        if !is_log && last != ABSENT && !path.ends_with('/') {
+            // This tells the next run that a file may have been left half changed.
+            _ = fs::create_dir_all(&self.folder);
+        }
+        used.file = used.file.take().or_else(|| self.stores.file_for(path));
+        if let Some(Err(error)) = used.file.as_ref().map(|it| self.stores.save(&mark, it))
+            && !std::mem::replace(&mut self.has_warned, true)
+        {
+            eprintln!("warning: a rerun may repeat a change to `{path}`, unmarked: {error}");
+        }
     }
 }
 
-fn digest(path: &str) -> Option<u64> {
-    let status = fs::metadata(path).ok().filter(|it| it.is_file())?;
-    if status.len() > HASHED_BYTES_MAX {
-        return Some(xxh3_64(format!("{} {:?}", status.len(), status.modified()).as_bytes()));
-    }
-    Some(xxh3_64(&fs::read(path).ok()?))
+/// A library has not finished with a file that it holds open.
+fn is_open(path: &str) -> bool {
+    let mut open = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    open.any(|it| it.path().read_link().is_ok_and(|it| it == Path::new(path)))
 }

@@ -5,13 +5,12 @@ use std::ops::Bound;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use stencil_model::files::Version;
 use stencil_model::{DriverUse, folder_of};
 use stencil_protocol::client::{ResultKind, Results, folders_above};
 
 use super::access::{FileAccess, Stamp};
 use super::inherited::Inherited;
-use super::trail::Trail;
+use super::trail::{Trail, TrailUse};
 
 /// The uses that a job has yet to take, and the files that it protects.
 #[derive(Debug, Default)]
@@ -20,8 +19,6 @@ pub struct FileWatch {
     uses: Mutex<BTreeMap<(String, FileAccess), Stamp>>,
     /// The uses that the job expects to be repeated, and need not be told of.
     lasting: Mutex<BTreeSet<(String, FileAccess)>>,
-    /// The files that were replaced after they had been read, each with that version if it is known.
-    overwritten: Mutex<BTreeMap<String, Option<Version>>>,
     results: Mutex<Results>,
     outputs: Mutex<Vec<String>>,
     has_compiled_code: AtomicBool,
@@ -37,9 +34,10 @@ impl FileWatch {
             return;
         }
         self.inherited.before_use(path, access);
-        self.trail.before_use(path, access);
+        self.trail.before_use(path, TrailUse::Of(access));
         let stamp = if access == FileAccess::Update { Stamp::of(path) } else { Stamp::default() };
         let folder = changes_names(path, access).then(|| (folder_of(path).into(), FileAccess::Add));
+        folder.iter().for_each(|_| self.trail.before_other_names(path));
         let (mut uses, lasting) = (self.uses.lock(), self.lasting.lock());
         // The uses lose their order, and this read would seem to be of the earlier contents.
         if access == FileAccess::Read && uses.contains_key(&(path.into(), FileAccess::Replace)) {
@@ -52,25 +50,11 @@ impl FileWatch {
         }
     }
 
-    /// Notes that a file is about to be renamed, which carries its contents on as a read does.
-    pub fn note_renaming(&self, path: &str) {
-        self.trail.before_use(path, FileAccess::Read);
-    }
-
-    /// Notes that a library is about to make a file anew, although it opens that as if to update it.
-    pub fn note_creation(&self, path: &str) {
-        self.trail.on_creation(path);
-    }
-
-    /// Notes that a file is about to be replaced in which the process has read this version.
-    pub fn note_overwritten(&self, path: &str, found: Option<Version>) {
+    /// Notes a use that matters only to reruns. Call it before the use is made.
+    pub fn note_for_reruns(&self, path: &str, how: TrailUse) {
         if !self.is_in_output(path) {
-            self.overwritten.lock().entry(path.into()).or_insert(found);
+            self.trail.before_use(path, how);
         }
-    }
-
-    pub(super) fn take_overwritten(&self, path: &str) -> Option<Option<Version>> {
-        self.overwritten.lock().remove(path)
     }
 
     pub(super) fn make_lasting(&self, path: String, access: FileAccess) {

@@ -1,4 +1,4 @@
-//! The files in which tasks carry a job's state, by reading what earlier tasks have written.
+//! The files that a job's tasks read, whether those are inputs or were written by earlier tasks.
 //!
 //! An export does not hold such a file, but names its version. The first task of a resumed job that
 //! reads the file must find that, and not what the exported job went on to write.
@@ -8,6 +8,8 @@ use stencil_model::files::{FileUse, Version};
 
 /// A checkpoint is cut near the newest of a file's changes, so the ones in the middle can go.
 const VERSIONS_MAX: usize = 256;
+/// Begins the line of a file that no task has written.
+const INPUT: &str = "input ";
 
 /// What one path has held since the saved checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,31 +18,46 @@ pub(super) struct Carried {
     versions: Vec<(u64, Option<Version>)>,
     /// What the job's export names, until a task or the driver has taken over from that.
     exported: Option<Version>,
+    /// Whether the exported job's tasks had written it.
+    was_written: bool,
 }
 
 impl Carried {
-    pub fn from_export(version: Version) -> Self {
-        Self { versions: vec![(0, Some(version))], exported: Some(version) }
-    }
-
     pub fn is_from_export(&self) -> bool {
         self.exported.is_some()
     }
 
-    /// Notes a task's use, and says whether that is in keeping with the export.
-    pub fn on_task(&mut self, used: &FileUse, is_read: bool, saved: u64) -> bool {
+    /// Whether a driver's change takes the place of what the export names. A set-up may write an
+    /// input anew, but what it writes to a file of tasks is only what the exported job began with.
+    pub fn yields(&self, is_in_loop: bool) -> bool {
+        self.is_from_export() && (is_in_loop || !self.was_written)
+    }
+
+    /// Has exports name no version of it.
+    pub fn release_input(&mut self) {
+        self.versions.iter_mut().for_each(|it| it.1 = None);
+    }
+
+    /// Notes a task's use. If that is not in keeping with the export, says what tasks had done.
+    pub fn on_task(
+        &mut self,
+        used: &FileUse,
+        is_read: bool,
+        saved: u64,
+    ) -> Result<(), &'static str> {
         if is_read
             && self.exported.zip(used.found).is_some_and(|(it, found)| !it.agrees_with(found))
         {
-            return false;
+            return Err(if self.was_written { "written" } else { "read" });
         }
-        if self.versions.is_empty() && matches!(used.found, Some(Version::Contents { .. })) {
+        let is_known = matches!(used.found, Some(Version::Contents { .. } | Version::Large { .. }));
+        if self.versions.is_empty() && is_known {
             self.versions.push((0, used.found));
         }
         if used.change.is_some() {
             self.on_change(used.serial.block + 1, used.left, saved);
         }
-        true
+        Ok(())
     }
 
     pub fn on_change(&mut self, from: u64, version: Option<Version>, saved: u64) {
@@ -56,17 +73,26 @@ impl Carried {
     }
 
     /// How an export at `place` names the file at `path`, if its contents there are known.
-    pub fn line(&self, path: &str, place: u64) -> Option<String> {
+    pub fn line(&self, path: &str, place: u64, is_written: bool) -> Option<String> {
+        let kind = if is_written || self.was_written { "" } else { INPUT };
         match self.versions.iter().rfind(|it| it.0 <= place)?.1? {
-            Version::Contents { len, hash } => Some(format!("{hash:032x} {len} {path}")),
+            Version::Contents { len, hash } => Some(format!("{kind}{hash:032x} {len} {path}")),
+            Version::Large { len, modified_ns } => {
+                Some(format!("{kind}@{modified_ns} {len} {path}"))
+            }
             _ => None,
         }
     }
-}
 
-/// The reverse of [`Carried::line`].
-pub(super) fn parse(line: &str) -> Option<(&str, Version)> {
-    let mut words = line.splitn(3, ' ');
-    let (hash, len) = (u128::from_str_radix(words.next()?, 16).ok()?, words.next()?.parse().ok()?);
-    Some((words.next()?, Version::Contents { len, hash }))
+    /// The reverse of [`Self::line`].
+    pub fn parse(line: &str) -> Option<(&str, Self)> {
+        let mut words = line.strip_prefix(INPUT).unwrap_or(line).splitn(3, ' ');
+        let (contents, len) = (words.next()?, words.next()?.parse().ok()?);
+        let exported = Some(match contents.strip_prefix('@') {
+            Some(time) => Version::Large { len, modified_ns: time.parse().ok()? },
+            None => Version::Contents { len, hash: u128::from_str_radix(contents, 16).ok()? },
+        });
+        let was_written = !line.starts_with(INPUT);
+        Some((words.next()?, Self { versions: vec![(0, exported)], exported, was_written }))
+    }
 }

@@ -123,15 +123,21 @@ impl Ledger {
         let is_repeated = serial.block < self.until;
         let is_compared = change.is_none() || does.changes;
         if let Some(found) = found.filter(|_| is_compared) {
-            history.compare(*serial, found).map_err(|it| other_version(kernel, path, it, found))?;
+            history.compare(*serial, found).map_err(|expected| {
+                // The user is told of the new version, and may resume an export in order to keep it.
+                history.carried.release_input();
+                other_version(kernel, path, expected, found)
+            })?;
         }
-        if used.set_up.is_none() && !history.carried.on_task(used, does.reads, saved) {
-            return Err(format!(
-                "kernel `{kernel}` reads `{path}`, which tasks had written before the export, and \
-                 which has changed since. An export does not hold such a file, so copy it when you \
-                 export, or keep its data in a field. Put it back as it was and resume again, or \
-                 resume with a script that uses a file of another name"
-            ));
+        if used.set_up.is_none() {
+            history.carried.on_task(used, does.reads, saved).map_err(|what| {
+                format!(
+                    "kernel `{kernel}` reads `{path}`, which tasks had {what} before the export, and \
+                     which has changed since. An export does not hold such a file, so copy it when \
+                     you export, or keep its data in a field. Put it back as it was and resume \
+                     again, or resume with a script that uses a file of another name"
+                )
+            })?;
         }
         history.on_left(used, is_repeated);
         if is_repeated {
@@ -193,10 +199,6 @@ impl Ledger {
                     self.paths.pin(&path);
                 }
                 FileNote::Restorable(path) => self.paths.entry(&path).on_restorable(),
-                FileNote::Outdated(path) => {
-                    self.paths.entry(&path).outdated = place;
-                    self.paths.pin(&path);
-                }
                 FileNote::Unobserved { known, is_lasting } => {
                     let until = if is_lasting { u64::MAX } else { place };
                     self.unobserved_until = self.unobserved_until.max(until);
@@ -217,10 +219,10 @@ impl Ledger {
                     history.forget_versions_before(saved);
                     history.on_driver(deed, how, place, is_in_loop);
                     // A resumed script's set-up only writes what the exported job began with.
-                    if deed != Deed::Read
-                        && (history.last_task.is_some() || is_in_loop && history.is_carried())
+                    if let DriverUse::Added(version) | DriverUse::Written(version) = how
+                        && (history.last_task.is_some() || history.carried.yields(is_in_loop))
                     {
-                        history.carried.on_change(place, None, saved);
+                        history.carried.on_change(place, version, saved);
                     }
                     if is_lasting {
                         history.make_lasting(deed);
@@ -305,16 +307,15 @@ impl Ledger {
         self.paths.results(point)
     }
 
-    /// Names the files in which tasks carry state, as they were at `place`.
+    /// Names the files that tasks have read, as they were at `place`.
     pub fn carried_at(&self, place: u64) -> BTreeSet<String> {
-        let carried = self.paths.remembered().filter(|(_, it)| it.is_carried());
-        carried.filter_map(|(path, it)| it.carried.line(path, place)).collect()
+        self.paths.remembered().filter_map(|(path, it)| it.line(path, place)).collect()
     }
 
     /// Expects the files that [`Self::carried_at`] has named for an export.
     pub fn on_resumed(&mut self, lines: &BTreeSet<String>) {
-        for (path, version) in lines.iter().filter_map(|line| carried::parse(line)) {
-            self.paths.entry(path).carried = Carried::from_export(version);
+        for (path, carried) in lines.iter().filter_map(|line| Carried::parse(line)) {
+            self.paths.entry(path).carried = carried;
             self.paths.pin(path);
         }
     }

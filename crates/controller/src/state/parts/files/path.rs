@@ -72,8 +72,6 @@ pub(super) struct PathHistory {
     left: Option<Version>,
     /// Whether a replay of that task has left something else.
     pub is_left_anew: bool,
-    /// That place for the last change which replaced what the driver had read, or zero.
-    pub outdated: u64,
     pub carried: Carried,
 }
 
@@ -219,7 +217,6 @@ impl PathHistory {
         self.versions.retain(|(from, _)| *from < end || *from == end && is_stated);
         self.end_driver_at(place);
         self.changed_in_loop.take_if(|it| *it > place);
-        self.outdated = self.outdated.min(place);
         // The dropped tasks may have changed it unreported.
         self.left = None;
         for last in self.by_tasks.iter_mut().flatten() {
@@ -227,10 +224,11 @@ impl PathHistory {
         }
     }
 
-    /// Whether tasks both write it and read it.
-    pub fn is_carried(&self) -> bool {
+    /// How an export at `place` names the file, if tasks have read it.
+    pub fn line(&self, path: &str, place: u64) -> Option<String> {
         let is_done = |deed| self.place_of(deed).is_some();
-        is_done(Deed::Read) && is_done(Deed::Write) || self.carried.is_from_export()
+        let is_named = is_done(Deed::Read) || self.carried.is_from_export();
+        self.carried.line(path, place, is_done(Deed::Write)).filter(|_| is_named)
     }
 
     pub fn last_used(&self) -> u64 {
@@ -245,15 +243,7 @@ impl PathHistory {
         let [is_read, is_written] = [Deed::Read, Deed::Write].map(|it| self.place_of(it).is_some());
         let [_, added, written] = self.by_driver;
         let (changed, changed_by_driver) = (self.changed_by_task(), added.max(written));
-        TaskUses {
-            is_read,
-            is_written,
-            changed,
-            changed_by_driver,
-            outdated_by_driver: self.outdated,
-            version,
-            left: self.left,
-        }
+        TaskUses { is_read, is_written, changed, changed_by_driver, version, left: self.left }
     }
 
     /// Why a driver that will skip to the restart point at `point` may not destroy it.

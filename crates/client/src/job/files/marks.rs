@@ -1,0 +1,153 @@
+//! The marks that drivers leave before they change a file, and where those are kept.
+//!
+//! A mark lies on the file system of its file, so every machine that sees one sees the other.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_128};
+
+/// The digest of a path at which there is nothing.
+pub(super) const ABSENT: u64 = u64::MAX;
+/// A larger file is known by its length and time.
+const HASHED_BYTES_MAX: u64 = 1 << 20;
+
+/// What a path holds. One that ends in a slash stands for the names in that folder.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Found {
+    pub len: u64,
+    pub digest: u64,
+    pub changed_ms: u64,
+}
+
+impl Found {
+    /// A log is known by its length, since to hash it each time would cost ever more.
+    pub fn at(path: &str, is_log: bool) -> Self {
+        let Ok(status) = fs::metadata(path) else {
+            return Self { len: ABSENT, digest: ABSENT, changed_ms: 0 };
+        };
+        let digest = if path.ends_with('/') {
+            let names = fs::read_dir(path).into_iter().flatten().flatten();
+            let names = names.map(|it| it.file_name().into_encoded_bytes());
+            names.filter(|it| !it.starts_with(b".stencil")).fold(0, |all, it| all ^ xxh3_64(&it))
+        } else if is_log || !status.is_file() {
+            status.len()
+        } else if status.len() > HASHED_BYTES_MAX {
+            xxh3_64(format!("{} {:?}", status.len(), status.modified()).as_bytes())
+        } else {
+            hash(path)
+        };
+        let changed_ms = (status.ctime() * 1000 + status.ctime_nsec() / 1_000_000) as u64;
+        Self { len: status.len(), digest, changed_ms }
+    }
+
+    /// The hash of all its bytes. A large file is read now.
+    pub fn hash(self, path: &str) -> u64 {
+        if self.len > HASHED_BYTES_MAX { hash(path) } else { self.digest }
+    }
+}
+
+pub(super) fn hash(path: &str) -> u64 {
+    let Ok(file) = File::open(path) else { return ABSENT };
+    let (mut file, mut hasher) = (BufReader::new(file), Xxh3Default::new());
+    while let Ok(part @ [_, ..]) = file.fill_buf() {
+        let len = part.len();
+        hasher.update(part);
+        file.consume(len);
+    }
+    hasher.digest()
+}
+
+/// What a job's drivers found at one path before their first change and before their last.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Mark {
+    /// It had this digest until the moment of the first change.
+    pub first: u64,
+    pub first_until: u64,
+    /// It had this one from a moment until that of the last change.
+    pub last: u64,
+    pub since: u64,
+    pub until: u64,
+    /// Whether a driver of the job had made the file.
+    pub is_made: bool,
+    /// Whether the last change was made in place, or only added to it.
+    pub is_update: bool,
+    pub is_log: bool,
+    /// Whether a rerun has added to it what it held already.
+    pub is_doubled: bool,
+}
+
+impl Mark {
+    /// Whether `found` may show a change that an earlier driver made at the moment `now` or later.
+    pub fn is_ahead(&self, found: Found, now: u64) -> bool {
+        let is = |digest| digest == found.digest || digest == found.len;
+        let is_as_then =
+            now <= self.first_until && is(self.first) || now >= self.since && is(self.last);
+        self.is_doubled || now <= self.until && !is_as_then
+    }
+
+    pub fn load(file: &Path) -> Option<Self> {
+        let words: [[u8; 8]; 6] = fs::read(file).ok()?.as_chunks().0.try_into().ok()?;
+        let [first, first_until, last, since, until, flags] = words.map(u64::from_le_bytes);
+        let [is_made, is_update, is_log, is_doubled] = [1, 2, 4, 8].map(|bit| flags & bit != 0);
+        Some(Self {
+            first,
+            first_until,
+            last,
+            since,
+            until,
+            is_made,
+            is_update,
+            is_log,
+            is_doubled,
+        })
+    }
+
+    pub fn save(&self, file: &Path) -> io::Result<()> {
+        let flags = [self.is_doubled, self.is_log, self.is_update, self.is_made];
+        let flags = flags.into_iter().fold(0, |all, it| all << 1 | u64::from(it));
+        let words = [self.first, self.first_until, self.last, self.since, self.until, flags];
+        // A driver that died between emptying it and writing it would leave no mark.
+        let mut file = File::options().write(true).create(true).truncate(false).open(file)?;
+        file.write_all(words.map(u64::to_le_bytes).as_flattened())
+    }
+}
+
+/// Where one job keeps its marks.
+#[derive(Debug)]
+pub(super) struct Stores {
+    pub job: u64,
+    /// Gives the user's folder for the marks of the files in a folder.
+    pub find: fn(&Path) -> Option<PathBuf>,
+    /// A folder that links to each store, so that it can be deleted.
+    pub links: PathBuf,
+}
+
+impl Stores {
+    pub fn file_for(&self, path: &str) -> Option<PathBuf> {
+        let folder = Path::new(stencil_model::folder_of(path));
+        let name = format!("{}/{:032x}", self.job, xxh3_128(path.as_bytes()));
+        Some((self.find)(folder)?.join(name))
+    }
+
+    pub fn load(&self, file: &Path) -> Option<Mark> {
+        Mark::load(file).inspect(|_| file.parent().into_iter().for_each(|it| self.link(it)))
+    }
+
+    fn link(&self, store: &Path) {
+        let name = xxh3_128(store.as_os_str().as_encoded_bytes());
+        _ = fs::create_dir_all(&self.links);
+        _ = symlink(store, self.links.join(format!("{name:032x}")));
+    }
+
+    pub fn save(&self, mark: &Mark, file: &Path) -> io::Result<()> {
+        mark.save(file).or_else(|error| {
+            let store = file.parent().ok_or(error)?;
+            self.link(store);
+            DirBuilder::new().recursive(true).mode(0o700).create(store)?;
+            mark.save(file)
+        })
+    }
+}
