@@ -1,5 +1,7 @@
 # The driver marks a file before it changes it
 
+[A later design](marks-beside-the-files.md) moved these marks, and made them cover more uses.
+
 ## The problem
 
 Sixteen of 250 careless [generated programs](breaking-files.md#5000-generated-programs) failed, ten of them silently.

@@ -1,24 +1,19 @@
 """A rerun finds what its earlier run did to a file that no task writes. The argument says how.
 
-- `look`: it asks whether a file exists, and then makes it.
-- `program`: under plain `python`, a program raises a counter.
-- `elsewhere`: it raises a counter and dies at once, and the rerun has its own cluster folder.
+- `guard`: it makes a file only if that is missing, as for a cache, and also prints whether it was.
+- `compiled`: under plain `python`, compiled code asks whether a file exists, and then makes it.
 """
 
-import shutil
 import sys
-from pathlib import Path
 
 from _kit import NoCase, is_wrong, main
 
 USES = {
-    "look": 'found = int(os.path.exists("done")); open("done", "w").close()',
-    "program": 'found = os.popen("cat count; echo 1 >count").readlines()[0].strip()',
-    "elsewhere": 'found = Path("count").read_text(); Path("count").write_text("1")',
+    "guard": 'found = int(os.path.exists("done")); found or open("done", "w").close()',
+    "compiled": 'c = ctypes.CDLL(None); found = c.access(b"done", 0) + 1; c.creat(b"done", 0o600)',
 }
 SCRIPT = """
-import os, sys, stencil
-from pathlib import Path
+import ctypes, os, sys, stencil
 
 with stencil.Job("job") as job:
     job.launch(lambda u: None, job.grid((4,), (1,)).field("u"))
@@ -32,17 +27,11 @@ with stencil.Job("job") as job:
 
 def find(case):
     script = case.write("model.py", SCRIPT % USES[sys.argv[1]])
-    case.write("count", "0")
     case.up("--controllers", "1")
-    folder = case.cluster
-    if sys.argv[1] == "elsewhere":
-        (folder := case.root / "other").mkdir()
-        for file in filter(Path.is_file, Path(case.cluster).iterdir()):
-            shutil.copy(file, folder)
     died = case.command(sys.executable, script, "die", env={"STENCIL_CLUSTER": case.cluster})
     if died.code != 9:
         raise NoCase(f"the first run gave {died}")
-    found = case.command(sys.executable, script, env={"STENCIL_CLUSTER": str(folder)})
+    found = case.command(sys.executable, script, env={"STENCIL_CLUSTER": case.cluster})
     return [f"it finds {found.answer}, and plain Python gives 0"] if is_wrong(found, ["0"]) else []
 
 

@@ -1,4 +1,4 @@
-"""The loop replaces an input after an export, and the resumed job's earlier steps read that."""
+"""After an export, the loop first reads an input and then replaces it. A resume reads the last."""
 
 from _kit import NoCase, is_wrong, loop, main
 
@@ -15,7 +15,7 @@ if step == 2 and "die" in sys.argv:
     os._exit(9)
 if step == 4:
     np.savetxt("rate", [100])
-job.launch(force, write(u))
+job.launch(force, write(u)) if step > 2 else job.launch(add, write(u), 1.0)
 """
 
 

@@ -1,0 +1,72 @@
+# A rerun may not depend on a file that is ahead of it
+
+## The problem
+
+Scripts in `testing/known_issues` showed five silent wrong answers. A rerun found a flag that its earlier run had made, a counter that a
+program had raised, and a counter whose mark lay in another machine's cluster folder. It added NetCDF records twice. A resume read an input
+that the exported script had gone on to replace.
+
+Two mechanisms shared this work, and each had gaps that the other did not cover. The ledger held a note of each file that the driver had read
+and replaced, but heard of it only at the driver's next call. [The trail](trail-of-the-driver.md) was written in time, but only on one machine,
+only for contents, and only once the job was open.
+
+## The rule
+
+Before a driver changes a path that it has observed, or adds to one, it leaves a mark with the digest and the moment. A rerun whose first use of the
+path comes no later, and finds another digest, has found it *ahead*. It may make that file anew, or add to it, but may not depend on it.
+
+| What is observed | Digest | The rerun is refused when it |
+|---|---|---|
+| Contents | Their hash | Reads them |
+| A log | Its length | Reads it, also at any time after it has added lines twice |
+| A folder's names | Their hash | Lists it |
+| Whether a file exists | Absent or not | Makes the same change again, which shows that the question did not guard that change |
+| A library's update of a file that the script made | The hash of all its bytes | Has repeated an update, and the bytes differ |
+
+Marks lie on the file's own file system, like [the copies for rollbacks](undoing-files.md), so they follow a script to any machine that sees the file.
+Uses before the job opens are kept with their digests, and judged as it opens. That made the ledger's note needless, and it is gone.
+Programs under plain `python` share one mark, with a time. A plain rerun may not repeat one. An observed rerun takes any file that is newer as ahead, in the moments in which they ran.
+
+An export names every file that tasks have read, and no longer only those that they also write. The user who edits an input between an export and
+a resume is refused too, and must give it a new name. An input over which the job has failed is left out, since resuming is the documented way to keep it.
+
+## The options
+
+None of the others was built or timed.
+
+| Option | Verdict |
+|---|---|
+| Put the driver's files back, as tasks' are | Always right, but it deletes caches, logs and what was written only `if not job.is_catching_up` |
+| Tell a rerun that a later file is absent | `os.mkdir` then fails, a listing cannot be faked, and a set-up would empty the results of skipped steps |
+| Refuse every answer that differs | It refuses each cache, each header of a log, and `shutil.copy`, which looks at its target |
+| Record every observation | It grows with each step. If the first is alike, the script itself makes the others alike |
+| Preload the library into a plain driver's programs | Python has no hook after a program has started, and none that can change a given environment |
+| Compare a NetCDF file's length | HDF5 stores many records in a chunk, so one more need not lengthen the file |
+
+## What failed
+
+Taking any read of a missing file for a question refused `netCDF4.Dataset(path, "w")`, which first tries to read the old file's format. Only Python's own
+`open` now counts at once. Other code's looks count from the next launch on, since a library looks at a file just before it writes it.
+
+## What cannot be told apart
+
+In each row, Stencil sees the same calls and the same files. The first script is ordinary and must go on, and the second gets a wrong answer.
+
+| Sound | Wrong |
+|---|---|
+| `exists(p) or make(p)` | The same, but it also prints whether `p` existed |
+| Lists its inputs as it starts, in the folder that gets its results | Counts that listing |
+| A shell runs `cp a p`, which looks at `p` and writes it | It runs `test -e p; echo >p`, and prints the answer |
+| Under plain `python`, has compiled code that could open files | That code raises a counter in a file. Nothing is seen of either |
+| Appends to a log, which must keep the lines of both runs | Appends rows of data, and never reads them |
+| Keeps a NetCDF file open, and writes records by index | Adds them at the end. Both files grow before they are closed |
+| Opens a NetCDF file that it has made, to read this step's record | Reads how many records that has |
+| A user supplies an input that tasks first read after an export | The exported script went on to replace it. The two exports are alike |
+
+A launch that depends on any of these is still refused, since the record holds its arguments. The wrong answers lie in what the driver prints or writes, or follow a resume.
+
+## What is left, and could be detected
+
+- An export does not name the inputs that only the driver reads, nor the paths that tasks found absent.
+- Under plain `python`, nothing is heard of a program before the first launch, or of `netCDF4` and `h5py` before the job opens.
+- Each step that appends to a log now writes a mark of 48 bytes. That cost has not been measured.
