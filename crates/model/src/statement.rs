@@ -54,6 +54,8 @@ pub enum FileNote {
     Output(String),
     /// The next restart point holds the file at this absolute path, so a rerun may overwrite it.
     Restorable(String),
+    /// Only the logs of format 1 hold this, and it has no effect.
+    Outdated(String),
 }
 
 /// How a driver has used a path. A change has the version that later tasks must find, if it is known.

@@ -18,8 +18,9 @@ pub(super) struct Carried {
     versions: Vec<(u64, Option<Version>)>,
     /// What the job's export names, until a task or the driver has taken over from that.
     exported: Option<Version>,
-    /// Whether the exported job's tasks had written it.
-    was_written: bool,
+    /// Whether the exported job's tasks had only read it.
+    #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
+    is_input: bool,
 }
 
 impl Carried {
@@ -30,7 +31,7 @@ impl Carried {
     /// Whether a driver's change takes the place of what the export names. A set-up may write an
     /// input anew, but what it writes to a file of tasks is only what the exported job began with.
     pub fn yields(&self, is_in_loop: bool) -> bool {
-        self.is_from_export() && (is_in_loop || !self.was_written)
+        self.is_from_export() && (is_in_loop || self.is_input)
     }
 
     /// Has exports name no version of it.
@@ -48,7 +49,7 @@ impl Carried {
         if is_read
             && self.exported.zip(used.found).is_some_and(|(it, found)| !it.agrees_with(found))
         {
-            return Err(if self.was_written { "written" } else { "read" });
+            return Err(if self.is_input { "read" } else { "written" });
         }
         let is_known = matches!(used.found, Some(Version::Contents { .. } | Version::Large { .. }));
         if self.versions.is_empty() && is_known {
@@ -74,7 +75,7 @@ impl Carried {
 
     /// How an export at `place` names the file at `path`, if its contents there are known.
     pub fn line(&self, path: &str, place: u64, is_written: bool) -> Option<String> {
-        let kind = if is_written || self.was_written { "" } else { INPUT };
+        let kind = if is_written || self.is_from_export() && !self.is_input { "" } else { INPUT };
         match self.versions.iter().rfind(|it| it.0 <= place)?.1? {
             Version::Contents { len, hash } => Some(format!("{kind}{hash:032x} {len} {path}")),
             Version::Large { len, modified_ns } => {
@@ -92,7 +93,7 @@ impl Carried {
             Some(time) => Version::Large { len, modified_ns: time.parse().ok()? },
             None => Version::Contents { len, hash: u128::from_str_radix(contents, 16).ok()? },
         });
-        let was_written = !line.starts_with(INPUT);
-        Some((words.next()?, Self { versions: vec![(0, exported)], exported, was_written }))
+        let is_input = line.starts_with(INPUT);
+        Some((words.next()?, Self { versions: vec![(0, exported)], exported, is_input }))
     }
 }

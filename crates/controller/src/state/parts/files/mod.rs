@@ -192,7 +192,7 @@ impl Ledger {
     ) -> Result<(), String> {
         for note in notes {
             match note {
-                FileNote::Barrier => {}
+                FileNote::Barrier | FileNote::Outdated(_) => {}
                 FileNote::Awaited(kernels) => self.awaited = (place, kernels),
                 FileNote::Output(path) => {
                     self.paths.entry(&path).is_tree = true;

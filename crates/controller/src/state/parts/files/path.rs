@@ -72,6 +72,8 @@ pub(super) struct PathHistory {
     left: Option<Version>,
     /// Whether a replay of that task has left something else.
     pub is_left_anew: bool,
+    /// Unused, but a part of format 1.
+    outdated: u64,
     pub carried: Carried,
 }
 
