@@ -201,7 +201,7 @@ def _hear(event: str, details: tuple[Any, ...]) -> None:
             if _children_before is None and not _files.is_observed:
                 _children_before = _children()
             for job in _driven_here():
-                job.before_program(_files.is_observed)
+                job.before_program(_files.is_observed or _is_own_command(event, details))
 
 
 def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | None) -> None:
@@ -242,6 +242,12 @@ def _is_scripts(frame: FrameType | None) -> bool:
         is_notebooks |= frame.f_globals.get("__name__") == "IPython.core.interactiveshell"
         frame = frame.f_back
     return frame is not None or not is_notebooks
+
+
+def _is_own_command(event: str, details: tuple[Any, ...]) -> bool:
+    """The `stencil` command reports no files to a driver, whether or not that is observed."""
+    words = [*map(str, details[1])] if event in ("subprocess.Popen", "os.posix_spawn") else [""]
+    return os.path.basename(words[0]) == "stencil" or words[1:3] == ["-m", "stencil"]
 
 
 def _is_question(frame: FrameType | None) -> bool:

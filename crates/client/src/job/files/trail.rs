@@ -329,7 +329,7 @@ impl OpenTrail {
                 used.misled = Some((change, mark.first_until));
             }
             // A file that was only made, as a cache is, has had no other contents.
-            let is_only_made = mark.last == ABSENT && !mark.is_doubled;
+            let is_only_made = mark.last == ABSENT && now >= mark.until && !mark.is_doubled;
             used.is_ahead = is_ahead && !is_remade && !(is_only_made && access == FileAccess::Read);
             if access == FileAccess::Look || access == FileAccess::Read && !is_there {
                 return if used.is_ahead && !is_there { Err(Conflict::Read) } else { Ok(None) };
