@@ -48,6 +48,9 @@ None of the others was built or timed.
 Taking any read of a missing file for a question refused `netCDF4.Dataset(path, "w")`, which first tries to read the old file's format. Only Python's own
 `open` now counts at once. Other code's looks count from the next launch on, since a library looks at a file just before it writes it.
 
+A file that the earlier run had only made was at first always taken for a cache. Generated program 540 counted the lines of a log before that existed,
+so such a file is now ahead until the moment at which it was made. Refusing every repeated program also refused a test that runs `stencil jobs`, which uses none of a script's files.
+
 ## What cannot be told apart
 
 In each row, Stencil sees the same calls and the same files. The first script is ordinary and must go on, and the second gets a wrong answer.
@@ -58,7 +61,7 @@ In each row, Stencil sees the same calls and the same files. The first script is
 | Lists its inputs as it starts, in the folder that gets its results | Counts that listing |
 | A shell runs `cp a p`, which looks at `p` and writes it | It runs `test -e p; echo >p`, and prints the answer |
 | Under plain `python`, has compiled code that could open files | That code raises a counter in a file. Nothing is seen of either |
-| Appends to a log, which must keep the lines of both runs | Appends rows of data, and never reads them |
+| Appends to a log, which must keep the lines of both runs | Appends rows of data, and does not read them until its job is over |
 | Keeps a NetCDF file open, and writes records by index | Adds them at the end. Both files grow before they are closed |
 | Opens a NetCDF file that it has made, to read this step's record | Reads how many records that has |
 | A user supplies an input that tasks first read after an export | The exported script went on to replace it. The two exports are alike |

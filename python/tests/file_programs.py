@@ -79,7 +79,8 @@ def generate_for_driver(seed: int) -> list[Step]:
     steps = [replace(it, path=it.path.replace("#", "0")) for it in steps]
     steps = [replace(it, other=it.other.replace("#", "0")) for it in steps]
     if seed % 3 == 0:
-        for at, verb in zip(random.Random(seed).sample(range(STEPS), 2), ["log", "count"]):
+        places = random.Random(seed).sample(range(STEPS), 2)
+        for at, verb in zip(places, ["log", "count"], strict=True):
             steps[at] = replace(steps[at], tool="python", verb=verb, path=f"{seed}/log")
     return steps
 

@@ -137,7 +137,8 @@ def test_a_driver_that_uses_files_of_its_own(harmed, fortran, tmp_path, record_p
     if error:
         record_property("refused", error)
         assert any(it in error for it in REMEDIES), error
-        assert not (error := run(programs.name_each_version(steps), RUN)), error
+        error = run(programs.name_each_version(steps), RUN)
+    assert not error, error
 
 
 @pytest.mark.parametrize("first", range(FIRST, FIRST + COUNT, 3 * BATCH))
