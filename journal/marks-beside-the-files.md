@@ -49,7 +49,8 @@ Taking any read of a missing file for a question refused `netCDF4.Dataset(path, 
 `open` now counts at once. Other code's looks count from the next launch on, since a library looks at a file just before it writes it.
 
 A file that the earlier run had only made was at first always taken for a cache. Generated program 540 counted the lines of a log before that existed,
-so such a file is now ahead until the moment at which it was made. Refusing every repeated program also refused a test that runs `stencil jobs`, which uses none of a script's files.
+so such a file is now ahead until the moment at which it was made. Program 740 read a NetCDF input and then replaced it, which wrongly made it a file of the script's own.
+Refusing every repeated program also refused a test that runs `stencil jobs`, which uses none of a script's files.
 
 ## What cannot be told apart
 

@@ -117,7 +117,7 @@ def test_a_program_that_once_failed(harmed, fortran, tmp_path, record_property, 
     test_programs_that_use_files(harmed, fortran, tmp_path, record_property, seed, is_alone=True)
 
 
-@pytest.mark.parametrize("seed", range(FIRST, FIRST + COUNT, BATCH))
+@pytest.mark.parametrize("seed", sorted({*range(FIRST, FIRST + COUNT, BATCH), 540, 740}))
 def test_a_driver_that_uses_files_of_its_own(harmed, fortran, tmp_path, record_property, seed):
     """No task uses them, so only the driver's marks can tell its rerun of their changes."""
     draw, steps = random.Random(seed), programs.generate_for_driver(seed)

@@ -262,6 +262,7 @@ impl OpenTrail {
         });
         if how == TrailUse::Creation && used.count == 1 && !used.is_read {
             self.conflict.take_if(|it| it.0 == path);
+            used.is_made = true;
             if used.asked.is_none() && used.mark.take().is_some() {
                 _ = used.file.as_ref().map(fs::remove_file);
             }
@@ -341,7 +342,6 @@ impl OpenTrail {
             FileAccess::Look => return Ok(None),
             FileAccess::Replace | FileAccess::Remove => {
                 used.is_ahead = false;
-                used.is_made |= how == TrailUse::Creation;
                 used.misled.take_if(|_| access == FileAccess::Remove);
                 self.repeated.remove(path);
             }
