@@ -64,6 +64,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [drained-copies.md](drained-copies.md): copies on machines that are being drained do not count towards a save.
 - [falling-back.md](falling-back.md): when a job whose provisional checkpoint is lost can go back to the saved one.
 - [cheap-waits.md](cheap-waits.md): a checkpoint that a driver waits for reads again only what is new, and is not called saved.
+- [checkpoints-at-imposed-waits.md](checkpoints-at-imposed-waits.md): a checkpoint is put off past a wait that the script did not make, since it could hold a blow-up.
 
 ## Faults
 
@@ -78,6 +79,8 @@ An entry describes the code as it was then, so it may name files that have since
 - [witnesses.md](witnesses.md): a majority of controllers can restart alone only if every commit has a third durable record; what that costs, and what must still wait.
 - [unreachable-leaders.md](unreachable-leaders.md): followers collect the complaints, and the leader hands over; damaged logs, and founding a cluster from one log.
 - [idle-jobs.md](idle-jobs.md): suspending a job whose driver is gone, and refusing one that cannot fit in memory.
+- [scripts-to-their-end.md](scripts-to-their-end.md): a submitted command is run again after its job too, and a job with unstored answers is parked.
+- [waits.md](waits.md): which waits are bugs, and how four were fixed.
 
 ## Kernels and output
 
@@ -122,6 +125,8 @@ These replace much of what the entries above say about capture, machines and fil
 - [reruns-and-the-drivers-files.md](reruns-and-the-drivers-files.md): a rerun puts back only the files that it has itself reset.
 - [breaking-files.md](breaking-files.md): how a rollback could damage a file, and what 5,000 generated programs found.
 - [trail-of-the-driver.md](trail-of-the-driver.md): the driver marks a file before it changes it, so that a rerun knows even if it dies at once.
+- [cheaper-surveys.md](cheaper-surveys.md): comparing packages for less, with no special cases; and what each part of the Python package costs in lines.
+- [marks-beside-the-files.md](marks-beside-the-files.md): a rerun may not depend on a file that is ahead of it; and the cases that cannot be told apart.
 
 ## Operating
 

@@ -370,3 +370,4 @@ So a case that a file says remains may have ended, and a script that it names in
 | reused cursor | [A reused SQL cursor is taken for undeclared state (open)](new-reused-cursor.md) |
 | new | [Waits for files refused exports and reruns, and slowed other scripts](new-waits-for-files-changed-the-record.md) |
 | new | [With one thread, OpenMP code that counted on its team went wrong](new-openmp-team-was-counted-on.md) |
+| new | [A task's call on a file failed with no fault](new-end-before-the-answer.md) |
