@@ -11,7 +11,6 @@ import tempfile
 import time
 from pathlib import Path
 
-sys.dont_write_bytecode = True
 from lab import Lab
 
 PRIVATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
@@ -22,7 +21,9 @@ def settled_leader(lab):
     for _ in range(120):
         status = json.loads(lab.command("op", "status", "--json").stdout or "{}")
         if status.get("leader") and len(status["witnesses"]) == len(lab.machines):
-            return next(host for host in lab.controllers if status["leader"] == f"{lab.ip(host)}:7070")
+            return next(
+                host for host in lab.controllers if status["leader"] == f"{lab.ip(host)}:7070"
+            )
         time.sleep(0.5)
     raise RuntimeError("the cluster did not form")
 
@@ -43,7 +44,9 @@ def case(lab):
 
 if os.getpid() != 1:
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
-        sys.exit(subprocess.run([*PRIVATE, sys.executable, __file__, *sys.argv[1:], folder]).returncode)
+        sys.exit(
+            subprocess.run([*PRIVATE, sys.executable, __file__, *sys.argv[1:], folder]).returncode
+        )
 
 verdict = case(Lab(Path(sys.argv[-1]), str(Path(sys.executable).with_name("stencil")), "four"))
 print(verdict, flush=True)
