@@ -21,13 +21,9 @@ use stencil_protocol::PackId;
 
 pub use self::read::read_packs;
 pub use self::server::StoreServer;
-pub use self::throttle::lift_throttles;
+pub use self::throttle::{lift_throttles, lower_priority};
 pub use self::write::{WriteError, part_of, write_shard};
 use crate::StoreError;
-
-/// A thread this nice gets a quarter of a core that a task also wants, and all of an idle one. Much
-/// nicer, and a job that keeps every core busy would starve its own checkpoints.
-const NICENESS: i32 = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -51,14 +47,6 @@ enum Admission {
 }
 
 type WriteOutcome = Result<(), String>;
-
-/// Makes the calling thread, and those that it starts, give way to tasks without starving.
-pub fn lower_priority() {
-    let thread = Some(rustix::thread::gettid());
-    let before = rustix::process::getpriority_process(thread).unwrap_or(0);
-    // Failing to be polite does no harm.
-    let _ = rustix::process::setpriority_process(thread, before + NICENESS);
-}
 
 async fn ask(
     access: &Access,
