@@ -182,6 +182,7 @@ pub enum AttemptOp {
     /// The provisional checkpoint is out of reach, so the job rolls back to the saved one.
     FallBack {
         /// Whether the driver has found the job's inputs unchanged, and holds its script.
+        #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
         is_checked: bool,
     },
 }
