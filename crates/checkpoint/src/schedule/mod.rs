@@ -1,6 +1,7 @@
 //! Decides when a job checkpoints, and keeps count of the work that a failure would undo.
 
 mod cost;
+mod failures;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::Iteration;
@@ -8,11 +9,8 @@ use stencil_protocol::ASSUMED_BYTES_PER_MS;
 use stencil_protocol::client::JobSpec;
 
 use self::cost::CostMeter;
+use self::failures::Failures;
 
-/// A machine is presumed to fail once a month, until the job shows worse.
-const MACHINE_MTBF_MS: f64 = 30.0 * 24.0 * 3_600_000.0;
-/// That presumption counts as this much observation, so one early failure does not overturn it.
-const PRIOR_OBSERVED_MS: f64 = 900_000.0;
 /// The least that a checkpoint is taken to cost: this, and this much of one core for each GiB.
 const COST_FIXED_MS: f64 = 50.0;
 const COST_CORE_MS_PER_GIB: f64 = 4_000.0;
@@ -22,6 +20,9 @@ const SAVE_FIXED_MS: u64 = 1_000;
 const COST_GUESS_SHARE: f64 = 0.25;
 /// Beside a running job, a machine sends its state this fast, unless that would take too long.
 const DEADLINE_BYTES_PER_MS: u64 = 32 << 10;
+/// A failure during a save undoes it. So a save is spread over at most this share of the mean time
+/// between failures, which is then the share of the job's time that its slowness can cost.
+const DEADLINE_MTBF_SHARE: f64 = 0.1;
 /// Unless the user sets a limit on lost work, the schedule aims for this one, as far as that costs
 /// no more than this share of the job's time. The share leaves room for error below 5%.
 const DEFAULT_LIMIT_MS: u64 = 60_000;
@@ -118,7 +119,6 @@ pub struct Schedule {
     fixed_ms: Option<u64>,
     cap_ms: Option<u64>,
     load: Load,
-    created_ms: u64,
     /// When the interval began, which may be before the clock's zero.
     interval_began_ms: i128,
     /// The progress since the saved checkpoint was ordered.
@@ -136,8 +136,8 @@ pub struct Schedule {
     /// How many checkpoints in a row have failed, and when the next may begin.
     misses: u32,
     retry_at_ms: u64,
-    rollbacks: u32,
-    /// How many of them have come since a checkpoint was last saved.
+    failures: Failures,
+    /// How many rollbacks have come since a checkpoint was last saved.
     rollbacks_unsaved: u32,
     now_ms: u64,
     meter: CostMeter,
@@ -162,7 +162,6 @@ impl Schedule {
             fixed_ms: spec.checkpoint_every_ms,
             cap_ms: binding_cap_ms(spec),
             load: Load::default(),
-            created_ms: now_ms,
             interval_began_ms: i128::from(now_ms) - i128::from(age_ms),
             unsaved_ms: 0,
             working_since: None,
@@ -172,7 +171,7 @@ impl Schedule {
             recent: [None; 3],
             misses: 0,
             retry_at_ms: 0,
-            rollbacks: 0,
+            failures: Failures::new(now_ms),
             rollbacks_unsaved: 0,
             now_ms,
             meter: CostMeter::default(),
@@ -185,6 +184,11 @@ impl Schedule {
         (self.unsaved_ms, self.misses) = (unsaved_ms, has_missed.into());
         self.pending =
             pending_ms.map(|progress_ms| Pending { progress_ms, ..self.new_pending(self.now_ms) });
+    }
+
+    /// Learns of rollbacks from before this schedule was made, by their ages, oldest first.
+    pub fn recall_rollbacks(&mut self, ages_ms: impl Iterator<Item = u64>) {
+        ages_ms.for_each(|ms| self.failures.recall(i128::from(self.now_ms) - i128::from(ms)));
     }
 
     /// Takes in the job's size and speed. Call it regularly.
@@ -271,6 +275,10 @@ impl Schedule {
     /// Notes that a checkpoint begins, and returns how many milliseconds its writing may take.
     pub fn begin(&mut self, now_ms: u64) -> u32 {
         (self.pending, self.latest_began_ms) = (Some(self.new_pending(now_ms)), now_ms);
+        // Until it ends, another failure would repeat the whole replay.
+        if self.rollbacks_unsaved > 0 {
+            return 0;
+        }
         // One that begins late must hurry.
         let room_ms = self.room_ms().map_or(u64::MAX, |ms| ms - ms / 6);
         self.deadline_ms().min(room_ms).try_into().unwrap_or(u32::MAX)
@@ -335,7 +343,7 @@ impl Schedule {
     pub fn on_rollback(&mut self, now_ms: u64) {
         (self.now_ms, self.interval_began_ms, self.pending) = (now_ms, now_ms.into(), None);
         (self.unsaved_ms, self.working_since, self.is_held) = (0, None, false);
-        self.rollbacks += 1;
+        self.failures.on_rollback(now_ms);
         self.rollbacks_unsaved += 1;
         self.meter.restart();
     }
@@ -409,7 +417,9 @@ impl Schedule {
             // The user's interval stands for as long as saves can be of any use at it.
             Some(_) => self.has_measured_cost() && self.latest_duration_ms() > cap_ms,
             None => {
-                self.latest_duration_ms() > PAUSE_MIN_MS
+                // A job that fails this often would seldom get as far as its pause.
+                self.failures.recent_gap_ms(self.now_ms).is_none_or(|ms| ms / 2 > cap_ms)
+                    && self.latest_duration_ms() > PAUSE_MIN_MS
                     && self.pause_share(cap_ms) < self.overlap_share(self.longest_ms(cap_ms))
             }
         })
@@ -482,7 +492,9 @@ impl Schedule {
     fn deadline_ms(&self) -> u64 {
         let gentle_ms = self.load.machine_bytes_max / DEADLINE_BYTES_PER_MS;
         let cap_ms = self.cap_ms.or(self.fixed_ms.is_none().then_some(DEFAULT_LIMIT_MS));
-        let limits_ms = [cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| ms / 5)];
+        let churn_ms = (DEADLINE_MTBF_SHARE * self.mtbf_ms()) as u64;
+        let limits_ms =
+            [cap_ms.map(|ms| ms / 5 * 2), self.fixed_ms.map(|ms| ms / 5), Some(churn_ms)];
         // A retry is late already.
         let deadline_ms = limits_ms.into_iter().flatten().fold(gentle_ms, u64::min);
         deadline_ms >> self.misses.min(2)
@@ -501,15 +513,13 @@ impl Schedule {
         let least_ms =
             COST_FIXED_MS + gib * COST_CORE_MS_PER_GIB / f64::from(self.load.cores.max(1));
         let sending_ms = self.load.machine_bytes_max / ASSUMED_BYTES_PER_MS;
+        let sending_ms = self.recent[0].map_or(sending_ms, |(ms, _)| ms.min(sending_ms));
         self.meter.cost_ms().unwrap_or(COST_GUESS_SHARE * sending_ms as f64).max(least_ms)
     }
 
     /// The mean time between the job's failures.
     fn mtbf_ms(&self) -> f64 {
-        let prior_ms = MACHINE_MTBF_MS / f64::from(self.load.machines.max(1));
-        let watched_ms = self.now_ms.saturating_sub(self.created_ms) as f64;
-        let failures = PRIOR_OBSERVED_MS / prior_ms + f64::from(self.rollbacks);
-        ((PRIOR_OBSERVED_MS + watched_ms) / failures).min(prior_ms)
+        self.failures.mean_gap_ms(self.now_ms, self.load.machines)
     }
 
     fn reason(&self) -> String {

@@ -223,3 +223,66 @@ fn slow_saves_do_not_make_one_due_straight_after_a_rollback() {
     schedule.observe(114_100, load(8, 0));
     assert!(!schedule.is_due(134_000));
 }
+
+/// A job of 2.4 GB a machine fails every 20 to 30 s for ten minutes, and takes 4 s to run again. An
+/// unpaced save takes `unpaced_ms`. Returns the share of its pace that it keeps, and the longest
+/// time for which it does nothing new, both from its third failure on.
+fn churn(schedule: &mut Schedule, unpaced_ms: u64) -> (f64, u64) {
+    let gaps_ms = (0..24).map(|n| 20_000 + n * 3_700 % 10_000);
+    let (mut now_ms, mut saved, mut furthest, mut news_ms) = (0, 0, 0, 0);
+    let (mut start, mut stall_ms) = ((0, 0), 0);
+    for (count, gap_ms) in gaps_ms.enumerate() {
+        if count == 2 {
+            (start, news_ms, stall_ms) = ((now_ms, furthest), now_ms, 0);
+        }
+        schedule.on_rollback(now_ms);
+        let (mut done, mut pending, failed_ms) = (saved, None, now_ms);
+        while now_ms < failed_ms + gap_ms {
+            now_ms += TICK_MS;
+            schedule.observe(now_ms, load(8, 2_400_000_000));
+            done += if now_ms > failed_ms + 4_000 { TICK_MS } else { 0 };
+            if done > furthest {
+                (furthest, news_ms) = (done, now_ms);
+            }
+            stall_ms = stall_ms.max(now_ms - news_ms);
+            if let Some((at, _)) = pending.take_if(|&mut (_, end_ms)| now_ms >= end_ms) {
+                schedule.on_saved(now_ms);
+                saved = at;
+            } else if done > saved && schedule.is_due(now_ms) {
+                pending = Some((done, now_ms + u64::from(schedule.begin(now_ms)).max(unpaced_ms)));
+            }
+        }
+    }
+    ((furthest - start.1) as f64 / (now_ms - start.0) as f64, stall_ms)
+}
+
+#[test]
+fn a_large_job_keeps_half_its_pace_under_churn_with_or_without_a_cap() {
+    for work_lost_max_ms in [None, Some(60_000)] {
+        let spec = JobSpec { work_lost_max_ms, ..spec(None, 0) };
+        let (pace, stall_ms) = churn(&mut Schedule::new(&spec, 0, 0), 3_000);
+        assert!(pace >= 0.5 && stall_ms < 30_000, "a pace of {pace}, and a stall of {stall_ms} ms");
+    }
+}
+
+#[test]
+fn saves_hurry_after_a_rollback_follow_the_failures_and_calm_down_again() {
+    let mut schedule = Schedule::new(&JobSpec { work_lost_max_ms: None, ..spec(None, 0) }, 0, 0);
+    let save = |schedule: &mut Schedule, now_ms| {
+        schedule.observe(now_ms, load(8, 800 << 20));
+        let deadline_ms = schedule.begin(now_ms);
+        schedule.on_saved(now_ms);
+        deadline_ms
+    };
+    assert_eq!(save(&mut schedule, 60_000), 24_000);
+    // Two rollbacks in a row are one failure, which says nothing of a rate.
+    [100_000, 102_000].into_iter().for_each(|now_ms| schedule.on_rollback(now_ms));
+    assert_eq!([110_000, 120_000].map(|ms| save(&mut schedule, ms)), [0, 24_000]);
+    schedule.on_rollback(125_000);
+    let deadlines = [130_000, 140_000, 225_000, 500_000].map(|ms| save(&mut schedule, ms));
+    assert_eq!(deadlines, [0, 2_500, 10_000, 24_000]);
+
+    let mut successor = Schedule::new(&spec(None, 60_000), 0, 0);
+    successor.recall_rollbacks([3_600_000, 30_000, 5_000].into_iter());
+    assert_eq!(save(&mut successor, 0), 2_500);
+}

@@ -1,5 +1,6 @@
 //! Jobs on real processes, driven through the Rust client and held against the reference run.
 
+mod churn;
 mod drivers;
 mod memory;
 mod patches;

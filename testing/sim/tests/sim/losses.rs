@@ -106,3 +106,42 @@ fn a_move_is_refused_while_a_replay_waits_for_machines() {
     world.request(|key| Request::Move { key, name: NAME.into(), moves: Moves::Count(2) });
     assert_eq!(conclude(world)["a job waits for good, since every copy was destroyed"], 1);
 }
+
+/// Every 20 to 30 s, a machine that works for the job goes with its disk, and a new one comes.
+/// Checkpoints follow the default policy, with and without a cap. The first two failures show the rate.
+#[test]
+fn a_job_keeps_half_its_pace_while_machines_are_replaced_twice_a_minute() {
+    for (seed, work_lost_max_ms) in [(0, None), (1, Some(60_000)), (2, None)] {
+        let setup = Setup { task_time: 40 * MS, cores_max: 1, ..setup(seed, 5) };
+        let mut world = World::new(setup);
+        world.run_for(2 * SECOND);
+        let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms, ..spec(NAME) };
+        world.add_job(JobSpec { workers: Some(3), ..spec }, ring(6, 4000), false);
+        let progress = |world: &mut World| (world.now, world.status().jobs[0].iteration.0);
+        let pace = |(from, first), (until, last)| (last - first) as f64 / (until - from) as f64;
+        let began = (world.now, 0);
+        wait_for_event(&mut world, is_saved);
+        let calm = pace(began, progress(&mut world));
+
+        let mut seen = Vec::new();
+        for count in 0..10 {
+            let victim =
+                world.pids(Role::Worker).into_iter().find(|&it| world.assignment_of(it).is_some());
+            world.scrap(world.host_of(victim.unwrap()));
+            world.add_machine();
+            // Leaders are lost too, and their successors must know of the failures.
+            if seed == 2 && count % 2 == 1 {
+                let leader = leader_host(&world);
+                world.power_cycle(leader, 2 * SECOND);
+            }
+            for _ in 0..20 + (7 * count + seed) % 11 {
+                world.run_for(SECOND);
+                seen.extend((count >= 2).then(|| progress(&mut world)));
+            }
+        }
+        let kept = pace(seen[0], seen[seen.len() - 1]) / calm;
+        let stall_s = seen.chunk_by(|a, b| a.1 == b.1).map(<[_]>::len).max().unwrap();
+        assert!(kept >= 0.5 && stall_s < 30, "{seed}: kept {kept}, stalled {stall_s} s");
+        assert!(conclude(world)["a rollback to a checkpoint"] >= 10);
+    }
+}
