@@ -1,0 +1,149 @@
+//! Keeps a job's cap on lost work, by holding back commits (`journal/lost-work-cap.md`).
+//!
+//! Workers stop by themselves once commits do, since the horizon stays where it is. The horizon
+//! does not limit a checkpoint's order, so the checkpoint is written all the same, and its
+//! acknowledgement commits the orders before it.
+
+use stencil_checkpoint::{binding_cap_ms, span};
+use stencil_protocol::{CheckpointId, Position};
+
+use crate::leader::Clock;
+use crate::state::{Job, Unsaved};
+
+/// Counts the *progress* that a rollback would undo, which is time in which workers had orders to
+/// run, and says when finished work must wait for a checkpoint. It learns of checkpoints only from
+/// the log. A job with no cap is counted too, but is never held.
+#[derive(Default)]
+pub struct LostWorkCap {
+    limit_ms: Option<u64>,
+    saved: Option<CheckpointId>,
+    /// The progress since the saved checkpoint was ordered.
+    unsaved_ms: u64,
+    /// The pending checkpoint, and the progress since it was ordered, which it will not save.
+    pending: Option<(CheckpointId, u64)>,
+    /// The leader's own clock and the wall clock, as last read, if the workers had orders then.
+    working_since: Option<(u64, u64)>,
+    is_holding: bool,
+}
+
+impl LostWorkCap {
+    /// The count for a new attempt. If that `is_inherited` from another leader, all its time is
+    /// taken to be progress. That leader's clock may have been ahead, so the count is at least what
+    /// it last logged, with the time of all the blocks that are not committed.
+    pub fn new(job: &Job, is_inherited: bool, now: Clock) -> Self {
+        let Unsaved { since_saved_ms, since_pending_ms, block_us } = job.run.unsaved;
+        let granted_ms = job.run.blocks_ahead().saturating_mul(block_us).div_ceil(1000);
+        let since = |began_ms, logged_ms: u64| {
+            now.wall_ms.saturating_sub(began_ms).max(logged_ms.saturating_add(granted_ms))
+        };
+        let saved_ms = job.checkpoints.saved.as_ref().map_or(job.started_ms, |it| it.began_ms);
+        let has_unsaved = is_inherited && job.run.sequenced != job.history.base;
+        let pending = job.checkpoints.pending.as_ref();
+        Self {
+            limit_ms: binding_cap_ms(&job.spec),
+            saved: job.checkpoints.manifest.saved(),
+            unsaved_ms: if has_unsaved { since(saved_ms, since_saved_ms) } else { 0 },
+            pending: pending.map(|it| (it.id, since(it.began_ms, since_pending_ms))),
+            working_since: None,
+            is_holding: false,
+        }
+    }
+
+    /// Brings the count up to date. Call it whenever workers may have gained or finished orders,
+    /// and after each command.
+    pub fn count_progress(&mut self, job: &Job, is_working: bool, now: Clock) {
+        self.count_time(now.ms, now.wall_ms, is_working);
+        self.follow(job.checkpoints.manifest.saved(), job.checkpoints.manifest.pending());
+    }
+
+    /// Decides whether the finished orders before `until` must wait for a checkpoint. `None` means
+    /// that there are none to commit. No job is held unless it `can_save`.
+    pub fn should_hold(&mut self, job: &Job, until: Option<Position>, can_save: bool) -> bool {
+        let run = &job.run;
+        let ends_job =
+            job.history.finished && run.sequenced == job.history.head && until == Some(run.next);
+        let could_hold =
+            until.is_some() && can_save && run.sequenced != job.history.base && !ends_job;
+        self.is_holding = could_hold && self.room_ms() == Some(0);
+        self.is_holding
+    }
+
+    /// Whether finished work waits for a checkpoint.
+    pub fn is_holding(&self) -> bool {
+        self.is_holding
+    }
+
+    /// Whether the job has a cap.
+    pub fn is_set(&self) -> bool {
+        self.limit_ms.is_some()
+    }
+
+    /// How much more progress the cap allows, if there is one.
+    pub fn room_ms(&self) -> Option<u64> {
+        Some(self.limit_ms?.saturating_sub(self.unsaved_ms))
+    }
+
+    /// The progress that a rollback would undo.
+    pub fn unsaved_ms(&self) -> u64 {
+        self.unsaved_ms
+    }
+
+    /// That count for the log, if the job has a cap. The committer adds the time of a block.
+    pub fn unsaved_to_log(&self) -> Option<Unsaved> {
+        self.limit_ms.map(|_| Unsaved {
+            since_saved_ms: self.unsaved_ms,
+            since_pending_ms: self.pending.map_or(0, |(_, ms)| ms),
+            block_us: 0,
+        })
+    }
+
+    /// The reason for the user, while the job is held back.
+    pub fn why_held(&self) -> Option<String> {
+        let cap = span(self.limit_ms.filter(|_| self.is_holding)?);
+        Some(format!(
+            "the job is held back until a checkpoint is saved, so that a failure undoes at most \
+             {cap}; if this recurs, allow more lost work, or use more machines"
+        ))
+    }
+
+    fn count_time(&mut self, now_ms: u64, wall_ms: u64, is_working: bool) {
+        if let Some((then_ms, wall_then_ms)) = self.working_since {
+            // The first clock stops while this process is paused, and the second can be set back.
+            let passed_ms = (now_ms - then_ms).max(wall_ms.saturating_sub(wall_then_ms));
+            self.unsaved_ms = self.unsaved_ms.saturating_add(passed_ms);
+            self.pending.iter_mut().for_each(|(_, ms)| *ms = ms.saturating_add(passed_ms));
+        }
+        self.working_since = is_working.then_some((now_ms, wall_ms));
+    }
+
+    /// If a checkpoint is saved that was never seen pending, its age is unknown, and no work counts
+    /// as saved.
+    fn follow(&mut self, saved: Option<CheckpointId>, pending: Option<CheckpointId>) {
+        let progress_since = |id| self.pending.filter(|it| Some(it.0) == id).map(|(_, ms)| ms);
+        if std::mem::replace(&mut self.saved, saved) < saved {
+            self.unsaved_ms = progress_since(saved).unwrap_or(self.unsaved_ms);
+            self.is_holding = false;
+        }
+        self.pending = pending.map(|id| (id, progress_since(pending).unwrap_or(0)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cap_counts_only_working_time_and_keeps_what_was_done_during_a_save() {
+        let mut cap = LostWorkCap { limit_ms: Some(10_000), ..LostWorkCap::default() };
+        let is_used_at = |cap: &mut LostWorkCap, now_ms, is_working| {
+            cap.count_time(now_ms, now_ms, is_working);
+            cap.room_ms() == Some(0)
+        };
+        assert!(!is_used_at(&mut cap, 0, true) && !is_used_at(&mut cap, 6_000, false));
+        assert!(!is_used_at(&mut cap, 50_000, true));
+        cap.follow(None, Some(CheckpointId(1)));
+        assert!(!is_used_at(&mut cap, 53_999, true) && is_used_at(&mut cap, 54_000, true));
+        cap.follow(Some(CheckpointId(1)), None);
+        assert!(!is_used_at(&mut cap, 59_999, true) && is_used_at(&mut cap, 60_000, true));
+    }
+}
