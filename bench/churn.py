@@ -26,12 +26,14 @@ def replace_machine(cluster: Stencil, name: str, nodes: contextlib.ExitStack) ->
     status = cluster.status()
     machine = status["jobs"][0]["workers"][0]["worker"].split("/")[0]
     doomed = pids(status, machine=machine, connected=True)
+    assert doomed, f"status does not list {machine}"
     for number, pid in itertools.product((signal.SIGSTOP, signal.SIGKILL), doomed):
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, number)
     shutil.rmtree(Path(str(cluster.folder), machine), ignore_errors=True)
-    options = ["--machine", name, "--data", Path(str(cluster.folder), name), "--cores", 8]
-    nodes.enter_context(cluster.running("node", *options, "--memory=8G", "--no-pin", "--quiet"))
+    options = [f"--cluster={cluster.folder}", f"--data={cluster.folder}/{name}", f"--machine={name}"]
+    options += ["--cores=8", "--memory=8G", "--no-pin", "--quiet"]
+    nodes.enter_context(Stencil(cluster.binary).running("node", *options))
 
 
 def gained(done: list[tuple[int, int]], began_ms: float, ended_ms: float) -> tuple[float, float]:

@@ -61,7 +61,7 @@ announce_a_replayed_iteration() {
 
 never_hold_back() {
     expected='passed its cap'
-    plant controller/src/leader/checkpoint/mod.rs '&& !ends_job' '&& ends_job && !ends_job'
+    plant controller/src/leader/checkpoint/cap.rs '&& !ends_job' '&& ends_job && !ends_job'
 }
 
 # Every answer is still right once the link heals, so only the check of liveness can tell.

@@ -1,4 +1,4 @@
-//! Decides when a job checkpoints, and keeps count of the work that a failure would undo.
+//! Decides when a job checkpoints, and how fast.
 
 mod cost;
 mod failures;
@@ -58,6 +58,8 @@ pub struct Load {
     pub iterations: Iteration,
     /// How long its workers take to reach an order that is sequenced now.
     pub lag_ms: u64,
+    /// Whether its cap on lost work holds it back.
+    pub is_held: bool,
 }
 
 /// The reasons to begin a checkpoint before its interval is over.
@@ -73,6 +75,10 @@ pub struct Demand {
     pub is_for_files: bool,
     /// The size of the statements that the controllers must keep until the next checkpoint.
     pub history_bytes: u64,
+    /// The cap on lost work holds the job back.
+    pub is_held: bool,
+    /// How much more progress that cap allows, if there is one.
+    pub cap_room_ms: Option<u64>,
 }
 
 impl Demand {
@@ -81,9 +87,12 @@ impl Demand {
 
     /// Whether something waits for the checkpoint.
     pub fn is_awaited(self) -> bool {
-        let Self { is_saved_lost, is_suspending, is_exporting, is_for_files, history_bytes } = self;
-        let is_history_long = history_bytes > Self::HISTORY_BYTES_EARLY;
-        is_saved_lost || is_suspending || is_exporting || is_for_files || is_history_long
+        self.is_saved_lost
+            || self.is_suspending
+            || self.is_exporting
+            || self.is_for_files
+            || self.is_held
+            || self.history_bytes > Self::HISTORY_BYTES_EARLY
     }
 }
 
@@ -112,7 +121,7 @@ pub fn binding_cap_ms(spec: &JobSpec) -> Option<u64> {
 /// must fit two of them in its cap. Whenever that would be slower, the job runs for the whole cap
 /// instead, and is then held back for the whole save.
 ///
-/// The cap bounds *progress*: time in which workers had orders to run (`journal/lost-work-cap.md`).
+/// The schedule only plans for the cap; the controller enforces it (`journal/lost-work-cap.md`).
 /// The interval goes by the clock, so that the last work of an idle job is saved too.
 #[derive(Clone, Debug)]
 pub struct Schedule {
@@ -121,12 +130,6 @@ pub struct Schedule {
     load: Load,
     /// When the interval began, which may be before the clock's zero.
     interval_began_ms: i128,
-    /// The progress since the saved checkpoint was ordered.
-    unsaved_ms: u64,
-    /// The leader's own clock and the wall clock, as last read, if the workers had orders then.
-    working_since: Option<(u64, u64)>,
-    /// Whether finished work waits for a checkpoint.
-    is_held: bool,
     pending: Option<Pending>,
     /// When the latest checkpoint began, whatever became of it.
     latest_began_ms: u64,
@@ -151,8 +154,6 @@ struct Pending {
     is_pausing: bool,
     /// How long the job has been held back since it began.
     held_ms: u64,
-    /// The progress since it began, which will still be unsaved once it is saved.
-    progress_ms: u64,
 }
 
 impl Schedule {
@@ -163,9 +164,6 @@ impl Schedule {
             cap_ms: binding_cap_ms(spec),
             load: Load::default(),
             interval_began_ms: i128::from(now_ms) - i128::from(age_ms),
-            unsaved_ms: 0,
-            working_since: None,
-            is_held: false,
             pending: None,
             latest_began_ms: 0,
             recent: [None; 3],
@@ -178,12 +176,10 @@ impl Schedule {
         }
     }
 
-    /// Takes over an attempt from another leader, with the progress since its saved checkpoint and
-    /// since its pending one, if any. `has_missed` says whether its latest checkpoint failed.
-    pub fn inherit(&mut self, unsaved_ms: u64, pending_ms: Option<u64>, has_missed: bool) {
-        (self.unsaved_ms, self.misses) = (unsaved_ms, has_missed.into());
-        self.pending =
-            pending_ms.map(|progress_ms| Pending { progress_ms, ..self.new_pending(self.now_ms) });
+    /// Takes over an attempt from another leader. `has_missed` says whether its latest checkpoint failed.
+    pub fn inherit(&mut self, has_pending: bool, has_missed: bool) {
+        self.misses = has_missed.into();
+        self.pending = has_pending.then(|| self.new_pending(self.now_ms));
     }
 
     /// Learns of rollbacks from before this schedule was made, by their ages, oldest first.
@@ -198,48 +194,14 @@ impl Schedule {
             load.state_bytes = load.state_bytes.max(self.load.state_bytes);
             load.machine_bytes_max = load.machine_bytes_max.max(self.load.machine_bytes_max);
         }
-        if let Some(pending) = self.pending.as_mut().filter(|_| self.is_held) {
+        if let Some(pending) = self.pending.as_mut().filter(|_| load.is_held) {
             pending.held_ms += now_ms.saturating_sub(self.now_ms);
         }
         (self.now_ms, self.load) = (now_ms, load);
-        match self.is_held {
+        match load.is_held {
             true => self.meter.skip(),
             false => self.meter.observe(now_ms, load.iterations, self.pending.is_some()),
         }
-    }
-
-    /// Counts progress up to now. Call it whenever workers may have gained or finished orders.
-    pub fn count_progress(&mut self, now_ms: u64, wall_ms: u64, is_working: bool) {
-        if let Some((then_ms, wall_then_ms)) = self.working_since {
-            // The first clock stops while this process is paused, and the second can be set back.
-            let passed_ms = (now_ms - then_ms).max(wall_ms.saturating_sub(wall_then_ms));
-            self.unsaved_ms = self.unsaved_ms.saturating_add(passed_ms);
-            if let Some(pending) = &mut self.pending {
-                pending.progress_ms = pending.progress_ms.saturating_add(passed_ms);
-            }
-        }
-        self.working_since = is_working.then_some((now_ms, wall_ms));
-    }
-
-    /// Holds the job back if it `could_hold` and its cap is used up, and says whether it is held.
-    pub fn review_hold(&mut self, could_hold: bool) -> bool {
-        self.is_held = could_hold && self.room_ms() == Some(0);
-        self.is_held
-    }
-
-    /// The progress that a rollback would undo.
-    pub fn unsaved_ms(&self) -> u64 {
-        self.unsaved_ms
-    }
-
-    /// The part of that which the pending checkpoint, if there is one, will not save.
-    pub fn pending_progress_ms(&self) -> u64 {
-        self.pending.map_or(0, |it| it.progress_ms)
-    }
-
-    /// Whether finished work must wait for a checkpoint.
-    pub fn is_held(&self) -> bool {
-        self.is_held
     }
 
     /// How many checkpoints in a row have failed.
@@ -255,7 +217,7 @@ impl Schedule {
     /// Whether a checkpoint should begin, for any reason.
     pub fn should_begin(&self, now_ms: u64, demand: Demand) -> bool {
         self.is_due(now_ms)
-            || self.is_held
+            || demand.is_held
             || demand.is_exporting
             || (demand.is_suspending && !self.is_failing())
             || ((demand.is_saved_lost || demand.is_for_files) && now_ms >= self.retry_at_ms)
@@ -279,15 +241,15 @@ impl Schedule {
         if self.rollbacks_unsaved > 0 {
             return 0;
         }
-        // One that begins late must hurry.
-        let room_ms = self.room_ms().map_or(u64::MAX, |ms| ms - ms / 6);
-        self.deadline_ms().min(room_ms).try_into().unwrap_or(u32::MAX)
+        self.deadline_ms().try_into().unwrap_or(u32::MAX)
     }
 
     /// The same for a checkpoint that may be in demand. Something then waits for it, so it hurries.
     pub fn begin_for(&mut self, now_ms: u64, demand: Demand) -> u32 {
         let deadline_ms = self.begin(now_ms);
-        if demand.is_awaited() { 0 } else { deadline_ms }
+        // One that begins late must hurry too.
+        let room_ms = demand.cap_room_ms.and_then(|ms| (ms - ms / 6).try_into().ok());
+        if demand.is_awaited() { 0 } else { deadline_ms.min(room_ms.unwrap_or(u32::MAX)) }
     }
 
     /// Whether a checkpoint with this deadline would take more than half of one link.
@@ -308,12 +270,10 @@ impl Schedule {
         self.pending.is_some_and(|it| now_ms.saturating_sub(it.began_ms) > self.timeout_ms())
     }
 
-    /// Notes that the log has a new saved checkpoint. If this schedule knew of none that was
-    /// pending, its age is unknown, and no work counts as saved.
+    /// Notes that the log has a new saved checkpoint.
     pub fn on_saved(&mut self, now_ms: u64) {
-        (self.misses, self.rollbacks_unsaved, self.is_held) = (0, 0, false);
-        let Some(Pending { began_ms, is_pausing, held_ms, progress_ms }) = self.pending.take()
-        else {
+        (self.misses, self.rollbacks_unsaved) = (0, 0);
+        let Some(Pending { began_ms, is_pausing, held_ms }) = self.pending.take() else {
             return;
         };
         let (duration_ms, bytes) = (now_ms.saturating_sub(began_ms), self.load.machine_bytes_max);
@@ -327,7 +287,7 @@ impl Schedule {
         }
         // Time for which the job was held back is no part of the interval.
         let held_ms = if is_pausing { duration_ms } else { held_ms.min(duration_ms) };
-        (self.interval_began_ms, self.unsaved_ms) = ((began_ms + held_ms).into(), progress_ms);
+        self.interval_began_ms = (began_ms + held_ms).into();
     }
 
     /// Notes that the pending checkpoint could not be saved. Each retry waits longer.
@@ -342,7 +302,6 @@ impl Schedule {
     /// starts afresh.
     pub fn on_rollback(&mut self, now_ms: u64) {
         (self.now_ms, self.interval_began_ms, self.pending) = (now_ms, now_ms.into(), None);
-        (self.unsaved_ms, self.working_since, self.is_held) = (0, None, false);
         self.failures.on_rollback(now_ms);
         self.rollbacks_unsaved += 1;
         self.meter.restart();
@@ -386,12 +345,7 @@ impl Schedule {
     }
 
     fn new_pending(&self, began_ms: u64) -> Pending {
-        Pending { began_ms, is_pausing: self.should_pause(), held_ms: 0, progress_ms: 0 }
-    }
-
-    /// How much more progress the cap allows, if there is one.
-    fn room_ms(&self) -> Option<u64> {
-        Some(self.cap_ms?.saturating_sub(self.unsaved_ms))
+        Pending { began_ms, is_pausing: self.should_pause(), held_ms: 0 }
     }
 
     /// The share of its time that the job loses if it runs on during saves at this interval.

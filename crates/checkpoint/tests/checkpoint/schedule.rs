@@ -1,6 +1,6 @@
 //! The interval, against a model of a job.
 
-use stencil_checkpoint::{Load, Schedule};
+use stencil_checkpoint::{Demand, Load, Schedule};
 use stencil_model::Iteration;
 use stencil_protocol::client::JobSpec;
 
@@ -33,7 +33,15 @@ fn spec(checkpoint_every_ms: Option<u64>, work_lost_max_ms: u64) -> JobSpec {
 fn load(machines: u32, bytes_each: u64) -> Load {
     let state_bytes = u64::from(machines) * bytes_each;
     let (cores, iterations) = (8 * machines, Iteration(0));
-    Load { machines, cores, state_bytes, machine_bytes_max: bytes_each, iterations, lag_ms: 400 }
+    Load {
+        machines,
+        cores,
+        state_bytes,
+        machine_bytes_max: bytes_each,
+        iterations,
+        lag_ms: 400,
+        is_held: false,
+    }
 }
 
 /// Runs for an hour, at half speed during checkpoints if `slowed`. Returns the greatest age of the
@@ -116,19 +124,15 @@ fn one_early_failure_does_not_make_saves_run_back_to_back() {
 }
 
 #[test]
-fn the_cap_counts_only_working_time_and_keeps_what_was_done_during_a_save() {
-    let mut schedule = Schedule::new(&spec(None, 10_000), 0, 0);
-    let is_held_at = |schedule: &mut Schedule, now_ms, is_working| {
-        schedule.count_progress(now_ms, now_ms, is_working);
-        schedule.review_hold(true)
-    };
-    assert!(!is_held_at(&mut schedule, 0, true) && !is_held_at(&mut schedule, 6_000, false));
-    assert!(!is_held_at(&mut schedule, 50_000, true));
-    schedule.begin(50_000);
-    assert!(!is_held_at(&mut schedule, 53_999, true) && is_held_at(&mut schedule, 54_000, true));
-    schedule.on_saved(54_000);
-    assert!(!is_held_at(&mut schedule, 59_999, true) && is_held_at(&mut schedule, 60_000, true));
-    assert!(schedule.should_begin(60_000, Default::default()));
+fn a_save_hurries_as_the_cap_runs_out_and_begins_once_the_job_is_held() {
+    let mut schedule = Schedule::new(&spec(None, 60_000), 0, 0);
+    schedule.observe(0, load(8, 800 << 20));
+    let with_room = |ms| Demand { cap_room_ms: Some(ms), is_held: ms == 0, ..Demand::default() };
+    assert!(!schedule.should_begin(0, with_room(1)) && schedule.should_begin(0, with_room(0)));
+    assert_eq!(
+        [60_000, 6_000, 0].map(|ms| schedule.begin_for(0, with_room(ms))),
+        [24_000, 5_000, 0]
+    );
 }
 
 #[test]

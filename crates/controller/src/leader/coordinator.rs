@@ -8,6 +8,7 @@ use stencil_protocol::{ConfirmationId, JobId};
 
 use super::Output;
 use super::checkpoint::Checkpointer;
+use super::checkpoint::cap::LostWorkCap;
 use super::checkpoint::record::RecordKeeper;
 use super::cluster::memory_admission::MemoryAdmission;
 use super::health::{DISTANT_MS, JobNeeds};
@@ -32,6 +33,7 @@ pub struct JobCoordinator {
     pub committer: Committer,
     pub balancer: Balancer,
     pub checkpoints: Checkpointer,
+    pub cap: LostWorkCap,
     pub record: RecordKeeper,
     pub recovery: Recovery,
     pub slow_eviction: SlowEviction,
@@ -44,7 +46,7 @@ impl JobCoordinator {
     pub fn needs(&self) -> JobNeeds {
         let lacks_workers = self.notices.get(Topic::Workers).is_some();
         let waiting_share = self.waiting_share();
-        let (state_bytes, unsaved_ms) = (self.ranks.state_bytes(), self.checkpoints.unsaved_ms());
+        let (state_bytes, unsaved_ms) = (self.ranks.state_bytes(), self.cap.unsaved_ms());
         JobNeeds { state_bytes, lacks_workers, unsaved_ms, waiting_share }
     }
 

@@ -3,31 +3,25 @@
 //! `review_checkpoints`, in `dispatch/jobs.rs`, calls these steps in order, and `proof` gathers the
 //! evidence that an acknowledgement needs.
 //!
-//! This module also keeps the cap on lost work, by holding back commits
-//! (`journal/lost-work-cap.md`). Workers stop by themselves once commits do, since the horizon
-//! stays where it is. The horizon does not limit a checkpoint's order, so the checkpoint is written
-//! all the same, and its acknowledgement commits the orders before it.
-//!
+//! `cap` holds a job back while too much of its work is unsaved.
 //! `record` and `exports` save the rest of what a job needs to start again.
 
+pub(super) mod cap;
 pub(super) mod exports;
 mod proof;
 pub(super) mod record;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_checkpoint::{
-    COPIES, Copysets, Demand, Inventory, Load, Safety, Schedule, binding_cap_ms, span,
-};
-use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, PackId, Position};
+use stencil_checkpoint::{COPIES, Copysets, Demand, Inventory, Load, Safety, Schedule};
+use stencil_protocol::{CheckpointId, ConfirmationId, MachineName, PackId};
 
+use self::cap::LostWorkCap;
 use self::proof::Proof;
 use super::job::{Notices, Ranks, Topic};
 use super::{Clock, Output, Proposal, Registry};
 use crate::State;
-use crate::state::{
-    Acknowledgement, Advance, AttemptOp, HISTORY_BYTES_MAX, Job, JobOp, TaskTimes, Unsaved,
-};
+use crate::state::{Acknowledgement, Advance, AttemptOp, HISTORY_BYTES_MAX, Job, JobOp, TaskTimes};
 
 /// A history this large is worth even a provisional checkpoint, if there are too few machines.
 const HISTORY_BYTES_PROVISIONAL: u64 = 512 << 20;
@@ -75,10 +69,8 @@ const TOO_FEW_DISKS: &str = "no checkpoint can be saved, since a disk has stoppe
     other can take its place; a failure would undo all work since the last one, or since the start";
 
 impl Checkpointer {
-    /// `is_inherited` says that the attempt began under another leader. All its time is then taken
-    /// to be progress. That leader's clock may have been ahead, so it is at least what it last logged,
-    /// with the time of all the blocks that are not committed.
-    pub fn on_new_attempt(&mut self, job: &Job, is_inherited: bool, now: Clock) {
+    /// Call it when an attempt begins or ends, or is inherited from another leader.
+    pub fn on_new_attempt(&mut self, job: &Job, now: Clock) {
         self.saved = job.checkpoints.manifest.saved();
         match &mut self.schedule {
             _ if !job.is_running() => self.schedule = None,
@@ -88,70 +80,26 @@ impl Checkpointer {
                 let saved = job.checkpoints.saved.as_ref();
                 let age_ms = since(saved.map_or(job.started_ms, |it| it.began_ms));
                 let schedule = self.schedule.insert(Schedule::new(&job.spec, now.ms, age_ms));
-                let has_unsaved = is_inherited && job.run.sequenced != job.history.base;
-                let Unsaved { since_saved_ms, since_pending_ms, block_us } = job.run.unsaved;
-                let granted_ms = job.run.blocks_ahead().saturating_mul(block_us).div_ceil(1000);
-                let logged = |ms: u64| ms.saturating_add(granted_ms);
-                let pending = job.checkpoints.pending.as_ref();
-                let pending_ms = pending.map(|it| since(it.began_ms).max(logged(since_pending_ms)));
-                let pending_ms = pending_ms.or(job.run.deferral.position().map(|_| 0));
-                schedule.inherit(
-                    if has_unsaved { age_ms.max(logged(since_saved_ms)) } else { 0 },
-                    pending_ms,
-                    job.checkpoints.not_saved.is_some(),
-                );
+                let has_pending =
+                    job.checkpoints.pending.is_some() || job.run.deferral.position().is_some();
+                schedule.inherit(has_pending, job.checkpoints.not_saved.is_some());
+                schedule.recall_rollbacks(job.events.rollback_times_ms().map(since));
             }
         }
     }
 
-    /// Brings the unsaved work up to date. Call it whenever workers may have gained or finished
-    /// orders, and after each command.
-    pub fn count_progress(&mut self, job: &Job, ranks: &Ranks, now: Clock) {
+    /// Notices a new saved checkpoint. Call it after each command.
+    pub fn follow_state(&mut self, job: &Job, now_ms: u64) {
         let Some(schedule) = &mut self.schedule else { return };
-        schedule.count_progress(now.ms, now.wall_ms, ranks.watermark().is_some());
         if std::mem::replace(&mut self.saved, job.checkpoints.manifest.saved()) < self.saved {
-            schedule.on_saved(now.ms);
+            schedule.on_saved(now_ms);
             self.cut_off.clear();
         }
     }
 
-    /// Decides whether the finished orders before `until` must wait for a checkpoint. `None` means
-    /// that there are none to commit.
-    pub fn should_hold(&mut self, state: &State, job: &Job, until: Option<Position>) -> bool {
-        let (run, can_save) = (&job.run, self.can_save(state, job));
-        let ends_job =
-            job.history.finished && run.sequenced == job.history.head && until == Some(run.next);
-        let could_hold =
-            until.is_some() && can_save && run.sequenced != job.history.base && !ends_job;
-        self.schedule.as_mut().is_some_and(|schedule| schedule.review_hold(could_hold))
-    }
-
-    /// Whether an acknowledgement in flight may bring back a cap that was let go. A commit that was
-    /// proposed now would be applied under that cap, so it must wait to be judged by it.
-    pub fn is_cap_returning(&self, state: &State, job: &Job, out: &Output) -> bool {
+    /// Whether an acknowledgement is in flight.
+    pub fn is_acknowledging(&self, out: &Output) -> bool {
         !out.is_applied(self.acknowledgement)
-            && binding_cap_ms(&job.spec).is_some()
-            && !self.can_save(state, job)
-    }
-
-    /// The progress that a rollback would undo.
-    pub fn unsaved_ms(&self) -> u64 {
-        self.schedule.as_ref().map_or(0, Schedule::unsaved_ms)
-    }
-
-    /// That count for the log, if the job has a cap. The committer adds the time of a block.
-    pub fn unsaved_to_log(&self, job: &Job) -> Option<Unsaved> {
-        let schedule = binding_cap_ms(&job.spec).and(self.schedule.as_ref())?;
-        Some(Unsaved {
-            since_saved_ms: schedule.unsaved_ms(),
-            since_pending_ms: schedule.pending_progress_ms(),
-            block_us: 0,
-        })
-    }
-
-    /// Whether finished work waits for a checkpoint.
-    pub fn is_holding(&self) -> bool {
-        self.schedule.as_ref().is_some_and(Schedule::is_held)
     }
 
     /// Whether a checkpoint can be expected, even if nothing more is committed.
@@ -172,14 +120,10 @@ impl Checkpointer {
         job.history_bytes() > HISTORY_BYTES_MAX && self.lacks_stores()
     }
 
-    /// Says why the job's work is not being saved, or is held back.
+    /// Says why the job's work is not being saved, or its driver is held back.
     pub fn update_notices(&self, job: &Job, notices: &mut Notices) {
         let impossible = self.has_too_few_machines.then_some(TOO_FEW_MACHINES);
         notices.set(Topic::Checkpoints, job.checkpoints.why_not_saved().or(impossible));
-        // It stands from the first hold on, so that a driver hears it once.
-        if let Some(hold) = self.why_held(job) {
-            notices.set(Topic::Cap, Some(&hold));
-        }
         let overfull = "the driver is held back until a checkpoint is saved, since the controllers \
                         hold 1 GiB of its statements";
         notices.set(Topic::History, self.is_history_full(job).then_some(overfull));
@@ -193,19 +137,10 @@ impl Checkpointer {
         )
     }
 
-    /// The reason for the user, while the job is held back.
-    pub fn why_held(&self, job: &Job) -> Option<String> {
-        let cap = span(job.spec.work_lost_max_ms.filter(|_| self.is_holding())?);
-        Some(format!(
-            "the job is held back until a checkpoint is saved, so that a failure undoes at most \
-             {cap}; if this recurs, allow more lost work, or use more machines"
-        ))
-    }
-
     /// How often the job checkpoints and why, if that is more recent than what the log says.
     pub fn policy(&self, job: &Job) -> Option<String> {
         let schedule = self.schedule.as_ref().filter(|_| job.checkpoints.why_not_saved().is_none());
-        self.why_held(job).or_else(|| Some(schedule?.policy().reason))
+        Some(schedule?.policy().reason)
     }
 
     /// Whether a proposal about checkpoints is in flight. No other may be made meanwhile.
@@ -248,6 +183,7 @@ impl Checkpointer {
         &mut self,
         job: &Job,
         ranks: &Ranks,
+        cap: &LostWorkCap,
         expects_answers: bool,
         now_ms: u64,
     ) -> bool {
@@ -263,7 +199,7 @@ impl Checkpointer {
         if awaits_kernel || (lacks_answers && expects_answers) {
             schedule.on_unreached(now_ms);
         }
-        !lacks_answers && (is_committed || (is_passed && schedule.is_held()))
+        !lacks_answers && (is_committed || (is_passed && cap.is_holding()))
     }
 
     /// Moves the pending checkpoint along. Returns the evidence for it once that is complete, and the
@@ -345,12 +281,14 @@ impl Checkpointer {
 
     /// Proposes the acknowledgement, which makes the pending checkpoint the saved one. `advance`
     /// commits the orders before it, if need be.
+    #[allow(clippy::too_many_arguments)]
     pub fn acknowledge(
         &mut self,
         job: &Job,
         safety: Safety,
         advance: Option<Advance>,
         task_times: TaskTimes,
+        cap: &LostWorkCap,
         now_ms: u64,
         out: &mut Output,
     ) {
@@ -361,7 +299,7 @@ impl Checkpointer {
         let mut next = self.schedule.clone().expect("a running job has a schedule");
         next.on_saved(now_ms);
         let mut policy = next.policy().reason;
-        if self.is_holding() {
+        if cap.is_holding() {
             policy += "; the job was held back for this one";
         }
         if self.is_for_files {
@@ -473,7 +411,7 @@ impl Checkpointer {
         if !(job.run.placed && has_news && (is_late || schedule.should_begin(now.ms, demand))) {
             return;
         }
-        let may_defer = !(is_late || schedule.is_held() || demand.is_awaited());
+        let may_defer = !(is_late || demand.is_awaited());
         let wants_provisional = ((demand.is_for_files || is_stuck) && now.has_heard_all())
             || (job.checkpoints.replicated().is_none()
                 && (demand.history_bytes > HISTORY_BYTES_PROVISIONAL || demand.is_saved_lost));
@@ -505,11 +443,13 @@ impl Checkpointer {
     }
 
     /// Tells the schedule the job's size and speed. `block_us` is the time that one block takes.
+    #[allow(clippy::too_many_arguments)]
     pub fn observe_load(
         &mut self,
         job: &Job,
         ranks: &Ranks,
         block_us: u64,
+        cap: &LostWorkCap,
         registry: &Registry,
         notices: &mut Notices,
         now_ms: u64,
@@ -526,6 +466,7 @@ impl Checkpointer {
                 machine_bytes_max: bytes.into_values().max().unwrap_or(0),
                 iterations: job.run.committed_mark.iteration,
                 lag_ms: job.run.blocks_ahead() * block_us / 1000,
+                is_held: cap.is_holding(),
             };
             schedule.observe(now_ms, load);
             // Until every rank has reported, the size of the state is not known.

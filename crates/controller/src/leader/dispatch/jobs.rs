@@ -7,6 +7,7 @@ use stencil_protocol::worker::ToWorker;
 use stencil_protocol::{CheckpointId, MachineName, RankId};
 
 use crate::State;
+use crate::leader::checkpoint::cap::LostWorkCap;
 use crate::leader::health::MachineActions;
 use crate::leader::job::{Topic, balance};
 use crate::leader::recovery::{Need, could_go_on, plan_rollback, wait_for_workers};
@@ -80,14 +81,16 @@ impl Leader {
             let is_inherited = led.is_inherited && before.is_none();
             led.ranks.on_new_attempt(attempt, is_inherited.then_some(job.run.next));
             led.driver.fetching().into_iter().for_each(|fetching| fetching.restart());
-            led.checkpoints.on_new_attempt(job, is_inherited, now);
+            led.checkpoints.on_new_attempt(job, now);
+            led.cap = LostWorkCap::new(job, is_inherited, now);
         }
         if attempt != before || !job.is_running() {
             self.allocator.mark_dirty();
         }
         if attempt.is_some() {
             led.ranks.follow_state(job, &self.registry, &self.inventory, now.ms, out);
-            led.checkpoints.count_progress(job, &led.ranks, now);
+            led.checkpoints.follow_state(job, now.ms);
+            led.cap.count_progress(job, led.ranks.watermark().is_some(), now);
         } else if job.outcome().is_some() {
             led.hosting.stop(job, &mut self.registry, out);
         }
@@ -98,12 +101,16 @@ impl Leader {
     pub(in crate::leader) fn settle_job(&mut self, state: &State, job: &Job) {
         let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
         if led.ranks.attempt().is_some() {
-            led.checkpoints.count_progress(job, &led.ranks, now);
+            led.cap.count_progress(job, led.ranks.watermark().is_some(), now);
             led.committer.count_logged(now, out);
-            led.committer.note_unsaved(led.checkpoints.unsaved_to_log(job));
-            if !led.checkpoints.should_hold(state, job, led.committer.uncommitted(job, &led.ranks))
-                && !led.checkpoints.is_cap_returning(state, job, out)
-            {
+            led.committer.note_unsaved(led.cap.unsaved_to_log());
+            let can_save = led.checkpoints.can_save(state, job);
+            // An acknowledgement in flight may bring back a cap that was let go. A commit that was
+            // proposed now would be applied under that cap, so it must wait to be judged by it.
+            let is_cap_returning =
+                led.cap.is_set() && !can_save && led.checkpoints.is_acknowledging(out);
+            let uncommitted = led.committer.uncommitted(job, &led.ranks);
+            if !led.cap.should_hold(job, uncommitted, can_save) && !is_cap_returning {
                 let expects_patch = job.spec.balance && led.balancer.expects_patch();
                 led.committer.commit(
                     job,
@@ -115,7 +122,7 @@ impl Leader {
                 );
             }
         }
-        let (has_advanced, is_held) = (led.committer.has_advanced(), led.checkpoints.is_holding());
+        let (has_advanced, is_held) = (led.committer.has_advanced(), led.cap.is_holding());
         led.ledger.update(job, &led.ranks, has_advanced, is_held, now, out);
 
         let is_history_full = led.checkpoints.is_history_full(job);
@@ -127,6 +134,10 @@ impl Leader {
         led.notices.set(Topic::Record, missing.or(led.record.why_late()));
         led.driver.serve_fetch(job, &mut led.ranks, out);
         led.checkpoints.update_notices(job, &mut led.notices);
+        // It stands from the first hold on, so that a driver hears it once.
+        if let Some(hold) = led.cap.why_held() {
+            led.notices.set(Topic::Cap, Some(&hold));
+        }
         led.notices
             .set(Topic::InputFiles, led.checkpoints.why_wait_is_late(led.driver.awaits_save(job)));
         led.driver.report(state, job, &mut led.notices, &self.registry, now, out);
@@ -159,8 +170,9 @@ impl Leader {
     pub(super) fn review_checkpoints(&mut self, state: &State, job: &Job) {
         let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
         let (inventory, registry, ranks) = (&mut self.inventory, &self.registry, &mut led.ranks);
-        let (checkpoints, block_us) = (&mut led.checkpoints, led.committer.block_us());
-        checkpoints.observe_load(job, ranks, block_us, registry, &mut led.notices, now.ms);
+        let (checkpoints, cap, block_us) =
+            (&mut led.checkpoints, &led.cap, led.committer.block_us());
+        checkpoints.observe_load(job, ranks, block_us, cap, registry, &mut led.notices, now.ms);
         checkpoints.check_disks(job, inventory, now, out);
         if checkpoints.is_proposing(out) {
             return;
@@ -171,6 +183,8 @@ impl Leader {
             is_exporting: job.is_export_checkpoint_due(led.driver.conn().is_some(), now.wall_ms),
             is_for_files: led.driver.wants_checkpoint_for_files(job, now),
             history_bytes: job.history_bytes_since_base(),
+            is_held: cap.is_holding(),
+            cap_room_ms: cap.room_ms(),
         };
         let Some(pending) = &job.checkpoints.pending else {
             if ranks.is_sound() && !checkpoints.is_leaving_cut_off(state, job) {
@@ -189,7 +203,7 @@ impl Leader {
         // An export cannot wait for a driver to return.
         let expects_answers = led.record.why_late().is_none()
             && (led.driver.conn().is_some() || !job.export_needs_checkpoint());
-        let may_save = checkpoints.is_reached(job, ranks, expects_answers, now.ms)
+        let may_save = checkpoints.is_reached(job, ranks, cap, expects_answers, now.ms)
             && !led.record.is_in_doubt(job, out)
             && !self.requests.is_proposing_drain(out)
             && !checkpoints.lacks_second_copies(job, demand, inventory);
@@ -206,7 +220,7 @@ impl Leader {
                     led.committer.advance_to(job, ranks, pending.until, expects_patch, now, out);
                 if advance.is_some() || pending.until <= job.run.committed {
                     let task_times = led.recovery.task_times();
-                    checkpoints.acknowledge(job, safety, advance, task_times, now.ms, out);
+                    checkpoints.acknowledge(job, safety, advance, task_times, cap, now.ms, out);
                 }
             }
             Err(reason) => self.give_up_checkpoint(state, job, pending.id, None, reason),
@@ -235,7 +249,7 @@ impl Leader {
     fn review_recovery(&mut self, state: &State, job: &Job) {
         let is_checked = self.jobs.touch(job.id).driver.has_checked_inputs();
         let (led, now, out) = (self.jobs.touch(job.id), self.now, &mut self.out);
-        let unsaved_ms = led.checkpoints.unsaved_ms();
+        let unsaved_ms = led.cap.unsaved_ms();
         let JobCoordinator { recovery, slow_eviction, ranks, notices, driver, .. } = led;
         let (inventory, fetch) = (&self.inventory, driver.fetching().and_then(|it| it.awaited()));
         recovery.probe_if_stalled(job, ranks, fetch, inventory, now, out);

@@ -130,7 +130,9 @@ impl Leader {
         status.iterations = status.iterations.or(coordinator.driver.expected_iterations());
         status.traffic = coordinator.traffic(job, &self.out);
         status.needs_input_files = coordinator.driver.is_saving_for_successor(job, self.now);
-        if let Some(policy) = coordinator.checkpoints.policy(job) {
+        if let Some(policy) =
+            coordinator.cap.why_held().or_else(|| coordinator.checkpoints.policy(job))
+        {
             status.checkpoint_policy = policy;
         }
     }

@@ -95,7 +95,7 @@ impl Inquiries {
 
 /// What a job waits for, if no worker need be asked.
 pub fn own_reason(job: &Job, coordinator: &JobCoordinator, out: &Output) -> Option<String> {
-    let JobCoordinator { driver, notices, ranks, checkpoints, .. } = coordinator;
+    let JobCoordinator { driver, notices, ranks, cap, .. } = coordinator;
     let notice = [Topic::Machines, Topic::Workers, Topic::Record, Topic::InputFiles]
         .into_iter()
         .find_map(|topic| notices.get(topic));
@@ -124,7 +124,7 @@ pub fn own_reason(job: &Job, coordinator: &JobCoordinator, out: &Output) -> Opti
             format!("the job waits for {names} to reconnect, and otherwise will roll back")
         }
         None if ranks.fault().is_some() => "the job is about to roll back".into(),
-        None if checkpoints.is_holding() => checkpoints.why_held(job)?,
+        None if let Some(why) = cap.why_held() => why,
         None if !job.run.batches.is_empty() => return None,
         None if driver.awaits_save(job) => {
             "the job waits for a checkpoint, since its driver may then change input files".into()

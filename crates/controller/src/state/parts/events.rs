@@ -56,6 +56,12 @@ impl Events {
         })
     }
 
+    /// When the job has rolled back, oldest first.
+    pub fn rollback_times_ms(&self) -> impl Iterator<Item = u64> {
+        let rollbacks = self.kept.iter().filter(|it| matches!(it.kind, EventKind::Resumed { .. }));
+        rollbacks.map(|event| event.time_ms)
+    }
+
     /// How often the job has hung since it last made progress.
     pub fn hangs_in_a_row(&self) -> usize {
         self.since_progress().filter(|kind| matches!(kind, EventKind::Hung { .. })).count()
