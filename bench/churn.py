@@ -31,7 +31,11 @@ def replace_machine(cluster: Stencil, name: str, nodes: contextlib.ExitStack) ->
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, number)
     shutil.rmtree(Path(str(cluster.folder), machine), ignore_errors=True)
-    options = [f"--cluster={cluster.folder}", f"--data={cluster.folder}/{name}", f"--machine={name}"]
+    options = [
+        f"--cluster={cluster.folder}",
+        f"--data={cluster.folder}/{name}",
+        f"--machine={name}",
+    ]
     options += ["--cores=8", "--memory=8G", "--no-pin", "--quiet"]
     nodes.enter_context(Stencil(cluster.binary).running("node", *options))
 
@@ -63,7 +67,9 @@ for run in runs(args):
         ended_ms, events = 1000 * time.time(), cluster.ask("events", "job")
     done = commits(events)
     calm, _ = gained(done, done[0][0], failed_ms[0])
-    (whole, whole_stall), (steady, steady_stall) = (gained(done, failed_ms[n], ended_ms) for n in (0, 2))
+    (whole, whole_stall), (steady, steady_stall) = (
+        gained(done, failed_ms[n], ended_ms) for n in (0, 2)
+    )
     saves = [event for event in events if event["event"] == "checkpoint_saved"]
     emit(
         state_mib=args.state_mib,
