@@ -252,7 +252,10 @@ impl World {
                 ));
             }
             // The checkpoint before it is now deleted, so copies on drained machines do not count.
-            let (mut copies, drained) = (self.copies(id, true), self.drained());
+            let mut copies = self.copies(id, true);
+            let excluded = self.status().excluded.into_iter();
+            let drained =
+                Vec::from_iter(excluded.filter(|it| it.1.starts_with("drained")).map(|it| it.0));
             copies.values_mut().for_each(|machines| machines.retain(|it| !drained.contains(it)));
             self.history.about(self.now, &label, JobFact::Acknowledged(checkpoint, copies));
         }
