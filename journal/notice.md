@@ -33,7 +33,8 @@ The figures from before were taken on a disk, so the two columns are not like fo
 | The same, with priorities given back | | 13.7 s | |
 
 Nearly all of the time is the pending save, which one thread sends. A disk must take up to twice the state within the notice, so one of 250 MB/s would miss 15 s, by arithmetic.
-A tenth of a large cluster has not been measured. The simulator has three of twelve leave at once.
+With 16 MiB a machine, three of thirty left in 0.5 s, in one patch and with no rollback. SIGTERM to the other 27 then stopped them in 0.3 s.
+A tenth of a large cluster has not been measured at full size.
 
 ## Wrong guesses
 
