@@ -51,5 +51,5 @@ The price is now at least the iterations so far at the present pace. The simulat
 ## What remains
 
 - A stutter that begins while a job repeats lost work can still miss the bound. It takes 18 s to tell a stutter from a bad moment, and a rollback then adds all of the replay so far to the stall.
-  With an exchange, one such job stalled for 135 s. The scenario that counts the stalls for a link and a stutter together still fails, as do two in which a second fault follows an eviction.
+  With an exchange, one such job stalled for 135 s. Another, whose last machine runs for two fifths of the time, now stalls for 304 s where it had stalled for 151 s, probably since the exchange undoes its replay. The scenario that counts the stalls for a link and a stutter together still fails, as do two in which a second fault follows an eviction.
 - The [unexplained stall](bugs/new-suspension-tests-raced.md) has no known cause.
