@@ -1,0 +1,64 @@
+# Checkpoints follow the last few failures
+
+**Problem.** A job of 800 MiB whose machine was replaced every 20 to 30 s saved nothing and committed nothing for 228 s. Its saves were spread over 24 s, whatever the rate of failures,
+and each rollback discarded the pending one. The estimate of that rate weighed 15 minutes of presumed calm, so after seven failures 25 s apart it assumed one every 159 s.
+
+## The estimate
+
+| Option | Verdict |
+|---|---|
+| A weaker presumption | One early failure would make a large job save back to back |
+| The mean of the last three gaps | After hours of calm it needs four failures to see a wave, which is 100 s with nothing saved |
+| **The least mean of the last one, two or three gaps, if that is below the long-run estimate** | Chosen. The second failure shows a wave. It errs low, which costs only its square root in the interval |
+
+Only the last was built. The time since the latest failure replaces the oldest gap once it is longer, so the estimate recovers. Rollbacks within 5 s count as one failure.
+A new leader reads the times from the job's events.
+
+The estimate sets the Young/Daly interval, and limits a save's deadline to a tenth of itself. Work done during a save is lost with the next failure, so that tenth is the share of
+the job's time that pacing can cost; we first meant to allow a fifth. The first save after a rollback is not paced at all. A capped job no longer pauses for its saves if failures are
+less than two caps apart, since it would seldom reach the pause. These changes were not timed one by one.
+
+## Measurements
+
+**Real** processes with sleeping tasks, a debug build, one worker on five machines, and nine failures (`bench/churn.py`). Each row is one run. The host had 32 cores, and other work
+overloaded it, so every pace is rough. *Steady* figures begin with the third failure.
+
+| State | Host's load | Pace kept | Longest stall | Steady pace | Steady stall |
+|---|---|---|---|---|---|
+| 80 MiB on each of ten workers, before | | 14%, 24% | 180 s, 148 s | | |
+| 80 MiB | 75-160 | 64% | 12 s | 65% | 9 s |
+| 800 MiB, before, with and without a cap | | 0.1%, 0.2% | 228 s, 205 s | | |
+| 800 MiB, a cap of 60 s | 75-120 | 43% | 50 s | about 56% | not recorded |
+| The same | 75-160 | 25% | 76 s | 32% | 26 s |
+| 2.4 GB, no cap, stores in memory | 150-190 | **2%** | **102 s** | **3%** | **102 s** |
+
+**The target of half the pace at 2.4 GB is not met.** That run saved three times in nine failures. An earlier one, at a load of 80, was cut short by a mistake in the script. Between its second
+and fifth failures it saved five times, and its checkpoint advanced by 1,129 steps in 81 s, about a third of its pace. Saves run at a low CPU priority even when they are not paced, and we infer
+that the overloaded host starved them. It must be measured again on a quiet host.
+
+**The first stall is long.** The first failure undoes what the calm schedule allowed, about 25 s here, and the second comes before that is replayed. Only a dearer calm schedule could shorten it.
+
+## Snapshots in a neighbour's memory
+
+A failure costs the time to notice and restore, one save, and half an interval. This is a **model** (`churn` in the schedule's tests), with 4 s for the first part and an interval of about 10 s:
+
+| A save at full speed takes | 2 s | 3 s | 5 s | 8 s | 12 s | 20 s |
+|---|---|---|---|---|---|---|
+| Pace kept | 52% | 52% | 47% | 28% | 9% | 1% |
+| Longest stall | 16 s | 16 s | 19 s | 35 s | 70 s | 199 s |
+
+The guess at a save's cost has since been limited by its measured time, which shortens the interval for the quick ones. So the target needs saves of at most 4 or 5 s: 500 MB/s from each
+machine to each of three disks.
+
+A snapshot in a neighbour's memory needs one copy and no disk. By calculation:
+
+| Network | Three synced copies | A snapshot | Pace with snapshots back to back |
+|---|---|---|---|
+| 1 Gbit/s | 19 s or more | 19 s | None. The restore alone takes 19 s |
+| 10 Gbit/s, disks of 250 MB/s | 29 s, since each disk takes three states | 2 s | (25 − 5 − 2 − 1) / 25 = 68% |
+| 10 Gbit/s, disks of 2 GB/s | 4 to 6 s | 2 s | 68%, against about 50% |
+
+So snapshots decide the matter where the network is fast and disks are slow, and nowhere else. They also cost memory. A worker must keep its neighbour's last whole snapshot while the next arrives,
+so it would need 4.1 times its state, against a promise of 2.2. And they need a second kind of rollback, to a position that is not saved.
+
+**They are not built.** With fast disks, cheaper saves should reach the target with no more memory, and that work comes first. With slow disks the target cannot be met without them.
