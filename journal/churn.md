@@ -30,6 +30,8 @@ overloaded it, so every pace is rough. *Steady* figures begin with the third fai
 | 800 MiB, before, with and without a cap | | 0.1%, 0.2% | 228 s, 205 s | | |
 | 800 MiB, a cap of 60 s | 75-120 | 43% | 50 s | about 56% | not recorded |
 | The same | 75-160 | 25% | 76 s | 32% | 26 s |
+| The same, with six failures | 170-340 | 21% | 68 s | 30% | 25 s |
+| The same, beside it, with no cap | 170-390 | 14% | 68 s | 20% | 48 s |
 | 2.4 GB, no cap, stores in memory | 150-190 | **2%** | **102 s** | **3%** | **102 s** |
 
 **The target of half the pace at 2.4 GB is not met.** That run saved three times in nine failures. An earlier one, at a load of 80, was cut short by a mistake in the script. Between its second
@@ -37,6 +39,9 @@ and fifth failures it saved five times, and its checkpoint advanced by 1,129 ste
 that the overloaded host starved them. It must be measured again on a quiet host.
 
 **The first stall is long.** The first failure undoes what the calm schedule allowed, about 25 s here, and the second comes before that is replayed. Only a dearer calm schedule could shorten it.
+
+With the recent estimate and the unpaced save taken out, the model below keeps 15% of its pace with saves of 3 s, and stalls for 117 s. The simulator's first test of churn passed even so,
+because its partitions are tiny and so its saves were cheap. Its workers now report 800 MiB each.
 
 ## Snapshots in a neighbour's memory
 

@@ -53,6 +53,8 @@ pub struct Setup {
     pub reuses_ports: bool,
     /// How many bytes of moving partitions a worker may hold beyond its share.
     pub move_budget: u64,
+    /// If set, workers report a state of this size, so that checkpoints are planned as for a large job.
+    pub reported_state_bytes: Option<u64>,
     /// Whether to print every message, entry and fault.
     pub trace: bool,
     /// Whether to print frames between workers too.
@@ -76,6 +78,7 @@ impl Setup {
             has_hot_spots: dice.one_in(2),
             reuses_ports: dice.one_in(2),
             move_budget: dice.choose(&[1 << 10, 16 << 10, 4 << 20]),
+            reported_state_bytes: None,
             trace: false,
             trace_frames: false,
         }

@@ -320,7 +320,11 @@ impl World {
 
     fn perform_for_worker(&mut self, pid: Pid, action: Action) {
         match action {
-            Action::Tell(message) => {
+            Action::Tell(mut message) => {
+                if let FromWorker::Report(report) = &mut message {
+                    report.state_bytes =
+                        self.setup.reported_state_bytes.unwrap_or(report.state_bytes);
+                }
                 if let FromWorker::WorkerFault(_, fault) = &message {
                     self.count_worker_fault(fault);
                 }

@@ -108,19 +108,29 @@ fn a_move_is_refused_while_a_replay_waits_for_machines() {
 }
 
 /// Every 20 to 30 s, a machine that works for the job goes with its disk, and a new one comes.
-/// Checkpoints follow the default policy, with and without a cap. The first two failures show the rate.
+/// Checkpoints follow the default policy for 800 MiB a machine, with and without a cap. The first two failures show the rate.
 #[test]
 fn a_job_keeps_half_its_pace_while_machines_are_replaced_twice_a_minute() {
     for (seed, work_lost_max_ms) in [(0, None), (1, Some(60_000)), (2, None)] {
-        let setup = Setup { task_time: 40 * MS, cores_max: 1, ..setup(seed, 5) };
+        let setup = Setup {
+            task_time: 40 * MS,
+            cores_max: 1,
+            reported_state_bytes: Some(800 << 20),
+            ..setup(seed, 5)
+        };
         let mut world = World::new(setup);
         world.run_for(2 * SECOND);
         let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms, ..spec(NAME) };
-        world.add_job(JobSpec { workers: Some(3), ..spec }, ring(6, 4000), false);
+        world.add_job(JobSpec { workers: Some(3), ..spec }, ring(6, 6000), false);
         let progress = |world: &mut World| (world.now, world.status().jobs[0].iteration.0);
         let pace = |(from, first), (until, last)| (last - first) as f64 / (until - from) as f64;
         let began = (world.now, 0);
-        wait_for_event(&mut world, is_saved);
+        world.run_until(300 * SECOND, |world| {
+            world
+                .moments
+                .iter()
+                .any(|it| matches!(it, Moment::Event(event) if is_saved(&event.kind)))
+        });
         let calm = pace(began, progress(&mut world));
 
         let mut seen = Vec::new();
