@@ -41,7 +41,7 @@ that the overloaded host starved them. It must be measured again on a quiet host
 **The first stall is long.** The first failure undoes what the calm schedule allowed, about 25 s here, and the second comes before that is replayed. Only a dearer calm schedule could shorten it.
 
 With the recent estimate and the unpaced save taken out, the model below keeps 15% of its pace with saves of 3 s, and stalls for 117 s. The simulator's first test of churn passed even so,
-because its partitions are tiny and so its saves were cheap. Its workers now report 800 MiB each.
+because its partitions are tiny and so its saves were cheap. Its workers now report 800 MiB each, and the old rules then keep 10% of the pace and stall for 102 s.
 
 ## Snapshots in a neighbour's memory
 
