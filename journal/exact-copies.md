@@ -55,7 +55,14 @@ only where Stencil copied the attributes itself. An object's own `__getstate__` 
 kernels and for restart points, and refuses two things:
 
 - A large integer that is the hash of any text in the pickle, or of any object there that holds text.
-- An attribute that changes its object's hash, although `==` ignores it. Equal objects have equal hashes, so it was computed from the others.
+- A number that changes its object's hash, although `==` ignores it. Equal objects have equal hashes, so it was computed from the rest.
 
 Giving hosts the driver's key would need no refusal. It was not built, since each rerun has another key, and would then ship other data.
-Other arithmetic on a hash, such as a bucket's number in a list, is a result of chance in plain Python too.
+
+The second rule at first tried only integer attributes, and missed `[hash(name) % 100_003]`. Now it tries integers and floats in built-in containers and plain objects
+at any depth, up to 256 for an object, since each try copies it. A number that `==` also takes from elsewhere, as in a key `(name, power)`, does not count.
+
+No rule on data can find the rest. Take a script that captures `n = hash("a") % 8`, where that is 5, and one that captures `n = 5`. Let the kernel return
+`n == hash("a") % 8`. Both ship the same bytes. The second's answer is chance in plain Python, and it cannot be refused without refusing every captured number.
+A bucket's number, or a cut hash that `==` compares too, is the first script. Its own answer in plain Python is not chance, because the key cancels, so
+it was wrong to count it as that. The contract now names a string's hash under plain `python` beside chance. `stencil run` has no such case.

@@ -50,8 +50,12 @@ driver failed, and the job's work was lost. So it was with a class whose `__new_
 | Load each point in a forked process | Chosen. It tries what a new driver does, and the driver's own objects stay as they are |
 
 The child first gives declared objects their first attributes, as a new driver has them. It has no open files, and ends without a verdict if the
-user's code would write a file or start a program. It does not restore declared arrays, nor rewind containers that hold other objects, so a
-failure that depends on those is still found only by the next driver. States of plain data, arrays and plain objects do not fork.
+user's code would write a file or start a program. States of plain data, arrays and plain objects do not fork.
+
+At first the child left declared arrays, and containers that hold other objects, with their present contents. A `frozenset` whose member was hashed by
+those passed the trial, and failed in the next driver. Now the first contents and attributes of all that is restored in place are pickled as the loop begins,
+and the child starts from them. That costs one copy of the first state. References would cost less, but would miss a change inside an inner list, and keep alive
+what the loop replaces. An array may lie in a file or in shared memory, so the child first maps its own copy over those pages.
 
 The generated test found a silent fault at seed 0. A dictionary was rebuilt only if it failed to find one of its keys, but it finds a key by its
 address whenever the stale hash picks the same slot. Such dictionaries are now always rebuilt. Subclasses of `dict` and `set` were not mended at all,

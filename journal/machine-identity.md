@@ -53,4 +53,16 @@ draws, SciPy, and single, long and complex numbers. All gave the driver's bits.
 | `PYTHONOPTIMIZE=1`, and the kernel's package asserts | Refused, though the message blames the package | The same |
 | Another `/etc/localtime` | Found by reading: nothing compared or sent it | Python hosts get the first driver's zone in `TZ`. To leave such machines out would fail every job whose login node keeps local time |
 
-A native kernel that calls `localtime` still has its machine's zone, unless the script sets `TZ`.
+## The time zone of a native kernel
+
+A native kernel that called `localtime` had its machine's zone, silently, even if the script had set `TZ`.
+
+| Option | Verdict |
+|---|---|
+| Set `TZ` in the worker | Not built. `setenv` races with the worker's other threads, and the zone belongs to the whole process |
+| Compare the zones' names | Not built. `UTC`, `Etc/UTC` and a copied file are one zone, and two releases of one name may differ |
+| Compare what the zones do, if a library imports a function that converts times | Chosen. It is the rule for the maths library, so reruns and spares are covered too |
+
+The fact is a hash of each change of offset or abbreviation from 1811 to 2128. It is sampled every three days, and each change is found to the second.
+The imports of the installed libraries that a kernel links to count too. A script that changes the zone after it has loaded the library is refused.
+The price is that a library which only stamps its log needs the same `TZ` everywhere. Fortran's `date_and_time` does not count, since it tells only of the present, as a clock does.

@@ -19,6 +19,7 @@ from stencil._shipping.first_driver import FirstDriver
 from stencil.errors import BadInput
 
 _library_facts = functools.lru_cache(16)(_native.library_facts)
+_ZONE = "the time zone (`TZ`), for a library"
 
 
 @dataclass(frozen=True)
@@ -37,7 +38,13 @@ class NativeKernel:
         self, job: _native.Job, launch: _native.Launch, setups: Sequence[Setup], is_setup: bool
     ) -> Callable[[], bool]:
         """Makes it the kernel of `launch`. Returns a test of whether that is still up to date."""
-        FirstDriver(job).require(_library_facts(self.code))
+        facts, zone = _library_facts(self.code), os.environ.get("TZ")
+        if _ZONE in facts and facts[_ZONE] != f"{_native.sample_time_zone():x}":
+            raise BadInput(
+                f"the library of `{self.name}` uses the time zone, which has changed since it was "
+                "loaded; set `TZ` once, before that, and start the nodes with the same"
+            )
+        FirstDriver(job).require(facts)
         launch.native(self._context(job), setups, is_setup)
         job.declare(launch, self.name, self.code)
         seen = dict(os.environb) if self.reads_environment else None
@@ -45,6 +52,7 @@ class NativeKernel:
         return lambda: (
             (seen is None or os.environb._data == seen)  # type: ignore[attr-defined]
             and (here is None or os.getcwd() == here)
+            and (_ZONE not in facts or os.environ.get("TZ") == zone)
         )
 
     def _context(self, job: _native.Job) -> _native._Context:

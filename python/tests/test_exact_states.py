@@ -21,6 +21,9 @@ class Bare:
 class Listed:
     def __init__(self): self.numbers = [1]
     def __hash__(self): return self.numbers[0]
+class By:
+    def __init__(self, data): self.data = data
+    def __hash__(self): return int(np.sum(self.data))
 class Near(set): pass
 class Sized:
     def __new__(cls, size): return super().__new__(cls)
@@ -129,6 +132,7 @@ DETACHED = {
     "ordered": ("state.rates = collections.OrderedDict(a=7)", "iter(data.values())"),
     "deque": ("state.queue = collections.deque([7])", "iter(data)"),
 }
+FROZEN = "frozenset([By(data)])"
 # The script's data, what pickle would save but not load, and its remedy.
 UNLOADABLE = {
     **{
@@ -151,6 +155,14 @@ UNLOADABLE = {
                 "data.numbers[0] = 5",
                 "frozenset([data])",
                 "{data}",
+            ),
+            *(
+                (f"frozen by {name}", f"state.it = {it}", f"data{at} = 5", FROZEN, "{By(data)}")
+                for name, it, at in [
+                    ("an array", "np.ones(2)", "[0]"),
+                    ("a list of lists", "[[1]]", "[0][0]"),
+                    ("a list of arrays", "[np.ones(2)]", "[0][0]"),
+                ]
             ),
         ]
     },
@@ -198,6 +210,18 @@ def test_trying_a_point_leaves_no_trace(runner: Runner, tmp_path: Path) -> None:
     text = noisy + script("0", "Noisy()", "pass", "held.loads + 7")
     assert runner.drive(text, STEPS) == (7, STEPS)
     assert not (tmp_path / "loaded").exists()
+
+
+def test_nor_does_it_change_an_array_in_shared_memory(runner: Runner) -> None:  # noqa: F811
+    # Were the trial to write there, the array would be left with its first contents.
+    fails = """import mmap, os
+class Quits:
+    def __getstate__(self): return 1
+    def __setstate__(self, _): os._exit(0)
+"""
+    data = "state.it = np.frombuffer(mmap.mmap(-1, 16))"
+    text = fails + script(data, "Quits(); data[0] += 1", "pass", "it[0] + 4")
+    assert runner.drive(text, STEPS) == (7, STEPS)
 
 
 KEPT_HASH = """import os, sys, stencil

@@ -169,6 +169,8 @@ def test_an_array_that_was_sent_before_a_set_up_call_can_change_in_it_and_after_
 
 
 KEY = """
+class Part:
+    def __init__(self, it): self.it = it
 class Key:
     def __init__(self, name): self.name, self.kept = name, {kept}
     def __eq__(self, other): return self.name == other.name
@@ -179,6 +181,8 @@ KEEPING = {
     "cut short": ("hash(name) % 100_003", "self.kept"),
     "a part": ("hash(name)", "hash((self.kept, 2))"),
     "nested": ("[hash((name, 2))]", "self.kept[0]"),
+    "nested and cut short": ("{'of': (2, [hash(name) % 100_003])}", "self.kept['of'][1][0]"),
+    "a fraction in an object": ("Part(hash(name) / 2**63)", "hash(self.kept.it)"),
 }
 PICKLING = {
     "plain": "",
@@ -196,6 +200,12 @@ def test_so_does_one_that_pickles_its_hash_in_any_way(tmp_path, keeping, picklin
     text = KEY.format(kept=kept, read=read) + PICKLING[pickling] + script(*LOOKS_UP)
     assert "PYTHONHASHSEED=0" in run_plainly(tmp_path, "", text, 77)
     assert run_plainly(tmp_path, "", text, 0) == 0
+
+
+def test_a_key_that_repeats_what_is_compared_is_no_kept_hash(tmp_path):
+    text = KEY.format(kept="(name, 2); self.power = 2", read="hash(self.kept)")
+    text = text.replace("other.name", "other.name and self.power == other.power")
+    assert run_plainly(tmp_path, "", text + script(*LOOKS_UP), 77) == 0
 
 
 @pytest.mark.parametrize(

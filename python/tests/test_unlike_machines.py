@@ -718,6 +718,36 @@ def test_a_kernel_has_the_time_zone_of_the_drivers_machine(mixed, monkeypatch):
     assert ({*result}, len(machines)) == ({17}, 3)
 
 
+def minutes_in_c(folder):
+    source = SOURCE.replace("FUNCTION(*x)", "localtime(&(time_t){0})->tm_min")
+    (folder / "k.c").write_text("#include <time.h>\n" + source)
+    return stencil.build(folder / "k.c").apply
+
+
+@pytest.fixture
+def zone():
+    with pytest.MonkeyPatch.context() as patch:
+        yield lambda name: patch.setenv("TZ", name)
+    time.tzset()
+
+
+def test_a_native_kernel_that_converts_times_needs_the_drivers_zone(tmp_path, zone):
+    zone("SEA-9:17")
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        zone("BAY-3:41")
+        cluster.run("up", "--machines", 2, "--cores", 1)
+        for name, minute, machine in ("SEA-9:17", 17, "m0"), ("BAY-3:41", 41, "m1"):
+            zone(name)
+            result, machines = run(cluster, kernel := minutes_in_c(tmp_path))
+            assert ({*result}, machines) == ({minute}, {machine})
+        zone("UTC0")
+        with pytest.raises(stencil.BadInput, match="set `TZ` once"):
+            run(cluster, kernel)
+        with pytest.raises(Exception, match=r"the time zone \(`TZ`\)"):
+            run(cluster, minutes_in_c(tmp_path))
+        assert run(cluster, in_c(tmp_path, "sqrt"))[1] == {"m0", "m1"}
+
+
 SUBMITTED = """
 import os, sys, time
 import numpy as np

@@ -12,6 +12,7 @@ mod native;
 mod platform;
 pub mod python;
 mod signature;
+mod time_zone;
 mod view;
 
 use std::sync::Arc;

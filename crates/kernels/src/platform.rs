@@ -16,6 +16,8 @@ use stencil_model::KernelError;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::float_modes::StartingModes;
+use crate::native::elf::Elf;
+use crate::time_zone;
 
 /// With and without fused multiply-adds, `exp` differs for about one argument in two thousand.
 const SAMPLES: usize = 50_000;
@@ -43,9 +45,15 @@ impl Platform {
             StartingModes::default()
                 .isolated(|| imports.iter().for_each(|name| platform.add(&maths, name)));
         }
+        let needs_zone = |name: &String| time_zone::matters_to(name);
+        let mut has_zone = imports.iter().any(needs_zone);
         for (name, path) in linked {
             let contents = std::fs::read(path).unwrap_or_default();
             platform.0.insert(format!("the version of {name}"), xxh3_64(&contents));
+            has_zone |= Elf::parse(contents).is_some_and(|elf| elf.imports.iter().any(needs_zone));
+        }
+        if has_zone {
+            platform.0.insert("the time zone (`TZ`)".into(), time_zone::sample());
         }
         // Linear algebra and Fourier transforms pick their code by the processor.
         if !linked.is_empty() || imports.iter().any(|name| name.starts_with("_gfortran_matmul_")) {
@@ -58,6 +66,11 @@ impl Platform {
     pub fn sample_maths(name: &str) -> u64 {
         let names = [name.to_owned(), format!("{name}f")].into();
         Self::of_library(&names, &BTreeMap::new()).0.values().fold(0, |all, one| all ^ one)
+    }
+
+    /// Describes the time zone that this process has now, in one number.
+    pub fn sample_time_zone() -> u64 {
+        time_zone::sample()
     }
 
     /// The facts that come from the machine itself, and not from the version of a library.

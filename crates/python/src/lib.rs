@@ -46,6 +46,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(platform::library_facts, module)?)?;
     module.add_function(wrap_pyfunction!(platform::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(platform::sample_maths, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::sample_time_zone, module)?)?;
     module.add_function(wrap_pyfunction!(platform::libraries_loaded, module)?)?;
     module.add_function(wrap_pyfunction!(platform::is_machines_own, module)?)?;
     module.add_function(wrap_pyfunction!(platform::conceal_variable, module)?)?;

@@ -46,6 +46,11 @@ pub fn checksum(data: PyBuffer<u8>, partition: u32) -> PyResult<f64> {
 }
 
 #[pyfunction]
+pub fn sample_time_zone() -> u64 {
+    Platform::sample_time_zone()
+}
+
+#[pyfunction]
 pub fn sample_maths(name: &str) -> u64 {
     Platform::sample_maths(name)
 }

@@ -1,22 +1,23 @@
 """The objects that a state holds as its loop begins, and that are restored in place."""
 
-import gc
 import io
 import itertools
 import pickle
 import random
 from collections import defaultdict, deque
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from stencil._capture import interrupts, scratch
-from stencil._capture.descriptions import ATOMS, namespace
+from stencil._capture.descriptions import namespace
 from stencil._capture.introspect import attributes, is_flat, is_plain, root, slots
 from stencil._capture.origin import is_users_class
 from stencil._capture.restoring import fill_instance
+from stencil._state import trial
 from stencil._state.describing import is_ours, package_of
 from stencil.errors import BadInput
 from stencil.fields import Field
@@ -35,8 +36,8 @@ class Declared:
         self.in_place = {path: it for path, it in self.restorable.items() if path in vars(state)}
         """The state's own variables, and what else `choose` has found to need that."""
         self._first_attributes: dict[str, dict[str, Any]] = {}
-        self._first_items: dict[str, Any] = {}
-        """The contents of the containers that hold only numbers and strings."""
+        self._rewinds: list[Callable[[], None]] = []
+        """Each gives an object a copy of its first attributes or contents."""
         self._unsaved: set[int] = set()
         """What a container's class has given it, and cannot be pickled, such as a lock."""
 
@@ -50,10 +51,15 @@ class Declared:
         for path, it in self.in_place.items():
             if _is_plain_object(it) or _has_attributes_too(it):
                 self._first_attributes[path] = _members(it)
-            if isinstance(it, _CONTAINERS) and ATOMS.issuperset(map(type, gc.get_referents(it))):
-                self._first_items[path] = _contents(it)
             if _has_attributes_too(it):
                 self._unsaved.update(map(id, filter(_is_unpicklable, _members(it).values())))
+        ids = {*map(id, self.in_place.values())}
+        # A key may be hashed by any of the others.
+        for path, it in sorted(self.in_place.items(), key=lambda it: isinstance(it[1], dict | set)):
+            for name, value in self._first_attributes.get(path, {}).items():
+                self._rewinds.append(trial.later(partial(_set_attribute, it, name), value, ids))
+            if not (isinstance(it, Variable) or _is_plain_object(it)):
+                self._rewinds.append(trial.later(partial(_refill, path, it), _contents(it), ids))
 
     def paths(self) -> dict[int, str]:
         """By id, those of the objects that are restored in place, and of memory that they cover."""
@@ -98,11 +104,18 @@ class Declared:
 
     def rewind(self) -> None:
         """Gives the objects what a new driver's have before they are restored. Only a trial may."""
+        arrays = [it for it in self.in_place.values() if isinstance(it, np.ndarray)]
+        trial.unshare([*map(root, arrays)])
+        for it in (*map(root, arrays), *arrays):
+            with suppress(ValueError):
+                it.setflags(write=True)
         for path, first in self._first_attributes.items():
             added = _members(self.in_place[path]).keys() - first.keys()
             _set_attributes(self.in_place[path], first, [*added])
-        for path, first in self._first_items.items():
-            _refill(path, self.in_place[path], first)
+        for rewind in self._rewinds:
+            # The script made these contents itself, so a new driver need not load them.
+            with interrupts.IgnoringFailure():
+                rewind()
         self.restorable = self.in_place
 
     def _attributes(self, path: str) -> tuple[dict[str, Any], list[str]]:
@@ -227,6 +240,10 @@ def _refill(path: str, item: Any, contents: Any) -> None:
     else:
         (base := _base(item)).clear(item)
         (base.update if isinstance(item, set) else base.extend)(item, contents)
+
+
+def _set_attribute(item: Any, name: str, value: Any) -> None:
+    _set_attributes(item, {name: value}, [])
 
 
 def _set_attributes(item: Any, values: dict[str, Any], deleted: list[str]) -> None:

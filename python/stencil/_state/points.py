@@ -163,8 +163,8 @@ class Codec:
             data, around = pickler.file.getvalue(), (self._declared, self._code, self._constants)
             unpickler = Unpickler(data, [], self._job, *around, tied)
             unpickler.handles = pickler.handles
-            # These are the job's, or may lie in memory that the driver shares with the trial.
-            self._settle(unpickler.load(), but_for=(Variable, np.ndarray))
+            # These are the job's.
+            self._settle(unpickler.load(), but_for=(Variable,))
 
         if (found := kept_hashes.find(pickler.pickled)) and sys.flags.hash_randomization:
             raise BadInput(

@@ -4,15 +4,24 @@ Loading runs the user's own code, such as `__hash__` and `__setstate__`. So it h
 process, which ends as soon as that code would change anything outside it.
 """
 
+import ctypes
+import io
+import mmap
 import os
+import pickle
 import signal
 import sys
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from typing import Any, NoReturn
 
-from stencil._capture.descriptions import is_listed_class
+from numpy.lib.array_utils import byte_bounds
+
+from stencil._capture import interrupts
+from stencil._capture.descriptions import ATOMS, is_listed_class
+from stencil._capture.introspect import CODE
+from stencil._state.describing import is_ours
 
 _CALLED_BY_LOADING = {
     *("__new__", "__hash__", "__setstate__", "__getstate__", "__reduce__", "__reduce_ex__"),
@@ -22,6 +31,7 @@ _EFFECTS = ("os.", "shutil.", "socket.", "subprocess.", "sqlite3.", "tempfile.",
 _READS = ("os.listdir", "os.scandir")
 _TIME_MAX_S = 60
 _MESSAGE_BYTES_MAX = 1000
+_MAP_FIXED = 0x10
 
 
 def runs_own_code(kind: type) -> bool:
@@ -47,6 +57,59 @@ def failure_of(load: Callable[[], object]) -> str:
     with suppress(ChildProcessError):
         os.waitpid(child, 0)
     return message.decode(errors="replace")
+
+
+class _Saver(pickle.Pickler):
+    def __init__(self, file: io.BytesIO, in_place: Container[int]) -> None:
+        super().__init__(file)
+        self._in_place, self.kept = in_place, list[Any]()
+
+    def persistent_id(self, it: Any) -> int | None:
+        if type(it) in ATOMS:
+            return None
+        if id(it) in self._in_place or isinstance(it, CODE) or is_ours(it):
+            self.kept.append(it)
+            return len(self.kept) - 1
+        return None
+
+
+class _Loader(pickle.Unpickler):
+    def __init__(self, data: bytes, kept: list[Any]) -> None:
+        super().__init__(io.BytesIO(data))
+        self._kept = kept
+
+    def persistent_load(self, number: int) -> Any:
+        return self._kept[number]
+
+
+def later(use: Callable[[Any], None], value: Any, in_place: Container[int]) -> Callable[[], None]:
+    """Will `use` a copy of `value` as it is now, in which objects with these ids are themselves.
+
+    The copy is kept as a pickle, so that the loop still releases what it replaces.
+    """
+    saver = _Saver(file := io.BytesIO(), in_place)
+    with interrupts.IgnoringFailure():
+        saver.dump(value)
+        data, kept = file.getvalue(), saver.kept
+        return lambda: use(_Loader(data, kept).load())
+    return lambda: use(value)
+
+
+def unshare(arrays: list[Any]) -> None:
+    """Gives a trial its own copy of any memory of theirs that lies in a file or another process."""
+    with open("/proc/self/maps") as lines:
+        shared = [it.split()[0].split("-") for it in lines if it.split()[1] == "rw-s"]
+    remap, size = ctypes.CDLL(None).mmap, ctypes.c_size_t
+    remap.argtypes, remap.restype = (size, size, *[ctypes.c_int] * 3, size), size
+    access, kind = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | mmap.MAP_ANON | _MAP_FIXED
+    for low, high in map(byte_bounds, arrays):
+        for first, last in shared:
+            start = max(low - low % mmap.PAGESIZE, int(first, 16))
+            if (length := min(high + -high % mmap.PAGESIZE, int(last, 16)) - start) > 0:
+                contents = bytes((ctypes.c_char * length).from_address(start))
+                if remap(start, length, access, kind, -1, 0) != start:
+                    os._exit(0)
+                ctypes.memmove(start, contents, length)
 
 
 def _run(load: Callable[[], object], pipe: int) -> NoReturn:

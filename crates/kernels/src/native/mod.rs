@@ -8,7 +8,7 @@ mod audit;
 mod bundle;
 mod calls;
 mod context;
-mod elf;
+pub(crate) mod elf;
 mod instance;
 mod last_words;
 mod library;
