@@ -103,6 +103,7 @@ def _numbers(thing: Any, seen: dict[int, Any]) -> Iterator[tuple[float, Callable
         return
     if id(thing) in seen or len(seen) > _TRIED_MAX:
         return
+    parts: dict[Any, Any]
     make: Callable[[dict[Any, Any]], Any]
     if kind in (tuple, list, deque, set, frozenset):
         parts, make = dict(enumerate(thing)), lambda it: kind(it.values())
