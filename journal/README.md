@@ -65,6 +65,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [falling-back.md](falling-back.md): when a job whose provisional checkpoint is lost can go back to the saved one.
 - [cheap-waits.md](cheap-waits.md): a checkpoint that a driver waits for reads again only what is new, and is not called saved.
 - [checkpoints-at-imposed-waits.md](checkpoints-at-imposed-waits.md): a checkpoint is put off past a wait that the script did not make, since it could hold a blow-up.
+- [zones.md](zones.md): no pack has all its copies in one zone, or only on preemptible machines.
 
 ## Faults
 
@@ -81,6 +82,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [idle-jobs.md](idle-jobs.md): suspending a job whose driver is gone, and refusing one that cannot fit in memory.
 - [scripts-to-their-end.md](scripts-to-their-end.md): a submitted command is run again after its job too, and a job with unstored answers is parked.
 - [waits.md](waits.md): which waits are bugs, and how four were fixed.
+- [notice.md](notice.md): SIGTERM drains a node, and a drain lifts the throttles.
 
 ## Kernels and output
 
