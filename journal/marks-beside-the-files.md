@@ -69,8 +69,25 @@ In each row, Stencil sees the same calls and the same files. The first script is
 
 A launch that depends on any of these is still refused, since the record holds its arguments. The wrong answers lie in what the driver prints or writes, or follow a resume.
 
-## What is left, and could be detected
+## Resumes, and the start of a plain script
 
-- An export does not name the inputs that only the driver reads, nor the paths that tasks found absent.
-- Under plain `python`, nothing is heard of a program before the first launch, or of `netCDF4` and `h5py` before the job opens.
-- Each step that appends to a log now writes a mark of 48 bytes. That cost has not been measured.
+A resume once read, without a word, an input of the driver's that the exported script had later replaced. Yet a user may edit such a file on purpose.
+
+| Option | Verdict |
+|---|---|
+| The export names the driver's inputs, and any change is refused | It refuses an edited configuration, which the documents allow |
+| It names them, and the job's marks say who made the change | Those are deleted when the job finishes, and the export outlasts that |
+| **Keep one lasting mark for each path that a script has read and then replaced** | Chosen. The export needs no change, and it covers inputs that are first read after the export |
+
+That mark holds the job, the job from whose export that was resumed, and the digest that the script left. So it also shows one resume's change to the next. Any other digest is the user's edit.
+If the script died before its next call, that digest is unknown, and only the earlier contents are accepted. Such marks take 72 bytes, in `replaced` in the folder of marks, and are never deleted.
+An export now also names the paths that tasks found absent.
+
+Under plain `python`, `netCDF4` and `h5py` are wrapped as they are imported, and no longer only while a job is open. To refuse each program before the first launch
+would refuse every script that runs `make`. Instead the driver marks what it reads there, if that is newer than its process. A rerun must find the same bytes, and an observed one may not read it and then change it.
+
+## What is left
+
+- A lasting mark is not left for an input that the script replaces after its job, or updates in place. A later job that replaces the same file takes the mark's place.
+- Under plain `python`, a program before the first launch is judged only by the files that the script then reads, and not by what it prints.
+- Each step that appends to a log writes a mark of 48 bytes, and one that replaces what it has read writes two more. That cost has not been measured.

@@ -19,6 +19,7 @@ The driver marks a file when it opens the job, and again when it leaves it. In b
 
 One sequence would still give a wrong answer: `rm -rf out; model; add 273 to out`, killed after the addition. It is safe to run twice only because it clears
 the output, and the guard has prevented that. So what was spared may not be changed in place afterwards. That command fails, with its output whole.
+A script had the same gap, so both now use one rule (`crates/client/src/job/files/spared.rs`). A spared file may be written anew, but not updated, nor replaced once it has been read.
 
 ## A fetch that no disk takes
 

@@ -116,16 +116,55 @@ def test_a_record_is_not_added_twice(drive, how, kind):  # noqa: F811
     assert drive(how, script, "mended")[0] == "0 1 2 3 4"
 
 
-def test_nor_is_an_update_before_the_job_repeated(drive, tmp_path):  # noqa: F811
+@both_ways
+def test_nor_is_an_update_before_the_job_repeated(drive, tmp_path, how):  # noqa: F811
     before = "is_mended and shutil.copy('original.nc', 'sum.nc')\n"
     before += "with netCDF4.Dataset('sum.nc', 'r+') as it: it.total = total = it.total + 1"
     for name in "original.nc", "sum.nc":
         with netCDF4.Dataset(tmp_path / name, "w") as file:
             file.total = 0
     script = STEPS % (before, "pass", "total")
-    drive("run", script, "die", code=9)
-    assert "copying an original" in refusal(drive, "run", script)
-    assert drive("run", script, "mended")[0] == "1"
+    drive(how, script, "die", code=9)
+    assert "copying an original" in refusal(drive, how, script)
+    assert drive(how, script, "mended")[0] == "1"
+
+
+@both_ways
+def test_nor_is_that_of_an_unobserved_program(drive, tmp_path, how):  # noqa: F811
+    before = "is_mended and open('count', 'w').write('0')\n"
+    before += "os.system('sleep 0.1; n=$(cat count); echo $((n + 1)) >count; echo 5 >same')\n"
+    before += "total = int(open('same').read()) + int(open('count').read())"
+    script = STEPS % (before, "pass", "total")
+    (tmp_path / "count").write_text("0")
+    drive("python", script, "die", code=9)
+    assert "count`, which a program" in refusal(drive, how, script)
+    assert drive(how, script, "mended")[0] == "6"
+
+
+def test_a_resume_takes_a_users_edit_but_not_the_scripts_own(cluster, tmp_path, monkeypatch):
+    script = """
+    with stencil.Job(workers=1) as job:
+        u = job.grid((4,), (1,)).field("u")
+        for step in job.steps(5, stencil.State()):
+            if step == 2:
+                die()
+            if step == 4:
+                np.savetxt("rate", [100])
+            job.launch(lambda u, rate: u.fill(u[0] + rate), write(u), float(np.loadtxt("rate")))
+        np.savetxt("answer", u.fetch()[:1], "%d")
+    """
+    monkeypatch.chdir(tmp_path)
+    Path("model.py").write_text(HEAD + textwrap.dedent(script))
+    Path("rate").write_text("1")
+    line, resume = ("run", "model.py", "--name", tmp_path.name), ("--resume-from", "export")
+    cluster.run(*line, "--", "die", code=9)
+    cluster.run("export", tmp_path.name, "export")
+    cluster.run(*line)
+    for rate, answer in ("1", "104\n"), ("2", "106\n"):
+        assert "rate`, which the exported script" in cluster.run(*line, *resume, code=3)[1]
+        Path("rate").write_text(rate)
+        cluster.run(*line, *resume)
+        assert Path("answer").read_text() == answer
 
 
 def test_a_resume_needs_an_input_as_it_was_exported(cluster, tmp_path, monkeypatch):

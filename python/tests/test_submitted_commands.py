@@ -62,6 +62,17 @@ def test_a_whole_command_cannot_change_twice_an_output_that_it_meant_to_clear(cl
     assert records("out") == [*range(274, 280)]
 
 
+@pytest.mark.parametrize("is_in_place", [True, False])
+def test_nor_can_a_script_but_it_may_write_a_file_there_anew(cluster, tmp_path, is_in_place):
+    start = f"import os, shutil; os.chdir({str(tmp_path)!r}); shutil.rmtree('out', True)"
+    change = ADD_IN_PLACE if is_in_place else "open('out/u/note', 'w').close()"
+    Path("model.py").write_text(start + EPILOGUE.replace("\nprint(", f"\n{change}\nprint("))
+    line = "submit", "model.py", "--name", tmp_path.name, "--wait", "--", tmp_path, 1
+    errors = cluster.run(*line, code=int(is_in_place))[1]
+    assert ("made that change already" in errors) == is_in_place
+    assert records("out") == [it + 273 * is_in_place for it in range(1, 7)]
+
+
 @contextmanager
 def without_disks(cluster):
     stores = [*cluster.folder.glob("m*/checkpoints")]

@@ -61,7 +61,8 @@ pub use cluster::{Cluster, Events, Key, Status, job_spec, report_refusal};
 pub use error::{Error, Exit, Misuse, Result};
 pub use handle::{FieldRef, KernelRef, Scope, SubsetRef, TopologyRef, Value, Variable};
 pub use job::{
-    Bookmark, DriverState, EarlyUses, FileAccess, FileTools, FileWatch, History, Job, TrailUse,
+    Bookmark, DriverState, EarlyUses, FileAccess, FileTools, FileWatch, History, Job, Spared,
+    TrailUse,
 };
 pub use launch::{Captured, Launch, Param};
 pub use monitor::{Monitor, Progress};

@@ -6,7 +6,9 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use pyo3::prelude::*;
 use stencil_client::protocol::client::{ResultKind, Results};
-use stencil_client::{self as client, EarlyUses, FileAccess, FileTools, FileWatch, TrailUse};
+use stencil_client::{
+    self as client, EarlyUses, FileAccess, FileTools, FileWatch, Spared, TrailUse,
+};
 use stencil_model::files::Version;
 use stencil_paths::{Access, Answer, Call, Observer, Versions, is_exempt, resolve, set_paused};
 
@@ -51,13 +53,14 @@ struct Uses {
     /// Nothing recorded what the earlier run wrote after that, so any other file may be a result too.
     finished: Option<Results>,
     has_opened_protected_job: bool,
+    spared: Spared,
     changes: VecDeque<(String, Change)>,
     early: EarlyUses,
     /// The folders whose next listing is no use of the script's, such as that by an import.
     excused: BTreeSet<String>,
     /// The file that a library is about to make anew. NetCDF first reads the old one's format.
     creating: Option<String>,
-    /// The last path for which compiled code or a program was denied a call.
+    /// Why compiled code or a program was last denied a call.
     denied: Option<String>,
 }
 
@@ -93,6 +96,17 @@ impl Uses {
     fn note_for_reruns(&mut self, path: &str, how: TrailUse) {
         self.early.note(path, how);
         self.watches().for_each(|it| it.note_for_reruns(path, how));
+    }
+
+    /// Why the script may not make this use, if it may not.
+    fn denial(&mut self, path: &str, access: FileAccess) -> Option<String> {
+        if !self.is_denied(path, access) {
+            return self.spared.denial(path.as_ref(), access, self.finished.is_none());
+        }
+        if self.finished.is_some() {
+            self.spared.add(path.as_ref());
+        }
+        Some(denial(path))
     }
 
     fn is_denied(&self, path: &str, access: FileAccess) -> bool {
@@ -136,16 +150,17 @@ impl Uses {
         if self.creating.as_deref() == Some(path) && access == FileAccess::Read {
             return Answer::Proceed;
         }
-        if !self.is_denied(path, access) {
+        let Some(why) = self.denial(path, access) else {
             if call.access == Access::MoveAway {
+                self.denial(path, FileAccess::Read);
                 self.note_for_reruns(path, TrailUse::Of(FileAccess::Read));
             }
             self.note(path, access);
             return Answer::Proceed;
-        }
+        };
         // Fortran opens any file to update it, and then tries again only to read.
-        if self.denied.replace(path.into()).is_none() {
-            eprintln!("warning: {}", denial(path));
+        if self.denied.replace(why.clone()).is_none() {
+            eprintln!("warning: {why}");
         }
         Answer::Deny(libc::EACCES)
     }
@@ -156,7 +171,7 @@ fn exists(path: &str) -> bool {
 }
 
 fn denial(path: &str) -> String {
-    if !unobserved(|| exists(path)) {
+    if !exists(path) {
         return format!(
             "the script is being run again, so it may not make `{path}`: a task has since removed \
              or renamed that, and will not do so again. Give each version of a file a name of its \
@@ -273,7 +288,7 @@ impl Files {
     /// Why the script may not make this use, if it may not.
     fn denial(&self, path: &str, access: &str) -> PyResult<Option<String>> {
         let access = self::access(access)?;
-        Ok(unobserved(|| self.shared.lock().is_denied(path, access)).then(|| denial(path)))
+        Ok(unobserved(|| self.shared.lock().denial(path, access)))
     }
 
     /// Notes a use that is about to be made, and that the library will not show.
@@ -292,7 +307,7 @@ impl Files {
 
     /// Why compiled code or a program was last denied a call. All that it heard was an error number.
     fn last_denial(&self) -> Option<String> {
-        self.shared.lock().denied.as_deref().map(denial)
+        self.shared.lock().denied.clone()
     }
 
     /// Notes what only Python can tell of a use that is about to be made.

@@ -1,13 +1,16 @@
 """Hears how Python code is about to use files, before it does so.
 
 Python announces most uses as audit events. It does not announce a look at a file's properties, or
-what `netCDF4` and `h5py` open, so those functions are wrapped while a job is open.
+what `netCDF4` and `h5py` open, so those functions are wrapped: the libraries' as they are imported,
+and the others while a job is open.
 """
 
 import functools
 import os
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from types import ModuleType
 from typing import Any, Literal
 
 Access = Literal["look", "list", "read", "update", "add", "replace", "remove"]
@@ -72,11 +75,32 @@ def _opening(flags: int) -> list[Access]:
     return ["read", "replace"] if flags & os.O_RDWR else ["replace"]
 
 
-def wrap_silent_functions() -> None:
+class _WrappingLoader(SourceFileLoader):
+    def exec_module(self, module: ModuleType) -> None:
+        super().exec_module(module)
+        wrap_silent_functions(of_libraries_only=True)
+
+
+class _LibraryFinder:
+    def find_spec(self, name: str, path: Sequence[str] | None, *_: object) -> ModuleSpec | None:
+        spec = PathFinder.find_spec(name, path) if name in ("netCDF4", "h5py") else None
+        if not (spec and spec.origin and type(spec.loader) is SourceFileLoader):
+            return None
+        spec.loader = _WrappingLoader(name, spec.origin)
+        return spec
+
+
+def wrap_libraries() -> None:
+    """Wraps the libraries' functions, now or as soon as they are imported."""
+    wrap_silent_functions(of_libraries_only=True)
+    sys.meta_path.insert(sys.meta_path.index(PathFinder), _LibraryFinder())
+
+
+def wrap_silent_functions(of_libraries_only: bool = False) -> None:
     """Wraps those that have been imported."""
     for (module, name), event in _SILENT.items():
         plain = getattr(sys.modules.get(module), name, None)
-        if plain and (module, name) not in _wrapped:
+        if plain and (module, name) not in _wrapped and not (of_libraries_only and module == "os"):
             _wrapped[module, name] = plain
             # Like a built-in function, this does not become a method in a class.
             wrapper = functools.update_wrapper(functools.partial(_announce, event, plain), plain)
@@ -86,9 +110,9 @@ def wrap_silent_functions() -> None:
 
 
 def unwrap_silent_functions() -> None:
-    while _wrapped:
-        (module, name), plain = _wrapped.popitem()
-        setattr(sys.modules[module], name, plain)
+    """The libraries' stay wrapped, since another job may follow."""
+    for module, name in [it for it in _wrapped if it[0] == "os"]:
+        setattr(os, name, _wrapped.pop((module, name)))
 
 
 def _announce(event: str, plain: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:

@@ -56,6 +56,7 @@ def listen() -> None:
     for name, module in [*sys.modules.items()]:
         _on_import(name, getattr(module, "__dict__", {}).get("__file__"))
     os.register_at_fork(after_in_child=_begin_afresh)
+    file_events.wrap_libraries()
     sys.addaudithook(_hear)
 
 
@@ -223,7 +224,10 @@ def _on_use(given: str, access: file_events.Access, event: str, by: FrameType | 
     _thread.last_path = path
     if access == "read" or (access == "look" and _is_question(by)):
         _files.note_for_reruns(path, "question")
-    if not _files.is_observed:
+    if access == "update" and not (_jobs or _files.is_observed or event == "sqlite3.connect"):
+        # The library may only read it, so it is not one of the script's `changes`.
+        _files.note_for_reruns(path, access)
+    elif not _files.is_observed:
         if (event, access) == ("os.rename", "remove"):
             _files.note_for_reruns(path, "read")
         _files.note(path, access)

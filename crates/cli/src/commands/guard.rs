@@ -3,14 +3,13 @@
 //! The job's tasks do not run again, so the command may not destroy what they wrote on its way back
 //! to the job. The preloaded library shows each use of a path by any of its programs.
 
-use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::io::Errno;
-use stencil_client::FileWatch;
+use stencil_client::{FileAccess, FileWatch, Spared};
 use stencil_paths::{Access, Answer, Call, Handler, Observer};
 use stencil_protocol::environment::GUARD_MARK_VARIABLE;
 
@@ -29,39 +28,35 @@ pub(crate) struct Args {
 struct Guard {
     results: FileWatch,
     mark: PathBuf,
-    /// The results that the command meant to clear away. It takes them to be fresh after the job,
-    /// but the earlier run may have changed them there already, and a second change would be wrong.
-    spared: BTreeSet<PathBuf>,
+    spared: Spared,
 }
 
 impl Handler for Guard {
     fn on_call(&mut self, call: &Call) -> Answer {
-        let edits = matches!(call.access, Access::Update | Access::Replace);
-        let removes = matches!(call.access, Access::MoveAway | Access::Remove);
-        let is_result = || self.results.protects(&call.path.to_string_lossy());
-        if !((edits || removes) && is_result() && call.path.symlink_metadata().is_ok()) {
+        let access = match call.access {
+            Access::Read | Access::MoveAway => FileAccess::Read,
+            Access::Update => FileAccess::Update,
+            Access::Replace => FileAccess::Replace,
+            Access::Remove => FileAccess::Remove,
+            _ => return Answer::Proceed,
+        };
+        if !self.results.protects(&call.path.to_string_lossy()) {
             return Answer::Proceed;
         }
-        let path = call.path.display();
-        match self.mark.metadata().map(|it| it.len()).ok() {
-            None => {
-                if self.spared.is_empty() {
-                    eprintln!(
-                        "warning: the command is being run again, so it may not remove or overwrite \
-                         `{path}`: that holds results of its job which a rerun does not write again. \
-                         Clear results before you submit the command, and not in it"
-                    );
-                }
-                self.spared.insert(call.path.clone());
-            }
-            Some(1..) if edits && call.path.ancestors().any(|it| self.spared.contains(it)) => {
-                eprintln!(
-                    "error: the command is being run again, so it may not change `{path}`: its \
-                     earlier run may have made that change already. Write to another file"
-                );
-            }
-            // A driver that has the job protects its results.
-            Some(_) => return Answer::Proceed,
+        if let Ok(mark) = self.mark.metadata() {
+            let Some(why) = self.spared.denial(&call.path, access, mark.len() > 0) else {
+                return Answer::Proceed;
+            };
+            eprintln!("error: {why}");
+        } else if call.access == Access::Read || call.path.symlink_metadata().is_err() {
+            return Answer::Proceed;
+        } else if self.spared.add(&call.path) {
+            eprintln!(
+                "warning: the command is being run again, so it may not remove or overwrite \
+                 `{}`: that holds results of its job which a rerun does not write again. \
+                 Clear results before you submit the command, and not in it",
+                call.path.display()
+            );
         }
         Answer::Deny(Errno::ACCESS.raw_os_error())
     }
@@ -76,7 +71,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     _ = std::fs::remove_file(&mark);
     let mut command = Command::new(&args.words[0]);
     command.args(&args.words[1..]).env(GUARD_MARK_VARIABLE, &mark);
-    let guard = Guard { results, mark, spared: BTreeSet::new() };
+    let guard = Guard { results, mark, spared: Spared::default() };
     let observer = Observer::start_required(guard).map_err(failed)?;
     if !observer.observe_process() {
         return Err(failed(std::io::Error::other("its uses of files cannot be observed")));

@@ -32,7 +32,7 @@ use stencil_protocol::{Incarnation, JobId};
 
 use self::block::OpenBlock;
 use self::files::Files;
-pub use self::files::{EarlyUses, FileAccess, FileTools, FileWatch, TrailUse};
+pub use self::files::{EarlyUses, FileAccess, FileTools, FileWatch, Spared, TrailUse};
 use self::fingerprint::Fingerprinter;
 use self::import::Import;
 pub use self::scopes::{Bookmark, History};

@@ -77,6 +77,8 @@ pub(super) struct Mark {
     pub is_log: bool,
     /// Whether a rerun has added to it what it held already.
     pub is_doubled: bool,
+    /// Whether the driver has only read it, after unobserved code had changed it as the script began.
+    pub is_unseen: bool,
 }
 
 impl Mark {
@@ -89,10 +91,18 @@ impl Mark {
     }
 
     pub fn load(file: &Path) -> Option<Self> {
-        let words: [[u8; 8]; 6] = fs::read(file).ok()?.as_chunks().0.try_into().ok()?;
-        let [first, first_until, last, since, until, flags] = words.map(u64::from_le_bytes);
-        let [is_made, is_update, is_log, is_doubled] = [1, 2, 4, 8].map(|bit| flags & bit != 0);
-        Some(Self {
+        load_words(file).map(Self::from_words)
+    }
+
+    pub fn save(&self, file: &Path) -> io::Result<()> {
+        save_words(&self.words(), file)
+    }
+
+    fn from_words(words: [u64; 6]) -> Self {
+        let [first, first_until, last, since, until, flags] = words;
+        let [is_made, is_update, is_log, is_doubled, is_unseen] =
+            [1, 2, 4, 8, 16].map(|bit| flags & bit != 0);
+        Self {
             first,
             first_until,
             last,
@@ -102,23 +112,34 @@ impl Mark {
             is_update,
             is_log,
             is_doubled,
-        })
+            is_unseen,
+        }
     }
 
-    pub fn save(&self, file: &Path) -> io::Result<()> {
-        let flags = [self.is_doubled, self.is_log, self.is_update, self.is_made];
+    fn words(&self) -> [u64; 6] {
+        let flags = [self.is_unseen, self.is_doubled, self.is_log, self.is_update, self.is_made];
         let flags = flags.into_iter().fold(0, |all, it| all << 1 | u64::from(it));
-        let words = [self.first, self.first_until, self.last, self.since, self.until, flags];
-        // A driver that died between emptying it and writing it would leave no mark.
-        let mut file = File::options().write(true).create(true).truncate(false).open(file)?;
-        file.write_all(words.map(u64::to_le_bytes).as_flattened())
+        [self.first, self.first_until, self.last, self.since, self.until, flags]
     }
+}
+
+fn load_words<const N: usize>(file: &Path) -> Option<[u64; N]> {
+    let words: [[u8; 8]; N] = fs::read(file).ok()?.as_chunks().0.try_into().ok()?;
+    Some(words.map(u64::from_le_bytes))
+}
+
+fn save_words(words: &[u64], file: &Path) -> io::Result<()> {
+    // A driver that died between emptying it and writing it would leave no mark.
+    let mut file = File::options().write(true).create(true).truncate(false).open(file)?;
+    file.write_all(&Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes())))
 }
 
 /// Where one job keeps its marks.
 #[derive(Debug)]
 pub(super) struct Stores {
     pub job: u64,
+    /// The job from whose export it was resumed.
+    pub exported: Option<u64>,
     /// Gives the user's folder for the marks of the files in a folder.
     pub find: fn(&Path) -> Option<PathBuf>,
     /// A folder that links to each store, so that it can be deleted.
@@ -130,6 +151,35 @@ impl Stores {
         let folder = Path::new(stencil_model::folder_of(path));
         let name = format!("{}/{:032x}", self.job, xxh3_128(path.as_bytes()));
         Some((self.find)(folder)?.join(name))
+    }
+
+    /// Keeps the mark of an input that the script replaces, with the digest that it has left if that
+    /// is known yet. An export outlasts its job, so this does too. Each path has only one.
+    pub fn save_for_resumes(&self, path: &str, mark: &Mark, left: Option<u64>) -> io::Result<()> {
+        let Some(file) = self.lasting_file_for(path) else { return Ok(()) };
+        let head = [self.job, self.exported.unwrap_or(self.job), left.unwrap_or(ABSENT)];
+        let words = [&head[..], &mark.words()].concat();
+        save_words(&words, &file).or_else(|error| {
+            DirBuilder::new().recursive(true).mode(0o700).create(file.parent().ok_or(error)?)?;
+            save_words(&words, &file)
+        })
+    }
+
+    /// Whether `path` is as the exported job, or another resume of it, left it at `now` or later.
+    /// A user who has edited it since has chosen that version.
+    pub fn is_ahead_of_export(&self, path: &str, found: impl Fn() -> Found, now: u64) -> bool {
+        let load = |exported| {
+            let [job, parent, left, mark @ ..] = load_words::<9>(&self.lasting_file_for(path)?)?;
+            [job, parent].contains(&exported).then(|| (left, Mark::from_words(mark), found()))
+        };
+        self.exported.and_then(load).is_some_and(|(left, mark, found)| {
+            [ABSENT, found.digest].contains(&left) && mark.is_ahead(found, now)
+        })
+    }
+
+    fn lasting_file_for(&self, path: &str) -> Option<PathBuf> {
+        let file = self.file_for(path)?;
+        Some(file.parent()?.with_file_name("replaced").join(file.file_name()?))
     }
 
     pub fn load(&self, file: &Path) -> Option<Mark> {

@@ -10,6 +10,7 @@ mod inherited;
 mod known;
 mod marks;
 mod notes;
+mod spared;
 mod trail;
 mod watch;
 
@@ -25,6 +26,7 @@ use stencil_protocol::client::{InputFiles, KernelFiles, Refusal, TaskUses};
 pub use self::access::FileAccess;
 use self::known::Known;
 use self::marks::Stores;
+pub use self::spared::Spared;
 pub use self::trail::{EarlyUses, TrailUse};
 pub use self::watch::FileWatch;
 use self::watch::changes_names;
@@ -154,7 +156,9 @@ impl Job {
         self.learn_of_files();
         if let Some((folder, job)) = trail.zip(self.incarnation()) {
             let links = folder.with_extension("stores");
-            let stores = Stores { job: job.0, find: tools.marks, links };
+            let author = past.origin.as_ref().and_then(|it| it.contents.description.author);
+            let exported = author.map(|[job, _]| job);
+            let stores = Stores { job: job.0, exported, find: tools.marks, links };
             let is_rerun = past.logged > StatementId::default();
             watch.trail.open(folder, stores, is_rerun, unobserved_since_ms);
             watch.trail.add_early_uses(early);

@@ -45,6 +45,9 @@ impl Job {
             let uses = self.files.known.path(&path);
             let is_change = access > FileAccess::Update
                 || access == FileAccess::Update && Stamp::of(&path) != before;
+            if is_change {
+                self.files.watch.trail.after_change(&path);
+            }
             self.check_not_outdated(&path, access)?;
             self.check_as_left(&path, access)?;
             if access >= FileAccess::Replace && place.is_some() && uses.changed.is_some() {
@@ -131,6 +134,15 @@ impl Job {
                 "has asked whether `{path}` exists, which its earlier run changed after it had \
                  asked. Keep that fact in a variable, or give each version of a file a name of its \
                  own"
+            ),
+            Conflict::Exported => format!(
+                "reads `{path}`, which the exported script had read, and has replaced since. Put it \
+                 back as it was, or give each version of a file a name of its own"
+            ),
+            Conflict::Unseen => format!(
+                "uses `{path}`, which a program or compiled code changes as the script starts, and \
+                 may have changed twice. Have the script make it anew, as by copying an original, \
+                 and start the script with `stencil run`"
             ),
             Conflict::Updated => format!(
                 "has repeated an update of `{path}`, which changed the file again, so it may now \

@@ -78,6 +78,10 @@ pub(super) enum Conflict {
     Misled,
     /// It has repeated an update, and that has changed the file.
     Updated,
+    /// It was resumed, and reads what the exported script later replaced.
+    Exported,
+    /// It reads a file that unobserved code changes in each run, and not in the same way.
+    Unseen,
 }
 
 /// What this driver has done with one path.
@@ -96,6 +100,20 @@ struct Used {
     /// The change by which the earlier driver made that answer untrue, and its moment.
     misled: Option<(FileAccess, u64)>,
     marked: Option<(FileAccess, u64)>,
+    /// Whether it has replaced what it had read, and whether resumes know what that has left.
+    is_replaced: bool,
+    is_left_known: bool,
+}
+
+impl Used {
+    fn note_left(&mut self, path: &str, stores: &Stores) {
+        if let Some(mark) = self.mark.filter(|_| self.is_replaced && !self.is_left_known)
+            && !is_open(path)
+        {
+            _ = stores.save_for_resumes(path, &mark, Some(Found::at(path, false).digest));
+            self.is_left_known = true;
+        }
+    }
 }
 
 /// Updates that this driver repeats. They must leave the file as they found it.
@@ -154,7 +172,16 @@ impl Trail {
     }
 
     pub fn close(&self) {
-        *self.open.lock() = None;
+        if let Some(OpenTrail { stores, used, .. }) = &mut self.open.lock().take() {
+            used.iter_mut().for_each(|(path, it)| it.note_left(path, stores));
+        }
+    }
+
+    /// Call it when the script has changed `path`.
+    pub fn after_change(&self, path: &str) {
+        self.with_open(|open, _| {
+            open.used.get_mut(path).map(|it| it.note_left(path, &open.stores))
+        });
     }
 
     pub fn on_op(&self) {
@@ -335,11 +362,36 @@ impl OpenTrail {
             if access == FileAccess::Look || access == FileAccess::Read && !is_there {
                 return if used.is_ahead && !is_there { Err(Conflict::Read) } else { Ok(None) };
             }
+            if access == FileAccess::Read
+                && used.mark.is_none()
+                && !is_remade
+                && self.stores.is_ahead_of_export(path, || found(false), now)
+            {
+                return Err(Conflict::Exported);
+            }
+            // A program may have made it from what the program's earlier run had left there.
+            if access == FileAccess::Read && now == 0 {
+                let digest = || found(false).digest;
+                if mark.is_unseen && digest() != mark.first {
+                    return Err(Conflict::Unseen);
+                } else if is_remade && used.mark.is_none() {
+                    let (first, is_unseen) = (digest(), true);
+                    self.save(path, used, Mark { first, last: first, is_unseen, ..mark });
+                }
+            }
             used.is_made = is_remade || !is_there || mark.is_made;
         }
         used.is_ahead &= used.mark.is_none() || mark.is_doubled || now <= mark.until;
+        let is_observed = self.unobserved_since_ms.is_none();
+        let is_unseen = mark.is_unseen && is_observed && now == 0;
         match access {
             FileAccess::Look => return Ok(None),
+            FileAccess::Update if is_unseen && (used.is_read || used.count == 0) => {
+                return Err(Conflict::Unseen);
+            }
+            FileAccess::Add | FileAccess::Replace if is_unseen && used.is_read => {
+                return Err(Conflict::Unseen);
+            }
             FileAccess::Replace | FileAccess::Remove => {
                 used.is_ahead = false;
                 used.misled.take_if(|_| access == FileAccess::Remove);
@@ -380,6 +432,8 @@ impl OpenTrail {
             FileAccess::Update | FileAccess::Add => true,
             _ => used.is_read || is_asked && used.mark.is_none(),
         };
+        used.is_replaced |= used.is_read && access == FileAccess::Replace && !path.ends_with('/');
+        used.is_left_known &= access <= FileAccess::Read;
         used.is_read = access == FileAccess::Read || used.is_read && access < FileAccess::Replace;
         used.count += 1;
         if !is_marked || used.marked.replace((access, now)) == Some((access, now)) {
@@ -394,13 +448,30 @@ impl OpenTrail {
             (it.first, it.first_until, if it.last == last { it.since } else { it.until + 1 })
         });
         let (since, until) = (since.min(now), now);
-        let mark =
-            Mark { first, first_until, last, since, until, is_made, is_update, is_log, is_doubled };
-        used.mark = Some(mark);
+        let mark = Mark {
+            first,
+            first_until,
+            last,
+            since,
+            until,
+            is_made,
+            is_update,
+            is_log,
+            is_doubled,
+            is_unseen: false,
+        };
+        if used.is_replaced {
+            _ = self.stores.save_for_resumes(path, &mark, None);
+        }
         if !is_log && last != ABSENT && !path.ends_with('/') {
             // This tells the next run that a file may have been left half changed.
             _ = fs::create_dir_all(&self.folder);
         }
+        self.save(path, used, mark);
+    }
+
+    fn save(&mut self, path: &str, used: &mut Used, mark: Mark) {
+        used.mark = Some(mark);
         used.file = used.file.take().or_else(|| self.stores.file_for(path));
         if let Some(Err(error)) = used.file.as_ref().map(|it| self.stores.save(&mark, it))
             && !std::mem::replace(&mut self.has_warned, true)

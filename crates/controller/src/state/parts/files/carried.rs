@@ -10,6 +10,8 @@ use stencil_model::files::{FileUse, Version};
 const VERSIONS_MAX: usize = 256;
 /// Begins the line of a file that no task has written.
 const INPUT: &str = "input ";
+/// Stands for the contents of a path at which there was nothing.
+const ABSENT: &str = "absent";
 
 /// What one path has held since the saved checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,7 +54,8 @@ impl Carried {
             return Err(if self.is_input { "read" } else { "written" });
         }
         let is_known = matches!(used.found, Some(Version::Contents { .. } | Version::Large { .. }));
-        if self.versions.is_empty() && is_known {
+        let is_missed = is_read && used.found == Some(Version::Absent);
+        if self.versions.is_empty() && (is_known || is_missed) {
             self.versions.push((0, used.found));
         }
         if used.change.is_some() {
@@ -81,6 +84,7 @@ impl Carried {
             Version::Large { len, modified_ns } => {
                 Some(format!("{kind}@{modified_ns} {len} {path}"))
             }
+            Version::Absent => Some(format!("{kind}{ABSENT} 0 {path}")),
             _ => None,
         }
     }
@@ -91,6 +95,7 @@ impl Carried {
         let (contents, len) = (words.next()?, words.next()?.parse().ok()?);
         let exported = Some(match contents.strip_prefix('@') {
             Some(time) => Version::Large { len, modified_ns: time.parse().ok()? },
+            None if contents == ABSENT => Version::Absent,
             None => Version::Contents { len, hash: u128::from_str_radix(contents, 16).ok()? },
         });
         let is_input = line.starts_with(INPUT);

@@ -208,9 +208,19 @@ impl PathHistory {
         }
     }
 
+    /// Whether the tasks from `place` on would find it as they did, and may change it again.
+    /// The lines of a log that no task reads may repeat, as after any rollback.
     pub fn can_repeat_from(&self, place: u64) -> bool {
-        let is_replaced = self.later_deed_of_driver(Deed::Read, place).is_some();
-        self.changed_by_task() < Some(place) && !(is_replaced && self.last_task >= Some(place))
+        let by_task = |deed| self.place_of(deed) >= Some(place);
+        let by_driver = |deed: Deed| self.by_driver[deed as usize] > place;
+        let is_changed =
+            by_task(Deed::Write) || by_task(Deed::Add) && self.place_of(Deed::Read).is_some();
+        let is_replaced = by_driver(Deed::Write) && self.last_task >= Some(place)
+            || by_driver(Deed::Add) && by_task(Deed::Read);
+        let has_same_bytes = !self.by_driver[Deed::Add as usize..].contains(&u64::MAX)
+            && matches!(self.versions.last(),
+                Some((from, Expected::Known(Version::Contents { .. }))) if from.block <= place);
+        !is_changed && (!is_replaced || has_same_bytes)
     }
 
     pub fn truncate(&mut self, place: u64) {

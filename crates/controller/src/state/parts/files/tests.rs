@@ -66,6 +66,38 @@ fn an_input_changes_only_where_the_driver_says_and_a_replay_needs_the_old_one() 
 }
 
 #[test]
+fn tasks_can_be_repeated_after_the_driver_has_written_the_same_bytes_again() {
+    let mut ledger = Ledger::default();
+    ledger.task(read(10, 0, "/in", 1)).unwrap();
+    ledger.driver(20, "/in", DriverUse::Written(contents(1)), 11).unwrap();
+    assert!(ledger.can_repeat_from(10));
+    ledger.driver(30, "/in", DriverUse::Written(contents(2)), 11).unwrap();
+    ledger.task(read(30, 0, "/in", 2)).unwrap();
+    ledger.driver(40, "/in", DriverUse::Written(contents(1)), 31).unwrap();
+    assert!(!ledger.can_repeat_from(10));
+}
+
+#[test]
+fn tasks_that_add_to_a_log_can_be_repeated_unless_one_reads_it() {
+    let (mut ledger, change) = (Ledger::default(), Some(FileChange::Appended { len: 1 }));
+    ledger.task(FileUse { change, ..written(10, 0, "/log") }).unwrap();
+    ledger.driver(20, "/log", DriverUse::Added(None), 11).unwrap();
+    assert!(ledger.can_repeat_from(10));
+    ledger.task(read(20, 0, "/log", 1)).unwrap();
+    assert!(!ledger.can_repeat_from(10));
+}
+
+#[test]
+fn a_resumed_task_may_not_find_a_file_that_was_absent_at_the_export() {
+    let (mut ledger, mut resumed) = (Ledger::default(), Ledger::default());
+    let missed = FileUse { found: Some(Version::Absent), ..read(10, 0, "/flag", 0) };
+    ledger.task(missed.clone()).unwrap();
+    resumed.on_resumed(&ledger.carried_at(20));
+    assert!(resumed.clone().task(read(10, 0, "/flag", 1)).unwrap_err().contains("the export"));
+    resumed.task(missed).unwrap();
+}
+
+#[test]
 fn a_race_is_found_whichever_side_is_heard_first() {
     let (mut one, mut other) = (Ledger::default(), Ledger::default());
     one.driver(20, "/out", DriverUse::Read, 0).unwrap();
