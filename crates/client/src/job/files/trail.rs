@@ -362,22 +362,8 @@ impl OpenTrail {
             if access == FileAccess::Look || access == FileAccess::Read && !is_there {
                 return if used.is_ahead && !is_there { Err(Conflict::Read) } else { Ok(None) };
             }
-            if access == FileAccess::Read
-                && used.mark.is_none()
-                && !is_remade
-                && self.stores.is_ahead_of_export(path, || found(false), now)
-            {
-                return Err(Conflict::Exported);
-            }
-            // A program may have made it from what the program's earlier run had left there.
-            if access == FileAccess::Read && now == 0 {
-                let digest = || found(false).digest;
-                if mark.is_unseen && digest() != mark.first {
-                    return Err(Conflict::Unseen);
-                } else if is_remade && used.mark.is_none() {
-                    let (first, is_unseen) = (digest(), true);
-                    self.save(path, used, Mark { first, last: first, is_unseen, ..mark });
-                }
+            if access == FileAccess::Read {
+                self.judge_first_read(path, used, is_remade, &|| found(false), now)?;
             }
             used.is_made = is_remade || !is_there || mark.is_made;
         }
@@ -415,6 +401,36 @@ impl OpenTrail {
             _ => return Err(Conflict::Read),
         }
         Ok(Some(access))
+    }
+
+    /// Compares the first read of a file with what an exported job or unobserved code has left.
+    fn judge_first_read(
+        &mut self,
+        path: &str,
+        used: &mut Used,
+        is_remade: bool,
+        found: &dyn Fn() -> Found,
+        now: u64,
+    ) -> Result<(), Conflict> {
+        match used.mark {
+            Some(mark) if mark.is_unseen && now == 0 && found().digest != mark.first => {
+                return Err(Conflict::Unseen);
+            }
+            // A program may make it from what the program's earlier run has left there.
+            None if is_remade && now == 0 => {
+                let first = found().digest;
+                self.save(
+                    path,
+                    used,
+                    Mark { first, last: first, is_unseen: true, ..Mark::default() },
+                );
+            }
+            None if !is_remade && self.stores.is_ahead_of_export(path, found, now) => {
+                return Err(Conflict::Exported);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Leaves a mark, if a rerun could find the change that is about to be made.
