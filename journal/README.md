@@ -49,6 +49,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [live-moves.md](live-moves.md): partitions stop while they move. Copying them as they ran, swapping slow machines for spares, and sharing a tile among cores were built, lost and were removed.
 - [wary-balancer.md](wary-balancer.md): on noisy machines, wait out slow spells, price borders, and undo a patch that does harm.
 - [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
+- [bounded-moves.md](bounded-moves.md): credits in bytes bound a patch's memory with no deadlock; the allocator keeps more than the budget does.
 
 ## Checkpoints
 
@@ -66,6 +67,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [cheap-waits.md](cheap-waits.md): a checkpoint that a driver waits for reads again only what is new, and is not called saved.
 - [checkpoints-at-imposed-waits.md](checkpoints-at-imposed-waits.md): a checkpoint is put off past a wait that the script did not make, since it could hold a blow-up.
 - [zones.md](zones.md): no pack has all its copies in one zone, or only on preemptible machines.
+- [churn.md](churn.md): saves follow the last few failures; half the pace needs saves of 5 s; what snapshots in memory would buy.
 
 ## Faults
 

@@ -66,6 +66,8 @@ In each row, Stencil sees the same calls and the same files. The first script is
 | Keeps a NetCDF file open, and writes records by index | Adds them at the end. Both files grow before they are closed |
 | Opens a NetCDF file that it has made, to read this step's record | Reads how many records that has |
 | A user supplies an input that tasks first read after an export | The exported script went on to replace it. The two exports are alike |
+| A resume opens a file to update, and writes its mended records over the exported run's | It raises a counter there. Both find later bytes, and leave others |
+| A script, after its job, or another job, prepares the input of the resume that follows | It replaces that input for another purpose. Either is an edit between two runs, as a user's is |
 
 A launch that depends on any of these is still refused, since the record holds its arguments. The wrong answers lie in what the driver prints or writes, or follow a resume.
 
@@ -77,7 +79,7 @@ A resume once read, without a word, an input of the driver's that the exported s
 |---|---|
 | The export names the driver's inputs, and any change is refused | It refuses an edited configuration, which the documents allow |
 | It names them, and the job's marks say who made the change | Those are deleted when the job finishes, and the export outlasts that |
-| **Keep one lasting mark for each path that a script has read and then replaced** | Chosen. The export needs no change, and it covers inputs that are first read after the export |
+| **Keep one lasting mark for each path that a script has read and then changed** | Chosen. The export needs no change, and it covers inputs that are first read after the export |
 
 That mark holds the job, the job from whose export that was resumed, and the digest that the script left. So it also shows one resume's change to the next. Any other digest is the user's edit.
 If the script died before its next call, that digest is unknown, and only the earlier contents are accepted. Such marks take 72 bytes, in `replaced` in the folder of marks, and are never deleted.
@@ -88,6 +90,5 @@ would refuse every script that runs `make`. Instead the driver marks what it rea
 
 ## What is left
 
-- A lasting mark is not left for an input that the script replaces after its job, or updates in place. A later job that replaces the same file takes the mark's place.
 - Under plain `python`, a program before the first launch is judged only by the files that the script then reads, and not by what it prints.
 - Each step that appends to a log writes a mark of 48 bytes, and one that replaces what it has read writes two more. That cost has not been measured.

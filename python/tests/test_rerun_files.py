@@ -141,15 +141,19 @@ def test_nor_is_that_of_an_unobserved_program(drive, tmp_path, how):  # noqa: F8
     assert drive(how, script, "mended")[0] == "6"
 
 
-def test_a_resume_takes_a_users_edit_but_not_the_scripts_own(cluster, tmp_path, monkeypatch):
-    script = """
+@pytest.mark.parametrize(("mode", "text"), [("w", "100"), ("r+", "100"), ("a", "00")])
+def test_a_resume_takes_a_users_edit_but_not_the_scripts_own(
+    cluster, tmp_path, monkeypatch, mode, text
+):
+    script = f"""
     with stencil.Job(workers=1) as job:
         u = job.grid((4,), (1,)).field("u")
         for step in job.steps(5, stencil.State()):
             if step == 2:
                 die()
             if step == 4:
-                np.savetxt("rate", [100])
+                with open("rate", "{mode}") as file:
+                    file.write("{text}")
             job.launch(lambda u, rate: u.fill(u[0] + rate), write(u), float(np.loadtxt("rate")))
         np.savetxt("answer", u.fetch()[:1], "%d")
     """
@@ -160,7 +164,7 @@ def test_a_resume_takes_a_users_edit_but_not_the_scripts_own(cluster, tmp_path, 
     cluster.run(*line, "--", "die", code=9)
     cluster.run("export", tmp_path.name, "export")
     cluster.run(*line)
-    for rate, answer in ("1", "104\n"), ("2", "106\n"):
+    for rate, answer in ("1", "104\n"), ("2", "206\n" if mode == "a" else "106\n"):
         assert "rate`, which the exported script" in cluster.run(*line, *resume, code=3)[1]
         Path("rate").write_text(rate)
         cluster.run(*line, *resume)

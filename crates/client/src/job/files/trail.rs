@@ -100,7 +100,7 @@ struct Used {
     /// The change by which the earlier driver made that answer untrue, and its moment.
     misled: Option<(FileAccess, u64)>,
     marked: Option<(FileAccess, u64)>,
-    /// Whether it has replaced what it had read, and whether resumes know what that has left.
+    /// Whether it has changed what it had read, and whether resumes know what that has left.
     is_replaced: bool,
     is_left_known: bool,
 }
@@ -448,7 +448,8 @@ impl OpenTrail {
             FileAccess::Update | FileAccess::Add => true,
             _ => used.is_read || is_asked && used.mark.is_none(),
         };
-        used.is_replaced |= used.is_read && access == FileAccess::Replace && !path.ends_with('/');
+        let is_rewritten = (FileAccess::Update..=FileAccess::Replace).contains(&access);
+        used.is_replaced |= used.is_read && is_rewritten && !path.ends_with('/');
         used.is_left_known &= access <= FileAccess::Read;
         used.is_read = access == FileAccess::Read || used.is_read && access < FileAccess::Replace;
         used.count += 1;
