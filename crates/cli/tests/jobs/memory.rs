@@ -17,7 +17,7 @@ fn a_job_that_cannot_fit_is_refused_before_any_worker_allocates_it() {
     let workers = bed.lab().pids("worker");
     for is_running in [false, true] {
         let mut job = bed.open("huge");
-        job.grid(Grid::new(&[8256])).unwrap();
+        job.grid(Grid::new(&[8192])).unwrap();
         if is_running {
             touch(&mut job, "small", 8).unwrap();
         }
@@ -25,7 +25,7 @@ fn a_job_that_cannot_fit_is_refused_before_any_worker_allocates_it() {
         let error = touch(&mut job, "another", 8).unwrap_err();
         assert!(matches!(error, Error::Failed(Failure::DoesNotFit(_))), "{error}");
         assert_eq!(error.exit(), Exit::Refused);
-        for words in ["8.00 TiB in 8256 partitions of 1.00 GiB", "its 2 workers", "--memory"] {
+        for words in ["8.00 TiB in 8192 partitions of 1.00 GiB", "its 2 workers", "--memory"] {
             assert!(error.to_string().contains(words), "{error}");
         }
     }
