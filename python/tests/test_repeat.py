@@ -207,7 +207,9 @@ def execute(source, path, in_function=False, **names):
     if in_function:
         source = "def main():" + source.replace("\n", "\n    ") + "\nmain()"
     path.write_text(source)
-    exec(compile(source, str(path), "exec"), {**globals(), **names})
+    # This module's loader is pytest's, and leads to every test's parameters.
+    names = {**globals(), "__loader__": None, "__spec__": None, **names}
+    exec(compile(source, str(path), "exec"), names)
 
 
 @pytest.fixture(scope="module")

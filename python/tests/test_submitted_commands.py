@@ -46,10 +46,10 @@ def records(store):
     return xarray.open_zarr(store, chunks=None).u.values[:, 0, 0].tolist()
 
 
-@pytest.mark.parametrize("runner", [f"{sys.executable} model.py", "stencil run model.py --"])
+@pytest.mark.parametrize("runner", ["model.py", "-m stencil run model.py --"])
 @pytest.mark.parametrize("declared", ["", "declared"])
 def test_a_whole_command_goes_on_after_its_job_and_spares_its_output(cluster, runner, declared):
-    submit(cluster, f"rm -rf out; {runner} . 1 {declared} > log && mv out kept")
+    submit(cluster, f"rm -rf out; {sys.executable} {runner} . 1 {declared} > log && mv out kept")
     assert Path("runs").read_text() == "21.0 6.0\n" * 2
     assert records("kept") == [*range(1, 7)]
 

@@ -4,25 +4,13 @@
 //! Nothing can be handed over across that link, so an exchange always costs a rollback. It is put off
 //! until the stutter has cost as much, or the job would otherwise miss the bound of promise 9.
 
-use std::mem::replace;
-
-use stencil_model::StatementId;
 use stencil_protocol::MachineName;
 
 use super::machine::STUTTER_WINDOWS;
 use super::quarantine::{STEADY_SHARE_MAX, STUTTER_MARGIN, STUTTER_SHARE_MIN, cost_of_replacing};
+use super::stutter_loss::Loss;
 use super::{Health, Review};
 use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
-
-/// The time that a job has lost to its machines' present stutter.
-#[derive(Default)]
-pub(super) struct Loss {
-    lost_ms: f64,
-    /// The latest committed statement, and the part of that time which was lost since.
-    committed: StatementId,
-    stalled_ms: f64,
-    reviewed_ms: u64,
-}
 
 impl Health {
     /// Whether the machine has made way for another that it cannot reach.
@@ -48,13 +36,8 @@ impl Health {
             if share < STEADY_SHARE_MAX {
                 continue;
             }
-            let first = Loss { reviewed_ms: now.ms, ..Loss::default() };
-            let mut loss = earlier.remove(&job.id).unwrap_or(first);
-            let lost_ms = share * (now.ms - replace(&mut loss.reviewed_ms, now.ms)) as f64;
-            let is_stalled =
-                replace(&mut loss.committed, job.committed.statement) == loss.committed;
-            loss.lost_ms += lost_ms;
-            loss.stalled_ms = if is_stalled { loss.stalled_ms + lost_ms } else { 0.0 };
+            let mut loss = earlier.remove(&job.id).unwrap_or_else(|| Loss::since(now.ms));
+            loss.add(share, job.committed.statement, now.ms);
             self.stutter_losses.insert(job.id, loss);
         }
     }

@@ -21,6 +21,7 @@ mod machine;
 mod quarantine;
 mod round_trips;
 mod stalls;
+mod stutter_loss;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -58,7 +59,7 @@ pub(super) struct Health {
     /// share of the time.
     stalling_links: BTreeMap<(MachineName, MachineName), (u64, f64)>,
     /// What each running job has lost to a stutter that goes on.
-    stutter_losses: BTreeMap<JobId, exchange::Loss>,
+    stutter_losses: BTreeMap<JobId, stutter_loss::Loss>,
     /// The latest quarantine or readmission.
     proposal: Proposal,
     next_review_ms: u64,
