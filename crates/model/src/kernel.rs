@@ -165,6 +165,12 @@ pub trait Kernel: Send + Sync {
         None
     }
 
+    /// If it wants fields in [shared memory](crate::SharedMemory), a function that moves one there.
+    /// A task only borrows its inputs, so it could copy them but not free them.
+    fn sharer(&self) -> Option<fn(&mut Buffer)> {
+        None
+    }
+
     /// The files that this thread's runs have used since it last asked.
     fn take_files(&self) -> Vec<FileUse> {
         Vec::new()

@@ -100,6 +100,12 @@ impl KernelCall {
         let (schema, launch, id) = (&*context.schema, &*bound.launch, partition.id);
         let failed = |error: KernelError| WorkerFault::Failed(error.at(bound.place(context, id)));
         let kernel = context.kernel(launch.kernel).map_err(failed)?;
+        if let Some(share) = kernel.sharer() {
+            for &field in &launch.reads {
+                let private = Some(partition.field(field, schema)).filter(|it| !it.is_shared());
+                private.and_then(Arc::get_mut).map(share);
+            }
+        }
         self.gather(context, launch, band, partition).ok_or_else(|| {
             let place = bound.place(context, id);
             WorkerFault::Inconsistent(format!("{place} was about to read stale halos"))
