@@ -36,6 +36,10 @@ pub enum Content {
     Totals(Vec<Scalar>),
     /// A step in the move of this partition. The header names the patch that moves it.
     Transfer(PartitionId, Transfer),
+    /// A child and everything below it are ready for a leased block, and whether all are in time.
+    Vote(RankId, bool),
+    /// Whether that block may begin, from the parent.
+    Verdict(bool),
 }
 
 /// A moving partition travels as one stream of bytes, at the pace that its receiver sets.

@@ -6,7 +6,7 @@ mod orders;
 mod reports;
 
 pub use orders::{
-    Entry, Grant, Instance, Join, Order, PackRead, Patch, Plan, Secured, Shard, ShardWrite,
+    Entry, Grant, Instance, Join, Lease, Order, PackRead, Patch, Plan, Secured, Shard, ShardWrite,
     ToWorker,
 };
 pub use reports::{

@@ -1,7 +1,7 @@
 //! What the leader tells a worker.
 
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,9 @@ pub enum ToWorker {
     },
     /// These jobs have ended and cannot be retried, so delete the files kept for their rollbacks.
     Forget(Vec<Incarnation>),
+    /// Skip the orders at these positions that [can be recalled](Order::can_be_recalled). The ranks
+    /// have stopped at the first.
+    Recall(Assignment, Range<Position>),
 }
 
 /// What a worker needs before its first grant.
@@ -103,6 +106,20 @@ pub struct Grant {
     pub secured: Secured,
     /// In ascending order. Positions that do not concern this worker are left out.
     pub entries: Vec<Entry>,
+    /// The terms on which its blocks may begin, if the job runs ahead under a cap on lost work.
+    pub lease: Option<Lease>,
+}
+
+/// Lets a job hold many blocks, though a slowdown may leave no room for them under its cap. The
+/// ranks agree on whether each begins. They stop at the first that is too late for any of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// It binds the grant's blocks from this position on.
+    pub from: Position,
+    /// A block begins only when every rank has fewer than this many unfinished.
+    pub blocks: u32,
+    /// How long it lasts, from the arrival of the rank's oldest grant that is not committed.
+    pub ms: u64,
 }
 
 /// How much of a job is safe from failures.
@@ -147,6 +164,11 @@ pub enum Order {
 }
 
 impl Order {
+    /// Whether a recall cancels it. The others do not depend on how many blocks have run.
+    pub fn can_be_recalled(&self) -> bool {
+        matches!(self, Self::Instantiate(_) | Self::Upload(..) | Self::Checkpoint(_))
+    }
+
     /// Whether it has the worker load a shared library.
     pub fn declares_native_kernel(&self) -> bool {
         matches!(self, Self::Declare(Declaration::Kernel(kernel)) if kernel.is_native())

@@ -67,6 +67,9 @@ pub enum FromWorker {
         /// For how much of the time, at least.
         percent: u8,
     },
+    /// From the root: a lease has run out, and no rank will begin the block at this position. Sent
+    /// again in each new session, until that block is recalled.
+    Stopped(Assignment, Position),
 }
 
 /// A worker that is not busy, and whose probe reply stays the same, has done nothing in between.

@@ -22,7 +22,7 @@ mod waiting_room;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use stencil_model::{Buffer, FieldId, KernelLoader, PartitionId};
 use stencil_protocol::worker::{
@@ -34,7 +34,7 @@ pub use self::core::Core;
 use self::frame::Payload;
 use self::kernel_history::EarlierAttempts;
 pub use self::run::Affinity;
-use self::run::Run;
+use self::run::{Clock, Run};
 pub use self::task_kind::TaskKind;
 use self::transfer::Budget;
 use self::waiting_room::WaitingRoom;
@@ -103,12 +103,14 @@ pub struct Engine {
     earlier: EarlierAttempts,
     waiting_room: WaitingRoom,
     move_budget: Budget,
+    clock: Clock,
     actions: VecDeque<Action>,
 }
 
 impl Engine {
     /// A worker with no assignment.
     pub fn new(info: WorkerInfo, loader: Arc<dyn KernelLoader>) -> Self {
+        let start = Instant::now();
         Self {
             info,
             loader,
@@ -122,6 +124,7 @@ impl Engine {
             earlier: EarlierAttempts::default(),
             waiting_room: WaitingRoom::default(),
             move_budget: Budget::default(),
+            clock: Arc::new(move || start.elapsed()),
             actions: VecDeque::new(),
         }
     }
@@ -130,6 +133,11 @@ impl Engine {
     /// partitions are tiny, and would never use up the default.
     pub fn with_move_budget(self, bytes: u64) -> Self {
         Self { move_budget: Budget(bytes), ..self }
+    }
+
+    /// Sets the clock by which leases run out, in place of the system's. Nothing else reads it.
+    pub fn with_clock(self, clock: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        Self { clock: Arc::new(clock), ..self }
     }
 
     /// Begins a session with a controller, and returns its first message.
@@ -173,6 +181,9 @@ impl Engine {
             ToWorker::Explain(assignment) => self.in_assignment(assignment, Run::tell_waits),
             ToWorker::Pull(assignment, position) => {
                 self.in_assignment(assignment, |run| run.on_pull(position))
+            }
+            ToWorker::Recall(assignment, orders) => {
+                self.in_assignment(assignment, |run| run.on_recall(orders))
             }
             ToWorker::Ping => self.actions.push_back(Action::Tell(FromWorker::Pong)),
             ToWorker::Probe(assignment) => self.tell_probe_reply(assignment),
@@ -333,8 +344,8 @@ impl Engine {
         if let Some(debugging) = join.debugging.clone() {
             loader = Arc::new(stencil_kernels::debug::DebugLoader { inner: loader, debugging });
         }
-        let mut run =
-            Box::new(Run::new(join, self.wiring, self.info.cores, self.move_budget, loader));
+        let (cores, clock) = (self.info.cores, self.clock.clone());
+        let mut run = Box::new(Run::new(join, self.wiring, cores, self.move_budget, loader, clock));
         for frame in self.waiting_room.admit(assignment) {
             if let Some((header, payload)) = frame::decode(&frame) {
                 run.on_peer(header, Payload::Inline(payload));

@@ -131,6 +131,7 @@ impl Harness {
         let entry = |(at, order)| Entry { position: Position(at), epoch: self.epoch, order };
         let entries = (from.0..).zip(orders).map(entry).collect();
         let grant = Grant {
+            lease: None,
             assignment,
             from,
             until,

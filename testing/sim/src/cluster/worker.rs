@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use stencil_model::{KernelId, PartitionId};
@@ -19,6 +21,8 @@ const REDIAL: Micros = 50 * MS;
 pub(crate) struct WorkerProcess {
     pub node: Pid,
     pub engine: Engine,
+    /// What the engine's clock shows.
+    now: Arc<AtomicU64>,
     /// With the time since when each has been idle.
     idle: Vec<(Core, Micros)>,
     leader: Option<SocketAddr>,
@@ -81,10 +85,14 @@ impl World {
         let (address, cores) = (host.address(self.port(pid, 1 + index)), self.machine(host).cores);
         let name = WorkerName { machine: host.machine_name(), index };
         let info = WorkerInfo { name, incarnation, address, cores, memory_bytes: 1 << 30 };
+        let now = Arc::new(AtomicU64::new(self.now));
+        let clock = now.clone();
         let process = WorkerProcess {
             node,
             engine: Engine::new(info, self.audit.input_monitor.checking_loader())
-                .with_move_budget(self.setup.move_budget),
+                .with_move_budget(self.setup.move_budget)
+                .with_clock(move || Duration::from_micros(clock.load(Ordering::Relaxed))),
+            now,
             idle: (0..cores).map(|_| (Core::default(), self.now)).collect(),
             leader: None,
             session: None,
@@ -119,6 +127,9 @@ impl World {
                 if let ToWorker::Join(_) = message {
                     worker.tasks_begun.clear();
                 }
+                if let ToWorker::Recall(..) = message {
+                    self.count("a worker's grants are recalled");
+                }
                 if let ToWorker::TestLink { address } = message {
                     self.test_link(pid, address);
                 }
@@ -136,6 +147,7 @@ impl World {
 
     /// Gives a running worker an event, does what it asks, and sets its idle cores to work.
     pub(super) fn tell_worker(&mut self, pid: Pid, event: impl FnOnce(&mut Engine)) {
+        self.workers[&pid].now.store(self.now, Ordering::Relaxed);
         event(&mut self.worker(pid).engine);
         while let Some((mut core, since)) = self.worker(pid).idle.pop() {
             if !self.worker(pid).engine.start(&mut core) {

@@ -52,6 +52,7 @@ impl Leader {
             | FromWorker::Offer { assignment, .. }
             | FromWorker::ProbeReply(assignment, _)
             | FromWorker::WorkerFault(assignment, _)
+            | FromWorker::Stopped(assignment, _)
             | FromWorker::Loads(assignment, _)
             | FromWorker::Waits(assignment, _) => *assignment,
         };

@@ -95,7 +95,7 @@ impl Run {
     fn own_wait(&self) -> Wait {
         let (tick, iteration) = (self.unroller.stamp.tick, self.unroller.iteration);
         let wait = |cause| Wait { tick, iteration, partition: None, kernel: None, cause };
-        match self.reductions.awaited() {
+        match self.reductions.awaited().or(self.gate.awaited()) {
             _ if self.restored.is_none() => wait(Cause::Restore),
             Some((tick, rank)) => Wait { tick, ..wait(Cause::Reduction(rank)) },
             None => wait(Cause::Grant),

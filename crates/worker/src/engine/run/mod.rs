@@ -6,6 +6,7 @@
 mod audiences;
 mod explain;
 mod fetch;
+mod gate;
 mod invariants;
 mod moves;
 mod outbox;
@@ -19,6 +20,7 @@ mod watermark;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -28,6 +30,8 @@ use stencil_protocol::worker::{Grant, Join, WorkerFault};
 use stencil_protocol::{Assignment, Position, RankId};
 
 use self::fetch::Fetches;
+pub use self::gate::Clock;
+use self::gate::Gate;
 use self::outbox::Outbox;
 pub use self::ready::Affinity;
 use self::ready::ReadyQueue;
@@ -53,6 +57,7 @@ const REFILLS_MAX: u32 = 32;
 pub struct Run {
     context: Arc<Context>,
     unroller: Unroller,
+    gate: Gate,
     tape: Tape,
     values: Values,
     /// For partitions that are here or on their way.
@@ -88,6 +93,7 @@ impl Run {
         cores: u32,
         budget: Budget,
         loader: Arc<dyn KernelLoader>,
+        clock: Clock,
     ) -> Self {
         let Join { assignment, incarnation, position, schema, templates, restore, .. } = join;
         let (mut outbox, restored) =
@@ -98,6 +104,7 @@ impl Run {
         Self {
             context: Arc::new(Context::new(assignment, incarnation, serial, schema, loader)),
             unroller: Unroller::new(position, templates),
+            gate: Gate::new(clock),
             tape: Tape::default(),
             values: Values::default(),
             slots: FxHashMap::default(),
@@ -151,7 +158,15 @@ impl Run {
         self.watermark.forget_values_below(grant.values_logged);
         self.watermark.forget_files_before(grant.secured.committed);
         self.context.set_checkpoints(grant.secured);
+        if grant.until > self.granted() {
+            self.gate.on_grant(&grant);
+        }
         self.unroller.accept(grant);
+        self.advance();
+    }
+
+    pub fn on_recall(&mut self, orders: Range<Position>) {
+        self.gate.on_recall(orders);
         self.advance();
     }
 
@@ -177,6 +192,8 @@ impl Run {
                 self.reductions.on_totals(stamp, &totals, &self.context, &mut self.outbox)
             }
             Content::Transfer(id, message) => self.on_transfer(id, stamp, message, &payload),
+            Content::Vote(child, is_in_time) => self.gate.on_vote(tick.position, child, is_in_time),
+            Content::Verdict(may_begin) => self.gate.on_verdict(tick.position, may_begin),
         }
         self.advance();
     }
@@ -230,6 +247,7 @@ impl Run {
         self.outbox.drop_reports();
         self.report_histories();
         self.watermark.report_again(self.worker_load.total(), &mut self.outbox);
+        self.gate.report_stop(&mut self.outbox);
         self.outbox.repeat_faults();
     }
 

@@ -173,7 +173,8 @@ mod tests {
             restore: Vec::new(),
             debugging: None,
         };
-        let mut run = Run::new(join, 0, 1, Default::default(), Arc::new(Registry::default()));
+        let (loader, clock) = (Arc::new(Registry::default()), Arc::new(Default::default));
+        let mut run = Run::new(join, 0, 1, Default::default(), loader, clock);
         let arrival =
             |id| Arrival { partition: PartitionId(id), from: None, routes: Routes::default() };
         let first = SharePatch { arrivals: (0..100).map(arrival).collect(), ..Default::default() };

@@ -102,16 +102,14 @@ impl Unroller {
 }
 
 impl Run {
-    /// Unrolls until the tape is full, the grants run out or a jump's condition is not known yet.
-    /// Returns whether the tape grew.
+    /// Unrolls until the tape is full, the grants run out, the gate is shut or a jump's condition is
+    /// not known yet. Returns whether the tape grew.
     pub(super) fn unroll(&mut self) -> bool {
         let end = self.tape.end();
         while !self.tape.is_full() && !self.outbox.is_halted() && self.restored.is_some() {
             let went_on = match self.unroller.template.take() {
                 Some(template) => self.unroll_step(template),
-                None => {
-                    self.unroller.queue.pop_front().map(|next| self.unroll_queued(next)).is_some()
-                }
+                None => self.next_queued().map(|next| self.unroll_queued(next)).is_some(),
             };
             if !went_on {
                 break;
@@ -171,8 +169,19 @@ impl Run {
         self.push(Work::Receive(Exchange { channel, readers, new_links_only }, sent));
     }
 
+    /// Takes the next thing from the queue, unless the gate holds it back.
+    fn next_queued(&mut self) -> Option<Queued> {
+        let Unroller { queue, branch, .. } = &mut self.unroller;
+        queue.pop_front_if(|next| {
+            let Queued::Entry(entry) = next else { return true };
+            let oldest = self.tape.front().map_or(entry.position, |step| step.stamp.tick.position);
+            self.gate.admits(entry, oldest, branch, &self.context, &mut self.outbox)
+        })
+    }
+
     fn unroll_queued(&mut self, queued: Queued) {
         match queued {
+            Queued::Entry(entry) if self.gate.is_recalled(&entry) => {}
             Queued::Entry(entry) => self.unroll_entry(entry),
             Queued::GrantEnd { until, values_logged } => {
                 self.values.forget_below(values_logged);

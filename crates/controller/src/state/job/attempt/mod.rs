@@ -142,6 +142,7 @@ impl Batch {
             values_logged: self.values_logged,
             secured,
             entries,
+            lease: None,
         }
     }
 
