@@ -49,14 +49,13 @@ fn a_job_that_starts_on_too_small_a_worker_waits_for_a_larger_one() {
 }
 
 /// Swaps every partition of a running job three times, and returns the largest of the workers' peaks
-/// before and after, in MiB. Each of its two workers holds `count` partitions, and 256 MiB.
-fn peaks_around_moves(count: u64, checkpoint_every_s: u32) -> (u64, u64) {
+/// before and after, in MiB. Each of its two workers holds `count` partitions of `mib` MiB.
+fn peaks_around_moves(count: u64, mib: u64, checkpoint_every_s: u32) -> (u64, u64) {
     let bed = Bed::new(3, 2);
     let lab = bed.lab();
     let _driver = lab.start(&format!(
-        "bench ring --grid 2x{count} --use-workers 2 --state-mib {} --steps 10000000 --task-us 5000 --kernel wait \
-         --no-balance --work-lost-max none --checkpoint-every {checkpoint_every_s} --name j",
-        256 / count
+        "bench ring --grid 2x{count} --use-workers 2 --state-mib {mib} --steps 10000000 --task-us 5000 --kernel wait \
+         --no-balance --work-lost-max none --checkpoint-every {checkpoint_every_s} --name j"
     ));
     let workers = lab.pids("worker");
     let peak_mib = || {
@@ -82,8 +81,8 @@ fn peaks_around_moves(count: u64, checkpoint_every_s: u32) -> (u64, u64) {
 
 #[test]
 fn exchanging_every_partition_takes_little_memory_however_large_they_are() {
-    for count in [1, 4] {
-        let (before, after) = peaks_around_moves(count, 3600);
+    for (count, mib) in [(1, 256), (4, 64), (12, 16)] {
+        let (before, after) = peaks_around_moves(count, mib, 3600);
         assert!(
             after <= before + 96,
             "{count} a worker: the peak rose from {before} to {after} MiB"
@@ -93,6 +92,8 @@ fn exchanging_every_partition_takes_little_memory_however_large_they_are() {
 
 #[test]
 fn exchanging_every_partition_during_checkpoints_keeps_the_documented_limit() {
-    let (_, peak) = peaks_around_moves(4, 1);
-    assert!(peak <= 256 * 22 / 10 + 100, "a worker with 256 MiB of state peaked at {peak}");
+    for (count, mib) in [(4, 64), (12, 16)] {
+        let (state, (_, peak)) = (count * mib, peaks_around_moves(count, mib, 1));
+        assert!(peak <= state * 22 / 10 + 100, "a worker with {state} MiB peaked at {peak}");
+    }
 }
