@@ -54,3 +54,5 @@ We then blamed the ends of freed buffers, but freeing those gains only about 10 
 
 **Checks.** The simulator judges both bounds from the frames alone, in every seed, with budgets from 1 KiB up, and down to 8 bytes in `sim/moves.rs`. A property test runs random patches, swaps and cycles in random orders.
 `cli/tests/jobs/memory.rs` reads real workers' peaks around full swaps, with and without checkpoints.
+With 12 partitions of 16 MiB it failed at a budget of 16 MiB, since it allows the peak to rise by 96 MiB. That case was dropped as the budget was lowered, and is now back.
+In 20 runs of the same swaps at 4 MiB, with a load of 30 to 65, the peak rose by 66 to 86 MiB. In four with checkpoints it reached 469 to 490 MiB, of 522 allowed.

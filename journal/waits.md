@@ -16,7 +16,8 @@ A dial takes three round trips and was given 2 s, so beyond 330 ms each way no e
 | **Let the call fail after 2 s as before, but let its dial go on, and give the connection to a later call** | Chosen. Nothing changes for a member that is near or dead |
 
 With 600 ms each way on real processes, and the leader killed, a request was accepted within the 60 s in three runs of three, on a host with a load of 40 to 220.
-`testing/audit/distant_controllers.py` is that test. A test of whole elections in one process passed too, but took 68 s at 400 and 600 ms, so the unit test only asks that a far member is reached.
+`testing/audit/distant_controllers.py` is that test. In 16 later runs, up to eight at once with a load of 20 to 30, two missed the 60 s. In one no controller led; in the other a request had taken effect although its command failed, so its repeats were refused. Of the eight that were timed, three were answered after about 30 s, and four after over 41 s. So the wait is narrowed, and not gone.
+A test of whole elections in one process passed too, but took 68 s at 400 and 600 ms, so the unit test only asks that a far member is reached.
 Longer delays were not tried. From 1 s each way, a request on an open connection outlasts its 2 s.
 
 ## A flapping link to the leader
@@ -51,5 +52,5 @@ The price is now at least the iterations so far at the present pace. The simulat
 ## What remains
 
 - A stutter that begins while a job repeats lost work can still miss the bound. It takes 18 s to tell a stutter from a bad moment, and a rollback then adds all of the replay so far to the stall.
-  With an exchange, one such job stalled for 135 s. Another, whose last machine runs for two fifths of the time, now stalls for 304 s where it had stalled for 151 s, probably since the exchange undoes its replay. The scenario that counts the stalls for a link and a stutter together still fails, as do two in which a second fault follows an eviction.
+  With an exchange, one such job stalled for 135 s. Another, whose last machine runs for two fifths of the time, now stalls for 304 s where it had stalled for 151 s, since the exchange undoes its replay just before that ends: at 487 s, a few iterations short of the 198 that it had to repeat. The rule waits until the stutter has cost as much as a rollback would undo, which suits work of unknown length. A replay's length is known, so what is left of it should be weighed instead. That is not built. The scenario that counts the stalls for a link and a stutter together still fails, as do two in which a second fault follows an eviction.
 - The [unexplained stall](bugs/new-suspension-tests-raced.md) has no known cause.
