@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use rustix::time::{ClockId, clock_gettime};
-use stencil_checkpoint::{StoreServer, lower_priority, read_packs, write_shard};
+use stencil_checkpoint::{StoreServer, read_packs, write_shard};
 use stencil_model::{Buffer, FieldId, PartitionId};
 use stencil_net::Access;
 use stencil_protocol::node::StoreOrder;
@@ -29,7 +29,6 @@ async fn main() -> Result<(), Box<dyn Error>> {
         let path = folder.path().join(name);
         stores.push(StoreServer::start(&path, "127.0.0.1:0".parse()?, &access).await?);
     }
-    lower_priority();
     let holders: Vec<_> = stores.iter().map(StoreServer::local_addr).collect();
     let fill = |id| (PartitionId(id), Arc::new(Buffer::from(&vec![id as u8 | 1; bytes][..])));
     let state: Vec<_> = (0..count).map(fill).collect();

@@ -32,7 +32,7 @@ pub use schedule::{Demand, Load, Policy, Schedule, binding_cap_ms, span};
 pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError, mark_folder};
 pub use testing::MemoryDisk;
 pub use transfer::{
-    StoreServer, WriteError, lift_throttles, lower_priority, part_of, read_packs, write_shard,
+    StoreServer, WriteError, lift_throttles, part_of, read_packs, write_shard,
 };
 
 /// How many distinct machines hold each pack of a saved checkpoint.

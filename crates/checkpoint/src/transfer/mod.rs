@@ -21,7 +21,7 @@ use stencil_protocol::PackId;
 
 pub use self::read::read_packs;
 pub use self::server::StoreServer;
-pub use self::throttle::{lift_throttles, lower_priority};
+pub use self::throttle::lift_throttles;
 pub use self::write::{WriteError, part_of, write_shard};
 use crate::StoreError;
 

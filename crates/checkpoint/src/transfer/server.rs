@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use super::session::{WRITES_MAX, Writes};
-use super::{lower_priority, session};
+use super::session;
 use crate::{Folder, Store, StoreError};
 
 /// How many transfers and orders run at once. More wait to be accepted. Writes, which may take
@@ -41,9 +41,8 @@ impl StoreServer {
         let (folder, access) = (folder.to_owned(), access.clone());
         let (started, outcome) = oneshot::channel();
         std::thread::Builder::new().name("store".into()).spawn(move || {
-            // Only the sessions give way. This thread shakes hands with every writer at once.
             let mut builder = Builder::new_current_thread();
-            builder.enable_all().thread_name("store").on_thread_start(lower_priority);
+            builder.enable_all().thread_name("store");
             builder.max_blocking_threads(SESSIONS_MAX);
             match builder.build() {
                 Ok(runtime) => runtime.block_on(run(folder, listen, access, started)),

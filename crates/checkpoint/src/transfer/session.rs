@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::read::{Download, attempts};
-use super::throttle::{Throttle, follow_lifting};
+use super::throttle::Throttle;
 use super::{Admission, Request, WriteOutcome, within};
 use crate::{Folder, Store, StoreError};
 
@@ -91,7 +91,6 @@ async fn receive(
             while !writer.is_whole() {
                 writer.append(&within(SILENCE_MAX, connection.recv_bytes()).await?)?;
                 writes.note_progress();
-                follow_lifting();
             }
             writers.push(writer);
         }
@@ -139,7 +138,6 @@ pub async fn copy(store: &Store<Folder>, access: &Access, pack: PackId, sources:
             let mut writer = store.write(pack)?;
             while !writer.is_whole() {
                 writer.append(&download.next_chunk().await?)?;
-                follow_lifting();
             }
             store.commit(vec![writer])
         };

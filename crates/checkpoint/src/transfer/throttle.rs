@@ -3,8 +3,10 @@
 //! Halos wait behind bulk data, and a job goes at the pace of its most disturbed machine. So a
 //! checkpoint costs least when every machine sends steadily, and all finish together.
 //! `journal/striped-checkpoints.md` compares this with sending as fast as round trips allow.
+//!
+//! The pace is the only restraint. Transfers keep their CPU priority, since a process that has
+//! lowered it cannot raise it again for a save that is urgent (`journal/cheap-saves.md`).
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,42 +17,11 @@ const RATE_MIN: f64 = 16e6;
 /// How much of the time lost in a stall is made up in one burst. The rest raises the rate.
 const CREDIT_MAX: Duration = Duration::from_millis(10);
 
-/// A thread this nice gets a quarter of a core that a task also wants, and all of an idle one. Much
-/// nicer, and a job that keeps every core busy would starve its own checkpoints.
-const NICENESS: i32 = 5;
-
 static LIFTED_UNTIL: Mutex<Option<Instant>> = Mutex::new(None);
 
 /// Has every save and repair that this process sends go at full speed, for so long from now.
 pub fn lift_throttles(time: Duration) {
     *LIFTED_UNTIL.lock() = Some(Instant::now() + time);
-}
-
-thread_local! {
-    /// For a thread that gives way to tasks, its niceness before that, and whether it has that back.
-    static PRIORITY: Cell<Option<(i32, bool)>> = const { Cell::new(None) };
-}
-
-/// Makes the calling thread, and those that it starts, give way to tasks without starving.
-pub fn lower_priority() {
-    let before = rustix::process::getpriority_process(Some(rustix::thread::gettid())).unwrap_or(0);
-    set_priority(before, false);
-}
-
-/// Whether throttles are lifted. The calling thread has its old priority for as long as they are.
-pub fn follow_lifting() -> bool {
-    let is_lifted = LIFTED_UNTIL.lock().is_some_and(|until| Instant::now() < until);
-    if let Some((before, _)) = PRIORITY.get().filter(|(_, is_back)| *is_back != is_lifted) {
-        set_priority(before, is_lifted);
-    }
-    is_lifted
-}
-
-/// Linux gives a priority back only within `ulimit -e`, or to root. A failure costs only time.
-fn set_priority(before: i32, is_back: bool) {
-    let niceness = if is_back { before } else { before + NICENESS };
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), niceness);
-    PRIORITY.set(Some((before, is_back)));
 }
 
 /// The pace of one transfer.
@@ -71,7 +42,7 @@ impl Throttle {
     pub async fn rest_after(&mut self, bytes: usize) {
         let now = Instant::now();
         let due = self.on_sent(now, bytes as u64);
-        if follow_lifting() {
+        if LIFTED_UNTIL.lock().is_some_and(|until| now < until) {
             self.due = now;
         } else if due > now {
             sleep_until(self.due).await;

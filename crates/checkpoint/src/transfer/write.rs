@@ -4,12 +4,13 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use stencil_model::FieldId;
 use stencil_net::{Access, CONNECT_TIMEOUT, Connection};
 use stencil_protocol::worker::{Shard, ShardWrite};
 use stencil_protocol::{JobId, PackId, Timeouts};
 use tokio::sync::watch;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep};
 
 use super::throttle::Throttle;
@@ -31,7 +32,8 @@ const REST_MAX: Duration = Duration::from_secs(3);
 #[error("no store took the checkpoint: {}", .0.join("; "))]
 pub struct WriteError(Vec<String>);
 
-/// Sends each shard's packs of `fields` to its holders, all shards at once, and waits until they have synced them.
+/// Sends each shard's packs of `fields` to its holders, and waits until they have synced them.
+/// Each shard is a task of its own, so a runtime with several threads sends them side by side.
 ///
 /// A holder that fails or stalls is left behind, since the leader rebuilds missing copies from any
 /// one. So success does not mean that the checkpoint is saved. Each buffer is released as soon as
@@ -43,10 +45,16 @@ pub async fn write_shard(
     write: &ShardWrite,
     fields: Vec<(FieldId, pack::Partitions)>,
 ) -> Result<(), WriteError> {
-    let send = |shard| send_shard(access, timeouts, job, write, shard, part_of(shard, &fields));
-    let sends: Vec<_> = write.shards.iter().map(send).collect();
+    let mut sends = JoinSet::new();
+    for shard in write.shards.iter().cloned() {
+        let (access, write, part) = (access.clone(), write.clone(), part_of(&shard, &fields));
+        sends.spawn(async move { send_shard(&access, timeouts, job, &write, &shard, part).await });
+    }
     drop(fields);
-    try_join_all(sends).await.map(drop)
+    while let Some(sent) = sends.join_next().await {
+        sent.unwrap_or_else(|error| Err(WriteError(vec![error.to_string()])))?;
+    }
+    Ok(())
 }
 
 /// The part of a worker's `fields` that is in `shard`.
@@ -83,6 +91,7 @@ async fn send_shard(
             let outcomes = together(sends, stall_max).await;
             holders.keep_successful(outcomes)?;
             pace.rest_after(chunk.len()).await;
+            yield_now().await;
         }
     }
     let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from, SYNC_MAX));

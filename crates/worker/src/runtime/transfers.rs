@@ -9,34 +9,27 @@ use tokio::task::AbortHandle;
 
 use crate::{Restored, ShardData};
 
-const RESTORE_THREADS_MAX: usize = 4;
+const THREADS_MAX: usize = 4;
 
 pub struct Transfers {
     access: Access,
     timeouts: Timeouts,
-    saving: Handle,
-    /// Tasks wait for a restore, so its threads are several, and keep their priority.
-    restoring: Handle,
+    runtime: Handle,
     save: Option<AbortHandle>,
     restore: Option<AbortHandle>,
 }
 
 impl Transfers {
     pub fn new(access: Access, timeouts: Timeouts, cores: usize) -> std::io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        let saving = runtime.handle().clone();
-        let readers = Builder::new_multi_thread()
-            .worker_threads(RESTORE_THREADS_MAX.min(cores))
-            .thread_name("restore")
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(THREADS_MAX.min(cores))
+            .thread_name("checkpoints")
             .enable_all()
             .build()?;
-        let restoring = readers.handle().clone();
-        super::spawn("checkpoints".to_owned(), move || {
-            let _readers = readers;
-            stencil_checkpoint::lower_priority();
-            runtime.block_on(std::future::pending())
-        })?;
-        Ok(Self { access, timeouts, saving, restoring, save: None, restore: None })
+        let handle = runtime.handle().clone();
+        // It serves until the process ends. To drop it would block, which an async caller may not.
+        std::mem::forget(runtime);
+        Ok(Self { access, timeouts, runtime: handle, save: None, restore: None })
     }
 
     pub fn save(
@@ -49,7 +42,7 @@ impl Transfers {
         let (access, timeouts) = (self.access.clone(), self.timeouts);
         // The controller orders a checkpoint only when the one before is saved or given up.
         self.cancel(false);
-        let save = self.saving.spawn(async move {
+        let save = self.runtime.spawn(async move {
             let outcome = write_shard(&access, timeouts, job, &write, data).await;
             outcome.unwrap_or_else(|error| on_failure(error.to_string()))
         });
@@ -59,12 +52,12 @@ impl Transfers {
     pub fn restore(&mut self, reads: Vec<PackRead>, then: impl FnOnce(Restored) + Send + 'static) {
         let (access, timeouts) = (self.access.clone(), self.timeouts);
         let restore = async move { then(read_packs(&access, timeouts, &reads).await) };
-        self.restore = Some(self.restoring.spawn(restore).abort_handle());
+        self.restore = Some(self.runtime.spawn(restore).abort_handle());
     }
 
     /// Runs `then` on a thread that no task holds up.
     pub fn soon(&self, then: impl FnOnce() + Send + 'static) {
-        self.restoring.spawn(async move { then() });
+        self.runtime.spawn(async move { then() });
     }
 
     pub fn cancel(&mut self, keep_saving: bool) {
