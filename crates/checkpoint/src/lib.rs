@@ -31,9 +31,7 @@ pub use manifest::Manifest;
 pub use schedule::{Demand, Load, Policy, Schedule, binding_cap_ms, span};
 pub use store::{PackReader, PackWriter, Scrubber, Store, StoreError, mark_folder};
 pub use testing::MemoryDisk;
-pub use transfer::{
-    StoreServer, WriteError, lift_throttles, part_of, read_packs, write_shard,
-};
+pub use transfer::{StoreServer, WriteError, lift_throttles, part_of, read_packs, write_shard};
 
 /// How many distinct machines hold each pack of a saved checkpoint.
 pub const COPIES: usize = 3;

@@ -87,6 +87,10 @@ impl Connection {
         self.receiver.recv_bytes().await
     }
 
+    pub(crate) fn stream(&self) -> &halves::Stream {
+        &self.sender.stream
+    }
+
     /// Separates the directions, for use by different tasks. The socket closes when both are gone.
     pub fn split(self) -> (Sender, Receiver) {
         (self.sender, self.receiver)

@@ -8,7 +8,7 @@ use crate::{Error, Role, Service};
 /// It changes with the shape of any message, once `make formats` has been run. Versions have no order.
 pub const PROTOCOL_VERSION: u32 = stencil_formats::WIRE.wrapping_add(FRAMING);
 /// Raise this when what no type describes changes, such as how the mesh uses its connections.
-const FRAMING: u32 = 3;
+const FRAMING: u32 = 4;
 
 const MAGIC: [u8; 7] = *b"stencil";
 const ACCEPTED: u8 = 0;

@@ -39,6 +39,14 @@ impl Stream {
         socket::least_round_trip(self.0.lock().get_ref().0.writer().as_ref())
     }
 
+    /// Uses the socket beneath TLS.
+    pub async fn on_socket<T>(
+        &self,
+        mut poll: impl FnMut(&mut Socket, &mut Context<'_>) -> Poll<T>,
+    ) -> T {
+        poll_fn(|cx| poll(self.0.lock().get_mut().0, cx)).await
+    }
+
     async fn write(&self, slices: &[IoSlice<'_>]) -> Result<usize, Error> {
         match poll_fn(|cx| Pin::new(&mut *self.0.lock()).poll_write_vectored(cx, slices)).await? {
             0 => Err(Error::Closed),

@@ -3,6 +3,7 @@
 //! Every connection is mutual TLS 1.3 under an [`Access`] file, opens with a versioned greeting
 //! that names a [`Service`], and then carries length-prefixed frames. [`Listener`], [`connect`]
 //! and [`Connection`] run on tokio and serve everything except halos, which go through a [`Mesh`].
+//! Checkpoints travel on a connection as [`BulkFrame`]s.
 //!
 //! ```
 //! # #[tokio::main] async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -17,6 +18,7 @@
 //! ```
 
 mod access;
+mod bulk;
 mod connection;
 mod error;
 mod frame;
@@ -37,6 +39,7 @@ mod tests;
 mod tls;
 
 pub use access::{Access, AccessError};
+pub use bulk::{BULK_FRAME_BYTES, BulkFrame, BulkKey, BulkReceiver, BulkSender};
 pub use connection::Connection;
 pub use error::Error;
 pub use frame::{DEFAULT_FRAME_LIMIT, Frame};

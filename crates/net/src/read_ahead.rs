@@ -1,7 +1,7 @@
 //! Reads a socket in large pieces.
 //!
 //! TLS asks for four kilobytes at a time, which is a system call for each four kilobytes of a
-//! checkpoint. The buffer here grows only while reads fill it, so the thousands of connections
+//! large message. The buffer here grows only while reads fill it, so the thousands of connections
 //! that carry short messages hold almost nothing.
 
 use std::io;
@@ -21,7 +21,7 @@ const BUFFER_BYTES_MAX: usize = 256 << 10;
 pub(crate) type Socket = Join<ReadAhead, OwnedWriteHalf>;
 
 pub(crate) struct ReadAhead {
-    socket: OwnedReadHalf,
+    pub socket: OwnedReadHalf,
     buffer: Vec<u8>,
     /// The part of `buffer` that has been received and not yet taken.
     unread: Range<usize>,

@@ -1,7 +1,7 @@
 //! Moving packs between workers and stores.
 //!
-//! A connection carries one [`Request`]. A pack travels as raw frames, none of which spans two
-//! packs, and ends where its header says.
+//! A connection carries one [`Request`], and the key of the bulk frames in which packs then travel.
+//! No frame spans two packs, and a pack ends where its header says.
 
 mod read;
 mod server;
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::PartitionId;
-use stencil_net::{Access, Connection, Error, Service, connect_within};
+use stencil_net::{Access, BulkKey, Connection, Error, Service, connect_within};
 use stencil_protocol::PackId;
 
 pub use self::read::read_packs;
@@ -30,8 +30,8 @@ pub(crate) enum Request {
     /// The store gives its [`Admission`]. If it is ready, these packs follow, and it gives its
     /// [`WriteOutcome`] once they are synced.
     Put(Vec<PackId>),
-    /// The store gives its [`WriteOutcome`], and then a pack of these partitions, or else of all. It
-    /// hangs up if the copy turns out to be corrupt. A job waits for the partitions that it asks
+    /// The store gives its [`WriteOutcome`] in a bulk frame, and then a pack of these partitions, or
+    /// else of all. It hangs up if the copy turns out to be corrupt. A job waits for the partitions that it asks
     /// for, so they are sent at once. A whole pack is for a repair, and is paced.
     Get(PackId, Option<Vec<PartitionId>>),
 }
@@ -52,16 +52,13 @@ async fn ask(
     access: &Access,
     store: SocketAddr,
     request: &Request,
+    key: &BulkKey,
     timeout: Duration,
 ) -> Result<Connection, StoreError> {
     let mut connection =
         connect_within(&store.to_string(), access, Service::Store, timeout).await?;
-    within(timeout, connection.send(request)).await?;
+    within(timeout, connection.send(&(request, key))).await?;
     Ok(connection)
-}
-
-async fn hear_verdict(connection: &mut Connection, timeout: Duration) -> Result<(), StoreError> {
-    within(timeout, connection.recv::<WriteOutcome>()).await?.map_err(StoreError::Remote)
 }
 
 async fn within<T>(

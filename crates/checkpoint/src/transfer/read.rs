@@ -9,12 +9,12 @@ use futures_util::TryFutureExt;
 use futures_util::future::select_ok;
 use parking_lot::Mutex;
 use stencil_model::{Buffer, FieldId, PartitionId};
-use stencil_net::{Access, Connection};
+use stencil_net::{Access, BulkKey, BulkReceiver, Connection, Frame};
 use stencil_protocol::worker::PackRead;
 use stencil_protocol::{PackId, Timeouts};
 use tokio::task::JoinSet;
 
-use super::{Request, ask, hear_verdict, within};
+use super::{Request, WriteOutcome, ask, within};
 use crate::StoreError;
 use crate::pack::{Decoder, file_name};
 
@@ -97,7 +97,7 @@ async fn receive(
 ) -> Result<Vec<(PartitionId, Buffer)>, StoreError> {
     let mut decoder = Decoder::keeping(read.pack);
     while !decoder.is_whole() {
-        decoder.feed(&download.next_chunk().await?)?;
+        decoder.feed(download.next_chunk().await?)?;
     }
     let partitions = decoder.finish()?;
     let asked: BTreeSet<_> = read.partitions.iter().collect();
@@ -117,6 +117,7 @@ pub(super) fn attempts(stores: &[SocketAddr], timeouts: Timeouts) -> Vec<(Socket
 /// A pack coming from a store. Nothing has checked its bytes yet.
 pub(super) struct Download {
     connection: Connection,
+    frames: BulkReceiver,
     timeout: Duration,
 }
 
@@ -128,12 +129,14 @@ impl Download {
         pack: PackId,
         wanted: Option<Vec<PartitionId>>,
     ) -> Result<Self, StoreError> {
-        let mut connection = ask(access, store, &Request::Get(pack, wanted), timeout).await?;
-        hear_verdict(&mut connection, timeout).await?;
-        Ok(Self { connection, timeout })
+        let key = BulkKey::random()?;
+        let connection = ask(access, store, &Request::Get(pack, wanted), &key, timeout).await?;
+        let mut download = Self { connection, frames: BulkReceiver::new(&key), timeout };
+        Frame::decode::<WriteOutcome>(download.next_chunk().await?)?.map_err(StoreError::Remote)?;
+        Ok(download)
     }
 
-    pub async fn next_chunk(&mut self) -> Result<Vec<u8>, StoreError> {
-        within(self.timeout, self.connection.recv_bytes()).await
+    pub async fn next_chunk(&mut self) -> Result<&[u8], StoreError> {
+        within(self.timeout, self.frames.recv(&mut self.connection)).await
     }
 }

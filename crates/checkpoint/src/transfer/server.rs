@@ -11,8 +11,8 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
-use super::session::{WRITES_MAX, Writes};
 use super::session;
+use super::session::{WRITES_MAX, Writes};
 use crate::{Folder, Store, StoreError};
 
 /// How many transfers and orders run at once. More wait to be accepted. Writes, which may take

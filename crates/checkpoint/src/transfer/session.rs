@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stencil_model::PartitionId;
-use stencil_net::{Access, Connection};
+use stencil_net::{Access, BULK_FRAME_BYTES, BulkKey, BulkReceiver, BulkSender, Connection, Frame};
 use stencil_protocol::{ASSUMED_BYTES_PER_MS, PackId, Timeouts};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -51,8 +51,10 @@ impl Writes {
 /// Answers one connection.
 pub async fn serve(store: &Store<Folder>, writes: &Writes, mut connection: Connection) {
     let outcome = match within(SILENCE_MAX, connection.recv()).await {
-        Ok(Request::Put(packs)) => admit(store, writes, &mut connection, &packs).await,
-        Ok(Request::Get(pack, wanted)) => send(store, &mut connection, pack, wanted).await,
+        Ok((Request::Put(packs), key)) => admit(store, writes, &mut connection, &key, &packs).await,
+        Ok((Request::Get(pack, wanted), key)) => {
+            send(store, &mut connection, key, pack, wanted).await
+        }
         Err(why) => Err(why),
     };
     if let Err(why) = outcome {
@@ -65,6 +67,7 @@ async fn admit(
     store: &Store<Folder>,
     writes: &Writes,
     connection: &mut Connection,
+    key: &BulkKey,
     packs: &[PackId],
 ) -> Result<(), StoreError> {
     let Ok(_place) = writes.places.try_acquire() else {
@@ -74,22 +77,24 @@ async fn admit(
     };
     writes.note_progress();
     within(SILENCE_MAX, connection.send(&Admission::Ready)).await?;
-    let outcome = receive(store, writes, connection, packs).await;
-    give_verdict(connection, outcome.as_ref().err()).await.and(outcome)
+    let outcome = receive(store, writes, connection, key, packs).await;
+    within(SILENCE_MAX, connection.send(&verdict(&outcome))).await.and(outcome)
 }
 
 async fn receive(
     store: &Store<Folder>,
     writes: &Writes,
     connection: &mut Connection,
+    key: &BulkKey,
     packs: &[PackId],
 ) -> Result<(), StoreError> {
+    let mut frames = BulkReceiver::new(key);
     for batch in packs.chunks(BATCH_MAX) {
         let mut writers = Vec::new();
         for &pack in batch {
             let mut writer = store.write(pack)?;
             while !writer.is_whole() {
-                writer.append(&within(SILENCE_MAX, connection.recv_bytes()).await?)?;
+                writer.append(within(SILENCE_MAX, frames.recv(connection)).await?)?;
                 writes.note_progress();
             }
             writers.push(writer);
@@ -102,17 +107,22 @@ async fn receive(
 async fn send(
     store: &Store<Folder>,
     connection: &mut Connection,
+    key: BulkKey,
     pack: PackId,
     wanted: Option<Vec<PartitionId>>,
 ) -> Result<(), StoreError> {
     let reader = store.read(pack, wanted.as_deref());
-    give_verdict(connection, reader.as_ref().err()).await?;
+    let mut frames = BulkSender::new(key);
+    let answer = Frame::encode(&verdict(&reader))?;
+    within(SILENCE_MAX, frames.seal(answer.payload()).send(connection)).await?;
     let mut reader = reader?;
     let bytes = reader.stored_bytes();
     let deadline = Duration::from_millis(bytes / ASSUMED_BYTES_PER_MS);
     let mut pace = wanted.is_none().then(|| Throttle::new(bytes, deadline));
     while let Some(chunk) = reader.next_chunk()? {
-        within(SILENCE_MAX, connection.send_bytes(chunk)).await?;
+        for piece in chunk.chunks(BULK_FRAME_BYTES) {
+            within(SILENCE_MAX, frames.seal(piece).send(connection)).await?;
+        }
         if let Some(pace) = &mut pace {
             pace.rest_after(chunk.len()).await;
         }
@@ -120,9 +130,8 @@ async fn send(
     Ok(())
 }
 
-async fn give_verdict(to: &mut Connection, failure: Option<&StoreError>) -> Result<(), StoreError> {
-    let verdict: WriteOutcome = failure.map_or(Ok(()), |why| Err(why.to_string()));
-    within(SILENCE_MAX, to.send(&verdict)).await
+fn verdict<T>(outcome: &Result<T, StoreError>) -> WriteOutcome {
+    outcome.as_ref().map(drop).map_err(StoreError::to_string)
 }
 
 /// Copies a pack from the first of `sources` that gives a sound one, and reports how that went.
@@ -137,7 +146,7 @@ pub async fn copy(store: &Store<Folder>, access: &Access, pack: PackId, sources:
             let mut download = Download::start(access, source, timeout, pack, None).await?;
             let mut writer = store.write(pack)?;
             while !writer.is_whole() {
-                writer.append(&download.next_chunk().await?)?;
+                writer.append(download.next_chunk().await?)?;
             }
             store.commit(vec![writer])
         };

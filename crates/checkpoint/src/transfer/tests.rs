@@ -21,9 +21,9 @@ async fn a_busy_store_obeys_orders_and_its_writers_wait_for_their_turn() {
     let (busy, idle) = (start(0).await.unwrap(), start(1).await.unwrap());
     let (job, checkpoint, field) = (JobId(1), CheckpointId(1), FieldId(0));
     let other = Request::Put(vec![PackId { job, checkpoint, shard: ShardId(1), field }]);
-    let mut others = Vec::new();
+    let (mut others, key) = (Vec::new(), BulkKey::random().unwrap());
     for nth in 0..2 * WRITES_MAX {
-        let mut connection = ask(&access, busy.local_addr(), &other, PATIENCE).await.unwrap();
+        let mut connection = ask(&access, busy.local_addr(), &other, &key, PATIENCE).await.unwrap();
         let admission: Admission = within(PATIENCE, connection.recv()).await.unwrap();
         assert_eq!(admission == Admission::Ready, nth < WRITES_MAX);
         others.push(connection);

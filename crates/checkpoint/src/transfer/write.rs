@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stencil_model::FieldId;
-use stencil_net::{Access, CONNECT_TIMEOUT, Connection};
+use stencil_net::{Access, BULK_FRAME_BYTES, BulkKey, BulkSender, CONNECT_TIMEOUT, Connection};
 use stencil_protocol::worker::{Shard, ShardWrite};
 use stencil_protocol::{JobId, PackId, Timeouts};
 use tokio::sync::watch;
@@ -14,7 +14,7 @@ use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep};
 
 use super::throttle::Throttle;
-use super::{Admission, Request, ask, hear_verdict, silent_for, within};
+use super::{Admission, Request, WriteOutcome, ask, silent_for, within};
 use crate::StoreError;
 use crate::pack::{self, Encoder};
 
@@ -80,23 +80,31 @@ async fn send_shard(
     let request = Request::Put(fields.iter().map(|&(field, _)| id(field)).collect());
     let stall_max = Duration::from_millis(timeouts.store_stall_ms());
     let deadline = Instant::now() + Duration::from_millis(write.deadline_ms.into());
-    let mut holders = await_turn(access, &shard.holders, &request, stall_max).await;
+    let key = BulkKey::random().map_err(|why| WriteError(vec![why.to_string()]))?;
+    let mut holders = await_turn(access, &shard.holders, &request, &key, stall_max).await;
+    let mut frames = BulkSender::new(key);
     let total: usize = fields.iter().flat_map(|(_, all)| all).map(|(_, data)| data.len()).sum();
     let mut pace = Throttle::new(total as u64, deadline - Instant::now());
     for (field, partitions) in fields {
         let mut encoder = Encoder::new(id(field), partitions);
         while let Some(chunk) = encoder.next_chunk() {
-            let sends =
-                holders.open.iter_mut().map(|(_, to)| within(SYNC_MAX, to.send_bytes(chunk)));
-            let outcomes = together(sends, stall_max).await;
-            holders.keep_successful(outcomes)?;
+            for piece in chunk.chunks(BULK_FRAME_BYTES) {
+                let frame = frames.seal(piece);
+                let sends = holders.open.iter_mut().map(|(_, to)| within(SYNC_MAX, frame.send(to)));
+                let outcomes = together(sends, stall_max).await;
+                holders.keep_successful(outcomes)?;
+            }
             pace.rest_after(chunk.len()).await;
             yield_now().await;
         }
     }
-    let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from, SYNC_MAX));
+    let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from));
     let outcomes = join_all(verdicts).await;
     holders.keep_successful(outcomes)
+}
+
+async fn hear_verdict(from: &mut Connection) -> Result<(), StoreError> {
+    within(SYNC_MAX, from.recv::<WriteOutcome>()).await?.map_err(StoreError::Remote)
 }
 
 /// Waits until the stores that work all have room at once. It keeps no place meanwhile, or two writers
@@ -105,10 +113,11 @@ async fn await_turn(
     access: &Access,
     stores: &[SocketAddr],
     request: &Request,
+    key: &BulkKey,
     stall_max: Duration,
 ) -> Holders {
     let dial = |&store| async move {
-        let mut connection = ask(access, store, request, SILENCE_MAX).await?;
+        let mut connection = ask(access, store, request, key, SILENCE_MAX).await?;
         Ok((within(SILENCE_MAX, connection.recv()).await?, connection))
     };
     let mut rest = REST_MIN;

@@ -51,7 +51,7 @@ fn merge(listed: Vec<Process>, census: Option<Census>) -> Vec<Row> {
     }
     for process in listed {
         let key = (key(&process), process.pid);
-        let has_died = census.as_ref().is_some_and(|census| census.would_have(&process));
+        let has_died = census.as_ref().is_some_and(|census| census.has_died(&process));
         if rows.contains_key(&key) || !has_died {
             rows.insert(key, Row { process, connected: true });
         }

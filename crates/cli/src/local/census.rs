@@ -96,10 +96,13 @@ impl Census {
         self.processes.iter().any(|process| process.machine.0 == name)
     }
 
-    /// Whether `up` started this process, so that it would be here if it were alive.
-    pub fn would_have(&self, process: &Process) -> bool {
+    /// Whether this process has its data in the cluster's folder, and so ran on this host, but runs
+    /// no longer. The census itself lacks those that were started by hand, with other words.
+    pub fn has_died(&self, process: &Process) -> bool {
+        let row = procfs::process::Process::new(process.pid as i32).and_then(|it| it.stat());
         Path::new(&process.data_dir).starts_with(self.cluster.join(&process.machine.0))
             && !self.processes.is_empty()
+            && !row.is_ok_and(|row| is_alive(&row) && !words(&row).is_empty())
     }
 
     pub fn is_stopped(&self, pid: u32) -> bool {

@@ -13,7 +13,7 @@ use stencil_model::Buffer;
 use crate::Error;
 
 /// What sealing adds to a message.
-pub(super) const TAG_BYTES: usize = 16;
+pub(crate) const TAG_BYTES: usize = 16;
 /// The most that one key protects, tags included. TLS 1.3 allows AES-GCM over five times as much.
 /// Tests use a limit that they can reach.
 const KEY_BYTES_MAX: u64 = if cfg!(any(test, fuzzing)) { 1 << 21 } else { 1 << 36 };
