@@ -25,7 +25,7 @@ mod testing;
 mod transfer;
 
 pub use copysets::Copysets;
-pub use disk::{Disk, Folder};
+pub use disk::{Disk, Folder, ReadBack};
 pub use inventory::{ConfirmationStatus, Inventory, Owner, ReplicaConfirmation, Reread, Safety};
 pub use manifest::Manifest;
 pub use schedule::{Demand, Load, Policy, Schedule, binding_cap_ms, span};

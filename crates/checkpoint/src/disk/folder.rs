@@ -1,37 +1,20 @@
 //! A real folder.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
-use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl, statvfs};
+use rustix::fs::statvfs;
 
-use super::Disk;
-
-/// How much is written or read at once. Smaller files go through the page cache.
-pub(crate) const BLOCK_BYTES: usize = 2 << 20;
-/// What direct writes need of their memory, offset and length.
-const ALIGNMENT: usize = 4096;
+use super::blocks::evict;
+use super::file::OpenFile;
+use super::{Disk, ReadBack};
 
 /// A [`Disk`] on the file system. Large files bypass the page cache where that is possible: it
 /// takes less CPU, and leaves no backlog of dirty pages for other users of the disk to wait behind.
 #[derive(Clone, Debug)]
 pub struct Folder {
     path: PathBuf,
-}
-
-/// A file of a [`Folder`].
-#[derive(Debug)]
-pub struct OpenFile {
-    file: File,
-    /// Some padding for alignment, and then the bytes that are not yet written, or were last read.
-    block: Vec<u8>,
-    padding: usize,
-    /// The part of the file that was last read.
-    held: Range<u64>,
-    is_direct: bool,
 }
 
 impl Folder {
@@ -62,67 +45,6 @@ pub(crate) fn sync_parents(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-impl OpenFile {
-    fn new(file: File) -> Self {
-        Self { file, block: Vec::new(), padding: 0, held: 0..0, is_direct: false }
-    }
-
-    fn set_direct(&mut self, direct: bool) {
-        let flags = if direct { OFlags::DIRECT } else { OFlags::empty() };
-        if direct != self.is_direct && fcntl_setfl(&self.file, flags).is_ok() {
-            self.is_direct = direct;
-        }
-    }
-
-    fn make_block(&mut self) {
-        if self.block.capacity() == 0 {
-            self.block.reserve_exact(BLOCK_BYTES + ALIGNMENT);
-            self.padding = self.block.as_ptr().addr().wrapping_neg() % ALIGNMENT;
-            self.block.resize(self.padding, 0);
-        }
-    }
-
-    /// Repeats a call that was interrupted, or that found the file system's alignment too strict.
-    fn persist(&mut self, call: impl Fn(&mut Self) -> io::Result<usize>) -> io::Result<usize> {
-        loop {
-            match call(self) {
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput && self.is_direct => {
-                    fcntl_setfl(&self.file, OFlags::empty())?;
-                    self.is_direct = false;
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
-    fn write_block(&mut self) -> io::Result<()> {
-        let mut written = self.padding;
-        while written < self.block.len() {
-            match self.persist(|open| open.file.write(&open.block[written..]))? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                count => written += count,
-            }
-        }
-        self.block.truncate(self.padding);
-        Ok(())
-    }
-
-    /// The bytes from `offset` to the end of a block; none at the end of the file.
-    fn read_block(&mut self, offset: u64) -> io::Result<&[u8]> {
-        if !self.held.contains(&offset) {
-            self.make_block();
-            self.block.resize(self.padding + BLOCK_BYTES, 0);
-            let start = offset - offset % ALIGNMENT as u64;
-            self.held = 0..0;
-            let read = |open: &mut Self| open.file.read_at(&mut open.block[open.padding..], start);
-            self.held = start..start + self.persist(read)? as u64;
-        }
-        let index = |offset| self.padding + (offset - self.held.start) as usize;
-        Ok(self.block.get(index(offset)..index(self.held.end)).unwrap_or_default())
-    }
-}
-
 impl Disk for Folder {
     type File = OpenFile;
 
@@ -144,62 +66,44 @@ impl Disk for Folder {
         if !self.path.is_dir() {
             create_folder(&self.path)?;
         }
-        File::create(self.path.join(name)).map(OpenFile::new)
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(true);
+        Ok(OpenFile::new(options.open(self.path.join(name))?, 0))
     }
 
-    fn append(&self, file: &mut OpenFile, mut bytes: &[u8]) -> io::Result<()> {
-        file.make_block();
-        while !bytes.is_empty() {
-            let room = file.padding + BLOCK_BYTES - file.block.len();
-            let (piece, rest) = bytes.split_at(room.min(bytes.len()));
-            file.block.extend_from_slice(piece);
-            bytes = rest;
-            if piece.len() == room {
-                file.set_direct(true);
-                file.write_block()?;
-            }
-        }
-        Ok(())
+    fn append(&self, file: &mut OpenFile, bytes: &[u8]) -> io::Result<()> {
+        file.append(bytes)
     }
 
     fn end_writing(&self, file: &mut OpenFile) -> io::Result<()> {
-        // The tail has any length, so it goes through the cache.
-        file.set_direct(false);
-        file.write_block()?;
-        (file.block, file.padding) = (Vec::new(), 0);
-        Ok(())
+        file.end_writing()
     }
 
     fn sync(&self, file: &mut OpenFile) -> io::Result<()> {
-        self.end_writing(file)?;
+        file.end_writing()?;
         file.file.sync_data()
+    }
+
+    fn read_back(&self, file: &mut OpenFile) -> Option<ReadBack> {
+        file.read_back()
+    }
+
+    fn is_vouched_for(&self, name: &str, read: &ReadBack) -> bool {
+        File::open(self.path.join(name)).is_ok_and(|file| read.vouches_for(&file))
     }
 
     fn open(&self, name: &str) -> io::Result<(OpenFile, u64)> {
         let file = File::open(self.path.join(name))?;
         let len = file.metadata()?.len();
-        let mut file = OpenFile::new(file);
-        file.set_direct(len >= BLOCK_BYTES as u64);
-        Ok((file, len))
+        Ok((OpenFile::new(file, len), len))
     }
 
     fn read_at(&self, file: &mut OpenFile, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        if !file.is_direct {
-            return file.file.read_exact_at(bytes, offset);
-        }
-        let mut filled = 0;
-        while filled < bytes.len() {
-            match file.read_block(offset + filled as u64)?.read(&mut bytes[filled..])? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                count => filled += count,
-            }
-        }
-        Ok(())
+        file.read_at(offset, bytes)
     }
 
     fn evict(&self, file: &OpenFile) {
-        // It is only advice.
-        let _ = fadvise(&file.file, 0, None, Advice::DontNeed);
+        evict(&file.file);
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

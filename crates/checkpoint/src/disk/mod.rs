@@ -1,12 +1,16 @@
 //! The little that a store needs from a file system.
 
+mod blocks;
+mod file;
 mod folder;
+mod read_behind;
 
 use std::io;
 
-pub(crate) use self::folder::BLOCK_BYTES;
+pub(crate) use self::blocks::BLOCK_BYTES;
 pub use self::folder::Folder;
 pub(crate) use self::folder::sync_parents;
+pub use self::read_behind::ReadBack;
 
 /// One flat folder of files. A loss of power may undo any write that [`Disk::sync`] has not
 /// covered, and any creation, renaming or removal that [`Disk::sync_folder`] has not.
@@ -28,6 +32,15 @@ pub trait Disk {
     }
     /// Makes a file's contents durable.
     fn sync(&self, file: &mut Self::File) -> io::Result<()>;
+    /// For a file that was just synced, evidence that all of it was read back from the medium as it
+    /// was written, if it was.
+    fn read_back(&self, _file: &mut Self::File) -> Option<ReadBack> {
+        None
+    }
+    /// Whether that evidence is recent, and nothing has changed or replaced the file since.
+    fn is_vouched_for(&self, _name: &str, _read: &ReadBack) -> bool {
+        false
+    }
     /// Opens a file to read, and gives its length.
     fn open(&self, name: &str) -> io::Result<(Self::File, u64)>;
     /// Fills `bytes` from this offset.

@@ -20,8 +20,8 @@ pub use self::reader::PackReader;
 pub(crate) use self::reader::read_header;
 pub use self::scrubber::Scrubber;
 pub use self::writer::PackWriter;
-use crate::Disk;
 use crate::pack::{file_name, parse_file_name};
+use crate::{Disk, ReadBack};
 
 /// An empty file is named with this, the format and the cluster's id. A name cannot be half written.
 const MARKER_PREFIX: &str = "stencil-store-v";
@@ -52,6 +52,13 @@ struct Listing {
     bytes: u64,
     /// Tells this copy from one that replaces it.
     serial: u64,
+    read_back: Option<ReadBack>,
+}
+
+impl Listing {
+    fn new(bytes: u64, serial: u64) -> Self {
+        Self { bytes, serial, read_back: None }
+    }
 }
 
 impl State {
@@ -77,7 +84,7 @@ impl<D: Disk> Store<D> {
         for pack in names.iter().filter_map(|name| parse_file_name(name)) {
             match read_header(&disk, pack) {
                 Ok((_, header)) => {
-                    state.packs.insert(pack, Listing { bytes: header.pack_len(), serial: 0 });
+                    state.packs.insert(pack, Listing::new(header.pack_len(), 0));
                 }
                 Err(error) if error.is_shortage() => return Err(error),
                 Err(error) => set_aside(&disk, pack, &error),

@@ -7,6 +7,9 @@ use super::{Listing, PackReader, Store, StoreError, read_header, set_aside};
 use crate::Disk;
 use crate::pack::{CHUNK_BYTES, Damage, Decoder, file_name, parse_file_name};
 
+/// To read this much takes about a quarter of a second, on the slowest disk that we advise.
+const REREAD_BYTES_SMALL: u64 = 64 << 20;
+
 /// One pass over a store's packs, in steps that the caller paces. Those of each job are read the
 /// oldest first, since they have had the longest to rot.
 pub struct Scrubber<'a, D: Disk> {
@@ -22,8 +25,19 @@ impl<D: Disk> Store<D> {
     }
 
     /// Reads these copies from the medium, and reports each as `Verified` or `Lost`.
+    ///
+    /// If they are large, those that this checkpoint has just written are not read a second time,
+    /// provided that they were read behind their writer and are unchanged since.
     pub fn verify(&self, checkpoint: CheckpointId, packs: &[PackId]) {
-        let read = |pack| {
+        let bytes: u64 = packs.iter().filter_map(|&it| self.listing(it)).map(|it| it.bytes).sum();
+        let read = |pack: PackId| {
+            if bytes > REREAD_BYTES_SMALL
+                && pack.checkpoint == checkpoint
+                && let Some(read) = self.listing(pack).and_then(|it| it.read_back)
+                && self.disk.is_vouched_for(&file_name(pack), &read)
+            {
+                return Ok(());
+            }
             let mut reader = self.read(pack, None)?;
             reader.evict();
             while reader.next_chunk()?.is_some() {}
@@ -56,7 +70,7 @@ impl<D: Disk> Store<D> {
             match checked {
                 Ok(bytes) if self.disk.sync_folder().is_ok() => {
                     let mut state = self.state.lock();
-                    state.packs.insert(pack, Listing { bytes, serial: self.next_serial() });
+                    state.packs.insert(pack, Listing::new(bytes, self.next_serial()));
                     state.report(FromNode::Stored(pack, bytes));
                 }
                 Err(why @ StoreError::Corrupt(_)) => set_aside(&self.disk, pack, &why),

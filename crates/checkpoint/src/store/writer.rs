@@ -27,7 +27,7 @@ pub struct PackWriter<'a, D: Disk> {
 impl<D: Disk> Store<D> {
     /// Starts to store a pack. Any failure from here to [`Store::commit`] is reported as `NotStored`.
     pub fn write(&self, pack: PackId) -> Result<PackWriter<'_, D>, StoreError> {
-        let listing = Listing { bytes: 0, serial: self.next_serial() };
+        let listing = Listing::new(0, self.next_serial());
         let temp = format!("{}.{}{TEMP_SUFFIX}", file_name(pack), listing.serial);
         let file = self.disk.create(&temp).map_err(StoreError::from);
         let file = file.inspect_err(|why| self.report_not_stored(pack, why))?;
@@ -48,6 +48,7 @@ impl<D: Disk> Store<D> {
                 return Err(Damage::Length.into());
             }
             self.disk.sync(&mut writer.file)?;
+            writer.listing.read_back = self.disk.read_back(&mut writer.file);
         }
         let _naming = self.naming.lock();
         if let Err(why) = self.name_durably(writers) {

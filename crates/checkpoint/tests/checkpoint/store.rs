@@ -202,3 +202,55 @@ fn a_copy_that_could_not_be_read_for_a_while_is_found_again_if_it_is_sound() {
     assert_eq!(store.get(pack_id(0), None).unwrap(), bytes(0));
     assert_eq!(files(&disk.durable_copy()), names[..1]);
 }
+
+/// The copies are large enough for a reading behind their writer to count.
+#[test]
+fn a_large_new_copy_that_is_damaged_while_or_after_it_is_written_is_not_verified() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, events) = open(&Folder::new(folder.path()));
+    let path = |field| folder.path().join(file_name(pack_id(field)));
+    let damage = |path: &std::path::Path| {
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, b"rot rot ", 1000).unwrap();
+        file
+    };
+    let large = |field| pack::encode(pack_id(field), partitions(&[14 << 20]));
+    for field in 0..4 {
+        store.put(pack_id(field), &large(field)).unwrap();
+    }
+    let (last, mut writer) = (large(4), store.write(pack_id(4)).unwrap());
+    writer.append(&last[..5 << 20]).unwrap();
+    let temp = files(&Folder::new(folder.path())).into_iter().find(|it| it.ends_with(".tmp"));
+    // This write may come within the same tick of the file system's clock, so it is given a later one.
+    let later = std::time::SystemTime::now() + std::time::Duration::from_secs(10);
+    damage(&folder.path().join(temp.unwrap())).set_modified(later).unwrap();
+    writer.append(&last[5 << 20..]).unwrap();
+    store.commit(vec![writer]).unwrap();
+    damage(&path(1));
+    std::fs::remove_file(path(2)).unwrap();
+    let copy = folder.path().join("copy");
+    std::fs::copy(path(3), &copy).unwrap();
+    damage(&copy).set_modified(path(3).metadata().unwrap().modified().unwrap()).unwrap();
+    std::fs::rename(copy, path(3)).unwrap();
+
+    let (checkpoint, packs) = (pack_id(0).checkpoint, Vec::from_iter((0..5).map(pack_id)));
+    store.verify(checkpoint, &packs);
+    let lost = packs[1..].iter().map(|&pack| FromNode::Lost(pack));
+    let expected = [FromNode::Verified { checkpoint, pack: packs[0] }].into_iter().chain(lost);
+    assert!(events.try_iter().skip(5).eq(expected));
+}
+
+#[test]
+fn a_large_copy_is_read_again_by_the_checkpoint_that_inherits_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let ((store, events), pack) = (open(&Folder::new(folder.path())), pack_id(0));
+    store.put(pack, &pack::encode(pack, partitions(&[65 << 20]))).unwrap();
+    // Rot in the medium leaves the file's time as it was.
+    let file = std::fs::File::options().write(true).open(folder.path().join(file_name(pack)));
+    let file = file.unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, b"rot rot ", 1000).unwrap();
+    file.set_modified(modified).unwrap();
+    store.verify(pack.checkpoint.next(), &[pack]);
+    assert!(events.try_iter().skip(1).eq([FromNode::Lost(pack)]));
+}

@@ -4,6 +4,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::{any_port, any_port_apart, cluster, pattern};
+use crate::{BULK_FRAME_BYTES, BulkKey, BulkReceiver, BulkSender};
 use crate::{Connection, Error, Frame, Listener, Outbox, Service, connect, connect_within};
 
 /// More than the kernel buffers for a peer that does not read.
@@ -150,4 +151,53 @@ async fn a_port_can_be_reopened_at_once_but_not_shared() {
     assert!(matches!(Listener::bind(addr, &access).await, Err(Error::Bind { .. })));
     drop(first);
     Listener::bind(addr, &access).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_bulk_frame_reaches_several_receivers_and_the_other_direction_still_works() {
+    let (key, mut pairs) = (BulkKey::random().unwrap(), Vec::new());
+    for _ in 0..2 {
+        let (mut a, mut b) = pair().await;
+        a.send(&key).await.unwrap();
+        let receiver = BulkReceiver::new(&b.recv().await.unwrap());
+        pairs.push((a, b, receiver));
+    }
+    let mut sender = BulkSender::new(key);
+    for len in [1, BULK_FRAME_BYTES, 0, 70_000] {
+        let payload = pattern(len);
+        let frame = sender.seal(&payload);
+        for (a, b, receiver) in &mut pairs {
+            let (sent, received) = tokio::join!(frame.send(a), receiver.recv(b));
+            assert!(sent.is_ok() && received.unwrap() == payload);
+        }
+    }
+    for (mut a, mut b, mut receiver) in pairs {
+        b.send(&7_u8).await.unwrap();
+        assert_eq!(a.recv::<u8>().await.unwrap(), 7);
+        drop(a);
+        assert!(matches!(receiver.recv(&mut b).await, Err(Error::Closed)));
+    }
+}
+
+#[tokio::test]
+async fn a_bulk_frame_that_is_repeated_out_of_turn_or_of_another_key_is_refused() {
+    for case in ["repeated", "out of turn", "of another key"] {
+        let ((mut a, mut b), key) = (pair().await, BulkKey::random().unwrap());
+        let mut receiver = BulkReceiver::new(&key);
+        let mut sender = BulkSender::new(key);
+        let first = sender.seal(b"first");
+        first.send(&mut a).await.unwrap();
+        assert_eq!(receiver.recv(&mut b).await.unwrap(), b"first");
+        match case {
+            "repeated" => first.send(&mut a).await.unwrap(),
+            _ => {
+                if case == "of another key" {
+                    sender = BulkSender::new(BulkKey::random().unwrap());
+                }
+                sender.seal(b"skipped");
+                sender.seal(b"next").send(&mut a).await.unwrap();
+            }
+        }
+        assert!(matches!(receiver.recv(&mut b).await, Err(Error::Garbage(_))), "{case}");
+    }
 }
