@@ -17,10 +17,12 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::frame::{self, HEADER_BYTES};
 use crate::mesh::cipher::{Opener, Sealer, TAG_BYTES};
-use crate::{Connection, Error};
+use crate::{Connection, Error, socket};
 
 /// The most that one frame holds.
 pub const BULK_FRAME_BYTES: usize = 256 << 10;
+/// How much a receiver lets gather before it wakes, if it can. Waking costs more than decrypting.
+const GATHER_BYTES: usize = 1 << 20;
 
 /// The secret of one stream of frames. Only one [`BulkSender`] may ever be made from it.
 #[derive(Serialize, Deserialize)]
@@ -81,13 +83,24 @@ impl BulkFrame<'_> {
 /// Opens a stream's frames.
 pub struct BulkReceiver {
     opener: Opener,
+    is_gathering: bool,
     frame: Buffer,
 }
 
 impl BulkReceiver {
     /// A receiver of the stream with this key.
     pub fn new(key: &BulkKey) -> Self {
-        Self { opener: Opener::new(&key.0), frame: Buffer::default() }
+        Self { opener: Opener::new(&key.0), is_gathering: false, frame: Buffer::default() }
+    }
+
+    /// Notes that at least `bytes` will be sent without waiting for an answer, so that the next frame
+    /// may wait for a few more. Once called, it must be called before each frame.
+    pub fn expect(&mut self, from: &Connection, bytes: u64) {
+        let gathers = bytes >= (BULK_FRAME_BYTES + GATHER_BYTES) as u64;
+        if std::mem::replace(&mut self.is_gathering, gathers) != gathers {
+            let least = if gathers { GATHER_BYTES } else { 1 };
+            from.stream().with_socket(|it| socket::wake_after(it.writer().as_ref(), least));
+        }
     }
 
     /// The next frame's payload. If this fails or is cancelled, the connection can receive no more.

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tokio_rustls::TlsStream;
 
 use crate::frame::CONTROLLER_FRAME_LIMIT;
-use crate::read_ahead::Socket;
+use crate::read_ahead::{ReadAhead, Socket};
 use crate::{Error, Receiver, Role, Sender, Service, halves, tls};
 
 /// How much is encrypted before it is handed to the system, so that bulk data takes few calls.
@@ -85,6 +85,12 @@ impl Connection {
     /// See [`Receiver::recv_bytes`].
     pub async fn recv_bytes(&mut self) -> Result<Vec<u8>, Error> {
         self.receiver.recv_bytes().await
+    }
+
+    /// Has the current runtime watch the connection from now on. A thread with a runtime of its own
+    /// is then woken by the system, and not by way of the listener's thread.
+    pub fn move_here(&mut self) -> Result<(), Error> {
+        Ok(self.stream().with_socket(ReadAhead::move_here)?)
     }
 
     pub(crate) fn stream(&self) -> &halves::Stream {

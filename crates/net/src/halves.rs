@@ -40,11 +40,16 @@ impl Stream {
     }
 
     /// Uses the socket beneath TLS.
+    pub fn with_socket<T>(&self, call: impl FnOnce(&mut Socket) -> T) -> T {
+        call(self.0.lock().get_mut().0)
+    }
+
+    /// Polls the socket beneath TLS.
     pub async fn on_socket<T>(
         &self,
         mut poll: impl FnMut(&mut Socket, &mut Context<'_>) -> Poll<T>,
     ) -> T {
-        poll_fn(|cx| poll(self.0.lock().get_mut().0, cx)).await
+        poll_fn(|cx| self.with_socket(|socket| poll(socket, cx))).await
     }
 
     async fn write(&self, slices: &[IoSlice<'_>]) -> Result<usize, Error> {

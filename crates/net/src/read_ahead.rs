@@ -6,6 +6,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -31,6 +32,16 @@ impl ReadAhead {
     pub fn of(socket: TcpStream) -> Socket {
         let (socket, writer) = socket.into_split();
         tokio::io::join(Self { socket, buffer: vec![0; BUFFER_BYTES_MIN], unread: 0..0 }, writer)
+    }
+
+    /// Has the current runtime watch the socket, in place of the one that did.
+    pub fn move_here(socket: &mut Socket) -> io::Result<()> {
+        let copy = socket.writer().as_ref().as_fd().try_clone_to_owned()?;
+        let (reader, writer) = TcpStream::from_std(copy.into())?.into_split();
+        socket.reader_mut().socket = reader;
+        // To drop it would shut the socket down.
+        std::mem::replace(socket.writer_mut(), writer).forget();
+        Ok(())
     }
 }
 

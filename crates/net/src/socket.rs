@@ -86,6 +86,20 @@ fn tcp_info(socket: &impl AsRawFd) -> Option<libc::tcp_info> {
     (status == 0).then_some(info)
 }
 
+/// Has a reader woken only once this many bytes have come, or the end, if the socket has room for them.
+#[allow(unsafe_code)]
+pub(crate) fn wake_after(socket: &impl AsFd, bytes: usize) {
+    let (fd, count) = (socket.as_fd().as_raw_fd(), bytes as libc::c_int);
+    let (place, len) = ((&raw const count).cast(), size_of_val(&count) as libc::socklen_t);
+    // SAFETY: the socket is open, and the system reads `len` bytes at `place`, which are `count`.
+    // A failure costs only time.
+    unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_RCVLOWAT, place, len) };
+    // Linux makes the room, but only since 4.18.
+    if bytes > 1 && !SockRef::from(socket).recv_buffer_size().is_ok_and(|room| room >= bytes) {
+        wake_after(socket, 1);
+    }
+}
+
 /// How many of the bytes written to a socket its peer has not acknowledged.
 #[allow(unsafe_code)]
 pub(crate) fn unacknowledged_bytes(socket: &impl AsFd) -> usize {

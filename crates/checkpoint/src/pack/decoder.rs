@@ -20,6 +20,8 @@ pub struct Decoder {
     gathered: Vec<u8>,
     /// The partitions still to come, the next one last.
     entries: Vec<(PartitionId, u64)>,
+    /// The sum of their lengths.
+    later_bytes: u64,
     hasher: Xxh3Default,
     kept: Option<Vec<(PartitionId, Buffer)>>,
 }
@@ -43,6 +45,7 @@ impl Decoder {
             missing: Header::PREFIX_BYTES as u64,
             gathered: Vec::new(),
             entries: Vec::new(),
+            later_bytes: 0,
             hasher: Xxh3Default::new(),
             kept: None,
         }
@@ -79,6 +82,11 @@ impl Decoder {
         self.stage == Stage::Whole
     }
 
+    /// A lower bound on how much of the pack is still to come.
+    pub fn bytes_to_come(&self) -> u64 {
+        self.missing + self.later_bytes
+    }
+
     /// The partitions that were kept, if the pack is whole.
     pub fn finish(mut self) -> Result<Vec<(PartitionId, Buffer)>, Damage> {
         self.feed(&[])?;
@@ -105,6 +113,7 @@ impl Decoder {
             Stage::Index => {
                 self.entries = Header::decode(self.id, &self.gathered)?.entries;
                 self.entries.reverse();
+                self.later_bytes = self.entries.iter().map(|&(_, len)| len).sum();
                 Ok(self.next_partition())
             }
             Stage::Data(partition) => Ok((Stage::Checksum(partition), CHECKSUM_BYTES as u64)),
@@ -120,6 +129,7 @@ impl Decoder {
         self.gathered.clear();
         self.hasher.reset();
         let Some((partition, len)) = self.entries.pop() else { return (Stage::Whole, 0) };
+        self.later_bytes -= len;
         if let Some(kept) = &mut self.kept {
             kept.push((partition, Buffer::reserved(len.min(RESERVE_BYTES_MAX) as usize)));
         }

@@ -91,6 +91,11 @@ impl<D: Disk> PackWriter<'_, D> {
         self.decoder.is_whole() && !self.has_failed
     }
 
+    /// A lower bound on how much of the pack is still to come.
+    pub fn bytes_to_come(&self) -> u64 {
+        self.decoder.bytes_to_come()
+    }
+
     fn try_append(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
         self.decoder.feed(bytes)?;
         // On NFS, each look at the free space is a request to the server. A file grows only when

@@ -103,7 +103,7 @@ async fn run(
             connection = listener.accept(), if has_room => {
                 if connection.service() == Service::Store {
                     let writes = writes.clone();
-                    sessions.spawn(async move |store| session::serve(store, &writes, connection).await);
+                    sessions.spawn_transfer(async move |store| session::serve(store, &writes, connection).await);
                 }
             }
             order = inbox.recv(), if has_room => {
@@ -142,14 +142,31 @@ struct Sessions {
 
 impl Sessions {
     fn spawn(&mut self, work: impl AsyncFnOnce(&Store<Folder>) + Send + 'static) {
-        let (store, mut alive) = (self.store.clone(), self.alive.subscribe());
+        let session = self.session(work);
+        self.threads.spawn_blocking(move || Handle::current().block_on(session()));
+    }
+
+    /// The same with a runtime of its own, so that this thread need not pass on each wake-up.
+    fn spawn_transfer(&mut self, work: impl AsyncFnOnce(&Store<Folder>) + Send + 'static) {
+        let session = self.session(work);
         self.threads.spawn_blocking(move || {
-            Handle::current().block_on(async {
-                tokio::select! {
-                    () = work(&store) => {}
-                    _ = alive.changed() => {}
-                }
-            });
+            match Builder::new_current_thread().enable_all().build() {
+                Ok(runtime) => runtime.block_on(session()),
+                Err(error) => tracing::warn!(%error, "cannot serve a transfer; raise `ulimit -Hn`"),
+            }
         });
+    }
+
+    fn session<W: AsyncFnOnce(&Store<Folder>) + Send>(
+        &self,
+        work: W,
+    ) -> impl AsyncFnOnce() + Send + use<W> {
+        let (store, mut alive) = (self.store.clone(), self.alive.subscribe());
+        async move || {
+            tokio::select! {
+                () = work(&store) => {}
+                _ = alive.changed() => {}
+            }
+        }
     }
 }

@@ -50,7 +50,11 @@ impl Writes {
 
 /// Answers one connection.
 pub async fn serve(store: &Store<Folder>, writes: &Writes, mut connection: Connection) {
-    let outcome = match within(SILENCE_MAX, connection.recv()).await {
+    let request = within(SILENCE_MAX, async {
+        connection.move_here()?;
+        connection.recv().await
+    });
+    let outcome = match request.await {
         Ok((Request::Put(packs), key)) => admit(store, writes, &mut connection, &key, &packs).await,
         Ok((Request::Get(pack, wanted), key)) => {
             send(store, &mut connection, key, pack, wanted).await
@@ -94,6 +98,7 @@ async fn receive(
         for &pack in batch {
             let mut writer = store.write(pack)?;
             while !writer.is_whole() {
+                frames.expect(connection, writer.bytes_to_come());
                 writer.append(within(SILENCE_MAX, frames.recv(connection)).await?)?;
                 writes.note_progress();
             }

@@ -26,6 +26,8 @@ const SYNC_MAX: Duration = Duration::from_secs(300);
 /// The first and the longest rest before a busy store is asked again.
 const REST_MIN: Duration = Duration::from_millis(100);
 const REST_MAX: Duration = Duration::from_secs(3);
+/// About ten milliseconds of work.
+const CHUNKS_IN_TURN: u64 = 32;
 
 /// No holder took a shard. It says why, for each.
 #[derive(Debug, thiserror::Error)]
@@ -85,6 +87,7 @@ async fn send_shard(
     let mut frames = BulkSender::new(key);
     let total: usize = fields.iter().flat_map(|(_, all)| all).map(|(_, data)| data.len()).sum();
     let mut pace = Throttle::new(total as u64, deadline - Instant::now());
+    let mut sent = 0;
     for (field, partitions) in fields {
         let mut encoder = Encoder::new(id(field), partitions);
         while let Some(chunk) = encoder.next_chunk() {
@@ -95,7 +98,11 @@ async fn send_shard(
                 holders.keep_successful(outcomes)?;
             }
             pace.rest_after(chunk.len()).await;
-            yield_now().await;
+            // A save at full speed must not keep the runtime's other tasks waiting.
+            sent += 1;
+            if sent % CHUNKS_IN_TURN == 0 {
+                yield_now().await;
+            }
         }
     }
     let verdicts = holders.open.iter_mut().map(|(_, from)| hear_verdict(from));

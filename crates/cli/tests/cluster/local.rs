@@ -46,6 +46,21 @@ fn up_runs_a_job_and_down_leaves_nothing_with_1_3_or_5_controllers() {
 }
 
 #[test]
+fn status_lists_a_node_that_was_started_by_hand_in_the_clusters_folder() {
+    let cluster = small_cluster();
+    let lab = Lab(cluster.folder());
+    let folder = lab.0.canonicalize().unwrap().display().to_string();
+    let options = "--machine extra --workers 1 --cores 1 --quiet";
+    let words = format!("node --cluster {folder} --data {folder}/extra {options}");
+    let node = Background::start(&mut stencil(&words));
+    let listed = || lab.pids_where(|process| process["machine"] == "extra");
+    eventually("it is listed with its worker", || listed().len() == 2);
+    assert!(listed().contains(&node.pid()));
+    signal(node.pid(), Signal::KILL);
+    eventually("it is listed no longer", || listed().is_empty());
+}
+
+#[test]
 fn down_ends_stopped_processes_and_spares_another_cluster() {
     let (doomed, spared) = (small_cluster(), small_cluster());
     let [doomed_pids, spared_pids] =
