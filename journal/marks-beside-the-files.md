@@ -52,6 +52,8 @@ A file that the earlier run had only made was at first always taken for a cache.
 so such a file is now ahead until the moment at which it was made. Program 740 read a NetCDF input and then replaced it, which wrongly made it a file of the script's own.
 Refusing every repeated program also refused a test that runs `stencil jobs`, which uses none of a script's files.
 
+After these changes, 5,000 generated programs ran again with no failure, the 250 careless ones among them, as did 250 in which only the driver uses files. That was before the lasting marks, below.
+
 ## What cannot be told apart
 
 In each row, Stencil sees the same calls and the same files. The first script is ordinary and must go on, and the second gets a wrong answer.

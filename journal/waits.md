@@ -52,5 +52,5 @@ The price is now at least the iterations so far at the present pace. The simulat
 ## What remains
 
 - A stutter that begins while a job repeats lost work can still miss the bound. It takes 18 s to tell a stutter from a bad moment, and a rollback then adds all of the replay so far to the stall.
-  With an exchange, one such job stalled for 135 s. Another, whose last machine runs for two fifths of the time, now stalls for 304 s where it had stalled for 151 s, since the exchange undoes its replay just before that ends: at 487 s, a few iterations short of the 198 that it had to repeat. The rule waits until the stutter has cost as much as a rollback would undo, which suits work of unknown length. A replay's length is known, so what is left of it should be weighed instead. That is not built. The scenario that counts the stalls for a link and a stutter together still fails, as do two in which a second fault follows an eviction.
+  With an exchange, one such job stalled for 135 s. Another, whose last machine runs for two fifths of the time, came to stall for 304 s where it had stalled for 151 s, since the exchange undoes its replay just before that ends: at 487 s, a few iterations short of the 198 that it had to repeat. The rule waits until the stutter has cost as much as a rollback would undo, which suits work of unknown length. A replay's length is known, so the rest of it must now also cost more than the whole would on the other machine, and that job stalls for 144 s. To weigh only the rest gave 81 s, but exchanged the ends in a test that requires a job with 800 s of unsaved work to stay. The scenario that counts the stalls for a link and a stutter together still fails, as do two in which a second fault follows an eviction.
 - The [unexplained stall](bugs/new-suspension-tests-raced.md) has no known cause.

@@ -50,9 +50,15 @@ impl Health {
             let Some(loss) = self.stutter_losses.get(&job.id) else { return false };
             let least_ms = self.tolerances.exchange_stall_ms as f64;
             let undone_ms = needs(job.id).unsaved_ms as f64 - loss.lost_ms;
-            let is_replay = job.run.committed_mark.statement < job.committed.statement;
-            // No rollback keeps the bound for a replay, since all that it undid would add to the stall.
-            loss.lost_ms >= least_ms.max(undone_ms) || (loss.stalled_ms >= least_ms && !is_replay)
+            let has_cost_more = loss.lost_ms >= least_ms.max(undone_ms);
+            if job.is_replaying() {
+                // All that a rollback undid would add to the stall, so the rest must cost more too.
+                let reached = job.run.committed_mark.blocks;
+                let done = (reached - job.history.base.blocks) as f64;
+                let left = (job.committed.blocks - reached) as f64;
+                return has_cost_more && left * loss.share >= done * (1.0 - loss.share);
+            }
+            has_cost_more || loss.stalled_ms >= least_ms
         };
         let overdue = Vec::from_iter(state.live.values().filter(is_overdue));
         let is_in = |machine: &&MachineName| !state.excluded.contains_key(*machine);

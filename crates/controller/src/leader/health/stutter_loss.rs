@@ -6,6 +6,8 @@ use stencil_model::StatementId;
 
 #[derive(Default)]
 pub(super) struct Loss {
+    /// The share of its time that it loses now.
+    pub share: f64,
     pub lost_ms: f64,
     /// The latest committed statement, and the part of that time which was lost since.
     committed: StatementId,
@@ -22,6 +24,7 @@ impl Loss {
     pub fn add(&mut self, share: f64, committed: StatementId, now_ms: u64) {
         let lost_ms = share * (now_ms - replace(&mut self.reviewed_ms, now_ms)) as f64;
         let is_stalled = replace(&mut self.committed, committed) == committed;
+        self.share = share;
         self.lost_ms += lost_ms;
         self.stalled_ms = if is_stalled { self.stalled_ms + lost_ms } else { 0.0 };
     }
