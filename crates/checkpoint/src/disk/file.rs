@@ -5,10 +5,9 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use memmap2::MmapMut;
 use rustix::fs::{OFlags, fcntl_setfl};
 
-use super::blocks::{BLOCK_BYTES, new_block};
+use super::blocks::{BLOCK_BYTES, Block};
 use super::read_behind::{ReadBack, ReadBehind};
 
 /// What direct writes need of their memory, offset and length.
@@ -18,7 +17,7 @@ const ALIGNMENT: u64 = 4096;
 #[derive(Debug)]
 pub struct OpenFile {
     pub(super) file: File,
-    block: Option<MmapMut>,
+    block: Option<Block>,
     /// The part of the file that is in `block`: not yet written, or last read.
     held: Range<u64>,
     is_direct: bool,
@@ -39,18 +38,14 @@ impl OpenFile {
             let mut block = self.take_block()?;
             let count = bytes.read(&mut block[self.held_len()..])?;
             self.held.end += count as u64;
-            if self.held_len() < BLOCK_BYTES {
-                self.block = Some(block);
-                break;
+            if self.held_len() == BLOCK_BYTES {
+                if self.held.start == 0 {
+                    self.set_direct(true);
+                    self.behind = ReadBehind::begin(&self.file);
+                }
+                self.write_held(&block)?;
             }
-            let is_first = self.held.start == 0;
-            if is_first {
-                self.set_direct(true);
-                self.behind = ReadBehind::begin(&self.file);
-            }
-            self.write_held(&block)?;
-            // The file is large, so its other blocks get a huge page.
-            self.block = Some(block).filter(|_| !is_first);
+            self.block = Some(block);
         }
         Ok(())
     }
@@ -84,8 +79,8 @@ impl OpenFile {
         (self.held.end - self.held.start) as usize
     }
 
-    fn take_block(&mut self) -> io::Result<MmapMut> {
-        self.block.take().map_or_else(|| new_block(self.is_direct), Ok)
+    fn take_block(&mut self) -> io::Result<Block> {
+        self.block.take().map_or_else(Block::new, Ok)
     }
 
     fn set_direct(&mut self, direct: bool) {

@@ -8,10 +8,9 @@ use std::fs::File;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::{Duration, Instant, SystemTime};
 
-use memmap2::MmapMut;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::blocks::{BLOCK_BYTES, evict, new_block};
+use super::blocks::{BLOCK_BYTES, Block, evict};
 
 /// A medium can rot with no change to a file's stamp, so a reading counts only for this long.
 const TRUST_MAX: Duration = Duration::from_secs(30);
@@ -54,7 +53,7 @@ pub(super) struct ReadBehind {
     stamp: Stamp,
     /// How much has been read back.
     offset: u64,
-    block: Option<MmapMut>,
+    block: Option<Block>,
     /// The hash of the tail, which is in the page cache until the file is synced.
     tail_hash: u64,
 }
@@ -62,7 +61,7 @@ pub(super) struct ReadBehind {
 impl ReadBehind {
     /// For an empty file.
     pub fn begin(file: &File) -> Option<Self> {
-        let block = Some(new_block(true).ok()?);
+        let block = Some(Block::new().ok()?);
         Some(Self { stamp: Stamp::of(file)?, offset: 0, block, tail_hash: xxh3_64(&[]) })
     }
 
