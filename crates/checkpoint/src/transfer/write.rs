@@ -48,7 +48,7 @@ pub async fn write_shard(
     fields: Vec<(FieldId, pack::Partitions)>,
 ) -> Result<(), WriteError> {
     let mut sends = JoinSet::new();
-    for shard in write.shards.iter().cloned() {
+    for shard in write.shards.clone() {
         let (access, write, part) = (access.clone(), write.clone(), part_of(&shard, &fields));
         sends.spawn(async move { send_shard(&access, timeouts, job, &write, &shard, part).await });
     }
