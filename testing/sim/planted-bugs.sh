@@ -64,6 +64,18 @@ never_hold_back() {
     plant controller/src/leader/checkpoint/cap.rs '&& !ends_job' '&& ends_job && !ends_job'
 }
 
+# Commits are still held back, so only the times of tasks can tell.
+never_end_a_lease() {
+    expected='ran ahead into iteration'
+    plant controller/src/state/job/attempt/recall.rs 'lease.ms = cap_ms.' 'lease.ms = (cap_ms << 20).'
+}
+
+recall_from_the_start_of_a_grant() {
+    expected='read wrong inputs'
+    plant controller/src/state/job/attempt/recall.rs 'mark.blocks + before as u64' \
+        'mark.blocks + before.min(0) as u64'
+}
+
 # Every answer is still right once the link heals, so only the check of liveness can tell.
 keep_a_machine_whose_link_is_broken() {
     expected='stalled for' first_seed=2000000
@@ -130,6 +142,7 @@ catch() {
 [[ $# -gt 0 ]] || set -- no_stamp_check acknowledge_at_two_copies no_sync \
     resume_from_the_older_checkpoint \
     announce_a_replayed_iteration never_hold_back keep_a_pending_checkpoint_through_a_rollback \
+    never_end_a_lease recall_from_the_start_of_a_grant \
     keep_a_machine_whose_link_is_broken bear_with_a_stuck_task_for_long ignore_zones
 bugs=("$@") lanes=() code=0
 rm -rf "$built/planted"

@@ -139,6 +139,11 @@ impl Manifest {
         self.dead.insert(field);
     }
 
+    /// Notes that the orders which made fields dead may have been taken back.
+    pub fn mark_none_dead(&mut self) {
+        self.dead.clear();
+    }
+
     /// The fields that have been written, but that the pending checkpoint leaves out.
     pub fn left_out(&self) -> impl Iterator<Item = FieldId> {
         self.left_out.iter().copied().filter(|_| self.pending.is_some())

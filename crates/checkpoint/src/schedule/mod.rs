@@ -298,6 +298,12 @@ impl Schedule {
         self.meter.restart();
     }
 
+    /// Notes that no worker will reach the pending checkpoint's order. Another may begin at once.
+    pub fn on_withdrawn(&mut self) {
+        self.pending = None;
+        self.meter.restart();
+    }
+
     /// Notes a rollback, which ends any pending checkpoint. Nothing is unsaved now, so the interval
     /// starts afresh.
     pub fn on_rollback(&mut self, now_ms: u64) {

@@ -185,6 +185,8 @@ pub enum AttemptOp {
         #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
         is_checked: bool,
     },
+    /// A lease has run out, and every rank has stopped before the block at this position.
+    Recall(Position),
 }
 
 /// How far ahead of the committed position blocks are sequenced.
@@ -304,6 +306,8 @@ pub(crate) enum Effect {
     Released { worker: WorkerInfo, assignment: Assignment, ran_native_code: bool },
     /// The driver with this key may not go on.
     Strayed { job: JobId, key: RetryKey, refusal: Refusal },
+    /// The order for this job's pending checkpoint was recalled.
+    CheckpointWithdrawn(JobId),
     /// This fetch has this position, and these ranks will answer.
     Fetching { job: JobId, fetch: Fetch, position: Position, ranks: BTreeSet<RankId> },
 }

@@ -1,22 +1,28 @@
 //! The cap on lost work.
 
 use stencil_model::Statement;
+use stencil_protocol::Position;
 use stencil_protocol::client::{Reply, Request};
 use stencil_protocol::status::EventKind;
-use stencil_protocol::worker::{Order, ToWorker};
+use stencil_protocol::worker::{FromWorker, Grant, Order, ToWorker};
 
 use super::*;
 use crate::TICK_MS;
 
 const CAP_MS: u64 = 4000;
-/// The workers have a backlog and take a grant of one block a tick, so the cap is this many iterations.
+/// The workers have a backlog and run one block a tick, so the cap is this many iterations.
 const CAP_ITERATIONS: u64 = CAP_MS / TICK_MS;
 /// A cap that allows grants of eight blocks.
 const HOUR_MS: u64 = 3_600_000;
 
+fn run_a_block_a_tick(world: &mut World) {
+    world.slow_down();
+    world.machines.iter_mut().for_each(|machine| machine.worker.block_ticks = Some(0));
+}
+
 fn slow(checkpoint_every_ms: Option<u64>) -> (World, Driver) {
     let mut world = World::new(3);
-    world.slow_down();
+    run_a_block_a_tick(&mut world);
     let spec = JobSpec { checkpoint_every_ms, work_lost_max_ms: Some(CAP_MS), ..spec("job") };
     let driver = Driver::open(&mut world, spec, 6);
     (world, driver)
@@ -209,7 +215,7 @@ fn a_job_is_not_held_for_a_checkpoint_whose_third_machine_has_gone() {
         let mut world = World::new(3);
         world.lose_worker(1);
         world.run(CAP_MS);
-        world.slow_down();
+        run_a_block_a_tick(&mut world);
         let spec =
             JobSpec { checkpoint_every_ms: None, work_lost_max_ms: Some(CAP_MS), ..spec("job") };
         let mut driver = Driver::open(&mut world, spec, 6);
@@ -263,16 +269,32 @@ fn steps_of_a_new_kind() -> Vec<Statement> {
     steps
 }
 
-/// How many blocks the first worker has been sent.
-fn granted(world: &World) -> usize {
-    let entries = world.sent.iter().flat_map(|sent| match sent {
-        (0, ToWorker::Grant(grant)) => &grant.entries[..],
-        _ => &[],
+/// The position and the grant of each block that the first worker has been sent.
+fn blocks(world: &World) -> impl Iterator<Item = (Position, &Grant)> {
+    let grants = world.sent.iter().filter_map(|sent| match sent {
+        (0, ToWorker::Grant(grant)) => Some(grant),
+        _ => None,
     });
-    entries.filter(|entry| matches!(entry.order, Order::Instantiate(_))).count()
+    grants.flat_map(|grant| {
+        let blocks = grant.entries.iter().filter(|it| matches!(it.order, Order::Instantiate(_)));
+        blocks.map(move |entry| (entry.position, grant))
+    })
 }
 
-/// How many blocks the first worker is granted while it finishes none, after a quick spin-up.
+fn granted(world: &World) -> usize {
+    blocks(world).count()
+}
+
+/// How many of those blocks the workers may begin, while one of them finishes none.
+fn may_begin(world: &World, cap_ms: Option<u64>) -> usize {
+    let may_begin = |(before, (position, grant)): &(usize, (Position, &Grant))| {
+        let lease = grant.lease.filter(|it| it.from <= *position && Some(it.ms) <= cap_ms);
+        lease.is_none_or(|it| *before < it.blocks as usize)
+    };
+    blocks(world).enumerate().filter(may_begin).count()
+}
+
+/// That number after a quick spin-up.
 fn granted_after_a_spin_up(work_lost_max_ms: Option<u64>, is_new: bool, templates: bool) -> usize {
     let mut world = World::new(3);
     let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms, templates, ..spec("job") };
@@ -288,7 +310,7 @@ fn granted_after_a_spin_up(work_lost_max_ms: Option<u64>, is_new: bool, template
         false => driver.issue(&mut world, (5000..6000).map(fixtures::iteration).collect()),
     }
     world.run(500);
-    let granted = granted(&world);
+    let granted = may_begin(&world, work_lost_max_ms);
     world.machines[0].worker.is_stuck = false;
     // Workers take a grant a tick, and have 75 ticks to spare.
     let grant = if work_lost_max_ms == Some(CAP_MS) { 1 } else { 8 };
@@ -370,4 +392,64 @@ fn check_grants_of_long_steps(cap_ms: u64) {
         world.stall_worker(0);
     }
     assert!(world.job("job").iteration.0 >= 5006);
+}
+
+/// A job that holds many blocks, with a checkpoint behind them, and the first that is leased.
+fn stuck_with_leases() -> (World, Driver, Position) {
+    let mut world = World::new(3);
+    let spec = JobSpec { checkpoint_every_ms: None, work_lost_max_ms: Some(CAP_MS), ..spec("job") };
+    let mut driver = Driver::open(&mut world, spec, 6);
+    driver.iterate(&mut world, 5000);
+    world.run(500);
+    (0..3).for_each(|machine| world.stall_worker(machine));
+    world.sent.clear();
+    driver.iterate(&mut world, 1000);
+    world.run(2 * CAP_MS);
+    assert!(granted(&world) > 100, "the job does not run ahead");
+    let (position, grant) = blocks(&world).nth(2).unwrap();
+    assert_eq!(grant.lease.map(|it| it.from), Some(position));
+    (world, driver, position)
+}
+
+fn stop_at(world: &mut World, position: Position) {
+    let assignment = world.machines[0].worker.logic.assignment.unwrap();
+    world.worker_says(0, FromWorker::Stopped(assignment, position));
+    world.settle();
+}
+
+fn recalls(world: &World) -> usize {
+    world.sent.iter().filter(|(_, it)| matches!(it, ToWorker::Recall(..))).count()
+}
+
+#[test]
+fn a_job_is_saved_where_its_ranks_stopped_though_the_recall_is_lost_with_its_leader() {
+    let (mut world, _driver, position) = stuck_with_leases();
+    stop_at(&mut world, position);
+    assert_eq!(recalls(&world), 3);
+    // The next leader sends it again, and is told again of the stop.
+    world.fail_over();
+    world.run(TICK_MS);
+    stop_at(&mut world, position);
+    assert_eq!(recalls(&world), 6);
+
+    world.machines.iter_mut().for_each(|it| it.worker.is_instant = true);
+    while world.job("job").iteration.0 == 5000 {
+        world.run(TICK_MS);
+        assert!(world.now_ms < 10 * CAP_MS, "nothing is committed");
+    }
+    assert_eq!(world.job("job").checkpoint.map(|it| it.0), Some(5002));
+    world.run(CAP_MS);
+    assert_eq!(world.job("job").iteration.0, 6000);
+    let events = world.events("job");
+    assert!(!events.iter().any(|it| matches!(it.kind, EventKind::CheckpointFailed { .. })));
+    assert!(world.rollbacks("job").is_empty());
+}
+
+#[test]
+fn only_a_leased_block_is_recalled() {
+    let (mut world, _driver, position) = stuck_with_leases();
+    for wrong in [0, position.0 - 1, position.0 + 10_000] {
+        stop_at(&mut world, Position(wrong));
+    }
+    assert_eq!(recalls(&world), 0);
 }

@@ -9,7 +9,7 @@ use stencil_protocol::node::{
     FolderMarks, FromNode, StoreOrder, StoreRequest, StoreRequestId, StoreRequestTarget, ToNode,
     WorkerEnd,
 };
-use stencil_protocol::worker::ToWorker;
+use stencil_protocol::worker::{Order, ToWorker};
 use stencil_protocol::{CheckpointId, ConfirmationId, JobId, PackId};
 
 use super::world::World;
@@ -57,6 +57,8 @@ pub struct Worker {
     /// If not, it takes one message a tick, or none while it is stuck.
     pub is_instant: bool,
     pub is_stuck: bool,
+    /// If set, a slow one spends a tick on each block of a grant, and has spent this many on its next.
+    pub block_ticks: Option<usize>,
     is_lost: bool,
     pub unread: VecDeque<ToWorker>,
     /// If set, it reports this much task time and this many bytes.
@@ -67,7 +69,21 @@ impl Worker {
     pub fn new(machine: usize, incarnation: u64) -> Self {
         let logic = InstantWorker::new(fixtures::worker(machine as u32, 0, incarnation));
         let (conn, is_stuck, is_lost, unread, load) = Default::default();
-        Self { logic, conn, is_instant: true, is_stuck, is_lost, unread, load }
+        Self { logic, conn, is_instant: true, is_stuck, block_ticks: None, is_lost, unread, load }
+    }
+
+    /// Lets a slow worker work for a tick, and says whether it is then done with its next message.
+    fn finishes_one(&mut self) -> bool {
+        match (&mut self.block_ticks, self.unread.front()) {
+            _ if self.is_stuck => false,
+            (Some(spent), Some(ToWorker::Grant(grant))) => {
+                let blocks =
+                    grant.entries.iter().filter(|it| matches!(it.order, Order::Instantiate(_)));
+                *spent = (*spent + 1) % blocks.count().max(1);
+                *spent == 0
+            }
+            _ => true,
+        }
     }
 }
 
@@ -137,7 +153,7 @@ impl World {
             worker.unread.clear();
             self.controller.on_worker(*worker.conn.insert(worker_conn), worker.logic.hello());
         }
-        let count = if worker.is_instant { usize::MAX } else { (!worker.is_stuck).into() };
+        let count = if worker.is_instant { usize::MAX } else { worker.finishes_one().into() };
         for message in worker.unread.drain(..count.min(worker.unread.len())).collect::<Vec<_>>() {
             self.deliver(index, message);
         }

@@ -1,4 +1,4 @@
-//! Holds committed progress against the cap on lost work, going by when tasks really ran.
+//! Holds progress against the cap on lost work, going by when tasks really ran.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +22,9 @@ pub(super) struct Work {
     /// What `busy` was when each iteration's first task ended, and its last.
     iterations: BTreeMap<Iteration, (Micros, Micros)>,
     saved: Iteration,
-    committed: Option<Iteration>,
+    /// The latest commit, and whether it has yet to be judged.
+    committed: Iteration,
+    is_commit_new: bool,
     /// Whether the user has been told of a failure since the last checkpoint was saved.
     is_excused: bool,
 }
@@ -48,26 +50,26 @@ impl Work {
 
     pub fn note_event(&mut self, event: &Event) {
         match event.kind {
-            EventKind::Committed => self.committed = Some(event.iteration),
+            EventKind::Committed => (self.committed, self.is_commit_new) = (event.iteration, true),
             EventKind::CheckpointSaved { .. } => {
                 (self.saved, self.is_excused) = (event.iteration, false);
             }
             EventKind::CheckpointFailed { .. } => self.is_excused = true,
             EventKind::Resumed { attempt, .. } => {
-                let (saved, is_excused) = (self.saved, self.is_excused);
-                *self = Self { attempt, saved, is_excused, ..Self::default() };
+                let Self { saved, committed, is_excused, .. } = *self;
+                *self = Self { attempt, saved, committed, is_excused, ..Self::default() };
             }
             EventKind::Patched { ref reason, .. } if reason.contains("starts again") => {
-                let (attempt, is_excused) = (self.attempt.next(), self.is_excused);
-                *self = Self { attempt, is_excused, ..Self::default() };
+                let Self { attempt, committed, is_excused, .. } = *self;
+                *self = Self { attempt: attempt.next(), committed, is_excused, ..Self::default() };
             }
             _ => {}
         }
     }
 
-    /// The time that went into the whole iterations between the checkpoint and a new commit.
-    fn take_unsaved(&mut self) -> Option<Micros> {
-        let (first, end) = (self.saved.next(), self.committed.take()?);
+    /// The time that went into the whole iterations between the checkpoint and `end`.
+    fn unsaved_before(&self, end: Iteration) -> Option<Micros> {
+        let first = self.saved.next();
         let mut between = self.iterations.range(first..end.max(first)).map(|(_, times)| *times);
         let (began, first_ended) = between.next().filter(|_| !self.is_excused)?;
         Some(between.next_back().map_or(first_ended, |last| last.1).saturating_sub(began))
@@ -77,15 +79,41 @@ impl Work {
 impl World {
     /// Call it after each entry of the log.
     pub(super) fn audit_cap(&mut self, id: JobId) {
-        let job = &mut self.audit.jobs[id.index()];
-        let (Some(unsaved), false) = (job.work.take_unsaved(), job.has_ended) else { return };
-        // A new leader has only the wall clock to tell it of a slowdown since the last commit.
-        let clocks_agree = self.log.skews_ms.is_empty();
-        if let Some(cap_ms) = binding_cap_ms(&self.jobs[&job.name].spec).filter(|_| clocks_agree)
-            && unsaved > cap_ms * MS + TOLERANCE
-        {
-            let unsaved_ms = unsaved / MS;
+        let work = &mut self.audit.jobs[id.index()].work;
+        let (end, is_new) = (work.committed, std::mem::take(&mut work.is_commit_new));
+        if is_new && let Some((cap_ms, unsaved_ms)) = self.excess(id, end) {
             self.complain(format!("job {id} passed its cap of {cap_ms} ms, with {unsaved_ms}"));
         }
+    }
+
+    /// Call it before each task is noted. A failure may undo the cap and two blocks, or one for each
+    /// minute of the cap. So an iteration that is further than that from the latest commit begins
+    /// only if all the work before those last blocks fits the cap.
+    pub(super) fn audit_running_ahead(&mut self, assignment: Assignment, iteration: Iteration) {
+        let (id, job) = (assignment.job, &self.audit.jobs[assignment.job.index()]);
+        let Some(cap_ms) = binding_cap_ms(&self.jobs[&job.name].spec) else { return };
+        let blocks = (cap_ms / 60_000).max(2);
+        if assignment.attempt != job.work.attempt
+            || job.work.iterations.contains_key(&iteration)
+            || iteration.0 <= job.work.committed.0 + blocks
+        {
+            return;
+        }
+        if let Some((_, unsaved_ms)) = self.excess(id, Iteration(iteration.0 + 1 - blocks)) {
+            self.complain(format!(
+                "job {id} ran ahead into iteration {iteration}, though {unsaved_ms} ms of work and \
+                 {blocks} blocks are unsaved, and its cap is {cap_ms} ms"
+            ));
+        }
+    }
+
+    /// The job's cap and its unsaved work before `end`, in milliseconds, if that work is too much.
+    fn excess(&self, id: JobId, end: Iteration) -> Option<(u64, u64)> {
+        let job = &self.audit.jobs[id.index()];
+        // A new leader has only the wall clock to tell it of a slowdown since the last commit.
+        let is_judged = self.log.skews_ms.is_empty() && !job.has_ended;
+        let cap_ms = binding_cap_ms(&self.jobs[&job.name].spec).filter(|_| is_judged)?;
+        let unsaved = job.work.unsaved_before(end)?;
+        (unsaved > cap_ms * MS + TOLERANCE).then_some((cap_ms, unsaved / MS))
     }
 }

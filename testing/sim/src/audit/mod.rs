@@ -115,6 +115,7 @@ impl World {
         iteration: Iteration,
         time: Micros,
     ) {
+        self.audit_running_ahead(assignment, iteration);
         let job = &mut self.audit.jobs[assignment.job.index()];
         job.work.note_task(assignment, iteration, self.now - time, self.now);
         self.audit.effort.note_task(self.now - time, self.now);

@@ -1,5 +1,6 @@
 //! Jobs with a cap on lost work, where it is hard to keep both the cap and the bound on stalls.
 
+use stencil_protocol::client::{Moves, Request};
 use stencil_sim::Mishap;
 
 use crate::*;
@@ -41,5 +42,77 @@ fn a_capped_job_commits_within_the_bound_while_a_holders_link_to_the_leader_flap
         world.run_calmly(150 * SECOND);
         let problems = world.conclude().problems;
         assert!(problems.is_empty(), "{rhythm_ms:?}: {problems:?}");
+    }
+}
+
+const RECALLED: &str = "a worker's grants are recalled";
+
+/// A quick ring with a cap of 2 s, one of whose partitions has just begun to take a second a step.
+/// Halos alone would let the far side of the ring run twelve steps ahead of that one.
+fn slowing_ring(seed: u64) -> World {
+    let mut world = cluster(seed, 6);
+    let spec = JobSpec { work_lost_max_ms: Some(2_000), balance: false, ..job_spec(NAME) };
+    world.add_job(spec, ring(24, 2000), false);
+    wait_for_task(&mut world, 500 + 3 * seed);
+    world.afflict_tasks(Mishap::Long { partitions: 1, every: Iteration(1), time: SECOND });
+    world
+}
+
+/// The latest iteration of which a task begins in this much time.
+fn furthest_in(world: &mut World, time: u64) -> u64 {
+    let mut furthest = 0;
+    world.run_until(time, |world| {
+        for moment in &world.moments {
+            if let Moment::Task(_, iteration) = moment {
+                furthest = furthest.max(iteration.0);
+            }
+        }
+        false
+    });
+    furthest
+}
+
+fn speed_up_and_conclude(mut world: World) {
+    world.afflict_tasks(Mishap::Long { partitions: 0, every: Iteration(1), time: SECOND });
+    assert!(!has_rolled_back(&world));
+    assert!(conclude(world).contains_key(RECALLED));
+}
+
+#[test]
+fn a_job_that_slows_down_has_its_grants_recalled_and_is_saved_every_few_steps() {
+    for seed in 0..4 {
+        let mut world = slowing_ring(seed);
+        let mut saved = 500 + 3 * seed;
+        for _ in 0..4 {
+            let (began, next) = (world.now, wait_for_event(&mut world, is_saved).iteration.0);
+            assert!(next <= saved + 5 && world.now - began < 5 * SECOND, "{saved}, then {next}");
+            saved = saved.max(next);
+        }
+        speed_up_and_conclude(world);
+    }
+}
+
+#[test]
+fn its_ranks_stop_in_time_though_no_controller_runs() {
+    for seed in 0..4 {
+        let mut world = slowing_ring(seed);
+        world.pids(Role::Controller).into_iter().for_each(|pid| world.pause(pid, 20 * SECOND));
+        // The slow partition may be in the next step already. Two fill the cap, and two more may run.
+        assert!(furthest_in(&mut world, 20 * SECOND) <= 500 + 3 * seed + 4);
+        wait_for_event(&mut world, is_saved);
+        speed_up_and_conclude(world);
+    }
+}
+
+#[test]
+fn partitions_that_were_to_move_behind_the_recalled_blocks_move_all_the_same() {
+    for seed in 0..4 {
+        let mut world = slowing_ring(seed);
+        let moves = Moves::Count(4);
+        world.request(|key| Request::Move { key, name: NAME.into(), moves: moves.clone() });
+        let began = world.now;
+        wait(&mut world, |moment| matches!(moment, Moment::PartitionTransfer(..)).then_some(()));
+        assert!(world.now - began < 5 * SECOND);
+        speed_up_and_conclude(world);
     }
 }

@@ -97,6 +97,11 @@ impl Checkpointer {
         }
     }
 
+    /// Call it when the pending checkpoint's order has been recalled.
+    pub fn on_withdrawn(&mut self) {
+        self.schedule.iter_mut().for_each(Schedule::on_withdrawn);
+    }
+
     /// Whether an acknowledgement is in flight.
     pub fn is_acknowledging(&self, out: &Output) -> bool {
         !out.is_applied(self.acknowledgement)

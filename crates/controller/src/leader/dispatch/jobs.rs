@@ -45,6 +45,7 @@ impl Leader {
                 Effect::Strayed { job, key, refusal } => {
                     self.jobs.touch(job).driver.turn_away(key, refusal, &mut self.out);
                 }
+                Effect::CheckpointWithdrawn(job) => self.jobs.touch(job).checkpoints.on_withdrawn(),
                 Effect::Fetching { job, fetch, position, ranks } => {
                     if let Some(fetching) = self.jobs.touch(job).driver.fetching() {
                         fetching.on_ordered(&fetch, position, ranks);

@@ -4,7 +4,7 @@ use stencil_protocol::Assignment;
 use stencil_protocol::worker::{self, FromWorker, ToWorker, WorkerFault};
 
 use crate::leader::Leader;
-use crate::state::Job;
+use crate::state::{AttemptOp, Job};
 use crate::{ConnId, State};
 
 /// Sizes and times from workers are cut to this, so that no sum of them overflows.
@@ -118,6 +118,9 @@ impl Leader {
                 }
                 led.load_cache.on_loads(rank, &loads, now.ms);
                 led.balancer.on_loads(rank, &loads);
+            }
+            FromWorker::Stopped(_, position) => {
+                out.propose_for_attempt(job, AttemptOp::Recall(position));
             }
             FromWorker::Waits(_, waits) => self.inquiries.on_waits(assignment, waits),
             _ => {} // The others name no assignment.

@@ -144,7 +144,8 @@ impl Committer {
         let values = std::mem::replace(&mut self.values, later).into_iter().collect();
         (self.proposed, self.values_proposed) = (until, reached.value);
         self.has_advanced |= reached.statement > job.history.base.statement;
-        let horizon = self.pacer.advance(job, now.us, reached.blocks, expects_patch);
+        let unsaved_ms = self.unsaved.map_or(0, |it| it.since_saved_ms);
+        let horizon = self.pacer.advance(job, now.us, reached.blocks, unsaved_ms, expects_patch);
         let block_us = self.pacer.block_us().unwrap_or(job.run.unsaved.block_us);
         let unsaved = self.unsaved.map(|unsaved| Unsaved { block_us, ..unsaved });
         let is_settled = ranks.is_sound() && job.run.patched <= until;

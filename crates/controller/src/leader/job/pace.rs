@@ -23,11 +23,9 @@ const AHEAD_US_MIN: u64 = 200_000;
 /// Commits can be this far apart, which leaves workers at least half of that work in hand.
 const COMMIT_INTERVAL_US: u64 = AHEAD_US_MIN / 2;
 const AHEAD_BLOCKS_MAX: u64 = 4096;
-/// Blocks may slow down at any time, and a job with a cap on lost work must then wait for them all.
-/// So it is granted no more than would fill its cap if each took this long.
-const CAPPED_BLOCK_MS: u64 = 60_000;
-/// But it may hold the block that runs, and one to run while that is committed.
-const CAPPED_BLOCKS_MIN: u64 = 2;
+/// A block begins up to twice the horizon after its lease does. So a horizon that takes no more than
+/// this share of the cap's room leaves as much again for blocks that slow down, before any is recalled.
+const LEASE_ROOM_DIVISOR: u64 = 4;
 /// Speed is measured over this many commits or this long, whichever is more.
 const SAMPLES_MIN: usize = 8;
 const SAMPLE_SPAN_US: u64 = 100_000;
@@ -91,9 +89,16 @@ impl Pacer {
         is_early || self.reserve_blocks.is_some_and(|reserve| left >= reserve)
     }
 
-    /// The horizon to log with a commit that reaches this count of blocks. It is short if the
-    /// caller `expects_patch`.
-    pub fn advance(&mut self, job: &Job, now_us: u64, blocks: u64, expects_patch: bool) -> Horizon {
+    /// The horizon to log with a commit that reaches this count of blocks, with this much progress
+    /// unsaved. It is short if the caller `expects_patch`.
+    pub fn advance(
+        &mut self,
+        job: &Job,
+        now_us: u64,
+        blocks: u64,
+        unsaved_ms: u64,
+        expects_patch: bool,
+    ) -> Horizon {
         if self.horizon.is_none() && job.run.horizon.is_some() {
             self.doubted = COMMITS_DOUBTED;
         }
@@ -131,9 +136,11 @@ impl Pacer {
         let mut ahead = ahead.max(GRANTS_AHEAD_MIN * grant);
         // The checkpoint that a cap needs waits behind all grants. So they last at most half the cap,
         // and grow by one block for each that is timed, in case the first were only the job's set-up.
-        if let Some(cap_ms) = binding_cap_ms(&job.spec) {
+        // Leased ones must also fit the room that the cap has left.
+        if let Some((cap_ms, unleased)) = binding_cap_ms(&job.spec).zip(job.blocks_beyond_cap()) {
+            let room_us = cap_ms.saturating_sub(unsaved_ms).saturating_mul(1000);
             let slow_start = u64::from(before.ahead_blocks) + blocks - timed;
-            let most = (cap_ms / CAPPED_BLOCK_MS).max(CAPPED_BLOCKS_MIN);
+            let most = unleased.max(room_us / LEASE_ROOM_DIVISOR / block_us);
             grant = grant.min(most / GRANTS_AHEAD_MIN).max(1);
             ahead = ahead.min(most).min(cap_ms.saturating_mul(500) / block_us).clamp(1, slow_start);
         }

@@ -49,6 +49,8 @@ pub struct Ranks {
     state_bytes: u64,
     /// Every batch before this has been sent to the ranks that were present.
     dispatched: Position,
+    /// So has the recall that ends here.
+    recalled: Position,
     /// For the end of each unfinished batch: its start, and how many ranks have yet to finish it. So
     /// a report costs O(log batches), and finding the watermark takes no scan of the ranks.
     owed: BTreeMap<Position, (Position, usize)>,
@@ -213,6 +215,10 @@ impl Ranks {
                 self.send_grant(job, rank, batch, out);
             }
         }
+        let recalled = job.run.leases.recalled.end;
+        if std::mem::replace(&mut self.recalled, recalled) < recalled {
+            allocation.iter().for_each(|(id, _)| self.send_recall(job, id, out));
+        }
     }
 
     /// Forgets a rank that a committed patch has taken out. Returns whether it was one of this attempt's.
@@ -299,6 +305,15 @@ impl Ranks {
         }
         for batch in run.batches_after(from).filter(|batch| batch.concerns(id, rank)) {
             self.send_grant(job, id, batch, out);
+        }
+        self.send_recall(job, id, out);
+    }
+
+    /// Sends the latest recall, unless every rank is past it.
+    fn send_recall(&mut self, job: &Job, rank: RankId, out: &mut Output) {
+        let orders = job.run.leases.recalled.clone();
+        if orders.end > job.run.committed {
+            self.tell(rank, ToWorker::Recall(job.assignment(rank), orders), out);
         }
     }
 

@@ -306,6 +306,7 @@ impl Job {
             AttemptOp::AcknowledgeProvisionally(it) => self.acknowledge(*it, false, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
             AttemptOp::FallBack { is_checked } => self.fall_back(is_checked, cx),
+            AttemptOp::Recall(position) => self.recall(position, cx),
             AttemptOp::Hung(iteration, reason) => {
                 self.events.push(cx.time_ms, iteration, EventKind::Hung { reason })
             }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use stencil_checkpoint::Manifest;
 use stencil_protocol::export::Contents;
-use stencil_protocol::{CheckpointId, JobId};
+use stencil_protocol::{CheckpointId, JobId, Position};
 
 use super::fallback::{Fallback, Reserve};
 use super::history::{CheckpointPosition, History, Mark};
@@ -150,6 +150,13 @@ impl Checkpoints {
             self.not_saved = Some(reason.into());
         }
         is_news
+    }
+
+    /// Abandons the pending checkpoint if it was ordered after `position`, and returns whether it
+    /// did. That is no failure.
+    pub fn withdraw_after(&mut self, position: Position) -> bool {
+        let pending = self.pending.take_if(|it| it.until > position);
+        pending.is_some_and(|it| self.manifest.abandon(it.id))
     }
 
     /// Returns what to tell the user, if no pages were lost before.

@@ -31,23 +31,29 @@ struct Deferred {
     position: Position,
 }
 
+impl Awaited {
+    /// What will hold once the sequencer has passed `statement`.
+    pub(super) fn after(self, statement: &Statement) -> Self {
+        let Self { last, next } = self;
+        match statement {
+            Statement::Files(notes) if matches!(notes.last(), Some(FileNote::Awaited(_))) => {
+                Self { last, next: true }
+            }
+            Statement::Block(it) => Self { last: next && !it.ends_iteration, next: false },
+            Statement::Fetched(_) | Statement::RestartPoint(_) => Self { last: false, next },
+            _ => self,
+        }
+    }
+}
+
 impl Deferral {
     /// Where the checkpoint that waits would have been ordered.
     pub fn position(&self) -> Option<Position> {
         self.checkpoint.as_ref().map(|it| it.position)
     }
 
-    /// What will hold once the sequencer has passed `statement`.
-    pub(super) fn after(&self, statement: &Statement) -> Awaited {
-        let Awaited { last, next } = self.awaited;
-        match statement {
-            Statement::Files(notes) if matches!(notes.last(), Some(FileNote::Awaited(_))) => {
-                Awaited { last, next: true }
-            }
-            Statement::Block(it) => Awaited { last: next && !it.ends_iteration, next: false },
-            Statement::Fetched(_) | Statement::RestartPoint(_) => Awaited { last: false, next },
-            _ => self.awaited,
-        }
+    pub(super) fn awaited(&self) -> Awaited {
+        self.awaited
     }
 
     pub(super) fn move_to(&mut self, awaited: Awaited) {

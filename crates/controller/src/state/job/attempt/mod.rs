@@ -6,16 +6,18 @@ mod commit;
 mod deferral;
 mod membership;
 mod patches;
+mod recall;
 mod saving;
 mod sequencer;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{Iteration, Schema, Structure, ValueId};
 use stencil_protocol::client::Fetch;
-use stencil_protocol::worker::{Entry, Grant, Order, Secured};
+use stencil_protocol::worker::{Entry, Grant, Lease, Order, Secured};
 use stencil_protocol::{Assignment, Epoch, Position, RankId};
 use stencil_template::{Cache, CurrentHalos, Template};
 
@@ -55,16 +57,38 @@ pub(crate) struct Run {
     pub unsaved: Unsaved,
     #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
     pub deferral: deferral::Deferral,
+    #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
+    pub leases: Leases,
     /// A fetch that waits for the sequencer.
     fetch: Option<Fetch>,
     /// How many batches have had blocks. The first are small, since nobody knows their cost yet.
     block_batches: u32,
-    /// In a job with a cap on lost work, how many blocks precede the latest that was of a new kind.
+    /// In a job with a cap on lost work, how many blocks precede the latest that was of a new kind,
+    /// or the first that was recalled.
     pub untimed_from: Option<u64>,
     /// The latest rank to join never saw the values below this.
     values_unseen: ValueId,
     cache: Cache,
     halos: CurrentHalos,
+}
+
+/// What an attempt with a cap on lost work keeps of its leases.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Leases {
+    /// The ranks stop at no block of a batch that begins here or later.
+    until: Position,
+    /// The end of the latest change of structure.
+    changed: Position,
+    /// The orders that the latest recall covers.
+    pub recalled: Range<Position>,
+}
+
+/// A batch's lease, and where the sequencer was when that began.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Leased {
+    lease: Lease,
+    mark: Mark,
+    awaited: deferral::Awaited,
 }
 
 impl Run {
@@ -109,6 +133,8 @@ pub(crate) struct Batch {
     pub joining: Option<Joining>,
     leavers: Vec<RankId>,
     values_logged: ValueId,
+    #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
+    leased: Option<Leased>,
 }
 
 /// The ranks whose first batch this is, and what they have missed.
@@ -142,7 +168,7 @@ impl Batch {
             values_logged: self.values_logged,
             secured,
             entries,
-            lease: None,
+            lease: self.leased.map(|it| it.lease),
         }
     }
 

@@ -46,7 +46,7 @@ impl Job {
             self.order_deferred_checkpoint(cx);
             self.drop_committed(cx);
         }
-        if !self.owes_save_for_inputs() {
+        if !self.owes_save_for_inputs() && !self.may_be_recalled() {
             self.order_fetch(cx);
         }
         self.drop_committed(cx);
@@ -114,16 +114,20 @@ impl Job {
     fn sequence_batch(&mut self, blocks_max: u64, cx: &mut Applying) -> bool {
         let (start, mut batch) = (self.run.sequenced, self.open_batch());
         while let Some((statement, next)) = self.history.read(self.run.sequenced) {
-            let waits = self.run.deferral.after(&statement);
+            let waits = self.run.deferral.awaited().after(&statement);
             match statement {
                 Statement::Block(_) | Statement::Upload(..) if !self.run.placed => {
                     self.place(cx);
                     return true;
                 }
                 Statement::Block(block) if self.lacks_value(&block) => break,
+                _ if !self.lease_for(&statement, &mut batch) => break,
                 Statement::Block(block) => self.order_block(block, &mut batch),
                 Statement::Upload(field, pieces) => self.order_upload(field, pieces, &mut batch),
-                Statement::Change(change) => self.order_change(change, &mut batch, cx),
+                Statement::Change(change) => {
+                    self.order_change(change, &mut batch, cx);
+                    self.run.leases.changed = batch.until;
+                }
                 Statement::Files(notes) if notes.contains(&FileNote::Barrier) => {
                     if self.run.blocks_ahead() > 0 {
                         break;
