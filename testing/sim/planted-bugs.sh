@@ -67,7 +67,7 @@ never_hold_back() {
 # Commits are still held back, so only the times of tasks can tell.
 never_end_a_lease() {
     expected='ran ahead into iteration'
-    plant controller/src/state/job/attempt/recall.rs 'lease.ms = cap_ms.' 'lease.ms = (cap_ms << 20).'
+    plant controller/src/state/job/attempt/recall.rs '{ room_ms }' '{ room_ms + (1 << 30) }'
 }
 
 recall_from_the_start_of_a_grant() {

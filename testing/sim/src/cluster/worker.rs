@@ -147,7 +147,6 @@ impl World {
 
     /// Gives a running worker an event, does what it asks, and sets its idle cores to work.
     pub(super) fn tell_worker(&mut self, pid: Pid, event: impl FnOnce(&mut Engine)) {
-        self.workers[&pid].now.store(self.now, Ordering::Relaxed);
         event(&mut self.worker(pid).engine);
         while let Some((mut core, since)) = self.worker(pid).idle.pop() {
             if !self.worker(pid).engine.start(&mut core) {
@@ -174,7 +173,9 @@ impl World {
     }
 
     fn worker(&mut self, pid: Pid) -> &mut WorkerProcess {
-        self.workers.get_mut(&pid).expect("it runs")
+        let worker = self.workers.get_mut(&pid).expect("it runs");
+        worker.now.store(self.now, Ordering::Relaxed);
+        worker
     }
 
     fn hear_frame(&mut self, pid: Pid, frame: Vec<u8>) {

@@ -96,9 +96,11 @@ fn a_job_that_slows_down_has_its_grants_recalled_and_is_saved_every_few_steps() 
 fn its_ranks_stop_in_time_though_no_controller_runs() {
     for seed in 0..4 {
         let mut world = slowing_ring(seed);
-        world.pids(Role::Controller).into_iter().for_each(|pid| world.pause(pid, 20 * SECOND));
+        let controllers = world.pids(Role::Controller);
+        controllers.iter().for_each(|&pid| world.pause(pid));
         // The slow partition may be in the next step already. Two fill the cap, and two more may run.
         assert!(furthest_in(&mut world, 20 * SECOND) <= 500 + 3 * seed + 4);
+        controllers.iter().for_each(|&pid| world.resume(pid));
         wait_for_event(&mut world, is_saved);
         speed_up_and_conclude(world);
     }

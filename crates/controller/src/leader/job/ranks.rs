@@ -328,7 +328,7 @@ impl Ranks {
                 saved: job.history.base.record,
                 pending: job.checkpoints.pending.as_ref().map(|it| it.mark.record),
             };
-            let grant = batch.grant(job.assignment(rank), from, secured);
+            let grant = batch.grant(job.assignment(rank), from, secured, job.lease(batch));
             self.tell(rank, ToWorker::Grant(grant), out);
         }
     }

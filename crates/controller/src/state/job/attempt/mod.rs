@@ -83,10 +83,12 @@ pub(crate) struct Leases {
     pub recalled: Range<Position>,
 }
 
-/// A batch's lease, and where the sequencer was when that began.
+/// Where a batch's lease begins, and where the sequencer was then.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Leased {
-    lease: Lease,
+    from: Position,
+    /// If not, its blocks are near enough to need no lease, and only keep behind those that do.
+    can_run_out: bool,
     mark: Mark,
     awaited: deferral::Awaited,
 }
@@ -155,7 +157,13 @@ impl Batch {
     }
 
     /// One rank's view of it, for a rank whose grants so far end at `from`.
-    pub fn grant(&self, assignment: Assignment, from: Position, secured: Secured) -> Grant {
+    pub fn grant(
+        &self,
+        assignment: Assignment,
+        from: Position,
+        secured: Secured,
+        lease: Option<Lease>,
+    ) -> Grant {
         let mut entries = self.common.clone();
         if let Some(private) = self.private.get(&assignment.rank) {
             entries.extend_from_slice(private);
@@ -168,7 +176,7 @@ impl Batch {
             values_logged: self.values_logged,
             secured,
             entries,
-            lease: self.leased.map(|it| it.lease),
+            lease,
         }
     }
 

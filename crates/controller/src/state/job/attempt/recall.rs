@@ -33,12 +33,17 @@ impl Job {
         self.run.leases.until > self.run.committed
     }
 
+    /// The lease for a grant of `batch` that is sent now. It has the room that the latest commit left.
+    pub fn lease(&self, batch: &Batch) -> Option<Lease> {
+        let Leased { from, can_run_out, .. } = batch.leased?;
+        let room_ms = binding_cap_ms(&self.spec)?.saturating_sub(self.run.unsaved.since_saved_ms);
+        let blocks = self.blocks_beyond_cap()?.try_into().unwrap_or(u32::MAX);
+        Some(Lease { from, blocks, ms: if can_run_out { room_ms } else { u64::MAX } })
+    }
+
     /// Makes ready to sequence `statement` in `batch`. Returns false if it must wait for a commit.
     pub(super) fn lease_for(&mut self, statement: &Statement, batch: &mut Batch) -> bool {
-        let Some((cap_ms, blocks)) = binding_cap_ms(&self.spec).zip(self.blocks_beyond_cap())
-        else {
-            return true;
-        };
+        let Some(blocks) = self.blocks_beyond_cap() else { return true };
         let (run, is_behind_lease) = (&self.run, self.may_be_recalled());
         let is_beyond = run.blocks_ahead() >= blocks;
         match statement {
@@ -49,13 +54,10 @@ impl Job {
             // A driver that changes its graph in every step would drain its grants each time.
             Statement::Block(_) if is_beyond && run.leases.changed > run.committed => false,
             Statement::Block(_) if is_beyond || is_behind_lease => {
-                // One that is near enough only keeps its place behind the leased ones.
-                let lease = Lease { from: batch.until, blocks: blocks as u32, ms: u64::MAX };
-                let (mark, awaited) = (run.sequenced, run.deferral.awaited());
-                let Leased { lease, .. } =
-                    batch.leased.get_or_insert(Leased { lease, mark, awaited });
+                let (from, mark, awaited) = (batch.until, run.sequenced, run.deferral.awaited());
+                let leased = Leased { from, can_run_out: false, mark, awaited };
+                batch.leased.get_or_insert(leased).can_run_out |= is_beyond;
                 if is_beyond {
-                    lease.ms = cap_ms.saturating_sub(run.unsaved.since_saved_ms);
                     self.run.leases.until = batch.until.next();
                 }
                 true
@@ -89,9 +91,9 @@ impl Job {
     fn place_of_leased_block(&self, batch: usize, position: Position) -> Option<(Mark, Awaited)> {
         let batch =
             self.run.batches.get(batch).filter(|_| position >= self.run.leases.recalled.end)?;
-        let Leased { lease, mut mark, mut awaited } = batch.leased?;
+        let Leased { from, mut mark, mut awaited, .. } = batch.leased?;
         let is_leased_block =
-            |it: &&Entry| it.position >= lease.from && matches!(it.order, Order::Instantiate(_));
+            |it: &&Entry| it.position >= from && matches!(it.order, Order::Instantiate(_));
         let before =
             batch.common.iter().filter(is_leased_block).position(|it| it.position == position)?;
         let blocks = mark.blocks + before as u64;
