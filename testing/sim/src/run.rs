@@ -19,6 +19,9 @@ pub(crate) const FAULT_FREE_EVERY: u64 = 8;
 const HASTY_EVERY: u64 = 5;
 const LARGE_EVERY: u64 = 97;
 
+/// One in this many has leases that run out far too soon, so that recalls meet every other event.
+const RECALLS_EVERY: u64 = 7;
+
 /// How long a lasting fault is left in place, if the jobs need that long.
 const SETTLED_MAX: crate::Micros = 200 * SECOND;
 
@@ -41,6 +44,9 @@ fn run_jobs(mut setup: Setup, calls: Option<&[Call]>) -> Report {
     }
     let mut world = World::new(setup);
     world.trace(crate::Pid(0), format_args!("{:?}", world.setup));
+    if world.setup.seed % RECALLS_EVERY == 3 {
+        world.lease_clock_rate = 200;
+    }
     let start = world.dice.within(0..=2 * SECOND);
     world.run_for(start);
     let names = if world.dice.one_in(4) { &["a", "b"][..] } else { &["a"] };

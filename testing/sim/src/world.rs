@@ -101,6 +101,8 @@ pub struct World {
     pub(crate) fingerprint: u64,
     /// Whether messages and tasks may be held up, lost or repeated at random.
     pub(crate) is_stormy: bool,
+    /// How many times too fast the clocks run by which workers' leases run out.
+    pub(crate) lease_clock_rate: u64,
     /// Until then, a request to end a drain begins one instead, and all are committed at that moment.
     pub(crate) forced_drains_at: Micros,
     /// What tasks of this iteration send is lost, in attempts before this one.
@@ -141,6 +143,7 @@ impl World {
             complaints: Vec::new(),
             fingerprint: 0,
             is_stormy: false,
+            lease_clock_rate: 1,
             forced_drains_at: 0,
             sabotage: None,
             lasting: None,

@@ -85,7 +85,7 @@ impl World {
         let (address, cores) = (host.address(self.port(pid, 1 + index)), self.machine(host).cores);
         let name = WorkerName { machine: host.machine_name(), index };
         let info = WorkerInfo { name, incarnation, address, cores, memory_bytes: 1 << 30 };
-        let now = Arc::new(AtomicU64::new(self.now));
+        let now = Arc::new(AtomicU64::new(0));
         let clock = now.clone();
         let process = WorkerProcess {
             node,
@@ -174,7 +174,7 @@ impl World {
 
     fn worker(&mut self, pid: Pid) -> &mut WorkerProcess {
         let worker = self.workers.get_mut(&pid).expect("it runs");
-        worker.now.store(self.now, Ordering::Relaxed);
+        worker.now.store(self.now * self.lease_clock_rate, Ordering::Relaxed);
         worker
     }
 
