@@ -2,6 +2,7 @@
 
 Since this was written, only a cap that the user sets is enforced, and [the rules for slow saves and rollbacks have changed](full-size-checkpoints.md).
 The count and the hold are now one type, `LostWorkCap`, which learns of checkpoints only from the log. The schedule only plans for the cap.
+Grants [can now be recalled](recall.md).
 
 **Problem.** The schedule aimed at the cap, and nothing enforced it. With a cap of 5 s and a process killed
 every 15 s, the saved checkpoint was seen 6.0 s old. A disk that is slow but never fails could make it any age.

@@ -1,6 +1,6 @@
 # A capped job that slowed down stalled, and lost far more than its cap
 
-Reports: leader 15.
+Reports: leader 15. Since this was written, [a capped job runs ahead again](../recall.md), within the same bound.
 
 **How it showed.** A job with a cap of 5 s did a quick spin-up, and then steps of 0.5 s. It committed nothing for 120 s, and one failure undid 40 s.
 

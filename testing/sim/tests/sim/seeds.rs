@@ -39,6 +39,7 @@ const PATHS: &[(&str, u64)] = &[
     ("a task ends after its assignment is gone", 400),
     ("a worker cannot read a pack", 10),
     ("a worker reports a broken link", 4_000),
+    ("a worker's grants are recalled", 1_500),
     ("ambush: a holder, at an acknowledgement", 40),
     ("ambush: a move's destination", 15),
     ("ambush: a move's source", 15),
