@@ -9,11 +9,11 @@
 //! 3. `plan` turns the answers into plans, away from the leader's thread. For that,
 //!    `speed` separates slow machines from costly partitions, `model` predicts each rank's time, and
 //!    `refine` hands groups of partitions from the busiest ranks to those with room.
-//! 4. `policy` makes the best patch if it saves more time than it takes, and `trial` undoes it if
-//!    the job has become slower.
+//! 4. `policy` makes the best patch if it saves more time than `stall` expects it to take, and
+//!    `trial` undoes it if the job has become slower.
 //!
-//! `journal/refining-balancer.md` and `journal/placing-by-measurement.md` have the measurements
-//! behind the design and its constants.
+//! `journal/refining-balancer.md`, `journal/placing-by-measurement.md` and
+//! `journal/placing-by-cost.md` have the measurements behind the design and its constants.
 
 mod model;
 mod plan;
@@ -22,6 +22,7 @@ mod refine;
 mod shares;
 mod situation;
 mod speed;
+mod stall;
 mod trial;
 mod window;
 

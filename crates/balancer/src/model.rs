@@ -22,6 +22,9 @@ const LONG: f64 = 0.6;
 /// because a rank that is emptied can no longer be measured.
 const LONGEST_MAX: f64 = 1.1;
 
+/// A rank is a *straggler* if it is this many times as slow as the median rank.
+const STRAGGLER_SLOWNESS: f64 = 2.0;
+
 /// What has been measured of a job.
 #[derive(Clone, Debug)]
 pub(crate) struct Sample {
@@ -38,6 +41,8 @@ pub(crate) struct Sample {
 /// A job's partitions and ranks, which are known by their indices here.
 pub(crate) struct Model {
     pub ranks: Vec<(RankId, Capacity)>,
+    /// The number of each rank's machine, which is below the number of ranks.
+    pub machines: Vec<usize>,
     /// Each rank's are together, the costliest first.
     pub tiles: Vec<Tile>,
     slowness: Vec<f64>,
@@ -96,8 +101,14 @@ impl Model {
         }
         let link_bytes = exchanges * halo_bytes / link_ends.max(1.0);
         // The network is known to be at least as fast as the job has needed so far.
-        let proven_ms = window.iteration_ms() / cut_links.into_iter().fold(1.0, f64::max);
+        let mut first_ranks = BTreeMap::new();
+        let machines = ranks.values().zip(0..).map(|(it, at)| *first_ranks.entry(it.machine).or_insert(at));
+        let machines = Vec::from_iter(machines);
+        let remote_links = most_remote_links(&tiles, |tile| machines[tiles[tile].home]);
+        let most_links = cut_links.into_iter().fold(remote_links.max(1.0), f64::max);
+        let proven_ms = window.iteration_ms() / most_links;
         let mut model = Self {
+            machines,
             ranks: ranks.clone().into_iter().collect(),
             slowness: speed::slowness(&tiles, ranks.len()),
             tiles,
@@ -113,6 +124,10 @@ impl Model {
         let even_ms = costs().sum::<f64>() / model.total_power();
         model.ideal_ms = costs().map(|cost| cost * fastest).fold(even_ms, f64::max);
         model
+    }
+
+    pub fn index_of(&self, rank: RankId) -> usize {
+        self.ranks.partition_point(|&(other, _)| other < rank)
     }
 
     /// How much work `rank` does in a unit of time.
@@ -155,6 +170,19 @@ impl Model {
         (load.core_ms.max(crowded_ms) / cores).max(serial_ms).max(load.cut_links * self.wire_ms)
     }
 
+    /// The time that the busiest machine's network takes for an iteration's halos, if each tile is on
+    /// the rank that `owners` gives. A machine's ranks share its network.
+    pub fn network_ms(&self, owners: &[usize]) -> f64 {
+        most_remote_links(&self.tiles, |tile| self.machines[owners[tile]]) * self.wire_ms
+    }
+
+    /// The ranks that are far slower than most.
+    pub fn stragglers(&self) -> Vec<usize> {
+        let median = *self.slowness.clone().select_nth_unstable_by((self.ranks.len() - 1) / 2, f64::total_cmp).1;
+        let is_slow = |&rank: &usize| self.slowness[rank] > STRAGGLER_SLOWNESS * median;
+        (0..self.ranks.len()).filter(is_slow).collect()
+    }
+
     /// Whether `rank` has the memory for `load`.
     pub fn fits(&self, rank: usize, load: &Load) -> bool {
         self.ranks[rank].1.holds(load.bytes as u64)
@@ -174,4 +202,14 @@ impl Model {
     fn cores(&self, rank: usize) -> f64 {
         self.ranks[rank].1.weight() as f64
     }
+}
+
+/// The most links that lead from any one machine to others, given the `machine` of each tile.
+fn most_remote_links(tiles: &[Tile], machine: impl Fn(usize) -> usize) -> f64 {
+    let mut counts = BTreeMap::<usize, usize>::new();
+    for (index, tile) in tiles.iter().enumerate() {
+        let remote = tile.links.iter().filter(|&&other| machine(other) != machine(index));
+        *counts.entry(machine(index)).or_default() += remote.count();
+    }
+    counts.into_values().max().unwrap_or(0) as f64
 }

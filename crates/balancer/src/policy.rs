@@ -6,11 +6,12 @@ use std::sync::{Arc, Weak};
 
 use stencil_placement::Rearrangement;
 use stencil_protocol::worker::{Loads, Report};
-use stencil_protocol::{ASSUMED_BYTES_PER_MS, Position, RankId};
+use stencil_protocol::{Position, RankId};
 
 use crate::Situation;
 use crate::model::Sample;
-use crate::plan::{Plan, Planner};
+use crate::plan::{Kind, Plan, Planner};
+use crate::stall::{Stall, Transfers};
 use crate::trial::Trial;
 use crate::window::{History, Span, Watch, Window};
 
@@ -42,13 +43,10 @@ const SAMPLE_TIMEOUT_MS: f64 = 10e3;
 /// A rank that has been emptied can no longer be measured. It is tried again only for an imbalance
 /// that has lasted this long.
 const EMPTY_RANK_PROOF_MS: f64 = 60e3;
-/// The rate at which a rank sends or receives partitions. Unlike a checkpoint, a transfer has the
-/// network and the cores to itself.
-const TRANSFER_BYTES_PER_MS: f64 = 2.0 * ASSUMED_BYTES_PER_MS as f64;
-/// A job starts again only to avoid a transfer that would take at least this long,
-const RESTART_TRANSFER_MS_MIN: f64 = 750.0;
-/// and this many times as long as it has run.
-const RESTART_ADVANTAGE_MIN: f64 = 1.5;
+/// A machine that has turned into a straggler is expected to stay one for at least this long.
+const STRAGGLER_LASTS_MS: f64 = 10e3;
+/// A job of this many partitions starts again to be placed by cost, even if its state is quick to send.
+const LARGE_JOB_PARTITIONS: usize = 1000;
 
 /// What the balancer wants done.
 #[derive(Debug)]
@@ -76,6 +74,7 @@ pub struct Balancer {
     placed: Placed,
     /// The last patch, until it has been judged.
     trial: Option<Trial>,
+    transfers: Transfers,
     /// How many plans it has advised.
     patches: usize,
     /// The fewest iterations for which an imbalance must have lasted. It doubles with each patch and
@@ -109,6 +108,8 @@ struct Placed {
 struct Inquiry {
     /// The imbalance that it is about.
     span: Span,
+    /// Whether the imbalance has lasted long enough for any plan, and not only to relieve a straggler.
+    is_proven: bool,
     since_ms: f64,
     answers: BTreeMap<RankId, Loads>,
     /// Where the plans will come, once every rank has answered.
@@ -132,17 +133,20 @@ impl Balancer {
     pub fn on_rollback(&mut self, is_for_patch: bool) {
         (self.watch, self.placed) = Default::default();
         self.trial.take_if(|_| !is_for_patch);
+        self.transfers.on_rollback();
     }
 
     /// Whether a patch may follow soon. It would wait behind all that has been granted, so the
     /// leader should grant little meanwhile.
     pub fn expects_patch(&self) -> bool {
-        !self.placed.is_settled || self.placed.inquiry.is_some()
+        let is_newly_lopsided = (1..YOUNG_WINDOWS).contains(&self.placed.history.lopsided_windows());
+        !self.placed.is_settled || is_newly_lopsided || self.placed.inquiry.is_some()
     }
 
     /// What to do now, if anything. It costs O(ranks) at most. While a planner runs, it shares the job's
     /// structure, so an edit of the graph then has to copy that.
     pub fn poll(&mut self, now: &Situation) -> Option<Advice> {
+        self.transfers.poll(now);
         let has_moved = now.placed_at != self.placed.iteration;
         if has_moved || now.iterations <= now.placed_at || !now.is_steady {
             self.placed = Placed { iteration: now.placed_at, ..Placed::default() };
@@ -159,7 +163,9 @@ impl Balancer {
         let is_even = window.peak_ms() < EVEN_PEAK * window.mean_load_ms();
         self.placed.windows += 1;
         self.placed.is_settled = is_even || self.placed.windows > YOUNG_WINDOWS;
+        self.transfers.on_window(window);
         let spans = self.placed.history.add(window);
+        let lopsided = self.placed.history.add_lopsided(window);
         if let Some(everything) = spans.last().filter(|span| span.is_everything) {
             if everything.whole.iterations > QUIET_PROOFS * self.proof_iterations {
                 self.proof_iterations /= 2.0;
@@ -170,12 +176,13 @@ impl Balancer {
         }
         let is_idle = self.placed.inquiry.is_none() && self.planner.strong_count() == 0;
         // The longest span is the least noisy.
-        let spans = spans.into_iter().filter(|_| is_idle);
-        let span = spans.rev().find(|span| self.is_worth_a_sample(span, now))?;
+        let proven = spans.into_iter().rev().filter(|span| self.is_proven(span, now));
+        let mut spans = proven.map(|span| (span, true)).chain(lopsided.map(|span| (span, false)));
+        let (span, is_proven) = spans.find(|(span, _)| is_idle && self.is_worth_a_sample(span, now))?;
         let highest_ms = self.placed.sampled.unwrap_or_default().1.max(span.peak_ms());
         self.placed.sampled = Some((span.whole.level, highest_ms));
         let (since_ms, answers) = (now.time_ms, BTreeMap::new());
-        self.placed.inquiry = Some(Inquiry { span, since_ms, answers, plans: None });
+        self.placed.inquiry = Some(Inquiry { span, is_proven, since_ms, answers, plans: None });
         Some(Advice::Sample)
     }
 
@@ -187,28 +194,35 @@ impl Balancer {
             self.proof_iterations = 2.0 * self.proof_iterations.max(span.whole.iterations);
         }
         let (harm, Plan { reversal, transfer_bytes, .. }) = (trial.harm(span), trial.plan);
-        self.harm = Some(harm).filter(|_| self.pays(harm, transfer_bytes, span, now))?;
+        let stall = self.transfers.stall(transfer_bytes, &span.recent, now);
+        self.harm = Some(harm).filter(|_| self.pays(harm, stall, self.lasts_ms(span), span, now))?;
         let (moves, percent) = (reversal.moves.len(), harm * 100.0);
         let reason =
             format!("balancing: undoing the last {moves} moves, which lost {percent:.1}% or more");
-        let (_, restarts) = stall(transfer_bytes, span, now);
-        Some(Advice::Rearrange { plan: reversal, restarts, reason })
+        Some(Advice::Rearrange { plan: reversal, restarts: stall.restarts, reason })
     }
 
-    /// Whether `span` shows a lasting imbalance, about which there is something new to learn.
+    /// Whether `span` is long enough to act on, whatever the cause of its imbalance.
+    fn is_proven(&self, span: &Span, now: &Situation) -> bool {
+        let scattered = if now.placement.is_scattered() { PROOF_ITERATIONS_SCATTERED } else { 0.0 };
+        span.whole.iterations >= self.proof_iterations.max(scattered) || self.is_guess(now)
+    }
+
+    /// A job that began scattered is sampled once in any case, to see what that costs.
+    fn is_guess(&self, now: &Situation) -> bool {
+        let is_unsampled = self.patches == 0 && self.placed.sampled.is_none();
+        now.placement.is_scattered() && now.is_style_free && is_unsampled
+    }
+
+    /// Whether `span` shows an imbalance, about which there is something new to learn.
     fn is_worth_a_sample(&self, span: &Span, now: &Situation) -> bool {
         let (window, load_ms) = (&span.recent, span.peak_ms());
-        let scattered = if now.placement.is_scattered() { PROOF_ITERATIONS_SCATTERED } else { 0.0 };
         let margin = GAIN_MIN + span.noise + SAVING_MARGIN * window.saving_ms / window.wall_ms;
-        let is_proven = span.whole.iterations >= self.proof_iterations.max(scattered);
         let is_free = self.trial.as_ref().is_none_or(|trial| trial.is_outdated(load_ms));
         let is_new = self.placed.sampled.is_none_or(|(level, highest_ms)| {
             span.whole.level > level || load_ms > NEW_LOAD * highest_ms
         });
-        // A job that began scattered is sampled once in any case, to see what that costs.
-        let is_guess = now.placement.is_scattered() && now.is_style_free && self.patches == 0;
-        is_guess && self.placed.sampled.is_none()
-            || span.excess > margin && is_proven && is_free && is_new
+        self.is_guess(now) || span.excess > margin && is_free && is_new
     }
 
     /// Asks for plans, once every rank has answered.
@@ -232,6 +246,7 @@ impl Balancer {
             is_scattered: now.placement.is_scattered(),
             may_change_style: now.is_style_free && !self.has_scattered,
             is_patched: self.patches > 0,
+            may_place_afresh: self.patches == 0 && now.age_ms.is_some() && !now.placement.is_scattered(),
             results,
             _alive: alive,
         }))
@@ -240,49 +255,54 @@ impl Balancer {
     /// Once the plans have come, advises the first that saves enough.
     fn decide(&mut self, now: &Situation) -> Option<Advice> {
         let plans = self.placed.inquiry.as_ref()?.plans.as_ref()?.try_recv().ok()?;
-        let span = self.placed.inquiry.take()?.span;
-        // While loads waver, some rank will still be slow at each moment, unless scattering ends that.
-        let noise = |plan: &Plan| if plan.patch.scatters == Some(true) { 0.0 } else { span.noise };
-        let gain = |plan: &Plan| span.gain(plan.before_ms, plan.after_ms * (1.0 + noise(plan)));
-        let mut plan =
-            plans.into_iter().find(|it| self.pays(gain(it), it.transfer_bytes, &span, now))?;
-        let (stall_ms, restarts) = stall(plan.transfer_bytes, &span, now);
+        let Inquiry { span, is_proven, .. } = self.placed.inquiry.take()?;
+        let mut plans = plans.into_iter().filter(|it| is_proven || it.kind == Kind::Relieve);
+        let (gain, stall, mut plan) = plans.find_map(|plan| {
+            self.appraise(&plan, &span, now).map(|(gain, stall)| (gain, stall, plan))
+        })?;
         let reason = format!(
             "balancing: the busiest worker had {:.0}% more to do than the mean; {} moves{} should \
-             save {:.1}% of each iteration, for a stall of {stall_ms:.0} ms",
+             save {:.1}% of each iteration, for a stall of {:.0} ms",
             span.excess * 100.0,
             plan.patch.moves.len(),
-            plan.purpose,
-            gain(&plan) * 100.0,
+            plan.kind.purpose(),
+            gain * 100.0,
+            stall.ms,
         );
         self.patches += 1;
-        self.has_scattered |= plan.patch.scatters == Some(true);
+        self.has_scattered |= plan.kind == Kind::Scatter;
         self.proof_iterations = (2.0 * self.proof_iterations).max(PROOF_ITERATIONS);
+        self.transfers.on_patch(plan.transfer_bytes, now);
         let patch = std::mem::take(&mut plan.patch);
-        self.trial = Some(Trial { plan, before: span, stall_ms });
-        Some(Advice::Rearrange { plan: patch, restarts, reason })
+        self.trial = Some(Trial { plan, before: span, stall_ms: stall.ms });
+        Some(Advice::Rearrange { plan: patch, restarts: stall.restarts, reason })
     }
 
-    /// Whether a patch in which one rank would send or receive `bytes` saves enough, in the time for
-    /// which the imbalance of `span` should last.
-    fn pays(&self, gain: f64, bytes: f64, span: &Span, now: &Situation) -> bool {
+    /// The share of each iteration that `plan` should save, and its stall, if it is worth making.
+    fn appraise(&self, plan: &Plan, span: &Span, now: &Situation) -> Option<(f64, Stall)> {
+        // While loads waver, some rank will still be slow at each moment, unless scattering ends that.
+        let noise = if plan.kind == Kind::Scatter { 0.0 } else { span.noise };
+        let gain = span.gain(plan.before_ms, plan.after_ms * (1.0 + noise));
+        let mut stall = self.transfers.stall(plan.transfer_bytes, &span.recent, now);
+        if plan.kind == Kind::Afresh && std::env::var("LIVE").is_err() {
+            let is_large = now.structure.partitions().len() >= LARGE_JOB_PARTITIONS;
+            stall = Stall::of_restart(&span.recent, now).filter(|_| stall.restarts || is_large)?;
+        }
+        let least_ms = if plan.kind == Kind::Relieve { STRAGGLER_LASTS_MS } else { 0.0 };
+        self.pays(gain, stall, self.lasts_ms(span).max(least_ms), span, now).then_some((gain, stall))
+    }
+
+    /// For how long the imbalance of `span` is expected to last.
+    fn lasts_ms(&self, span: &Span) -> f64 {
         let from_start = PERSISTENCE_FROM_START.get(self.patches).filter(|_| span.is_everything);
-        let lasts_ms = from_start.unwrap_or(&PERSISTENCE) * span.whole.wall_ms;
+        from_start.unwrap_or(&PERSISTENCE) * span.whole.wall_ms
+    }
+
+    /// Whether a patch saves enough, against an imbalance that lasts this long or to the job's end.
+    fn pays(&self, gain: f64, stall: Stall, lasts_ms: f64, span: &Span, now: &Situation) -> bool {
         let left_ms = now.iterations_left.map(|left| left as f64 * span.recent.period_ms());
         let saved_ms = gain * lasts_ms.min(left_ms.unwrap_or(lasts_ms));
         gain > GAIN_MIN.max(self.harm / 2.0) + self.placed.history.wander()
-            && saved_ms > PAYBACK * stall(bytes, span, now).0
+            && saved_ms > PAYBACK * stall.ms
     }
-}
-
-/// The time that is lost to a patch in which one rank would send or receive `bytes`, and whether the
-/// job should start again instead, which loses the time that it takes to get as far again. That is more
-/// than it has run if its iterations have slowed, as they do on a slow network.
-fn stall(bytes: f64, span: &Span, now: &Situation) -> (f64, bool) {
-    let transfer_ms = bytes / TRANSFER_BYTES_PER_MS + span.recent.iteration_ms() / 2.0;
-    let is_quicker =
-        |ms: &f64| transfer_ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * ms);
-    let replay_ms = now.iterations as f64 * span.recent.iteration_ms();
-    let restart_ms = now.age_ms.map(|age_ms| age_ms.max(replay_ms));
-    restart_ms.filter(is_quicker).map_or((transfer_ms, false), |restart_ms| (restart_ms, true))
 }

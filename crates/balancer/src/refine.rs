@@ -19,10 +19,13 @@ const SWAP_CANDIDATES: usize = 48;
 const SCORINGS_MAX: usize = 1 << 23;
 
 /// A placement in the making.
+#[derive(Clone)]
 pub(crate) struct Draft<'a> {
     model: &'a Model,
     shares: Shares,
     loads: Vec<Load>,
+    /// Each rank's time for its load.
+    times_ms: Vec<f64>,
     /// What is left of [`SCORINGS_MAX`].
     scorings_left: usize,
 }
@@ -39,7 +42,9 @@ impl<'a> Draft<'a> {
             let cut_links = model.tiles[tile].links.iter().map(cut).sum();
             model.add(&mut loads[rank], rank, tile, cut_links, 1.0);
         }
-        Self { model, shares: Shares::new(model, owners), loads, scorings_left: SCORINGS_MAX }
+        let times_ms = loads.iter().enumerate().map(|(rank, it)| model.time_ms(rank, it)).collect();
+        let shares = Shares::new(model, owners);
+        Self { model, shares, loads, times_ms, scorings_left: SCORINGS_MAX }
     }
 
     /// The rank of each tile.
@@ -47,9 +52,9 @@ impl<'a> Draft<'a> {
         self.shares.owners()
     }
 
-    /// The busiest rank's time for an iteration.
+    /// The time that the busiest rank needs for an iteration, or the busiest machine's network.
     pub fn peak_ms(&self) -> f64 {
-        self.time_ms(self.busiest())
+        self.time_ms(self.busiest()).max(self.model.network_ms(self.owners()))
     }
 
     /// Whether every rank has the memory for its tiles.
@@ -59,11 +64,27 @@ impl<'a> Draft<'a> {
 
     /// Relieves the busiest rank for as long as that is possible.
     pub fn refined(mut self) -> Self {
+        let target_ms = self.target_ms();
+        while let Some(from) = Some(self.busiest()).filter(|&it| self.time_ms(it) > target_ms)
+            && self.relieve(from, target_ms, true)
+        {}
+        self
+    }
+
+    /// Relieves these ranks alone, and moves no tile of any other.
+    pub fn relieved(mut self, ranks: &[usize]) -> Self {
+        let target_ms = self.target_ms();
+        for &from in ranks {
+            while self.time_ms(from) > target_ms && self.relieve(from, target_ms, false) {}
+        }
+        self
+    }
+
+    /// The time to which every rank should be brought down.
+    fn target_ms(&self) -> f64 {
         let work_ms = self.ranks().map(|rank| self.model.work_ms(rank, &self.loads[rank]));
         let even_ms = work_ms.sum::<f64>() / self.model.total_power();
-        let target_ms = even_ms.max(self.model.ideal_ms) * (1.0 + TOLERANCE);
-        while self.peak_ms() > target_ms && self.relieve(self.busiest(), target_ms) {}
-        self
+        even_ms.max(self.model.ideal_ms) * (1.0 + TOLERANCE)
     }
 
     fn ranks(&self) -> std::ops::Range<usize> {
@@ -71,7 +92,7 @@ impl<'a> Draft<'a> {
     }
 
     fn time_ms(&self, rank: usize) -> f64 {
-        self.model.time_ms(rank, &self.loads[rank])
+        self.times_ms[rank]
     }
 
     fn busiest(&self) -> usize {
@@ -95,13 +116,14 @@ impl<'a> Draft<'a> {
         self.model.time_ms(rank, &load) <= limit_ms && self.model.fits(rank, &load)
     }
 
-    /// Moves a group of tiles away from the rank `from`, or else swaps one. Returns false if it cannot.
-    fn relieve(&mut self, from: usize, target_ms: f64) -> bool {
+    /// Moves a group of tiles away from the rank `from`, or else swaps one if it `may_swap`.
+    /// Returns false if it cannot.
+    fn relieve(&mut self, from: usize, target_ms: f64, may_swap: bool) -> bool {
         let receivers = self.receivers(from, target_ms);
         // A receiver goes above the target only if no other has room.
         [target_ms, self.time_ms(from) * (1.0 - TOLERANCE)].into_iter().any(|limit_ms| {
             let Some(&to) = receivers.iter().find(|&&to| self.give(from, to, limit_ms)) else {
-                return receivers.iter().any(|&to| self.swap(from, to, limit_ms));
+                return may_swap && receivers.iter().any(|&to| self.swap(from, to, limit_ms));
             };
             while self.time_ms(from) > target_ms && self.give(from, to, target_ms) {}
             true
@@ -110,18 +132,23 @@ impl<'a> Draft<'a> {
 
     /// The ranks that `from` might give to, the best first.
     fn receivers(&self, from: usize, target_ms: f64) -> Vec<usize> {
-        let is_peer = |&rank: &usize| self.shares.borders(from, rank);
+        let peers = Vec::from_iter(self.shares.peers(from));
         let room = |rank: usize| (target_ms - self.time_ms(rank)) * self.model.power(rank);
-        let merit = |rank: &usize| {
+        let excess = room(from).abs();
+        let ranked = |rank: usize, preference: f64| {
             // Room beyond what `from` has to give only breaks ties.
-            let useful = room(*rank).min(room(from).abs()) + room(*rank) / 100.0;
-            if is_peer(rank) { useful.max(useful * NEIGHBOUR_PREFERENCE) } else { useful }
+            let useful = room(rank).min(excess) + room(rank) / 100.0;
+            ((-1e6 * useful.max(useful * preference)) as i64, rank)
         };
-        let mut ranks = Vec::from_iter(self.ranks().filter(|&rank| rank != from));
-        ranks.sort_by_cached_key(|rank| (-1e6 * merit(rank)) as i64);
-        let mut distant = 0..DISTANT_RECEIVERS;
-        ranks.retain(|rank| is_peer(rank) || distant.next().is_some());
-        ranks
+        let distant = self.ranks().filter(|rank| *rank != from && peers.binary_search(rank).is_err());
+        let mut ranks = Vec::from_iter(distant.map(|rank| ranked(rank, 1.0)));
+        if ranks.len() > DISTANT_RECEIVERS {
+            ranks.select_nth_unstable(DISTANT_RECEIVERS);
+            ranks.truncate(DISTANT_RECEIVERS);
+        }
+        ranks.extend(peers.iter().map(|&rank| ranked(rank, NEIGHBOUR_PREFERENCE)));
+        ranks.sort_unstable();
+        ranks.into_iter().map(|(_, rank)| rank).collect()
     }
 
     /// Moves one tile, if one leaves the receiver within `limit_ms`. It prefers those that keep both
@@ -156,6 +183,9 @@ impl<'a> Draft<'a> {
         let from = self.owners()[tile];
         self.loads[from] = self.changed(from, &[(tile, -1.0)]);
         self.loads[to] = self.changed(to, &[(tile, 1.0)]);
+        for rank in [from, to] {
+            self.times_ms[rank] = self.model.time_ms(rank, &self.loads[rank]);
+        }
         self.shares.shift(tile, to);
     }
 }

@@ -11,6 +11,7 @@ const SHORTLIST: usize = 16;
 type Offers = BTreeSet<(i64, usize)>;
 
 /// The tiles of every rank, and the links between them.
+#[derive(Clone)]
 pub(crate) struct Shares {
     owners: Vec<usize>,
     /// Each rank's tiles that have not moved.
@@ -59,9 +60,9 @@ impl Shares {
         &self.staying[rank]
     }
 
-    /// Whether any of those has a link to the rank `other`.
-    pub fn borders(&self, rank: usize, other: usize) -> bool {
-        self.offers[rank].contains_key(&Some(other))
+    /// The other ranks to which any of those has a link, in ascending order.
+    pub fn peers(&self, rank: usize) -> impl Iterator<Item = usize> {
+        self.offers[rank].keys().flatten().copied()
     }
 
     /// The number of links from `tile` to `rank`.

@@ -14,6 +14,10 @@ const WINDOW_MS: f64 = 50.0;
 const WANDER_SPAN_MS_MIN: f64 = 1000.0;
 const WANDER_WEIGHT: f64 = 0.25;
 const WANDER_MAX: f64 = 0.1;
+/// A window is *lopsided* if some rank's load is this many times the mean.
+const LOPSIDED_PEAK: f64 = 1.45;
+/// Lopsided windows in a row make a span once they have lasted this long.
+const LOPSIDED_MS_MIN: f64 = 400.0;
 
 /// Totals over some consecutive iterations.
 #[derive(Clone, Debug, Default)]
@@ -63,6 +67,10 @@ impl Window {
         self.load_ms(rank) / self.mean_load_ms()
     }
 
+    pub fn is_lopsided(&self) -> bool {
+        self.peak_ms() > LOPSIDED_PEAK * self.mean_load_ms()
+    }
+
     fn merged(mut self, later: &Self) -> Self {
         for (rank, busy_ms) in &mut self.busy_ms {
             *busy_ms += later.load_ms(*rank) * later.iterations;
@@ -91,6 +99,21 @@ pub(crate) struct Span {
 }
 
 impl Span {
+    /// The span whose halves are `early` and `recent`. The second ends with `newest`.
+    fn new(early: Window, recent: Window, newest: &Window, is_everything: bool) -> Self {
+        let (mut peak, mut squares) = (0.0_f64, 0.0);
+        for &rank in recent.busy_ms.keys() {
+            let [first, second, last] = [&early, &recent, newest].map(|w| w.relative_load(rank));
+            squares += (first - second).powi(2);
+            peak = peak.max(first.min(second).min(last));
+        }
+        let noise = (squares / recent.busy_ms.len() as f64).sqrt();
+        let halves_ms = [early.iteration_ms(), recent.iteration_ms()];
+        let whole = early.merged(&recent);
+        let recent = if is_everything { whole.clone() } else { recent };
+        Self { whole, recent, excess: peak - 1.0, noise, halves_ms, is_everything }
+    }
+
     /// The busiest rank's lasting load.
     pub fn peak_ms(&self) -> f64 {
         self.recent.mean_load_ms() * (1.0 + self.excess)
@@ -116,6 +139,8 @@ pub(crate) struct History {
     /// The oldest and longest first.
     windows: Vec<Window>,
     wander: f64,
+    /// The latest windows, for as far back as all are lopsided, and their number.
+    lopsided: Option<(Window, u64)>,
 }
 
 impl History {
@@ -124,32 +149,39 @@ impl History {
         self.wander
     }
 
+    /// How many of the latest windows are lopsided.
+    pub fn lopsided_windows(&self) -> u64 {
+        self.lopsided.as_ref().map_or(0, |&(_, count)| count)
+    }
+
     /// Adds a window, and returns the spans that it completes, the shortest first. Costs O(ranks)
     /// on average.
     pub fn add(&mut self, newest: &Window) -> Vec<Span> {
         let (mut spans, mut recent) = (Vec::new(), newest.clone());
         while let Some(early) = self.windows.pop_if(|early| early.level == recent.level) {
-            let (mut peak, mut squares) = (0.0_f64, 0.0);
-            for &rank in recent.busy_ms.keys() {
-                let [first, second, last] =
-                    [&early, &recent, newest].map(|w| w.relative_load(rank));
-                squares += (first - second).powi(2);
-                peak = peak.max(first.min(second).min(last));
-            }
-            let noise = (squares / recent.busy_ms.len() as f64).sqrt();
-            let halves_ms = [early.iteration_ms(), recent.iteration_ms()];
-            let (whole, is_everything) = (early.merged(&recent), self.windows.is_empty());
-            if whole.wall_ms > WANDER_SPAN_MS_MIN {
-                let change = (halves_ms[0] / halves_ms[1]).ln().abs().min(WANDER_MAX);
+            let span = Span::new(early, recent, newest, self.windows.is_empty());
+            if span.whole.wall_ms > WANDER_SPAN_MS_MIN {
+                let change = (span.halves_ms[0] / span.halves_ms[1]).ln().abs().min(WANDER_MAX);
                 self.wander += WANDER_WEIGHT * (change - self.wander);
             }
-            let half = std::mem::replace(&mut recent, whole.clone());
-            let recent = if is_everything { whole.clone() } else { half };
-            let excess = peak - 1.0;
-            spans.push(Span { whole, recent, excess, noise, halves_ms, is_everything });
+            recent = span.whole.clone();
+            spans.push(span);
         }
         self.windows.push(recent);
         spans
+    }
+
+    /// Takes the same windows, and returns the span of the lopsided ones that end with `newest`, if they
+    /// have lasted. Unlike the other spans, it begins whenever a machine turns slow.
+    pub fn add_lopsided(&mut self, newest: &Window) -> Option<Span> {
+        let Some((early, count)) = self.lopsided.take().filter(|_| newest.is_lopsided()) else {
+            self.lopsided = newest.is_lopsided().then(|| (newest.clone(), 1));
+            return None;
+        };
+        let mut span = Span::new(early, newest.clone(), newest, false);
+        span.whole.level = (count + 1).ilog2();
+        self.lopsided = Some((span.whole.clone(), count + 1));
+        (span.whole.wall_ms > LOPSIDED_MS_MIN).then_some(span)
     }
 }
 

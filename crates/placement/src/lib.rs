@@ -20,7 +20,7 @@ mod tree;
 pub use error::PlacementError;
 pub use footprint::Footprint;
 pub use graph::neighbours;
-pub use layout::{SCATTER_PARTITIONS_MIN, is_worth_scattering, lay_out};
+pub use layout::{SCATTER_PARTITIONS_MIN, is_worth_scattering, lay_out, lay_out_by_cost};
 pub use placement::{Capacity, Patches, Placement, Ranks};
 pub use plan::Planner;
 pub use rearrange::Rearrangement;

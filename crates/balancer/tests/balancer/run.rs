@@ -10,21 +10,19 @@ use stencil_placement::{Capacity, Placement, RankId, neighbours};
 use stencil_protocol::worker::{Loads, PartitionLoad, Report};
 use stencil_protocol::{Assignment, Attempt, JobId, Position};
 
-use crate::world::{CORES, STAGES, World, chance};
+use crate::world::{STAGES, World, chance};
 
-const GRANT: u64 = 8;
-/// The size of a grant while the balancer expects a patch.
-const SHORT_GRANT: u64 = 2;
-const GRANTS_AHEAD: u64 = 3;
+/// Workers' task times are compared over this many iterations.
+const COMPARED: u64 = 8;
 const TICK_MS: f64 = 10.0;
 /// How long a stolen CPU stays away.
 const STALL_MS: f64 = 9.0;
 /// How long a job takes to join its workers again and fill its fields.
 const RESTART_MS: f64 = 200.0;
-const TRANSFER_BYTES_PER_MS: f64 = 150e3;
 
 #[derive(Default)]
 struct Partition {
+    id: PartitionId,
     neighbours: Vec<usize>,
     worker: usize,
     /// Its next task: the iteration times the number of stages, plus the stage.
@@ -43,7 +41,7 @@ struct Worker {
     /// By step, then long tasks first.
     ready: BinaryHeap<Reverse<(u64, bool, usize)>>,
     running: u32,
-    /// Until when it is sending partitions, and receiving them.
+    /// For the first worker of a machine: until when that is sending partitions, and receiving them.
     transferring_until_ms: [f64; 2],
     /// When it last began a packet for each peer.
     packets: BTreeMap<usize, f64>,
@@ -88,7 +86,7 @@ pub struct Run {
     steps_over: u64,
     /// Each worker's task time in each iteration that is not committed.
     busy_ms: BTreeMap<u64, Vec<f64>>,
-    /// Each worker's task time up to the last multiple of [`GRANT`] iterations.
+    /// Each worker's task time up to the last multiple of [`COMPARED`] iterations.
     compared_ms: Vec<f64>,
     work_ms: f64,
     /// The sums over the grants of the mean and of the highest task time of a worker.
@@ -98,18 +96,20 @@ pub struct Run {
 impl Run {
     pub fn new(world: World) -> Self {
         let capacity = |id: u32| Capacity {
-            cores: CORES,
+            cores: world.cores,
             memory_bytes: world.memory_bytes,
-            machine: id.into(),
+            machine: world.machine_of(id as usize) as u64,
         };
         let ranks = (0..world.workers).map(|id| (RankId(id), capacity(id))).collect();
         let mut placement =
             if world.begins_scattered { Placement::scattered() } else { Placement::default() };
         placement.restart(&world.structure, &BTreeSet::new(), &ranks).unwrap();
+        let ids = Vec::from_iter(world.structure.partitions().iter().copied());
         let partition = |&id: &PartitionId| {
-            let neighbours: Vec<_> = neighbours(&world.structure, id).map(|p| p.index()).collect();
+            let index = |other| ids.binary_search(&other).unwrap();
+            let neighbours: Vec<_> = neighbours(&world.structure, id).map(index).collect();
             let (worker, halos) = (placement.owner(id).unwrap().index(), [neighbours.len(), 0]);
-            Partition { neighbours, worker, halos, ..Partition::default() }
+            Partition { id, neighbours, worker, halos, ..Partition::default() }
         };
         let mut run = Self {
             partitions: world.structure.partitions().iter().map(partition).collect(),
@@ -124,8 +124,8 @@ impl Run {
             restarts: 0,
             surveyed: 0,
             patched: 0,
-            grant: SHORT_GRANT,
-            granted: GRANTS_AHEAD * SHORT_GRANT,
+            grant: world.grants[0],
+            granted: world.grants_ahead * world.grants[0],
             finished: BTreeMap::new(),
             steps_over: 0,
             busy_ms: BTreeMap::new(),
@@ -170,12 +170,12 @@ impl Run {
 
     /// Declared task time over the time of all cores.
     pub fn goodput(&self) -> f64 {
-        self.work_ms / (self.now_ms * f64::from(CORES * self.world.workers))
+        self.work_ms / (self.now_ms * f64::from(self.world.cores * self.world.workers))
     }
 
     /// The share of the cores' time that was lost because one worker had more to do in a grant.
     pub fn imbalance(&self) -> f64 {
-        (self.mean_and_peak_ms.1 - self.mean_and_peak_ms.0) / f64::from(CORES) / self.now_ms
+        (self.mean_and_peak_ms.1 - self.mean_and_peak_ms.0) / f64::from(self.world.cores) / self.now_ms
     }
 
     pub fn moves(&self) -> usize {
@@ -188,6 +188,21 @@ impl Run {
             p.neighbours.iter().filter(|&&q| self.partitions[q].worker != p.worker).count()
         };
         self.partitions.iter().map(cut).sum::<usize>() as f64 / self.workers.len() as f64
+    }
+
+    /// The share of all links that join two machines.
+    pub fn remote_links(&self) -> f64 {
+        let machine = |p: &Partition| self.world.machine_of(p.worker);
+        let links = self.partitions.iter().flat_map(|p| p.neighbours.iter().map(move |&q| (p, q)));
+        let remote = links.clone().filter(|&(p, q)| machine(p) != machine(&self.partitions[q]));
+        remote.count() as f64 / links.count() as f64
+    }
+
+    /// Runs on to this many iterations, and returns the goodput of those alone.
+    pub fn efficiency_until(&mut self, iterations: u64) -> f64 {
+        let (work_ms, since_ms) = (self.work_ms, self.now_ms);
+        let elapsed_ms = self.until(iterations).now_ms - since_ms;
+        (self.work_ms - work_ms) / (elapsed_ms * f64::from(self.world.cores * self.world.workers))
     }
 
     fn at(&mut self, time_ms: f64, event: Event) {
@@ -211,31 +226,32 @@ impl Run {
         }
         partition.is_taken = true;
         let (from, to) =
-            (partition.worker, self.placement.owner(PartitionId(p as u32)).unwrap().index());
+            (partition.worker, self.placement.owner(partition.id).unwrap().index());
         if from != to && iteration >= self.patched {
             (partition.worker, partition.runs) = (to, [0; STAGES]);
-            let transfer_ms = self.world.partition_bytes as f64 / TRANSFER_BYTES_PER_MS;
+            let transfer_ms = self.world.partition_bytes as f64 / self.world.transfer_bytes_per_ms;
             let ends_ms = [(from, 0), (to, 1)].map(|(worker, way)| {
-                let until_ms = &mut self.workers[worker].transferring_until_ms[way];
+                let first = worker - worker % self.world.workers_per_machine as usize;
+                let until_ms = &mut self.workers[first].transferring_until_ms[way];
                 *until_ms = until_ms.max(self.now_ms) + transfer_ms;
                 *until_ms
             });
             return self.at(ends_ms[0].max(ends_ms[1]), Event::Arrived(p));
         }
         partition.halos[step as usize % 2] = 0;
-        let is_short = partition.average_ms[step as usize % STAGES] < 3.1;
+        let is_short = partition.average_ms[step as usize % STAGES] < 3.1 * self.world.task_scale;
         self.workers[from].ready.push(Reverse((step, is_short, p)));
         self.dispatch(from);
     }
 
     fn dispatch(&mut self, worker: usize) {
-        while self.workers[worker].running < CORES
+        while self.workers[worker].running < self.world.cores
             && let Some(Reverse((step, _, p))) = self.workers[worker].ready.pop()
         {
             self.workers[worker].running += 1;
             let (iteration, stage, seconds) =
                 (step / STAGES as u64, step as usize % STAGES, self.now_ms / 1e3);
-            let declared_ms = (self.world.work)(p, iteration, stage);
+            let declared_ms = self.world.task_scale * (self.world.work)(self.partitions[p].id.index(), iteration, stage);
             let draw = |what| chance(&[self.world.seed, what, p as u64, step]);
             let own_ms =
                 declared_ms * (self.world.slowness)(worker, seconds) * (1.0 + 0.03 * draw(20));
@@ -262,7 +278,7 @@ impl Run {
     fn on_finished(&mut self, p: usize) {
         let (worker, step) = (self.partitions[p].worker, self.partitions[p].step + 1);
         (self.partitions[p].step, self.partitions[p].is_taken) = (step, false);
-        let (halo_ms, packet_ms) = if self.world.is_shared { (0.06, 0.18) } else { (0.005, 0.01) };
+        let (halo_ms, packet_ms) = if self.world.is_remote { (0.06, 0.18) } else { (0.005, 0.01) };
         let mut sending_ms = 0.0;
         for index in 0..self.partitions[p].neighbours.len() {
             let other = self.partitions[p].neighbours[index];
@@ -292,8 +308,8 @@ impl Run {
             if ends_grant {
                 self.commit(step / STAGES as u64);
                 let is_short = self.is_balanced && self.balancer.expects_patch();
-                self.grant = if is_short { SHORT_GRANT } else { GRANT };
-                self.granted = self.granted.max(self.committed + GRANTS_AHEAD * self.grant);
+                self.grant = self.world.grants[usize::from(!is_short)];
+                self.granted = self.granted.max(self.committed + self.world.grants_ahead * self.grant);
             }
             if ends_grant || self.world.has_barriers {
                 self.offer_all();
@@ -306,7 +322,7 @@ impl Run {
             let (_, busy_ms) = self.busy_ms.pop_first().unwrap();
             self.workers.iter_mut().zip(busy_ms).for_each(|(worker, ms)| worker.busy_ms += ms);
         }
-        if until.is_multiple_of(GRANT) {
+        if until.is_multiple_of(COMPARED) {
             let totals = self.workers.iter().zip(&mut self.compared_ms);
             let spent =
                 totals.map(|(it, before)| it.busy_ms - std::mem::replace(before, it.busy_ms));
@@ -342,7 +358,7 @@ impl Run {
             iterations_left: self.world.iterations.checked_sub(self.committed),
             is_steady: true,
             is_style_free: true,
-            round_trip_ms: if self.world.is_shared { 1.3 } else { 0.02 },
+            round_trip_ms: if self.world.is_remote { 1.3 } else { 0.02 },
             age_ms: Some(self.now_ms + RESTART_MS).filter(|_| self.world.may_start_again),
             is_saving: self.world.is_saving(self.now_ms / 1e3),
         };
@@ -358,7 +374,7 @@ impl Run {
                     self.balancer.on_loads(rank, &loads);
                 }
             }
-            Some(Advice::Plan(planner)) => planner.run(),
+            Some(Advice::Plan(planner)) => { let t = std::time::Instant::now(); planner.run(); if std::env::var("TIMES").is_ok() { println!("plan at {} {:?}", self.committed, t.elapsed()); } } //TMP
             Some(Advice::Rearrange { plan, restarts, reason }) => {
                 self.placement.rearrange(&self.world.structure, &plan).unwrap();
                 self.patched = self.granted;
@@ -373,18 +389,19 @@ impl Run {
     /// Drops all the work so far, and begins anew under the present placement.
     fn start_again(&mut self) {
         self.restarts += 1;
-        for (id, partition) in (0..).zip(&mut self.partitions) {
-            let neighbours = std::mem::take(&mut partition.neighbours);
-            let worker = self.placement.owner(PartitionId(id)).unwrap().index();
+        for partition in &mut self.partitions {
+            let (id, neighbours) = (partition.id, std::mem::take(&mut partition.neighbours));
+            let worker = self.placement.owner(id).unwrap().index();
             let halos = [neighbours.len(), 0];
             *partition =
-                Partition { neighbours, worker, halos, is_taken: true, ..Partition::default() };
+                Partition { id, neighbours, worker, halos, is_taken: true, ..Partition::default() };
         }
         self.workers.fill(Worker::default());
         self.compared_ms.fill(0.0);
         (self.finished, self.busy_ms, self.events, self.mean_and_peak_ms) = Default::default();
         (self.committed, self.patched, self.steps_over, self.work_ms) = Default::default();
-        (self.grant, self.granted) = (SHORT_GRANT, GRANTS_AHEAD * SHORT_GRANT);
+        self.grant = self.world.grants[0];
+        self.granted = self.world.grants_ahead * self.grant;
         self.balancer.on_rollback(true);
         self.at(self.now_ms + TICK_MS, Event::Tick);
         (0..self.partitions.len())
@@ -392,8 +409,9 @@ impl Run {
     }
 
     fn loads(&self, rank: RankId) -> Loads {
+        let index = |id| self.partitions.binary_search_by_key(&id, |p| p.id).unwrap();
         let held =
-            || self.placement.partitions(rank).iter().map(|&id| (id, &self.partitions[id.index()]));
+            || self.placement.partitions(rank).iter().map(|&id| (id, &self.partitions[index(id)]));
         let ns =
             |p: &Partition, stage: usize| (p.average_ms[stage] * 1e6) as u64 / p.gaps[stage].max(1);
         let load = |(partition, p)| PartitionLoad {

@@ -15,25 +15,28 @@ fn numbers(name: &str, default: &str) -> Vec<u64> {
 #[test]
 #[ignore = "a study, not a check"]
 fn study() {
-    println!("world workers without | goodput imbalance patches moves border surveys");
+    println!("world workers without | goodput second-half imbalance patches moves border remote surveys");
     for name in setting("WORLDS", "ring,ocean,ring+shared,ocean+shared") {
         for workers in numbers("WORKERS", "8,56") {
             for heuristic in setting("WITHOUT", "balancer,nothing") {
-                let (seeds, mut means) = (numbers("SEEDS", "1,2,3"), [0.0; 6]);
+                let (seeds, mut means) = (numbers("SEEDS", "1,2,3"), [0.0; 8]);
                 for &seed in &seeds {
                     let mut world = World::named(&name, workers as u32, seed);
                     world.iterations = numbers("ITERATIONS", "2000")[0];
                     let mut run = Run::new(world);
                     run.is_balanced = heuristic != "balancer";
-                    run.finish();
+                    let end = run.world.iterations;
+                    let efficiency = run.until(end / 2).efficiency_until(end);
                     let counts = [run.patches.len(), run.moves(), run.surveyed].map(|n| n as f64);
                     let surveys = counts[2] / (20 * workers) as f64;
                     let figures = [
                         run.goodput(),
+                        efficiency,
                         run.imbalance(),
                         counts[0],
                         counts[1],
                         run.border(),
+                        run.remote_links(),
                         surveys,
                     ];
                     means.iter_mut().zip(figures).for_each(|(m, x)| *m += x / seeds.len() as f64);
@@ -43,10 +46,10 @@ fn study() {
                             .for_each(|(s, _, why)| println!("  {seed} {s:5.1} s: {why}"));
                     }
                 }
-                let [goodput, imbalance, patches, moves, border, surveys] = means;
+                let [goodput, efficiency, imbalance, patches, moves, border, remote, surveys] = means;
                 println!(
-                    "{name:24} {workers:4} {heuristic:13} | {goodput:.3} {imbalance:.3} {patches:4.1} \
-                     {moves:5.0} {border:4.1} {surveys:5.1}"
+                    "{name:24} {workers:4} {heuristic:13} | {goodput:.3} {efficiency:.3} {imbalance:.3} {patches:4.1} \
+                     {moves:5.0} {border:4.1} {remote:.2} {surveys:5.1}"
                 );
             }
         }

@@ -6,7 +6,6 @@ use std::f64::consts::TAU;
 use stencil_model::*;
 
 pub const STAGES: usize = 4;
-pub const CORES: u32 = 8;
 
 /// The time in milliseconds of a partition's task, given the partition, iteration and stage.
 pub type Work = Box<dyn Fn(usize, u64, usize) -> f64>;
@@ -14,9 +13,16 @@ pub type Work = Box<dyn Fn(usize, u64, usize) -> f64>;
 /// A job with 20 partitions a worker, whose mean task takes about 2 ms, and the machines that run it.
 pub struct World {
     pub workers: u32,
+    pub workers_per_machine: u32,
+    pub cores: u32,
     pub seed: u64,
     pub structure: Structure,
     pub work: Work,
+    /// Every task takes this many times as long as `work` says.
+    pub task_scale: f64,
+    /// The iterations in a grant while the balancer expects a patch, and at other times.
+    pub grants: [u64; 2],
+    pub grants_ahead: u64,
     /// Whether each stage is a kernel of its own, and ends with a reduction that all wait for.
     pub has_barriers: bool,
     /// Whether the driver edits the graph all the time, so that some patch is always in flight.
@@ -29,8 +35,12 @@ pub struct World {
     pub iterations: u64,
     /// How many times longer tasks take, given the worker and the time in seconds.
     pub slowness: Box<dyn Fn(usize, f64) -> f64>,
-    /// Whether these are shared virtual machines with a slow network, or one quiet host.
+    /// Whether the machines lose CPU time to others.
     pub is_shared: bool,
+    /// Whether a slow network joins them, or they are all on one host.
+    pub is_remote: bool,
+    /// The rate at which a machine sends partitions, and receives them.
+    pub transfer_bytes_per_ms: f64,
     /// For how many seconds in each minute a checkpoint is being written.
     pub saving_s: f64,
     /// What a cut link costs that the round trip does not show, and the size of the halos that a
@@ -79,7 +89,14 @@ impl World {
         let grid = Grid { periodic: vec![true, true], ..Grid::new(&[y, x]) };
         let mut world = Self {
             workers,
+            workers_per_machine: 1,
+            cores: 8,
             seed,
+            task_scale: 1.0,
+            grants: [2, 8],
+            grants_ahead: 3,
+            is_remote: false,
+            transfer_bytes_per_ms: 150e3,
             structure: structure(Topology::Grid(grid), x * y, &BTreeSet::new()),
             work: Box::new(|_, _, _| 2.0),
             has_barriers: false,
@@ -105,6 +122,7 @@ impl World {
         match word {
             "ring" => {}
             "ocean" => self.ocean(0.0),
+            "globe" => self.globe(),
             "drift" => self.ocean(1.0 / 4000.0),
             "storms" => self.storms(),
             "hubs" => self.hubs(),
@@ -189,8 +207,13 @@ impl World {
                 self.slowness = Box::new(move |w, _| 1.0 + chance(&[seed, 9, w as u64]).round())
             }
             "shared" => {
-                (self.is_shared, self.partition_bytes, self.saving_s) = (true, 16 << 20, 5.0)
+                (self.is_shared, self.is_remote) = (true, true);
+                (self.partition_bytes, self.saving_s) = (16 << 20, 5.0);
             }
+            "remote" => self.is_remote = true,
+            "small" => self.cores = 4,
+            "packed" => self.workers_per_machine = 4,
+            "long" => (self.task_scale, self.grants, self.grants_ahead) = (50.0, [1, 1], 2),
             "large" => (self.partition_bytes, self.saving_s) = (119 << 20, 35.0),
             "saving" => self.saving_s = 60.0,
             "bulky" => (self.hidden_link_ms, self.exchange_bytes) = (0.6, 4 * 400_000),
@@ -200,7 +223,10 @@ impl World {
     }
 
     fn positions(&self) -> Vec<(f64, f64)> {
-        let (x, y) = shape(self.workers);
+        let Topology::Grid(grid) = self.structure.schema().topology(TopologyId(0)) else {
+            panic!("only the tiles of a grid have positions")
+        };
+        let (x, y) = (grid.tiles[1], grid.tiles[0]);
         (0..x * y)
             .map(|p| (f64::from(p % x) / f64::from(x), f64::from(p / x) / f64::from(y)))
             .collect()
@@ -215,9 +241,30 @@ impl World {
                 centres.map(|centre| (1.0 + (distance((x, y), centre) / 0.15).powi(2)).powi(-2));
             1.0 + 3.0 * (gain * heat.iter().sum::<f64>()).min(1.0)
         };
-        let mean = |gain| at.iter().map(|&point| cost(point, gain)).sum::<f64>() / at.len() as f64;
+        let sea = self.structure.partitions();
+        let mean = |gain| sea.iter().map(|p| cost(at[p.index()], gain)).sum::<f64>() / sea.len() as f64;
         let gain = (1..).map(|n| f64::from(n) / 50.0).find(|&gain| mean(gain) >= 2.0).unwrap();
         self.work = Box::new(move |p, i, _| cost((at[p].0 - speed * i as f64, at[p].1), gain));
+    }
+
+    /// The ocean with five ragged continents, which leave five tiles for every two cores. On 1,200
+    /// workers of eight cores, its grid is 222 by 154.
+    fn globe(&mut self) {
+        let count = 5 * self.workers * self.cores / 2;
+        let y = (f64::from(count) / 0.7 / 1.44).sqrt().round() as u32;
+        let x = count * 10 / 7 / y;
+        let grid = Grid { periodic: vec![false, true], ..Grid::new(&[y, x]) };
+        self.structure = structure(Topology::Grid(grid), x * y, &BTreeSet::new());
+        let (seed, at) = (self.seed, self.positions());
+        let origins = [0, 1, 2, 3, 4].map(|n| (chance(&[seed, 23, n]), chance(&[seed, 24, n])));
+        let mut tiles = Vec::from_iter((0..x * y).map(PartitionId));
+        tiles.sort_by_cached_key(|tile| {
+            let nearest = origins.map(|it| distance(at[tile.index()], it)).into_iter().fold(1.0, f64::min);
+            (1e6 * nearest * (1.0 + 0.1 * chance(&[seed, 25, tile.0.into()]))) as u64
+        });
+        let remove = tiles[..(x * y - count) as usize].iter().copied().collect();
+        self.structure.apply(&Change::Edit(Edit { remove, ..Edit::default() }));
+        self.ocean(0.0);
     }
 
     /// Two hot regions, each of which moves by its own width in about 40 steps.
@@ -260,6 +307,10 @@ impl World {
         });
     }
 
+    pub fn machine_of(&self, worker: usize) -> usize {
+        worker / self.workers_per_machine as usize
+    }
+
     /// The share of its CPU time that a worker loses, and the part of that which it can measure.
     pub fn stolen(&self, worker: usize, seconds: f64) -> (f64, f64) {
         let draw = |what, period: f64| {
@@ -282,7 +333,7 @@ impl World {
     pub fn delay_ms(&self, draw: f64) -> f64 {
         const SHARES: [f64; 9] = [0.0, 0.1, 0.25, 0.5, 0.75, 0.9, 0.97, 0.99, 1.0];
         const DELAYS_MS: [f64; 9] = [0.38, 0.69, 0.82, 1.15, 2.04, 3.35, 7.48, 10.52, 14.08];
-        if !self.is_shared {
+        if !self.is_remote {
             return 0.07 * (1.0 + draw);
         }
         let at = SHARES.partition_point(|&share| share <= draw) - 1;

@@ -79,13 +79,8 @@ pub(super) fn components(structure: &Structure, ranks: usize) -> Vec<Vec<Partiti
     memberships
         .iter()
         .for_each(|(&partition, sets)| classes.entry(sets).or_default().push(partition));
-    let size_min = (COMPONENT_SHARE_MIN * all.len() as f64) as usize;
-    let is_component = |class: &Vec<PartitionId>| {
-        let links = class.iter().flat_map(|&partition| neighbours(structure, partition));
-        let surplus = links.map(|other| if class.binary_search(&other).is_ok() { 1 } else { -1 });
-        class.len() >= size_min.max(COMPONENT_PER_RANK_MIN * ranks) && surplus.sum::<i64>() >= 0
-    };
-    let (mut groups, small): (Vec<_>, Vec<_>) = classes.into_values().partition(is_component);
+    let (mut groups, small): (Vec<_>, Vec<_>) =
+        classes.into_values().partition(|class| is_component(structure, class, ranks));
     // The rest joins the largest component, since it would be cut badly by itself.
     groups.sort_by_key(Vec::len);
     let mut largest = groups.pop().unwrap_or_default();
@@ -93,4 +88,13 @@ pub(super) fn components(structure: &Structure, ranks: usize) -> Vec<Vec<Partiti
     largest.sort_unstable();
     groups.push(largest);
     groups
+}
+
+/// Whether `class`, which ascends, is large enough to be shared by all `ranks`, and is linked mostly
+/// to itself.
+pub(super) fn is_component(structure: &Structure, class: &[PartitionId], ranks: usize) -> bool {
+    let size_min = (COMPONENT_SHARE_MIN * structure.partitions().len() as f64) as usize;
+    let links = class.iter().flat_map(|&partition| neighbours(structure, partition));
+    let surplus = links.map(|other| if class.binary_search(&other).is_ok() { 1 } else { -1 });
+    class.len() >= size_min.max(COMPONENT_PER_RANK_MIN * ranks) && surplus.sum::<i64>() >= 0
 }

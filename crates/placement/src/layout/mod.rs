@@ -8,13 +8,19 @@ mod estimates;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stencil_model::{Structure, Topology};
+use stencil_model::{PartitionId, Structure, Topology};
 
 use self::curves::Tiles;
 use self::division::{Demand, Division};
 pub use self::estimates::{SCATTER_PARTITIONS_MIN, is_worth_scattering};
 use crate::graph::Graph;
-use crate::{Move, Ranks, Rearrangement};
+use crate::{Move, RankId, Ranks, Rearrangement};
+
+/// Some ranks that are given one region together, each with its share of the work, in any unit.
+type Group = Vec<(RankId, u64)>;
+
+/// Measured costs are rounded to this many parts of their mean.
+const COST_RESOLUTION: f64 = 1024.0;
 
 /// Places every partition of `structure`, wherever it is now. Each rank gets a part of the estimated
 /// work of each component, in proportion to its cores: a compact region, or if it `scatters` an even
@@ -22,24 +28,63 @@ use crate::{Move, Ranks, Rearrangement};
 ///
 /// Costs O(job × log job).
 pub fn lay_out(structure: &Structure, ranks: &Ranks, scatters: bool) -> Rearrangement {
-    // A halo that stays on its machine costs a fraction of one that leaves it, so compact regions are
-    // cut for machines first, and each of those for its machine's ranks.
-    let (mut numbers, mut machines) = (BTreeMap::new(), Vec::<Ranks>::new());
-    for (&rank, &capacity) in ranks {
-        let number =
-            *numbers.entry((!scatters).then_some(capacity.machine)).or_insert(machines.len());
-        machines.resize(machines.len().max(number + 1), Ranks::new());
-        machines[number].insert(rank, capacity);
-    }
+    let groups = groups(ranks, scatters, |rank| ranks[&rank].weight());
     let mut plan = Rearrangement::default();
     for component in estimates::components(structure, ranks.len()) {
         let graph = Graph::new(structure, component);
         let weights = estimates::weights(structure, &graph);
         plan.measured |= weights.is_some();
         let weights = weights.unwrap_or_else(|| vec![1; graph.len()]);
-        plan.moves.extend(divide(structure, &graph, &weights, &machines, scatters));
+        plan.moves.extend(divide(structure, &graph, &weights, &groups, scatters));
     }
     plan
+}
+
+/// Like [`lay_out`] with compact regions, but by each partition's measured `cost` and each rank's
+/// `power`. Both are positive, and in any unit.
+///
+/// If the costly partitions lie together, each rank gets one region of them and one of the cheap ones.
+/// A rank with only costly partitions would have too few to keep its cores busy, and one with only
+/// cheap ones would hold twice its share of the bytes (`journal/placing-by-cost.md`).
+pub fn lay_out_by_cost(
+    structure: &Structure,
+    ranks: &Ranks,
+    cost: impl Fn(PartitionId) -> f64,
+    power: impl Fn(RankId) -> f64,
+) -> Vec<Move> {
+    let all_power: f64 = ranks.keys().map(|&rank| power(rank)).sum();
+    let mut moves = Vec::new();
+    for component in estimates::components(structure, ranks.len()) {
+        let mean = component.iter().map(|&it| cost(it)).sum::<f64>() / component.len() as f64;
+        let weight = |&it: &PartitionId| (COST_RESOLUTION * cost(it) / mean).ceil() as u64;
+        let layers = <[Vec<_>; 2]>::from(component.iter().partition(|&&it| cost(it) > mean));
+        let is_layered = layers.iter().all(|it| estimates::is_component(structure, it, ranks.len()));
+        // The cheap layer comes last, and makes up for what rounding gave each rank of the costly one.
+        let mut owed = BTreeMap::from_iter(ranks.keys().map(|&rank| (rank, 0.0)));
+        for layer in if is_layered && std::env::var("ONE").is_err() { layers.into() } else { vec![component] } {
+            let weights = Vec::from_iter(layer.iter().map(weight));
+            let due = weights.iter().sum::<u64>() as f64 / all_power;
+            owed.iter_mut().for_each(|(&rank, owed)| *owed += due * power(rank));
+            let groups = groups(ranks, false, |rank| owed[&rank].max(1.0) as u64);
+            for it in divide(structure, &Graph::new(structure, layer), &weights, &groups, false) {
+                owed.entry(it.to).and_modify(|owed| *owed -= weight(&it.partition) as f64);
+                moves.push(it);
+            }
+        }
+    }
+    moves
+}
+
+/// A halo that stays on its machine costs a fraction of one that leaves it, so compact regions are
+/// cut for machines first, and each of those for its machine's ranks.
+fn groups(ranks: &Ranks, scatters: bool, share: impl Fn(RankId) -> u64) -> Vec<Group> {
+    let (mut numbers, mut groups) = (BTreeMap::new(), Vec::<Group>::new());
+    for (&rank, capacity) in ranks {
+        let number = *numbers.entry((!scatters).then_some(capacity.machine)).or_insert(groups.len());
+        groups.resize(groups.len().max(number + 1), Group::new());
+        groups[number].push((rank, share(rank)));
+    }
+    groups
 }
 
 /// Divides `graph` among `groups` of ranks, and each group's part among its ranks.
@@ -47,11 +92,11 @@ fn divide(
     structure: &Structure,
     graph: &Graph,
     weights: &[u64],
-    groups: &[Ranks],
+    groups: &[Group],
     scatters: bool,
 ) -> Vec<Move> {
-    let cores = |group: &Ranks| group.values().map(|capacity| capacity.weight()).sum();
-    let demand = Demand::new(weights, &Vec::from_iter(groups.iter().map(cores)));
+    let share = |group: &Group| group.iter().map(|&(_, share)| share).sum();
+    let demand = Demand::new(weights, &Vec::from_iter(groups.iter().map(share)));
     let division = match scatters && groups.len() > 1 {
         true => demand.cut(scatter(structure, graph, groups.len()).concat()),
         false => {
@@ -62,12 +107,12 @@ fn divide(
     for (group, run) in groups.iter().zip(division.runs()) {
         let run = BTreeSet::from_iter(run);
         let partitions = run.iter().map(|&&vertex| graph.partitions[vertex]);
-        if let [&to] = Vec::from_iter(group.keys())[..] {
+        if let [(to, _)] = group[..] {
             moves.extend(partitions.map(|partition| Move { partition, to }));
         } else {
             let part = Graph::new(structure, partitions.collect());
             let weights = Vec::from_iter(run.iter().map(|&&vertex| weights[vertex]));
-            let ranks = Vec::from_iter(group.iter().map(|(&id, &it)| Ranks::from([(id, it)])));
+            let ranks = Vec::from_iter(group.iter().map(|&rank| vec![rank]));
             moves.extend(divide(structure, &part, &weights, &ranks, scatters));
         }
     }
