@@ -22,9 +22,6 @@ const LONG: f64 = 0.6;
 /// because a rank that is emptied can no longer be measured.
 const LONGEST_MAX: f64 = 1.1;
 
-/// A rank is a *straggler* if it is this many times as slow as the median rank.
-const STRAGGLER_SLOWNESS: f64 = 2.0;
-
 /// What has been measured of a job.
 #[derive(Clone, Debug)]
 pub(crate) struct Sample {
@@ -102,7 +99,8 @@ impl Model {
         let link_bytes = exchanges * halo_bytes / link_ends.max(1.0);
         // The network is known to be at least as fast as the job has needed so far.
         let mut first_ranks = BTreeMap::new();
-        let machines = ranks.values().zip(0..).map(|(it, at)| *first_ranks.entry(it.machine).or_insert(at));
+        let machines =
+            ranks.values().zip(0..).map(|(it, at)| *first_ranks.entry(it.machine).or_insert(at));
         let machines = Vec::from_iter(machines);
         let remote_links = most_remote_links(&tiles, |tile| machines[tiles[tile].home]);
         let most_links = cut_links.into_iter().fold(remote_links.max(1.0), f64::max);
@@ -178,9 +176,8 @@ impl Model {
 
     /// The ranks that are far slower than most.
     pub fn stragglers(&self) -> Vec<usize> {
-        let median = *self.slowness.clone().select_nth_unstable_by((self.ranks.len() - 1) / 2, f64::total_cmp).1;
-        let is_slow = |&rank: &usize| self.slowness[rank] > STRAGGLER_SLOWNESS * median;
-        (0..self.ranks.len()).filter(is_slow).collect()
+        let limit = speed::straggling(self.slowness.clone());
+        (0..self.ranks.len()).filter(|&rank| self.slowness[rank] > limit).collect()
     }
 
     /// Whether `rank` has the memory for `load`.

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use stencil_model::Structure;
-use stencil_placement::{Move, Rearrangement, SCATTER_PARTITIONS_MIN, lay_out, lay_out_by_cost};
+use stencil_placement::{
+    Move, Rearrangement, SCATTER_PARTITIONS_MIN, SCATTER_ROUND_TRIP_US_MAX, lay_out,
+    lay_out_by_cost,
+};
 
 use crate::model::{Model, Sample};
 use crate::refine::Draft;
@@ -16,11 +19,10 @@ const SPREAD_EVEN_MAX: f64 = 1.25;
 /// Scattering may add this share to a job's time, or the second once its load is suspected to move.
 const SCATTER_OVERHEAD_MAX: f64 = 0.035;
 const SCATTER_OVERHEAD_MOVING_MAX: f64 = 0.12;
-/// A plan that has other merits is preferred if it gains this share of what the best one would.
-const RIVAL_GAIN_MIN: f64 = 0.75;
-/// A scattered placement may take this many times as long as a compact one, by the model. That sees
-/// neither how well long and short tasks interleave, nor that a costly region may move.
-const SCATTER_HANDICAP: f64 = 1.1;
+/// A job of this many partitions is *large*. A smaller one gains nothing from being placed afresh.
+const LARGE_PARTITIONS: usize = 1000;
+/// A large job is placed afresh only if refining it would move this share of its partitions.
+const AFRESH_MOVES_MIN: f64 = 0.05;
 
 /// Work that takes time in proportion to a job's partitions, and so must not be done in the leader's
 /// turn. [`Planner::run`] may be called on any thread. Its balancer finds the result by itself.
@@ -31,10 +33,10 @@ pub struct Planner {
     pub(crate) is_scattered: bool,
     /// Whether a compact job may be scattered, or a scattered one made compact.
     pub(crate) may_change_style: bool,
-    /// Whether an earlier patch has been made, and so has not lasted.
+    /// Whether an earlier patch has evened out these same ranks, and so has not lasted.
     pub(crate) is_patched: bool,
-    /// Whether the job could start again, under a placement that is made afresh.
-    pub(crate) may_place_afresh: bool,
+    /// Whether this would be its first patch, and it could start again for that.
+    pub(crate) may_start_again: bool,
     pub(crate) results: Sender<Vec<Plan>>,
     /// Shows its balancer that it has not ended.
     pub(crate) _alive: Arc<()>,
@@ -56,6 +58,22 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
+    /// The share of what refining would gain that such a plan must gain, to be preferred to it.
+    fn gain_needed(self) -> f64 {
+        match self {
+            // Its worth outlasts the present imbalance.
+            Self::Gather => 0.25,
+            // A load that moves takes a refined placement from its best to its present state, so on
+            // average it keeps half of the gain.
+            Self::Scatter => 0.5,
+            // It is quick to make, and what it leaves can be refined later.
+            Self::Relieve => 0.75,
+            // It mixes long and short tasks, which the model underrates, and cuts fewer links.
+            Self::Afresh => 0.95,
+            Self::Refine => 1.0,
+        }
+    }
+
     /// Words to follow the number of moves.
     pub fn purpose(self) -> &'static str {
         match self {
@@ -96,37 +114,40 @@ impl Planner {
         let present = Draft::new(model, model.tiles.iter().map(|tile| tile.home));
         let before_ms = present.peak_ms();
         let plan = |kind, draft: Draft| self.plan(model, before_ms, kind, &draft);
-        let is_rival = |plan: &Plan, best_ms: f64, share: f64| {
-            before_ms - plan.after_ms > share * (before_ms - best_ms)
-        };
         let stragglers = model.stragglers();
         let relief = (!stragglers.is_empty()).then(|| present.clone().relieved(&stragglers));
         let refined = plan(Kind::Refine, present.refined());
-        let relief = relief.map(|draft| plan(Kind::Relieve, draft));
-        let relief = relief.filter(|it| is_rival(it, refined.after_ms, RIVAL_GAIN_MIN));
+        let is_rival = |plan: &Plan| {
+            before_ms - plan.after_ms > plan.kind.gain_needed() * (before_ms - refined.after_ms)
+        };
+        let relief = relief.map(|draft| plan(Kind::Relieve, draft)).filter(is_rival);
 
-        let afresh = self.may_place_afresh.then(|| self.by_cost(model)).flatten();
-        let afresh = afresh.map(|draft| plan(Kind::Afresh, draft));
-        if std::env::var("TIMES").is_ok() { println!("plan ideal {} before {before_ms} refined {} ({}) afresh {:?}", model.ideal_ms, refined.after_ms, refined.patch.moves.len(), afresh.as_ref().map(|it| it.after_ms)); } //TMP
-        let afresh = afresh.filter(|it| it.after_ms < refined.after_ms || std::env::var("AFRESH").is_ok());
-        let compact_ms = afresh.as_ref().unwrap_or(&refined).after_ms;
+        let moved = refined.patch.moves.len() as f64 / model.tiles.len() as f64;
+        let is_large = model.tiles.len() >= LARGE_PARTITIONS;
+        let is_due = self.may_start_again && is_large && !self.is_scattered;
+        let afresh = (is_due && moved > AFRESH_MOVES_MIN).then(|| self.by_cost(model));
+        let afresh = afresh.flatten().map(|draft| plan(Kind::Afresh, draft)).filter(is_rival);
 
-        let may_change_style = self.may_change_style && relief.is_none() && std::env::var("COMPACT").is_err();
+        let may_change_style = self.may_change_style && relief.is_none() && afresh.is_none();
         let restyled = match (may_change_style, self.is_scattered, self.should_scatter(model)) {
             (true, true, false) => self.by_cost(model).map(|draft| plan(Kind::Gather, draft)),
-            // A scattered placement is not fitted to the present costs, since they may change.
-            (true, false, true) => {
-                let moves = lay_out(&self.structure, &self.sample.ranks, true).moves;
-                Some(self.draft(model, &moves)).filter(Draft::fits).map(|it| plan(Kind::Scatter, it))
-            }
+            (true, false, true) => self.scattered(model).map(|draft| plan(Kind::Scatter, draft)),
             _ => None,
         };
-        if std::env::var("TIMES").is_ok() { println!("plan restyled {:?}", restyled.as_ref().map(|it| it.after_ms)); } //TMP
-        let restyled = restyled.filter(|it| match it.kind {
-            Kind::Scatter if !self.is_patched => it.after_ms < SCATTER_HANDICAP * compact_ms,
-            _ => is_rival(it, compact_ms, 0.25),
-        });
-        [restyled, afresh, relief, Some(refined)].into_iter().flatten().collect()
+        // Scattering must win outright, unless the load has been seen to move. But a small job on a
+        // quick network loses next to nothing by it, so there it is a hedge against that.
+        let is_quick = self.sample.round_trip_ms * 1e3 <= f64::from(SCATTER_ROUND_TRIP_US_MAX);
+        let may_lose = self.is_scattered || self.is_patched || is_quick && !is_large;
+        let restyled =
+            restyled.filter(|it| is_rival(it) && (may_lose || it.after_ms < refined.after_ms));
+        [afresh, relief, restyled, Some(refined)].into_iter().flatten().collect()
+    }
+
+    /// A scattered placement, if it fits in memory. It is not fitted to the present costs, since they
+    /// are expected to change.
+    fn scattered<'a>(&self, model: &'a Model) -> Option<Draft<'a>> {
+        let moves = lay_out(&self.structure, &self.sample.ranks, true).moves;
+        Some(self.draft(model, &moves)).filter(Draft::fits)
     }
 
     /// Compact regions by measured cost and speed, if they fit in memory.
@@ -137,8 +158,7 @@ impl Planner {
         let cost = |partition| costs.get(&partition).copied().unwrap_or(mean_ms);
         let power = |rank| model.power(model.index_of(rank));
         let moves = lay_out_by_cost(&self.structure, &self.sample.ranks, cost, power);
-        let draft = self.draft(model, &moves);
-        Some(if std::env::var("RAW").is_ok() { draft } else { draft.refined() }).filter(Draft::fits)
+        Some(self.draft(model, &moves).refined()).filter(Draft::fits)
     }
 
     /// The placement that `moves` make, which name every tile.
@@ -163,8 +183,8 @@ impl Planner {
     fn plan(&self, model: &Model, before_ms: f64, kind: Kind, draft: &Draft) -> Plan {
         let scatters = match kind {
             Kind::Scatter => Some(true),
-            Kind::Gather | Kind::Afresh => Some(false),
-            Kind::Relieve | Kind::Refine => None,
+            Kind::Gather => Some(false),
+            Kind::Afresh | Kind::Relieve | Kind::Refine => None,
         };
         let mut patch = Rearrangement { measured: true, scatters, ..Rearrangement::default() };
         let mut reversal = Rearrangement { scatters: Some(self.is_scattered), ..patch.clone() };

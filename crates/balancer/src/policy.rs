@@ -45,8 +45,6 @@ const SAMPLE_TIMEOUT_MS: f64 = 10e3;
 const EMPTY_RANK_PROOF_MS: f64 = 60e3;
 /// A machine that has turned into a straggler is expected to stay one for at least this long.
 const STRAGGLER_LASTS_MS: f64 = 10e3;
-/// A job of this many partitions starts again to be placed by cost, even if its state is quick to send.
-const LARGE_JOB_PARTITIONS: usize = 1000;
 
 /// What the balancer wants done.
 #[derive(Debug)]
@@ -80,6 +78,9 @@ pub struct Balancer {
     /// The fewest iterations for which an imbalance must have lasted. It doubles with each patch and
     /// halves in quiet times, so a load that moves faster than patches can follow is left alone.
     proof_iterations: f64,
+    /// The [`membership`] for which the last patch evened out costs. A new imbalance among the same
+    /// ranks suggests that the load moves.
+    evened_ranks: Option<(usize, Option<RankId>)>,
     /// It scatters a job at most once, and then leaves its style alone.
     has_scattered: bool,
     /// The share that the last patch to be undone lost. Its links had costs that nothing reports, so
@@ -99,17 +100,25 @@ struct Placed {
     /// Whether it has been seen to be even, or is no longer young.
     is_settled: bool,
     inquiry: Option<Inquiry>,
-    /// The level of the last span for which a sample was taken, and the highest load of any.
+    /// By cause, the level of the last span for which a sample was taken, and the highest load of any.
     /// The next sample needs a longer span or a higher load, so futile samples become ever rarer.
-    sampled: Option<(u32, f64)>,
+    sampled: BTreeMap<Cause, (u32, f64)>,
+}
+
+/// Why a sample is taken.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    /// An imbalance has lasted long enough for any plan.
+    Proven,
+    /// The latest windows are lopsided. That is enough only to relieve a straggler.
+    Lopsided,
 }
 
 /// A sample that is being taken or planned with.
 struct Inquiry {
     /// The imbalance that it is about.
     span: Span,
-    /// Whether the imbalance has lasted long enough for any plan, and not only to relieve a straggler.
-    is_proven: bool,
+    cause: Cause,
     since_ms: f64,
     answers: BTreeMap<RankId, Loads>,
     /// Where the plans will come, once every rank has answered.
@@ -139,8 +148,8 @@ impl Balancer {
     /// Whether a patch may follow soon. It would wait behind all that has been granted, so the
     /// leader should grant little meanwhile.
     pub fn expects_patch(&self) -> bool {
-        let is_newly_lopsided = (1..YOUNG_WINDOWS).contains(&self.placed.history.lopsided_windows());
-        !self.placed.is_settled || is_newly_lopsided || self.placed.inquiry.is_some()
+        let Placed { is_settled, history, inquiry, .. } = &self.placed;
+        !is_settled || history.is_turning_lopsided() || inquiry.is_some()
     }
 
     /// What to do now, if anything. It costs O(ranks) at most. While a planner runs, it shares the job's
@@ -177,12 +186,14 @@ impl Balancer {
         let is_idle = self.placed.inquiry.is_none() && self.planner.strong_count() == 0;
         // The longest span is the least noisy.
         let proven = spans.into_iter().rev().filter(|span| self.is_proven(span, now));
-        let mut spans = proven.map(|span| (span, true)).chain(lopsided.map(|span| (span, false)));
-        let (span, is_proven) = spans.find(|(span, _)| is_idle && self.is_worth_a_sample(span, now))?;
-        let highest_ms = self.placed.sampled.unwrap_or_default().1.max(span.peak_ms());
-        self.placed.sampled = Some((span.whole.level, highest_ms));
+        let spans = proven.map(|span| (span, Cause::Proven));
+        let mut spans = spans.chain(lopsided.map(|span| (span, Cause::Lopsided)));
+        let (span, cause) =
+            spans.find(|(span, cause)| is_idle && self.is_worth_a_sample(span, *cause, now))?;
+        let (level, highest_ms) = self.placed.sampled.entry(cause).or_default();
+        (*level, *highest_ms) = (span.whole.level, highest_ms.max(span.peak_ms()));
         let (since_ms, answers) = (now.time_ms, BTreeMap::new());
-        self.placed.inquiry = Some(Inquiry { span, is_proven, since_ms, answers, plans: None });
+        self.placed.inquiry = Some(Inquiry { span, cause, since_ms, answers, plans: None });
         Some(Advice::Sample)
     }
 
@@ -195,7 +206,8 @@ impl Balancer {
         }
         let (harm, Plan { reversal, transfer_bytes, .. }) = (trial.harm(span), trial.plan);
         let stall = self.transfers.stall(transfer_bytes, &span.recent, now);
-        self.harm = Some(harm).filter(|_| self.pays(harm, stall, self.lasts_ms(span), span, now))?;
+        self.harm =
+            Some(harm).filter(|_| self.pays(harm, stall, self.lasts_ms(span), span, now))?;
         let (moves, percent) = (reversal.moves.len(), harm * 100.0);
         let reason =
             format!("balancing: undoing the last {moves} moves, which lost {percent:.1}% or more");
@@ -210,16 +222,16 @@ impl Balancer {
 
     /// A job that began scattered is sampled once in any case, to see what that costs.
     fn is_guess(&self, now: &Situation) -> bool {
-        let is_unsampled = self.patches == 0 && self.placed.sampled.is_none();
+        let is_unsampled = self.patches == 0 && self.placed.sampled.is_empty();
         now.placement.is_scattered() && now.is_style_free && is_unsampled
     }
 
     /// Whether `span` shows an imbalance, about which there is something new to learn.
-    fn is_worth_a_sample(&self, span: &Span, now: &Situation) -> bool {
+    fn is_worth_a_sample(&self, span: &Span, cause: Cause, now: &Situation) -> bool {
         let (window, load_ms) = (&span.recent, span.peak_ms());
         let margin = GAIN_MIN + span.noise + SAVING_MARGIN * window.saving_ms / window.wall_ms;
         let is_free = self.trial.as_ref().is_none_or(|trial| trial.is_outdated(load_ms));
-        let is_new = self.placed.sampled.is_none_or(|(level, highest_ms)| {
+        let is_new = self.placed.sampled.get(&cause).is_none_or(|&(level, highest_ms)| {
             span.whole.level > level || load_ms > NEW_LOAD * highest_ms
         });
         self.is_guess(now) || span.excess > margin && is_free && is_new
@@ -245,8 +257,8 @@ impl Balancer {
             sample: Sample { ranks, answers, window, round_trip_ms: now.round_trip_ms },
             is_scattered: now.placement.is_scattered(),
             may_change_style: now.is_style_free && !self.has_scattered,
-            is_patched: self.patches > 0,
-            may_place_afresh: self.patches == 0 && now.age_ms.is_some() && !now.placement.is_scattered(),
+            is_patched: self.evened_ranks == Some(membership(now)),
+            may_start_again: self.patches == 0 && now.age_ms.is_some(),
             results,
             _alive: alive,
         }))
@@ -255,11 +267,11 @@ impl Balancer {
     /// Once the plans have come, advises the first that saves enough.
     fn decide(&mut self, now: &Situation) -> Option<Advice> {
         let plans = self.placed.inquiry.as_ref()?.plans.as_ref()?.try_recv().ok()?;
-        let Inquiry { span, is_proven, .. } = self.placed.inquiry.take()?;
-        let mut plans = plans.into_iter().filter(|it| is_proven || it.kind == Kind::Relieve);
-        let (gain, stall, mut plan) = plans.find_map(|plan| {
-            self.appraise(&plan, &span, now).map(|(gain, stall)| (gain, stall, plan))
+        let inquiry = self.placed.inquiry.take()?;
+        let (gain, stall, mut plan) = plans.into_iter().find_map(|plan| {
+            self.appraise(&plan, &inquiry, now).map(|(gain, stall)| (gain, stall, plan))
         })?;
+        let span = inquiry.span;
         let reason = format!(
             "balancing: the busiest worker had {:.0}% more to do than the mean; {} moves{} should \
              save {:.1}% of each iteration, for a stall of {:.0} ms",
@@ -270,6 +282,7 @@ impl Balancer {
             stall.ms,
         );
         self.patches += 1;
+        self.evened_ranks = (plan.kind != Kind::Relieve).then(|| membership(now));
         self.has_scattered |= plan.kind == Kind::Scatter;
         self.proof_iterations = (2.0 * self.proof_iterations).max(PROOF_ITERATIONS);
         self.transfers.on_patch(plan.transfer_bytes, now);
@@ -279,17 +292,23 @@ impl Balancer {
     }
 
     /// The share of each iteration that `plan` should save, and its stall, if it is worth making.
-    fn appraise(&self, plan: &Plan, span: &Span, now: &Situation) -> Option<(f64, Stall)> {
+    fn appraise(&self, plan: &Plan, inquiry: &Inquiry, now: &Situation) -> Option<(f64, Stall)> {
+        let Inquiry { span, cause, .. } = inquiry;
         // While loads waver, some rank will still be slow at each moment, unless scattering ends that.
         let noise = if plan.kind == Kind::Scatter { 0.0 } else { span.noise };
         let gain = span.gain(plan.before_ms, plan.after_ms * (1.0 + noise));
-        let mut stall = self.transfers.stall(plan.transfer_bytes, &span.recent, now);
-        if plan.kind == Kind::Afresh && std::env::var("LIVE").is_err() {
-            let is_large = now.structure.partitions().len() >= LARGE_JOB_PARTITIONS;
-            stall = Stall::of_restart(&span.recent, now).filter(|_| stall.restarts || is_large)?;
-        }
-        let least_ms = if plan.kind == Kind::Relieve { STRAGGLER_LASTS_MS } else { 0.0 };
-        self.pays(gain, stall, self.lasts_ms(span).max(least_ms), span, now).then_some((gain, stall))
+        let stall = match plan.kind {
+            Kind::Afresh => Stall::of_restart(&span.recent, now)?,
+            _ => self.transfers.stall(plan.transfer_bytes, &span.recent, now),
+        };
+        let lasts_ms = match cause {
+            Cause::Proven => self.lasts_ms(span),
+            Cause::Lopsided if plan.kind == Kind::Relieve => {
+                self.lasts_ms(span).max(STRAGGLER_LASTS_MS)
+            }
+            Cause::Lopsided => return None,
+        };
+        self.pays(gain, stall, lasts_ms, span, now).then_some((gain, stall))
     }
 
     /// For how long the imbalance of `span` is expected to last.
@@ -305,4 +324,9 @@ impl Balancer {
         gain > GAIN_MIN.max(self.harm / 2.0) + self.placed.history.wander()
             && saved_ms > PAYBACK * stall.ms
     }
+}
+
+/// The number of a job's ranks, and the newest. Ids are never reused, so any change of ranks alters it.
+fn membership(now: &Situation) -> (usize, Option<RankId>) {
+    (now.placement.ranks().len(), now.placement.ranks().max())
 }

@@ -140,7 +140,8 @@ impl<'a> Draft<'a> {
             let useful = room(rank).min(excess) + room(rank) / 100.0;
             ((-1e6 * useful.max(useful * preference)) as i64, rank)
         };
-        let distant = self.ranks().filter(|rank| *rank != from && peers.binary_search(rank).is_err());
+        let distant =
+            self.ranks().filter(|rank| *rank != from && peers.binary_search(rank).is_err());
         let mut ranks = Vec::from_iter(distant.map(|rank| ranked(rank, 1.0)));
         if ranks.len() > DISTANT_RECEIVERS {
             ranks.select_nth_unstable(DISTANT_RECEIVERS);

@@ -15,6 +15,8 @@ const PRIOR_WEIGHT: f64 = 0.2;
 const ERROR_MIN: f64 = 0.08;
 const ERROR_PER_MISFIT: f64 = 0.4;
 const SOLVER_SWEEPS: usize = 40;
+/// A rank is a *straggler* if it is this many times as slow as the median rank.
+const STRAGGLER_SLOWNESS: f64 = 2.0;
 
 /// A partition as it was measured. Tiles and ranks are known by their indices.
 pub(crate) struct Tile {
@@ -40,6 +42,12 @@ pub(crate) fn slowness(tiles: &[Tile], ranks: usize) -> Vec<f64> {
     // An estimate that is smaller than its error is ignored.
     let error = ERROR_MIN.max(ERROR_PER_MISFIT * misfit);
     slowness.into_iter().map(|it| if it.abs() > error { it.exp() } else { 1.0 }).collect()
+}
+
+/// Given each rank's slowness or time, of which there must be one, the value beyond which it is a straggler.
+pub(crate) fn straggling(mut values: Vec<f64>) -> f64 {
+    let middle = (values.len() - 1) / 2;
+    STRAGGLER_SLOWNESS * *values.select_nth_unstable_by(middle, f64::total_cmp).1
 }
 
 /// The slownesses that best explain the steps at all borders, after the typical misfit of one link.

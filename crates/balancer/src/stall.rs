@@ -60,7 +60,8 @@ impl Transfers {
         let ms_per_byte =
             (self.products + assumed / ASSUMED_TRANSFER_BYTES_PER_MS) / (self.squares + assumed);
         let ms = bytes * ms_per_byte + recent.iteration_ms() / 2.0;
-        let is_quicker = |it: &Stall| ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * it.ms);
+        let is_quicker =
+            |it: &Stall| ms > RESTART_TRANSFER_MS_MIN.max(RESTART_ADVANTAGE_MIN * it.ms);
         Stall::of_restart(recent, now).filter(is_quicker).unwrap_or(Stall { ms, restarts: false })
     }
 
@@ -88,7 +89,9 @@ impl Transfers {
     /// Takes a window. The first after a patch shows how long the iterations between those two commits
     /// would have taken with no transfer. A patch that has not been logged by then never will be.
     pub fn on_window(&mut self, window: &Window) {
-        let Some(Timed { bytes, before, after: Some(after), .. }) = self.timed.take() else { return };
+        let Some(Timed { bytes, before, after: Some(after), .. }) = self.timed.take() else {
+            return;
+        };
         let iterations = after.1.saturating_sub(before.1) as f64;
         let stall_ms = after.0 - before.0 - iterations * window.period_ms();
         self.squares += bytes * bytes;

@@ -6,6 +6,7 @@ use stencil_protocol::worker::Report;
 use stencil_protocol::{Position, RankId};
 
 use crate::Situation;
+use crate::speed::straggling;
 
 /// The shortest window. One also lasts at least as long as a grant.
 const WINDOW_MS: f64 = 50.0;
@@ -14,8 +15,6 @@ const WINDOW_MS: f64 = 50.0;
 const WANDER_SPAN_MS_MIN: f64 = 1000.0;
 const WANDER_WEIGHT: f64 = 0.25;
 const WANDER_MAX: f64 = 0.1;
-/// A window is *lopsided* if some rank's load is this many times the mean.
-const LOPSIDED_PEAK: f64 = 1.45;
 /// Lopsided windows in a row make a span once they have lasted this long.
 const LOPSIDED_MS_MIN: f64 = 400.0;
 
@@ -67,8 +66,10 @@ impl Window {
         self.load_ms(rank) / self.mean_load_ms()
     }
 
-    pub fn is_lopsided(&self) -> bool {
-        self.peak_ms() > LOPSIDED_PEAK * self.mean_load_ms()
+    /// Whether some rank has as much more to do than most as a straggler would.
+    fn is_lopsided(&self) -> bool {
+        let loads = self.busy_ms.values().copied().filter(|&ms| ms > 0.0);
+        self.peak_ms() * self.iterations > straggling(loads.collect())
     }
 
     fn merged(mut self, later: &Self) -> Self {
@@ -149,9 +150,11 @@ impl History {
         self.wander
     }
 
-    /// How many of the latest windows are lopsided.
-    pub fn lopsided_windows(&self) -> u64 {
-        self.lopsided.as_ref().map_or(0, |&(_, count)| count)
+    /// Whether the latest windows are lopsided, but do not make a span yet.
+    pub fn is_turning_lopsided(&self) -> bool {
+        self.lopsided
+            .as_ref()
+            .is_some_and(|(it, count)| *count == 1 || it.wall_ms <= LOPSIDED_MS_MIN)
     }
 
     /// Adds a window, and returns the spans that it completes, the shortest first. Costs O(ranks)
@@ -174,8 +177,9 @@ impl History {
     /// Takes the same windows, and returns the span of the lopsided ones that end with `newest`, if they
     /// have lasted. Unlike the other spans, it begins whenever a machine turns slow.
     pub fn add_lopsided(&mut self, newest: &Window) -> Option<Span> {
-        let Some((early, count)) = self.lopsided.take().filter(|_| newest.is_lopsided()) else {
-            self.lopsided = newest.is_lopsided().then(|| (newest.clone(), 1));
+        let is_lopsided = newest.is_lopsided();
+        let Some((early, count)) = self.lopsided.take().filter(|_| is_lopsided) else {
+            self.lopsided = is_lopsided.then(|| (newest.clone(), 1));
             return None;
         };
         let mut span = Span::new(early, newest.clone(), newest, false);

@@ -20,7 +20,10 @@ mod tree;
 pub use error::PlacementError;
 pub use footprint::Footprint;
 pub use graph::neighbours;
-pub use layout::{SCATTER_PARTITIONS_MIN, is_worth_scattering, lay_out, lay_out_by_cost};
+pub use layout::{
+    SCATTER_PARTITIONS_MIN, SCATTER_ROUND_TRIP_US_MAX, is_worth_scattering, lay_out,
+    lay_out_by_cost,
+};
 pub use placement::{Capacity, Patches, Placement, Ranks};
 pub use plan::Planner;
 pub use rearrange::Rearrangement;

@@ -290,3 +290,72 @@ fn r3_a_job_that_began_scattered_is_gathered_only_if_its_tasks_are_short() {
         assert_eq!(run.border() < 20.0, !is_scattered);
     }
 }
+
+/// 24,000 partitions on 300 machines with four workers each, and tasks of 100 ms.
+fn full_size(settings: &str) -> Run {
+    start(&format!("globe+long+packed+remote{settings}"), 1200)
+}
+
+#[test]
+fn r9_a_large_job_starts_again_in_compact_regions_that_keep_its_cores_92_percent_busy() {
+    let mut run = full_size("+fresh");
+    let efficiency = run.until(8).efficiency_until(20);
+    assert_eq!((run.patches.len(), run.restarts), (1, 1), "{:?}", run.patches);
+    assert!(efficiency >= 0.92 && run.remote_links() < 0.25, "{efficiency} {}", run.remote_links());
+    let fullest = run.placement.ranks().map(|rank| run.placement.partitions(rank).len()).max();
+    assert!(fullest <= Some(30), "{fullest:?}");
+}
+
+#[test]
+fn r9_a_large_job_that_cannot_start_again_moves_under_a_quarter_of_its_partitions() {
+    let mut run = full_size("");
+    assert!((1..6000).contains(&run.until(8).moves()), "{:?}", run.patches);
+}
+
+#[test]
+fn r6_a_machine_that_turns_slow_in_a_large_job_gives_up_only_its_own_partitions() {
+    let mut run = start("globe+packed+fresh", 60);
+    let (patches, since_s) = (run.until(100).patches.len(), run.now_ms / 1e3);
+    let (before, is_slow) = (run.placement.clone(), |worker| worker / 4 == 7);
+    run.world.slowness = Box::new(move |worker, _| if is_slow(worker) { 3.0 } else { 1.0 });
+    while run.patches.len() == patches && run.committed < 200 {
+        run.until(run.committed + 1);
+    }
+    assert!(run.patches[patches].0 < since_s + 3.0, "{since_s} {:?}", run.patches);
+    for rank in before.ranks() {
+        let (old, new) = (before.partitions(rank), run.placement.partitions(rank));
+        let is_right =
+            if is_slow(rank.index()) { new.len() < old.len() } else { old.is_subset(new) };
+        assert!(is_right, "{rank} had {old:?}, and has {new:?}");
+    }
+}
+
+/// The stall, in milliseconds, that was forecast for the patch with this number.
+fn forecast_ms(run: &Run, patch: usize) -> f64 {
+    run.patches[patch].2.rsplit(' ').nth(1).unwrap().parse().unwrap()
+}
+
+#[test]
+fn r7_a_stall_is_priced_by_all_that_a_machine_sends() {
+    let forecasts = ["ring+large", "ring+large+packed"].map(|name| {
+        let mut run = start(name, 32);
+        run.world.iterations = 400_000;
+        run.world.slowness = Box::new(|worker, _| if worker < 4 { 3.0 } else { 1.0 });
+        forecast_ms(run.until(200), 0)
+    });
+    assert!(forecasts[1] > 3.0 * forecasts[0], "{forecasts:?}");
+}
+
+#[test]
+fn r7_a_stall_is_priced_by_the_rate_of_the_last_transfer() {
+    for bytes_per_ms in [40e3, 1e6] {
+        let mut run = start("ring+slow", 8);
+        (run.world.partition_bytes, run.world.transfer_bytes_per_ms) = (16 << 20, bytes_per_ms);
+        run.world.iterations = 400_000;
+        assert_eq!(run.until(100).patches.len(), 1);
+        run.world.slowness = Box::new(|worker, _| if [1, 5].contains(&worker) { 3.0 } else { 1.0 });
+        let forecast_ms = forecast_ms(run.until(600), 1);
+        let true_ms = run.patches[1].1 as f64 * f64::from(16 << 20) / bytes_per_ms;
+        assert!((0.7..1.4).contains(&(forecast_ms / true_ms)), "{forecast_ms} against {true_ms}");
+    }
+}

@@ -175,7 +175,9 @@ impl Run {
 
     /// The share of the cores' time that was lost because one worker had more to do in a grant.
     pub fn imbalance(&self) -> f64 {
-        (self.mean_and_peak_ms.1 - self.mean_and_peak_ms.0) / f64::from(self.world.cores) / self.now_ms
+        (self.mean_and_peak_ms.1 - self.mean_and_peak_ms.0)
+            / f64::from(self.world.cores)
+            / self.now_ms
     }
 
     pub fn moves(&self) -> usize {
@@ -225,8 +227,7 @@ impl Run {
             return;
         }
         partition.is_taken = true;
-        let (from, to) =
-            (partition.worker, self.placement.owner(partition.id).unwrap().index());
+        let (from, to) = (partition.worker, self.placement.owner(partition.id).unwrap().index());
         if from != to && iteration >= self.patched {
             (partition.worker, partition.runs) = (to, [0; STAGES]);
             let transfer_ms = self.world.partition_bytes as f64 / self.world.transfer_bytes_per_ms;
@@ -251,7 +252,8 @@ impl Run {
             self.workers[worker].running += 1;
             let (iteration, stage, seconds) =
                 (step / STAGES as u64, step as usize % STAGES, self.now_ms / 1e3);
-            let declared_ms = self.world.task_scale * (self.world.work)(self.partitions[p].id.index(), iteration, stage);
+            let declared_ms = self.world.task_scale
+                * (self.world.work)(self.partitions[p].id.index(), iteration, stage);
             let draw = |what| chance(&[self.world.seed, what, p as u64, step]);
             let own_ms =
                 declared_ms * (self.world.slowness)(worker, seconds) * (1.0 + 0.03 * draw(20));
@@ -309,7 +311,8 @@ impl Run {
                 self.commit(step / STAGES as u64);
                 let is_short = self.is_balanced && self.balancer.expects_patch();
                 self.grant = self.world.grants[usize::from(!is_short)];
-                self.granted = self.granted.max(self.committed + self.world.grants_ahead * self.grant);
+                self.granted =
+                    self.granted.max(self.committed + self.world.grants_ahead * self.grant);
             }
             if ends_grant || self.world.has_barriers {
                 self.offer_all();
@@ -374,7 +377,7 @@ impl Run {
                     self.balancer.on_loads(rank, &loads);
                 }
             }
-            Some(Advice::Plan(planner)) => { let t = std::time::Instant::now(); planner.run(); if std::env::var("TIMES").is_ok() { println!("plan at {} {:?}", self.committed, t.elapsed()); } } //TMP
+            Some(Advice::Plan(planner)) => planner.run(),
             Some(Advice::Rearrange { plan, restarts, reason }) => {
                 self.placement.rearrange(&self.world.structure, &plan).unwrap();
                 self.patched = self.granted;

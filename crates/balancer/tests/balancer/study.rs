@@ -15,7 +15,9 @@ fn numbers(name: &str, default: &str) -> Vec<u64> {
 #[test]
 #[ignore = "a study, not a check"]
 fn study() {
-    println!("world workers without | goodput second-half imbalance patches moves border remote surveys");
+    println!(
+        "world workers without | goodput second-half imbalance patches moves border remote surveys"
+    );
     for name in setting("WORLDS", "ring,ocean,ring+shared,ocean+shared") {
         for workers in numbers("WORKERS", "8,56") {
             for heuristic in setting("WITHOUT", "balancer,nothing") {
@@ -46,7 +48,8 @@ fn study() {
                             .for_each(|(s, _, why)| println!("  {seed} {s:5.1} s: {why}"));
                     }
                 }
-                let [goodput, efficiency, imbalance, patches, moves, border, remote, surveys] = means;
+                let [goodput, efficiency, imbalance, patches, moves, border, remote, surveys] =
+                    means;
                 println!(
                     "{name:24} {workers:4} {heuristic:13} | {goodput:.3} {efficiency:.3} {imbalance:.3} {patches:4.1} \
                      {moves:5.0} {border:4.1} {remote:.2} {surveys:5.1}"

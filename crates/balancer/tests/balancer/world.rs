@@ -242,7 +242,8 @@ impl World {
             1.0 + 3.0 * (gain * heat.iter().sum::<f64>()).min(1.0)
         };
         let sea = self.structure.partitions();
-        let mean = |gain| sea.iter().map(|p| cost(at[p.index()], gain)).sum::<f64>() / sea.len() as f64;
+        let mean =
+            |gain| sea.iter().map(|p| cost(at[p.index()], gain)).sum::<f64>() / sea.len() as f64;
         let gain = (1..).map(|n| f64::from(n) / 50.0).find(|&gain| mean(gain) >= 2.0).unwrap();
         self.work = Box::new(move |p, i, _| cost((at[p].0 - speed * i as f64, at[p].1), gain));
     }
@@ -259,7 +260,8 @@ impl World {
         let origins = [0, 1, 2, 3, 4].map(|n| (chance(&[seed, 23, n]), chance(&[seed, 24, n])));
         let mut tiles = Vec::from_iter((0..x * y).map(PartitionId));
         tiles.sort_by_cached_key(|tile| {
-            let nearest = origins.map(|it| distance(at[tile.index()], it)).into_iter().fold(1.0, f64::min);
+            let nearest =
+                origins.map(|it| distance(at[tile.index()], it)).into_iter().fold(1.0, f64::min);
             (1e6 * nearest * (1.0 + 0.1 * chance(&[seed, 25, tile.0.into()]))) as u64
         });
         let remove = tiles[..(x * y - count) as usize].iter().copied().collect();

@@ -17,8 +17,9 @@ const COMPONENT_PER_RANK_MIN: usize = 2;
 const COMPONENT_SHARE_MIN: f64 = 0.1;
 /// With fewer partitions for each rank than this, a scattered share is too poor a sample of a job.
 pub const SCATTER_PARTITIONS_MIN: usize = 4;
-/// A job may begin scattered if the round trip between its machines and its halos are within these.
-const SCATTER_ROUND_TRIP_US_MAX: u32 = 200;
+/// A job is scattered on a guess only if the round trip between its machines is within this,
+pub const SCATTER_ROUND_TRIP_US_MAX: u32 = 200;
+/// and begins so only if its halos are within this.
 const SCATTER_HALO_BYTES_MAX: usize = 16 << 10;
 
 /// Whether cutting every link is likely to cost less than an uneven load would.

@@ -12,7 +12,7 @@ use stencil_model::{PartitionId, Structure, Topology};
 
 use self::curves::Tiles;
 use self::division::{Demand, Division};
-pub use self::estimates::{SCATTER_PARTITIONS_MIN, is_worth_scattering};
+pub use self::estimates::{SCATTER_PARTITIONS_MIN, SCATTER_ROUND_TRIP_US_MAX, is_worth_scattering};
 use crate::graph::Graph;
 use crate::{Move, RankId, Ranks, Rearrangement};
 
@@ -58,10 +58,11 @@ pub fn lay_out_by_cost(
         let mean = component.iter().map(|&it| cost(it)).sum::<f64>() / component.len() as f64;
         let weight = |&it: &PartitionId| (COST_RESOLUTION * cost(it) / mean).ceil() as u64;
         let layers = <[Vec<_>; 2]>::from(component.iter().partition(|&&it| cost(it) > mean));
-        let is_layered = layers.iter().all(|it| estimates::is_component(structure, it, ranks.len()));
+        let is_layered =
+            layers.iter().all(|it| estimates::is_component(structure, it, ranks.len()));
         // The cheap layer comes last, and makes up for what rounding gave each rank of the costly one.
         let mut owed = BTreeMap::from_iter(ranks.keys().map(|&rank| (rank, 0.0)));
-        for layer in if is_layered && std::env::var("ONE").is_err() { layers.into() } else { vec![component] } {
+        for layer in if is_layered { layers.into() } else { vec![component] } {
             let weights = Vec::from_iter(layer.iter().map(weight));
             let due = weights.iter().sum::<u64>() as f64 / all_power;
             owed.iter_mut().for_each(|(&rank, owed)| *owed += due * power(rank));
@@ -80,7 +81,8 @@ pub fn lay_out_by_cost(
 fn groups(ranks: &Ranks, scatters: bool, share: impl Fn(RankId) -> u64) -> Vec<Group> {
     let (mut numbers, mut groups) = (BTreeMap::new(), Vec::<Group>::new());
     for (&rank, capacity) in ranks {
-        let number = *numbers.entry((!scatters).then_some(capacity.machine)).or_insert(groups.len());
+        let number =
+            *numbers.entry((!scatters).then_some(capacity.machine)).or_insert(groups.len());
         groups.resize(groups.len().max(number + 1), Group::new());
         groups[number].push((rank, share(rank)));
     }
