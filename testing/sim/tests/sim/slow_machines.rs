@@ -1,0 +1,100 @@
+//! How soon the balancer relieves a machine that is three times as slow (`docs/balancing.md`,
+//! requirement 6). Time is exact here, and grants and the log take their real part of it.
+
+use std::collections::BTreeMap;
+
+use stencil_sim::Micros;
+
+use crate::*;
+
+const MACHINES: u32 = 10;
+/// The partitions of each.
+const SHARE: u32 = 20;
+
+/// A balanced job whose iterations take about this long, well after its first patches.
+fn running(seed: u64, iteration: Micros, has_hot_spots: bool) -> World {
+    // A quarter of the partitions are hot, and take four times as long.
+    let task_time = iteration / u64::from(SHARE) * 4 / if has_hot_spots { 7 } else { 4 };
+    let setup = Setup { task_time, has_hot_spots, cores_max: 1, ..setup(seed, MACHINES) };
+    let mut world = World::new(setup);
+    world.run_for(2 * SECOND);
+    // With no cap on lost work, workers hold as many grants as they ever do.
+    let spec = JobSpec { work_lost_max_ms: None, ..job_spec(NAME) };
+    world.add_job(spec, ring(MACHINES * SHARE, 400), false);
+    wait_for_task(&mut world, 200 + seed);
+    world
+}
+
+/// Runs until `host` has begun an iteration with at most half of a share, and the job has ended.
+/// Returns the time until that iteration, and checks that no more than a share was moved for it.
+fn time_to_relieve(mut world: World, host: Host) -> Micros {
+    let (since, earlier_events) = (world.now, world.events(JOB).len());
+    // When the machine began each iteration, and how many tasks it ran in it.
+    let mut iterations = BTreeMap::<Iteration, (Micros, u32)>::new();
+    world.run_until(8 * SECOND, |world| {
+        for moment in &world.moments {
+            if let Moment::Task(worker, iteration) = *moment
+                && world.host_of(worker) == host
+            {
+                iterations.entry(iteration).or_insert((world.now, 0)).1 += 1;
+            }
+        }
+        false
+    });
+    // The first and last few were seen only in part.
+    let mut whole = iterations.values().skip(4).take(iterations.len().saturating_sub(8));
+    let relief = whole.find(|&&(_, tasks)| tasks <= SHARE / 2);
+    let events = world.events(JOB).split_off(earlier_events);
+    let moves = Vec::from_iter(events.iter().filter_map(|event| match &event.kind {
+        EventKind::Patched { partitions, reason, .. } if reason.starts_with("balancing") => {
+            Some((*partitions as u32, reason))
+        }
+        _ => None,
+    }));
+    println!("{:?} {moves:?}", relief.map(|it| (it.0 - since, it.1))); //TMP
+    let &(relieved, _) = relief.unwrap_or_else(|| panic!("it was not relieved: {moves:?}"));
+    assert!(moves[0].1.contains("from a slow machine"), "{moves:?}");
+    assert!(moves.iter().all(|&(count, _)| count <= SHARE), "{moves:?}");
+    assert_eq!(conclude(world)["a job finishes"], 1);
+    relieved - since
+}
+
+fn turn_slow(seed: u64, iteration: Micros) -> Micros {
+    let mut world = running(seed, iteration, seed.is_multiple_of(2));
+    let host = world.machine_hosts()[seed as usize];
+    world.slow_down(host, 3);
+    time_to_relieve(world, host)
+}
+
+#[test]
+fn a_slow_machine_that_joins_is_relieved_within_three_seconds() {
+    for seed in 0..4 {
+        let mut world = running(seed, 60 * MS, seed.is_multiple_of(2));
+        let host = world.add_machine();
+        world.slow_down(host, 3);
+        // It has its share once it runs a task.
+        let is_its_task = |world: &World, moment: &Moment| {
+            matches!(*moment, Moment::Task(worker, _) if world.host_of(worker) == host)
+        };
+        assert!(world.run_until(10 * SECOND, |it| it.moments.iter().any(|at| is_its_task(it, at))));
+        let time = time_to_relieve(world, host);
+        assert!(time <= 3 * SECOND, "seed {seed}: {time} µs");
+    }
+}
+
+#[test]
+fn a_machine_that_turns_slow_is_relieved_within_three_seconds() {
+    for seed in 0..4 {
+        let time = turn_slow(seed, 25 * MS);
+        assert!(time <= 3 * SECOND, "seed {seed}: {time} µs");
+    }
+}
+
+/// It must first finish the grants that it holds.
+#[test]
+fn a_machine_that_turns_slow_in_long_iterations_is_relieved_within_forty_of_them() {
+    for seed in 0..4 {
+        let time = turn_slow(seed, 60 * MS);
+        assert!(time <= 40 * 3 * 60 * MS, "seed {seed}: {time} µs");
+    }
+}
