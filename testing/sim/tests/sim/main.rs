@@ -14,6 +14,7 @@ mod regressions;
 mod restarts;
 mod scenarios;
 mod seeds;
+mod slow_machines;
 mod stragglers;
 mod stuck_tasks;
 mod zones;

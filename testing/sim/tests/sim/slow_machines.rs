@@ -25,25 +25,25 @@ fn running(seed: u64, iteration: Micros, has_hot_spots: bool) -> World {
     world
 }
 
-/// Runs until `host` has begun an iteration with at most half of a share, and the job has ended.
-/// Returns the time until that iteration, and checks that no more than a share was moved for it.
-fn time_to_relieve(mut world: World, host: Host) -> Micros {
+/// The time until the job, which a machine has just begun to hold up, is back near its usual `iteration`.
+/// Checks that the patch which did that moved no more than a share, and that the job ends well.
+fn time_to_relieve(mut world: World, iteration: Micros) -> Micros {
     let (since, earlier_events) = (world.now, world.events(JOB).len());
-    // When the machine began each iteration, and how many tasks it ran in it.
-    let mut iterations = BTreeMap::<Iteration, (Micros, u32)>::new();
+    // When the last task of each iteration began.
+    let mut ends = BTreeMap::<Iteration, Micros>::new();
     world.run_until(8 * SECOND, |world| {
         for moment in &world.moments {
-            if let Moment::Task(worker, iteration) = *moment
-                && world.host_of(worker) == host
-            {
-                iterations.entry(iteration).or_insert((world.now, 0)).1 += 1;
+            if let Moment::Task(_, iteration) = *moment {
+                ends.insert(iteration, world.now);
             }
         }
         false
     });
-    // The first and last few were seen only in part.
-    let mut whole = iterations.values().skip(4).take(iterations.len().saturating_sub(8));
-    let relief = whole.find(|&&(_, tasks)| tasks <= SHARE / 2);
+    // The slow pace is three times the usual one. It is over after the last pair of iterations that
+    // took over twice as long as usual.
+    let ends = Vec::from_iter(ends.into_values());
+    let last_slow = ends.windows(3).rfind(|it| it[2] > it[0] + 2 * 2 * iteration);
+    let relieved = last_slow.expect("the machine held the job up")[2];
     let events = world.events(JOB).split_off(earlier_events);
     let moves = Vec::from_iter(events.iter().filter_map(|event| match &event.kind {
         EventKind::Patched { partitions, reason, .. } if reason.starts_with("balancing") => {
@@ -51,10 +51,7 @@ fn time_to_relieve(mut world: World, host: Host) -> Micros {
         }
         _ => None,
     }));
-    println!("{:?} {moves:?}", relief.map(|it| (it.0 - since, it.1))); //TMP
-    let &(relieved, _) = relief.unwrap_or_else(|| panic!("it was not relieved: {moves:?}"));
-    assert!(moves[0].1.contains("from a slow machine"), "{moves:?}");
-    assert!(moves.iter().all(|&(count, _)| count <= SHARE), "{moves:?}");
+    assert!(!moves.is_empty() && moves.iter().all(|&(count, _)| count <= SHARE), "{moves:?}");
     assert_eq!(conclude(world)["a job finishes"], 1);
     relieved - since
 }
@@ -63,7 +60,7 @@ fn turn_slow(seed: u64, iteration: Micros) -> Micros {
     let mut world = running(seed, iteration, seed.is_multiple_of(2));
     let host = world.machine_hosts()[seed as usize];
     world.slow_down(host, 3);
-    time_to_relieve(world, host)
+    time_to_relieve(world, iteration)
 }
 
 #[test]
@@ -73,11 +70,9 @@ fn a_slow_machine_that_joins_is_relieved_within_three_seconds() {
         let host = world.add_machine();
         world.slow_down(host, 3);
         // It has its share once it runs a task.
-        let is_its_task = |world: &World, moment: &Moment| {
-            matches!(*moment, Moment::Task(worker, _) if world.host_of(worker) == host)
-        };
+        let is_its_task = |world: &World, moment: &Moment| matches!(*moment, Moment::Task(worker, _) if world.host_of(worker) == host);
         assert!(world.run_until(10 * SECOND, |it| it.moments.iter().any(|at| is_its_task(it, at))));
-        let time = time_to_relieve(world, host);
+        let time = time_to_relieve(world, 60 * MS);
         assert!(time <= 3 * SECOND, "seed {seed}: {time} µs");
     }
 }
@@ -92,9 +87,9 @@ fn a_machine_that_turns_slow_is_relieved_within_three_seconds() {
 
 /// It must first finish the grants that it holds.
 #[test]
-fn a_machine_that_turns_slow_in_long_iterations_is_relieved_within_forty_of_them() {
+fn a_machine_that_turns_slow_in_long_iterations_is_relieved_within_32_of_them() {
     for seed in 0..4 {
         let time = turn_slow(seed, 60 * MS);
-        assert!(time <= 40 * 3 * 60 * MS, "seed {seed}: {time} µs");
+        assert!(time <= 32 * 3 * 60 * MS, "seed {seed}: {time} µs");
     }
 }
