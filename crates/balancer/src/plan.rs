@@ -14,13 +14,15 @@ use crate::model::{Model, Sample};
 use crate::refine::Draft;
 use crate::speed::Tile;
 
-/// Partitions whose times differ by no more than this factor count as alike.
+/// Partitions or ranks whose times differ by no more than this factor count as alike.
 const SPREAD_EVEN_MAX: f64 = 1.25;
 /// Scattering may add this share to a job's time, or the second once its load is suspected to move.
 const SCATTER_OVERHEAD_MAX: f64 = 0.035;
 const SCATTER_OVERHEAD_MOVING_MAX: f64 = 0.12;
-/// A job of this many partitions is *large*. A smaller one gains nothing from being placed afresh.
+/// A job of this many partitions and ranks is *large*. A smaller one gains next to nothing from being
+/// placed afresh.
 const LARGE_PARTITIONS: usize = 1000;
+const LARGE_RANKS: usize = 32;
 /// A large job is placed afresh only if refining it would move this share of its partitions.
 const AFRESH_MOVES_MIN: f64 = 0.05;
 
@@ -123,7 +125,7 @@ impl Planner {
         let relief = relief.map(|draft| plan(Kind::Relieve, draft)).filter(is_rival);
 
         let moved = refined.patch.moves.len() as f64 / model.tiles.len() as f64;
-        let is_large = model.tiles.len() >= LARGE_PARTITIONS;
+        let is_large = model.tiles.len() >= LARGE_PARTITIONS && model.ranks.len() >= LARGE_RANKS;
         let is_due = self.may_start_again && is_large && !self.is_scattered;
         let afresh = (is_due && moved > AFRESH_MOVES_MIN).then(|| self.by_cost(model));
         let afresh = afresh.flatten().map(|draft| plan(Kind::Afresh, draft)).filter(is_rival);
@@ -134,10 +136,15 @@ impl Planner {
             (true, false, true) => self.scattered(model).map(|draft| plan(Kind::Scatter, draft)),
             _ => None,
         };
-        // Scattering must win outright, unless the load has been seen to move. But a small job on a
-        // quick network loses next to nothing by it, so there it is a hedge against that.
+        // Scattering must win outright, unless the load has been seen to move. In a large job, what
+        // one patch leaves over does not show that. A small job on a quick network loses next to
+        // nothing by scattering, so there it is a hedge.
+        let window = &self.sample.window;
+        let is_far_off = window.peak_ms() > SPREAD_EVEN_MAX * window.mean_load_ms();
         let is_quick = self.sample.round_trip_ms * 1e3 <= f64::from(SCATTER_ROUND_TRIP_US_MAX);
-        let may_lose = self.is_scattered || self.is_patched || is_quick && !is_large;
+        let may_move =
+            if is_large { self.is_patched && is_far_off } else { self.is_patched || is_quick };
+        let may_lose = self.is_scattered || may_move;
         let restyled =
             restyled.filter(|it| is_rival(it) && (may_lose || it.after_ms < refined.after_ms));
         [afresh, relief, restyled, Some(refined)].into_iter().flatten().collect()

@@ -10,6 +10,8 @@ use crate::window::Window;
 const ASSUMED_TRANSFER_BYTES_PER_MS: f64 = 2.0 * ASSUMED_BYTES_PER_MS as f64;
 /// That assumption counts for as much as one measured transfer of this size.
 const ASSUMPTION_BYTES: f64 = 32e6;
+/// A stall beyond what this rate explains is put down to something else, such as a pause of the driver.
+const TRANSFER_BYTES_PER_MS_MIN: f64 = 10e3;
 /// A job starts again to avoid a transfer that would take at least this long,
 const RESTART_TRANSFER_MS_MIN: f64 = 750.0;
 /// and this many times as long as it has run.
@@ -95,6 +97,6 @@ impl Transfers {
         let iterations = after.1.saturating_sub(before.1) as f64;
         let stall_ms = after.0 - before.0 - iterations * window.period_ms();
         self.squares += bytes * bytes;
-        self.products += bytes * stall_ms.max(0.0);
+        self.products += bytes * stall_ms.clamp(0.0, bytes / TRANSFER_BYTES_PER_MS_MIN);
     }
 }

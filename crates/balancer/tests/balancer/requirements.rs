@@ -292,13 +292,13 @@ fn r3_a_job_that_began_scattered_is_gathered_only_if_its_tasks_are_short() {
 }
 
 /// 24,000 partitions on 300 machines with four workers each, and tasks of 100 ms.
-fn full_size(settings: &str) -> Run {
-    start(&format!("globe+long+packed+remote{settings}"), 1200)
+fn full_size(settings: &str, seed: u64) -> Run {
+    Run::new(World::named(&format!("globe+long+packed+remote{settings}"), 1200, seed))
 }
 
 #[test]
 fn r9_a_large_job_starts_again_in_compact_regions_that_keep_its_cores_92_percent_busy() {
-    let mut run = full_size("+fresh");
+    let mut run = full_size("+fresh", 1);
     let efficiency = run.until(8).efficiency_until(20);
     assert_eq!((run.patches.len(), run.restarts), (1, 1), "{:?}", run.patches);
     assert!(efficiency >= 0.92 && run.remote_links() < 0.25, "{efficiency} {}", run.remote_links());
@@ -308,8 +308,9 @@ fn r9_a_large_job_starts_again_in_compact_regions_that_keep_its_cores_92_percent
 
 #[test]
 fn r9_a_large_job_that_cannot_start_again_moves_under_a_quarter_of_its_partitions() {
-    let mut run = full_size("");
-    assert!((1..6000).contains(&run.until(8).moves()), "{:?}", run.patches);
+    // With this seed, scattering looks nearly as good as a second small patch.
+    let mut run = full_size("", 2);
+    assert!((1..6000).contains(&run.until(40).moves()), "{:?}", run.patches);
 }
 
 #[test]

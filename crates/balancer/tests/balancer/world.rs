@@ -264,7 +264,7 @@ impl World {
                 origins.map(|it| distance(at[tile.index()], it)).into_iter().fold(1.0, f64::min);
             (1e6 * nearest * (1.0 + 0.1 * chance(&[seed, 25, tile.0.into()]))) as u64
         });
-        let remove = tiles[..(x * y - count) as usize].iter().copied().collect();
+        let remove = tiles[..(x * y - count) as usize].to_vec();
         self.structure.apply(&Change::Edit(Edit { remove, ..Edit::default() }));
         self.ocean(0.0);
     }

@@ -81,7 +81,7 @@ impl Job {
     /// fault has been recovered from, so the patch is the only event.
     pub fn start_again(&mut self, mut patch: PlannedPatch, cx: &mut Applying) {
         if self.is_unsaved() {
-            patch.reason += "; the job starts again, which is quicker than sending them";
+            patch.reason += "; the job starts again instead of sending them";
         }
         if self.apply_patch(patch, cx) && self.is_unsaved() {
             self.run.is_for_patch = self.next_attempt(&BTreeSet::new(), Vec::new(), cx);
