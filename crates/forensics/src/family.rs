@@ -1,6 +1,12 @@
 //! What Linux says of a process and its descendants.
 
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::sync::OnceLock;
+
 use procfs::process::Process;
+
+static SHARED_FILE: OnceLock<File> = OnceLock::new();
 
 /// A process and its descendants, parents first.
 pub fn members(pid: u32) -> Vec<u32> {
@@ -15,10 +21,20 @@ pub fn private_bytes(pid: u32) -> Option<u64> {
     Some(pages.resident.saturating_sub(pages.shared) * procfs::page_size())
 }
 
-/// The memory of a worker and its descendants. What those share with it is counted once.
+/// Names the file that holds this process's shared memory. Linux counts a page once for each mapping.
+pub fn count_once(file: File) {
+    _ = SHARED_FILE.set(file);
+}
+
+/// The memory of this process, which is `worker`, and of its descendants. What they share is
+/// counted once.
 pub fn resident_bytes(worker: u32) -> u64 {
-    let pages = Process::new(worker as i32).and_then(|process| process.statm());
-    let own = pages.map_or(0, |pages| pages.resident * procfs::page_size());
+    let own =
+        Process::new(worker as i32).and_then(|process| process.status()).map_or(0, |status| {
+            let [all, mapped] = [status.vmrss, status.rssshmem].map(|kib| kib.unwrap_or(0) << 10);
+            let file = SHARED_FILE.get().and_then(|file| file.metadata().ok());
+            all.saturating_sub(mapped) + file.map_or(mapped, |file| file.blocks() * 512)
+        });
     own + members(worker).into_iter().skip(1).filter_map(private_bytes).sum::<u64>()
 }
 

@@ -4,6 +4,7 @@
 //! function runs in a *host* process, one for each thread that runs tasks, on memory that it shares
 //! with the worker. Either kind takes the positional arguments that its [`Signature`] lists.
 
+mod arena;
 pub mod checksum;
 pub mod debug;
 mod files;

@@ -50,6 +50,14 @@ impl Signature {
         postcard::to_stdvec(self).expect("a signature always encodes")
     }
 
+    /// The indexes of the writes that the kernel gets as arrays.
+    pub(crate) fn written(&self) -> impl Iterator<Item = usize> {
+        self.arguments.iter().filter_map(|argument| match *argument {
+            Argument::Write { index, .. } => Some(index),
+            _ => None,
+        })
+    }
+
     pub(crate) fn of(spec: &KernelSpec) -> Result<Self, KernelError> {
         postcard::from_bytes(&spec.config).map_err(|_| "its config is not a signature".into())
     }

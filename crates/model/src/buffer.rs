@@ -14,6 +14,8 @@ struct Line([u8; 64]);
 const LINE: usize = size_of::<Line>();
 /// Any buffer may keep this much memory that it does not use.
 const SLACK_BYTES: usize = 64 << 10;
+/// The size of a piece in [`Buffer::move_to`].
+const MOVED_BYTES: usize = 4 << 20;
 
 /// Memory, aligned to 64 bytes, that another process can see too.
 pub trait SharedMemory: Send + Sync {
@@ -21,9 +23,9 @@ pub trait SharedMemory: Send + Sync {
     fn bytes(&self) -> &[u8];
     /// Its bytes, to be changed.
     fn bytes_mut(&mut self) -> &mut [u8];
-    /// Allocates another block of this kind of memory, of at least `len` bytes, unless there is no
-    /// room.
-    fn another(&self, len: usize) -> Option<Box<dyn SharedMemory>>;
+    /// Allocates another block of this kind of memory, unless there is no room. It holds `len` bytes
+    /// that are about to be filled, and `spare` more.
+    fn another(&self, len: usize, spare: usize) -> Option<Box<dyn SharedMemory>>;
 }
 
 /// A growable run of bytes, aligned to 64 bytes. It holds one partition's field, or one halo.
@@ -49,7 +51,11 @@ impl Buffer {
 
     /// `len` bytes with any contents, in shared memory if this buffer is and there is room.
     pub fn alike(&self, len: usize) -> Self {
-        match self.shared.get().and_then(|memory| memory.another(len)) {
+        self.alike_with_spare(len, 0)
+    }
+
+    fn alike_with_spare(&self, len: usize, spare: usize) -> Self {
+        match self.shared.get().and_then(|memory| memory.another(len, spare)) {
             Some(other) => Self { lines: Vec::new(), len, shared: other.into() },
             None => Self::zeroed(len),
         }
@@ -119,6 +125,17 @@ impl Buffer {
         self.shared.get_or_init(|| memory);
     }
 
+    /// Moves the contents into `memory`, which is large enough, and frees their old place. They move
+    /// in pieces, and `discard` is given each piece of the old place that is no longer needed.
+    pub fn move_to(&mut self, mut memory: Box<dyn SharedMemory>, discard: impl Fn(&mut [u8])) {
+        let pieces = memory.bytes_mut().chunks_mut(MOVED_BYTES).zip(self.chunks_mut(MOVED_BYTES));
+        for (new, old) in pieces {
+            new[..old.len()].copy_from_slice(old);
+            discard(old);
+        }
+        *self = Self { lines: Vec::new(), len: self.len, shared: memory.into() };
+    }
+
     fn set_len(&mut self, len: usize) {
         match self.shared.get() {
             None if len > self.lines.len() * LINE => {
@@ -126,7 +143,8 @@ impl Buffer {
             }
             Some(memory) if len > memory.bytes().len() => {
                 // Private memory would be copied again for the next task that shares it.
-                let mut grown = self.alike(len);
+                let spare = (2 * memory.bytes().len()).saturating_sub(len);
+                let mut grown = self.alike_with_spare(len, spare);
                 grown[..self.len].copy_from_slice(self);
                 *self = grown;
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stencil_model::files::{FileChange, FileUse};
-use stencil_model::{Kernel, KernelError, Schema, Task};
+use stencil_model::{Buffer, Kernel, KernelError, Schema, Task};
 
 use super::ledger::{JobFiles, Noted};
 use super::thread;
@@ -60,6 +60,10 @@ impl Kernel for Observed {
 
     fn band_bytes(&self) -> Option<usize> {
         self.kernel.band_bytes()
+    }
+
+    fn sharer(&self) -> Option<fn(&mut Buffer)> {
+        self.kernel.sharer()
     }
 
     fn take_files(&self) -> Vec<FileUse> {

@@ -14,7 +14,8 @@ use stencil_model::{
     RandomStream, Task, Terms, TopologyId, messages,
 };
 
-use super::stops;
+use super::guard::Loan;
+use super::{canaries, stops};
 use crate::signature::AXES_MAX;
 use crate::signature::{Argument, Signature, readers};
 use crate::view::View;
@@ -47,6 +48,7 @@ pub struct Call<'a, 'b> {
     table: Table,
     signature: &'a Signature,
     task: &'a mut Task<'b>,
+    loan: Loan,
     /// The generators that the kernel has used, by argument.
     generators: BTreeMap<c_int, RandomStream>,
     /// The noise and the arrays of parameters that it has been shown, by argument.
@@ -119,12 +121,14 @@ pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<
     let coast = if task.reductions.is_empty() { None } else { Coast::of(task) };
     SHAPES.with_borrow_mut(Vec::clear);
     let (generators, made) = Default::default();
+    signature.written().for_each(|index| canaries::plant(task, index));
     let mut call = Call {
         partition,
         iteration,
         first: 0,
         table: TABLE,
         signature,
+        loan: Loan::of(task),
         task,
         generators,
         made,
@@ -133,10 +137,19 @@ pub fn call(entry: Entry, signature: &Signature, task: &mut Task<'_>) -> Result<
         label: None,
         is_trial: IS_TRIAL.get(),
     };
+    // SAFETY: it is this thread's own variable.
+    unsafe { *libc::__errno_location() = 0 };
     // SAFETY: the library was built for this version of the interface. The rest is up to its author.
     // On Linux, `catch_unwind` keeps no state that a jump over it would lose.
-    match unsafe { stops::catch(|| catch_unwind(AssertUnwindSafe(|| entry(&mut call)))) }? {
-        Ok(OK) => Ok(()),
+    let outcome = unsafe { stops::catch(|| catch_unwind(AssertUnwindSafe(|| entry(&mut call)))) };
+    // Linux does not signal a system call's store to the view, but refuses it.
+    if std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT) {
+        return Err("it gave a system call a bad address, such as that of an input, which is \
+                    read-only; to read a file into a field, launch it with write(field)"
+            .into());
+    }
+    match outcome? {
+        Ok(OK) => signature.written().try_for_each(|index| canaries::check(call.task, index)),
         Ok(code) => Err(format!("it returned {code} instead of STENCIL_OK").into()),
         Err(why) => Err(*why.downcast::<KernelError>().unwrap_or_else(|bug| resume_unwind(bug))),
     }
@@ -281,7 +294,7 @@ extern "C-unwind" fn array(
         }
         Argument::Read { index, padded } if writes == 0 => {
             let buffer = &call.task.reads[index];
-            (call.task.launch.reads[index], buffer.as_ptr().cast_mut(), buffer.len(), padded)
+            (call.task.launch.reads[index], call.loan.pointer(index, buffer), buffer.len(), padded)
         }
         Argument::Write { index, padded } => {
             let buffer = &mut call.task.writes[index];
@@ -398,7 +411,9 @@ extern "C-unwind" fn resize(call: &mut Call, number: c_int, items: i64) {
         && let Layout::List(dtype) = call.task.schema.field(call.task.launch.writes[index]).layout
     {
         let items = usize::try_from(items).unwrap_or_else(|_| abandon("it gave a negative length"));
-        return call.task.writes[index].resize(items * dtype.bytes());
+        canaries::check(call.task, index).unwrap_or_else(|why| abandon(why));
+        call.task.writes[index].resize(items * dtype.bytes());
+        return canaries::plant(call.task, index);
     }
     call.mistaken(number, "a list to write")
 }
@@ -424,7 +439,11 @@ extern "C-unwind" fn halo(
     let halos = &call.task.halos[index];
     let halo = &halos[call.pick("neighbour", neighbour, halos.len())];
     let view = View::of_halo(call.task, index, given, halo.data.len());
-    let array = call.describe(number, [dtype, axes], &view, halo.data.as_ptr().cast_mut());
+    // Messages are used up, so the kernel may change them.
+    let is_message = call.task.launch.receives.contains(&call.task.launch.halos[index].field);
+    let loan = if is_message { Loan::NONE } else { call.loan };
+    let stored = loan.pointer(call.task.reads.len() + index, &halo.data);
+    let array = call.describe(number, [dtype, axes], &view, stored);
     Array { neighbour: halo.from.0.into(), side: halo.side.0.into(), ..array }
 }
 

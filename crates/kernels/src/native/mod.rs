@@ -7,8 +7,10 @@ mod allocations;
 mod audit;
 mod bundle;
 mod calls;
+mod canaries;
 mod context;
 pub(crate) mod elf;
+mod guard;
 mod instance;
 mod last_words;
 mod library;
@@ -27,18 +29,18 @@ use std::sync::{Arc, Once};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    CodeHash, FieldId, Kernel, KernelError, KernelSpec, Schema, Task, run_and_flood,
+    Buffer, CodeHash, Kernel, KernelError, KernelSpec, Schema, Task, run_and_flood,
 };
-use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::bundle::Bundle;
 pub use self::context::DriverContext;
 use self::context::Environment;
+use self::guard::Guard;
 use self::instance::{Function, Instance};
 use self::library::Library;
 pub use self::setup::SetupCall;
 use self::setup::Setups;
-use crate::{Role, Signature};
+use crate::{Role, Signature, arena};
 
 /// Encoded, it is the [`KernelSpec::config`] of a native kernel.
 #[derive(Serialize, Deserialize)]
@@ -102,7 +104,7 @@ impl Libraries {
         loaded.insert(hash, library.clone());
         let callable = library.find(&spec.name, config, environment)?;
         let name = spec.name.clone();
-        Ok(NativeKernel { name, library, callable, role })
+        Ok(NativeKernel { name, library, callable, guard: Guard::new(role), role })
     }
 }
 
@@ -129,50 +131,24 @@ pub(crate) struct NativeKernel {
     name: String,
     library: Arc<Library>,
     callable: Callable,
+    guard: Guard,
     role: Role,
 }
 
 impl NativeKernel {
-    /// Nothing stops C from writing to an input, so each is hashed before and after the task.
     fn run_checked(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
-        let before: Vec<u64> = input_hashes(task).map(|(_, hash)| hash).collect();
-        let outcome = self.library.run(&self.callable, task);
-        let changed = input_hashes(task).zip(before).find(|((_, new), old)| new != old);
-        let Some(((input, _), _)) = changed else { return outcome };
-        let (Input::Field(field) | Input::Halo(field)) = input;
-        let name = &task.schema.field(field).name;
-        if let Input::Halo(_) = input {
-            return Err(format!("it wrote to a halo of `{name}`, which is read-only").into());
-        }
-        Err(format!("it wrote to `{name}`, which is read-only; launch it with write({name})")
-            .into())
+        self.guard.run(task, |task| self.library.run(&self.callable, task))
     }
-}
-
-#[derive(Clone, Copy)]
-enum Input {
-    Field(FieldId),
-    Halo(FieldId),
-}
-
-/// A hash of each field that the task reads. Of a tile that runs in bands, it is given only its own.
-/// Halos count too, but for a tile's, which it sees as margins, and messages, which it uses up.
-fn input_hashes<'a>(task: &'a Task<'_>) -> impl Iterator<Item = (Input, u64)> + 'a {
-    let fields = task.reads.iter().zip(&task.launch.reads).map(|(input, &field)| {
-        (Input::Field(field), xxh3_64(&input[task.window(field, input.len())]))
-    });
-    let channels = task.halos.iter().zip(&task.launch.halos).filter(|(_, channel)| {
-        task.schema.tiled(channel.field).is_none() && !task.launch.receives.contains(&channel.field)
-    });
-    fields.chain(channels.flat_map(|(halos, channel)| {
-        halos.iter().map(|halo| (Input::Halo(channel.field), xxh3_64(&halo.data)))
-    }))
 }
 
 impl Kernel for NativeKernel {
     /// Half of a typical core's own cache (`journal/cache-scheduling.md`).
     fn band_bytes(&self) -> Option<usize> {
         Some(512 << 10)
+    }
+
+    fn sharer(&self) -> Option<fn(&mut Buffer)> {
+        Some(arena::adopt)
     }
 
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {

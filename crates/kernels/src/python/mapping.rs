@@ -16,9 +16,7 @@ pub struct Mapping {
 impl Mapping {
     /// Maps a new file that has no path, and vanishes with its last user.
     pub fn create(name: &str, len: usize) -> io::Result<Self> {
-        let file = File::from(memfd_create(name, MemfdFlags::CLOEXEC)?);
-        file.set_len(len as u64)?;
-        Self::of(file)
+        Self::of(create_file(name, len)?)
     }
 
     pub fn open(path: &str) -> io::Result<Self> {
@@ -27,7 +25,7 @@ impl Mapping {
 
     /// Where another process of this user can open it.
     pub fn path(&self) -> String {
-        format!("/proc/{}/fd/{}", std::process::id(), self.file.as_raw_fd())
+        path_of(&self.file)
     }
 
     fn of(file: File) -> io::Result<Self> {
@@ -36,4 +34,16 @@ impl Mapping {
         _ = memory.advise(Advice::DontDump);
         Ok(Self { file, memory })
     }
+}
+
+/// A file of `len` zeros that has no path, and vanishes with its last user.
+pub fn create_file(name: &str, len: usize) -> io::Result<File> {
+    let file = File::from(memfd_create(name, MemfdFlags::CLOEXEC)?);
+    file.set_len(len as u64)?;
+    Ok(file)
+}
+
+/// Where another process of this user can open `file`.
+pub fn path_of(file: &File) -> String {
+    format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd())
 }

@@ -14,8 +14,8 @@ pub fn arguments(
     made: &mut Vec<Buffer>,
 ) -> Result<Vec<Given>, KernelError> {
     for written in &mut *task.writes {
-        arena::share(written)?;
-        // Asking for a mutable pointer makes the buffer free the private copy that it had before it
+        arena::adopt(written);
+        // Asking for a mutable pointer makes the buffer free any private copy that it had before it
         // was shared.
         _ = written.as_mut_ptr();
     }

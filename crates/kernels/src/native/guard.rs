@@ -1,0 +1,271 @@
+//! Fails a task that changes one of its inputs (`journal/input-guard.md`).
+//!
+//! An input is either hashed before and after the task, or lent through the arena's read-only view,
+//! which costs nothing. A store to the view faults before it lands. The handler then hashes the
+//! inputs of every running task, which are still intact, opens the view, and lets the store proceed.
+//! So a kernel that only stores back what was there passes, as Fortran's copy-out must.
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+
+use crossbeam_utils::CachePadded;
+use stencil_model::{KernelError, Task};
+use thread_local::ThreadLocal;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Role;
+use crate::arena::{self, Arena};
+
+/// A smaller halo is hashed, which costs less than moving it to the arena might.
+const SHARED_HALO_BYTES_MIN: usize = 512;
+/// In a long job, one task in this many is hashed. It is prime, so that all partitions get a turn.
+const SAMPLE_INTERVAL: u64 = 1021;
+/// Each of a kernel's threads may fault on an input, and again whenever another task closes the view.
+/// Faults beyond this many are no stores, but a jump into the data.
+const FAULTS_MAX: u32 = 100_000;
+
+/// The inputs of each thread's task. These locks are the standard library's, which never allocate,
+/// and no thread holds one while it runs a kernel. So the handler may take them.
+static RUNNING: ThreadLocal<CachePadded<Mutex<Vec<Input>>>> = ThreadLocal::new();
+/// Held to open or close the view.
+static VIEW: Mutex<()> = Mutex::new(());
+/// Set before the view is opened, and cleared after it is closed. A task reads it under its own lock,
+/// so either it sees this and hashes its inputs, or the handler finds it and does.
+static IS_OPEN: AtomicBool = AtomicBool::new(false);
+/// What handled the signal before.
+static EARLIER: OnceLock<libc::sigaction> = OnceLock::new();
+
+thread_local! {
+    static LOAN: Cell<Loan> = const { Cell::new(Loan::NONE) };
+}
+
+/// Which of a task's reads, and then of its channels, are lent through the view. The last bit stands
+/// for all further ones.
+#[derive(Clone, Copy)]
+pub struct Loan(u64);
+
+impl Loan {
+    pub const NONE: Self = Self(0);
+
+    /// That of the task which this thread is running.
+    pub fn of(task: &Task<'_>) -> Self {
+        if is_on_copies(task) { Self::NONE } else { LOAN.get() }
+    }
+
+    /// The pointer that a kernel gets for `bytes`, which belong to the input with this number.
+    pub fn pointer(self, number: usize, bytes: &[u8]) -> *mut u8 {
+        let distance = if self.covers(number, bytes) { Arena::VIEW_DISTANCE } else { 0 };
+        (bytes.as_ptr().expose_provenance() + distance) as _
+    }
+
+    fn covers(self, number: usize, bytes: &[u8]) -> bool {
+        self.0 & bit(number) != 0 && arena::existing().is_some_and(|arena| arena.holds(bytes))
+    }
+}
+
+fn bit(number: usize) -> u64 {
+    1 << number.min(63)
+}
+
+/// Whether it is an extra run, on short-lived copies of fields. Moving those to the arena would cost
+/// more than hashing them.
+fn is_on_copies(task: &Task<'_>) -> bool {
+    task.part.is_some() && !task.is_in_place
+}
+
+struct Input {
+    /// Its place among the task's reads, and then its channels.
+    number: usize,
+    addresses: Range<usize>,
+    /// The hash of what it held when the task began, if that has been needed.
+    before: Option<u64>,
+    faults: u32,
+}
+
+impl Input {
+    fn hash(&self) -> u64 {
+        let Range { start, end } = self.addresses;
+        // SAFETY: an input is listed only while its task borrows it.
+        xxh3_64(unsafe { std::slice::from_raw_parts(start as *const u8, end - start) })
+    }
+}
+
+/// What one kernel's tasks have shown.
+pub struct Guard {
+    /// The inputs that are hashed in every task, as in a [`Loan`].
+    hashed: AtomicU64,
+    /// How many tasks each thread has begun.
+    tasks: ThreadLocal<CachePadded<Cell<u64>>>,
+}
+
+impl Guard {
+    /// Only a worker uses the view. The other roles hash every input of every task.
+    pub fn new(role: Role) -> Self {
+        let has_view = role == Role::Worker && arena::own().is_ok();
+        if has_view {
+            EARLIER.get_or_init(|| replace_handler(Some(on_fault)));
+        }
+        Self { hashed: if has_view { 0 } else { u64::MAX }.into(), tasks: ThreadLocal::new() }
+    }
+
+    pub fn run(
+        &self,
+        task: &mut Task<'_>,
+        run: impl FnOnce(&mut Task<'_>) -> Result<(), KernelError>,
+    ) -> Result<(), KernelError> {
+        /// Also forgets the inputs if the task panics.
+        struct Listed(&'static Mutex<Vec<Input>>);
+        impl Drop for Listed {
+            fn drop(&mut self) {
+                lock(self.0).clear();
+            }
+        }
+        let listed = Listed(RUNNING.get_or_default());
+        self.lend(task, listed.0);
+        let outcome = run(task);
+        let changed = self.take_back(listed.0);
+        std::mem::forget(listed);
+        changed.map_or(outcome, |number| Err(refusal(task, number)))
+    }
+
+    fn lend(&self, task: &mut Task<'_>, list: &Mutex<Vec<Input>>) {
+        let is_sampled = self.count_task();
+        // A library may have installed a handler of its own, which would take a store for a crash.
+        if is_sampled && replace_handler(None).sa_sigaction != on_fault as *const () as usize {
+            self.hashed.store(u64::MAX, Relaxed);
+        }
+        LOAN.set(Loan(!self.hashed.load(Relaxed)));
+        let loan = Loan::of(task);
+        if !is_on_copies(task) {
+            task.writes.iter_mut().for_each(arena::adopt);
+        }
+        let mut inputs = lock(list);
+        let hashes_all = is_sampled || IS_OPEN.load(Relaxed);
+        let mut add = |number, bytes: &[u8]| {
+            let start = bytes.as_ptr().expose_provenance();
+            let before = (hashes_all || !loan.covers(number, bytes)).then(|| xxh3_64(bytes));
+            let addresses = start..start + bytes.len();
+            inputs.push(Input { number, addresses, before, faults: 0 });
+        };
+        // Of a tile that runs in bands, a task is given only its own.
+        for (number, (stored, &field)) in task.reads.iter().zip(&task.launch.reads).enumerate() {
+            add(number, &stored[task.window(field, stored.len())]);
+        }
+        // It sees a tile's halos as margins, and uses up messages.
+        for (number, (halos, channel)) in
+            (task.reads.len()..).zip(task.halos.iter().zip(&task.launch.halos))
+        {
+            if task.schema.tiled(channel.field).is_some() {
+                continue;
+            }
+            for halo in halos.iter().filter(|_| !task.launch.receives.contains(&channel.field)) {
+                if loan.0 & bit(number) != 0 && halo.data.len() >= SHARED_HALO_BYTES_MIN {
+                    _ = arena::share(&halo.data);
+                }
+                add(number, &halo.data);
+            }
+        }
+    }
+
+    /// Returns whether the task is a sample: a thread's first four, its 16th, 64th and 256th, and
+    /// then one at every interval. Only hashes find a write through a pointer from an earlier task.
+    fn count_task(&self) -> bool {
+        let tasks = self.tasks.get_or_default();
+        tasks.set(tasks.get() + 1);
+        matches!(tasks.get(), 1..=4 | 16 | 64 | 256) || tasks.get().is_multiple_of(SAMPLE_INTERVAL)
+    }
+
+    /// Empties the list, and returns the number of an input that has changed.
+    fn take_back(&self, list: &Mutex<Vec<Input>>) -> Option<usize> {
+        let (mut changed, mut faulted) = (None, 0);
+        for input in lock(list).drain(..) {
+            faulted |= if input.faults > 0 { bit(input.number) } else { 0 };
+            if input.before.is_some_and(|before| before != input.hash()) {
+                changed = changed.or(Some(input.number));
+            }
+        }
+        if faulted != 0 {
+            // It would fault in every task, which costs far more than hashing.
+            self.hashed.fetch_or(faulted, Relaxed);
+            let _view = lock(&VIEW);
+            if arena::existing().is_some_and(Arena::close_view) {
+                IS_OPEN.store(false, Relaxed);
+            }
+        }
+        changed
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn refusal(task: &Task<'_>, number: usize) -> KernelError {
+    let name = |field| &task.schema.field(field).name;
+    match task.launch.reads.get(number).map(|&field| name(field)) {
+        Some(name) => {
+            format!("it wrote to `{name}`, which is read-only; launch it with write({name})")
+        }
+        None => {
+            let name = name(task.launch.halos[number - task.reads.len()].field);
+            format!("it wrote to a halo of `{name}`, which is read-only")
+        }
+    }
+    .into()
+}
+
+type Handler = extern "C" fn(c_int, &libc::siginfo_t, *mut c_void);
+
+/// Returns how a segmentation fault is handled, and then installs `new`, if there is one.
+fn replace_handler(new: Option<Handler>) -> libc::sigaction {
+    // SAFETY: zeros are a valid `sigaction`, and the handler has the type that C expects.
+    unsafe {
+        let [mut action, mut old]: [libc::sigaction; 2] = std::mem::zeroed();
+        action.sa_sigaction = new.map_or(0, |handler| handler as usize);
+        action.sa_flags = libc::SA_ONSTACK | libc::SA_SIGINFO;
+        libc::sigaction(libc::SIGSEGV, new.map_or(std::ptr::null(), |_| &action), &mut old);
+        old
+    }
+}
+
+extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: a positive code means a real fault, which has an address.
+    if info.si_code > 0 && allow_store(unsafe { info.si_addr() }.addr()) {
+        return;
+    }
+    // SAFETY: this is a crash, so it goes to whoever had the signal before, as Linux would call it.
+    unsafe {
+        match EARLIER.get().map_or(libc::SIG_DFL, |earlier| earlier.sa_sigaction) {
+            libc::SIG_DFL | libc::SIG_IGN => {
+                libc::signal(signal, libc::SIG_DFL);
+                libc::raise(signal);
+            }
+            earlier => std::mem::transmute::<usize, Handler>(earlier)(signal, info, context),
+        }
+    }
+}
+
+/// If `address` is in the view of a running task's input, prepares for a store there. Any thread may
+/// have made it, since a kernel may start its own.
+fn allow_store(address: usize) -> bool {
+    let address = address.wrapping_sub(Arena::VIEW_DISTANCE);
+    let Some(arena) = arena::existing().filter(|it| it.has_address(address)) else { return false };
+    let (_view, mut hit) = (lock(&VIEW), None);
+    let was_open = IS_OPEN.swap(true, Relaxed);
+    for list in &RUNNING {
+        for input in lock(list).iter_mut() {
+            // Other tasks' inputs may lie in the pages that are opened.
+            input.before = input.before.or_else(|| Some(input.hash()));
+            if input.addresses.contains(&address) {
+                input.faults += 1;
+                hit = (input.faults <= FAULTS_MAX).then(|| input.addresses.clone());
+            }
+        }
+    }
+    IS_OPEN.store(was_open || hit.is_some(), Relaxed);
+    hit.is_some_and(|addresses| arena.open_view(addresses))
+}
