@@ -71,8 +71,8 @@ fn bit(number: usize) -> u64 {
     1 << number.min(63)
 }
 
-/// Whether it is an extra run, on short-lived copies of fields. Moving those to the arena would cost
-/// more than hashing them.
+/// Whether it is an extra run, on short-lived copies of fields. It can harm no input, and the task
+/// itself is guarded when it runs.
 fn is_on_copies(task: &Task<'_>) -> bool {
     task.part.is_some() && !task.is_in_place
 }
@@ -124,6 +124,9 @@ impl Guard {
                 lock(self.0).clear();
             }
         }
+        if is_on_copies(task) {
+            return run(task);
+        }
         let listed = Listed(RUNNING.get_or_default());
         self.lend(task, listed.0);
         let outcome = run(task);
@@ -138,11 +141,9 @@ impl Guard {
         if is_sampled && replace_handler(None).sa_sigaction != on_fault as *const () as usize {
             self.hashed.store(u64::MAX, Relaxed);
         }
-        LOAN.set(Loan(!self.hashed.load(Relaxed)));
-        let loan = Loan::of(task);
-        if !is_on_copies(task) {
-            task.writes.iter_mut().for_each(arena::adopt);
-        }
+        let loan = Loan(!self.hashed.load(Relaxed));
+        LOAN.set(loan);
+        task.writes.iter_mut().for_each(arena::adopt);
         let mut inputs = lock(list);
         let hashes_all = is_sampled || IS_OPEN.load(Relaxed);
         let mut add = |number, bytes: &[u8]| {
