@@ -23,4 +23,6 @@ They are medians of three runs in turn, with equal digests, on a host whose load
 Neither of the others is cheaper. Read-only pages were not tried. They would crash a kernel that stores the same values again, as Fortran's copy-out does, and that is right today.
 Keeping an input's hash for the next task would save at most half, and nothing for a field that each step rewrites. Every write to a buffer would have to forget it, or a sound kernel would be refused, so that was not tried either.
 
+Read-only pages [have since replaced the hashes](../input-guard.md).
+
 **Test.** `test_a_late_write_to_an_input` and `test_a_write_to_a_halo` in `python/tests/test_bad_input.py`.

@@ -121,7 +121,8 @@ impl View {
 
     /// How many bytes are stored before the first interior item.
     pub fn interior_offset(&self) -> usize {
-        let items = self.strides().into_iter().zip(self.margin).map(|(stride, m)| stride * m);
-        items.sum::<usize>() * self.dtype.bytes()
+        let items =
+            (0..self.axes).fold(0, |before, axis| before * self.padded(axis) + self.margin[axis]);
+        items * self.dtype.bytes()
     }
 }

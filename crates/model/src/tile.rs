@@ -62,7 +62,8 @@ pub struct Tile {
 impl Tile {
     /// The first cell of the nth of `tiles` along an axis of `cells`.
     pub fn start(cells: u64, tiles: u32, nth: u32) -> u64 {
-        (u128::from(cells) * u128::from(nth) / u128::from(tiles)) as u64
+        let slowly = || (u128::from(cells) * u128::from(nth) / u128::from(tiles)) as u64;
+        cells.checked_mul(nth.into()).map_or_else(slowly, |product| product / u64::from(tiles))
     }
 
     /// The grid's cells that it covers.

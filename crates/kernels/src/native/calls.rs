@@ -194,6 +194,7 @@ impl Call<'_, '_> {
     }
 
     /// Describes the array at `stored`, if it has the dtype and the axes that the kernel expects.
+    #[inline]
     fn describe(&self, number: c_int, expected: [c_int; 2], view: &View, stored: *mut u8) -> Array {
         let [dtype, axes] = expected;
         let stored_as = if view.dtype == Dtype::Bool { Dtype::U8 } else { view.dtype };
@@ -207,10 +208,24 @@ impl Call<'_, '_> {
                 &format!("{axes}-D {wanted} rather than {}-D {given}", view.axes),
             );
         }
-        let [shape, stride, origin, margin] =
-            [view.shape, view.strides(), view.origin, view.margin].map(|a| a.map(|n| n as i64));
-        let data = stored.wrapping_add(view.interior_offset());
-        Array { data, stored, shape, stride, origin, margin, has_halos: 0, neighbour: -1, side: 0 }
+        let (data, zeros) = (stored.wrapping_add(view.interior_offset()), [0; AXES_MAX]);
+        let mut array = Array {
+            data,
+            stored,
+            shape: zeros,
+            stride: zeros,
+            origin: zeros,
+            margin: zeros,
+            has_halos: 0,
+            neighbour: -1,
+            side: 0,
+        };
+        for (axis, stride) in view.strides().into_iter().enumerate().take(view.axes) {
+            (array.shape[axis], array.stride[axis]) = (view.shape[axis] as i64, stride as i64);
+            (array.origin[axis], array.margin[axis]) =
+                (view.origin[axis] as i64, view.margin[axis] as i64);
+        }
+        array
     }
 
     /// Adds `terms` to a reduction. If there is one for each cell or item of a tile, land is left out.

@@ -25,7 +25,11 @@ const NOT_A_SETUP_CALL: &str = "it sets its library's variables, but other copie
     repeat it. That takes a launch with numbers alone, on all partitions and outside `repeat`, and a \
     job may make only so many. Pass what changes from step to step to the kernels that use it";
 
-/// An instance that runs tasks for the job.
+thread_local! {
+    static THREAD: ThreadId = std::thread::current().id();
+}
+
+/// An instance that runs tasks for the job. It is boxed, since every task takes it and puts it back.
 struct Pooled {
     statics: Statics,
     instance: Instance,
@@ -39,16 +43,16 @@ struct Pooled {
 }
 
 impl Pooled {
-    fn new(image: &Image, instance: Instance) -> Self {
-        Self {
+    fn new(image: &Image, instance: Instance) -> Box<Self> {
+        Box::new(Self {
             statics: instance.watch(),
             // What its constructors or `stencil_init` have allocated can change without a variable changing.
             is_dirty: image.has_hidden_state() || instance.has_allocated(),
             instance,
             progress: Progress::default(),
             tasks: BTreeMap::new(),
-            thread: std::thread::current().id(),
-        }
+            thread: THREAD.with(Clone::clone),
+        })
     }
 
     /// Whether it may differ from a fresh instance. This reads its variables, until one has changed.
@@ -64,9 +68,10 @@ pub struct Library {
     role: Role,
     /// The instance that each thread used last. Other threads seldom touch it, so a core's usual
     /// task shares no lock or cache line with another core.
-    kept: ThreadLocal<CachePadded<Mutex<Option<Pooled>>>>,
+    kept: ThreadLocal<CachePadded<Mutex<Option<Box<Pooled>>>>>,
     /// The other instances. One is added whenever none of these can run a task.
-    idle: Mutex<Vec<Pooled>>,
+    #[allow(clippy::vec_box)]
+    idle: Mutex<Vec<Box<Pooled>>>,
     auditors: Auditors,
     trials: Trials,
 }
@@ -184,10 +189,10 @@ impl Library {
 
     /// Takes the thread's own instance if that has run the kernel before. Otherwise an instance that
     /// has run only other kernels comes first, so that an audit finds whatever they left for this one.
-    fn take(&self, kernel: &Callable) -> Result<Pooled, KernelError> {
+    fn take(&self, kernel: &Callable) -> Result<Box<Pooled>, KernelError> {
         kernel.first_task.call_once(|| self.release_kept());
         let (thread, mut own) =
-            (std::thread::current().id(), self.kept.get_or_default().lock().take());
+            (THREAD.with(Clone::clone), self.kept.get_or_default().lock().take());
         if let Some(own) = own.take_if(|own| {
             own.thread == thread
                 && own.tasks.contains_key(&kernel.function)
@@ -204,8 +209,11 @@ impl Library {
             let is_untried = !p.tasks.is_empty() && !p.tasks.contains_key(&kernel.function);
             Some((Reverse(missed), is_untried, p.thread == thread, index))
         };
-        match idle.iter().enumerate().filter_map(merit).max() {
-            Some((.., best)) => Ok(Pooled { thread, ..idle.swap_remove(best) }),
+        match idle.iter().map(Box::as_ref).enumerate().filter_map(merit).max() {
+            Some((.., best)) => {
+                idle[best].thread = thread;
+                Ok(idle.swap_remove(best))
+            }
             None => {
                 drop(idle);
                 self.another(kernel.environment)
@@ -213,7 +221,7 @@ impl Library {
         }
     }
 
-    fn another(&self, environment: Environment) -> Result<Pooled, KernelError> {
+    fn another(&self, environment: Environment) -> Result<Box<Pooled>, KernelError> {
         Ok(Pooled::new(&self.image, Instance::load(&self.image, environment, Voice::Heard)?))
     }
 }

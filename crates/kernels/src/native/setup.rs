@@ -78,7 +78,9 @@ impl Setups {
 
     /// How many calls an instance has missed. `None` if it has made others, which cannot be undone.
     pub fn missed_by(&self, progress: &Progress) -> Option<usize> {
-        self.hashes.strip_prefix(&progress.hashes[..]).map(<[_]>::len)
+        // This is not `strip_prefix`, whose `memcmp` is very slow on an empty vector's dangling pointer.
+        let missed = self.hashes.len().checked_sub(progress.hashes.len())?;
+        self.hashes.iter().zip(&progress.hashes).all(|(a, b)| a == b).then_some(missed)
     }
 
     /// Makes the calls that `instance` has missed. They run in the partition of `task`, so an audit
