@@ -88,7 +88,7 @@ def test_fortran_may_copy_out(job: stencil.Job) -> None:
 
 
 def test_one_task_s_store_does_not_hide_another_s_write(one_worker: Venue, kernels: Any) -> None:
-    refusal = pytest.raises(stencil.JobFailed, match="`adds_slowly`.*wrote to `u`")
+    refusal = pytest.raises(stencil.JobFailed, match=r"`adds_slowly`.*wrote to `u`")
     with refusal, stencil.Job(**one_worker) as job:
         job.graph(2)
         out, u = job.array("out", (1,)), job.array("u", (1,))
@@ -132,9 +132,10 @@ def test_canaries_follow_a_list_that_is_resized(venue: Venue, kernels: Any) -> N
             job.launch(kernels.overruns_a_list, write(items), 243 if step == 2 else 0)
 
 
-def test_a_sample_finds_a_kept_pointer(one_worker: Venue, kernels: Any) -> None:
+def test_a_sample_finds_a_kept_pointer(tmp_path: Path, kernels: Any) -> None:
     refusal = pytest.raises(stencil.JobFailed, match=r"wrote to `[uv]`")
-    with refusal, stencil.Job(**one_worker) as job:
+    cluster = Cluster(tmp_path / "cluster", machines=1, cores=1)
+    with cluster, refusal, stencil.Job(cluster=cluster.folder) as job:
         job.graph(1)
         u, v = job.array("u", (100,)), job.array("v", (100,))
         for _ in job.steps(8):
@@ -155,7 +156,7 @@ def test_a_field_that_is_only_read_is_held_once(tmp_path: Path, kernels: Any) ->
     mib, items = 256, 256 << 17
     with (
         Cluster(tmp_path / "cluster", machines=1, cores=2) as cluster,
-        stencil.Job(cluster=cluster.folder) as job,
+        stencil.Job(cluster=cluster.folder, checkpoint_every=3600) as job,
     ):
         grid = job.grid((items,), (64,))
         out, u = job.array("out", (1,)), grid.field("u", np.ones(items))
