@@ -38,6 +38,23 @@ uploads and checkpoints in the recalled range, and those statements get new posi
 
 A log of an earlier release never has a horizon beyond the outright blocks, so it applies as it did.
 
+## Figures
+
+These are from a host of 32 cores with a load of 200 to 260, so the times are rough. The ocean of 13x11 tiles ran on five machines with emulated tasks, with a cap of 60 s and with none.
+
+| Run | Messages a step, with the cap and without | Efficiency | Goodput |
+|---|---|---|---|
+| 400 steps, in turn (the messages were 10 and 1.25 before) | 2.00, 1.28 | 0.49, 0.88 | |
+| The same again | 1.42, 1.28 | 0.84, 0.88 | |
+| The same with no balancer | 1.39, 1.25 | 0.51, 0.56 | |
+| 1,200 steps, side by side | 1.33, 1.25 | 0.821, 0.820 | 0.755, 0.766 |
+
+We did not find why the first run was so slow. The others' extra messages come to 55 to 100 for the whole job, which fits the slow start at each of the ocean's new kinds of block.
+
+**The cost of a block to the controllers.** A ring of 200,000 empty steps on one core, with a cap and three controllers, ran at about 27,000 blocks a second, and its worker was the limit.
+All other threads together took about 40 µs of CPU for each block. The profile is flat: decoding statements, allocating, and faulting in new pages. So neither the size of
+grants nor the horizon limits that rate, and neither was changed. "This block, N times" in the log would save most of that core, and is not built.
+
 ## What went wrong
 
 - The lease was at first fixed when its blocks were sequenced. A grant that is sent again after a failover counts from a later commit, and would have had the earlier, larger room. We found that by reading. It is now computed as each grant is sent.
@@ -53,6 +70,7 @@ Workers in the controller's tests took one grant a tick, which was one block. Th
 
 ## What is left
 
-- A job whose blocks never recur still waits for the log at each, since slow start begins again at every new kind. Leases would make that needless, but earlier logs depend on the rule.
+- A job whose blocks never recur still waits for the log at each, since slow start begins again at every new kind. Any capped job pays about four trips through the log for each new kind.
+  Leases would make that needless, but earlier logs depend on the rule, so it would need a flag in the logged horizon.
 - A job that cannot save has no room left once it has run for its cap, and then gets two blocks at a time, as before.
 - No block of a capped job begins sooner than a trip up and down the tree after the one before.
