@@ -40,6 +40,7 @@ If the costly partitions do not lie together, there is one layer. All four plans
 |---|---|---|---|
 | Before | 0.883 | 0.099 | 0.783 |
 | Now | 0.978 | 0.011 | 0.783 |
+| Now, with a later pace of grants, at a load near 200 | 0.955 | 0.007 | 0.793 |
 
 **The price** is in the last column. Starting again repeats three or four slow iterations, which this job had only just won back at its end.
 
@@ -52,7 +53,7 @@ it lost 3 points on 16 workers and **1.7 on 56, which is large enough to be plac
 
 We first required every scattering to beat compact regions outright. Standing loads on one host then gained: the ocean of 70 partitions on seven workers went from 0.936 to 0.955.
 But moving loads lost more: storms fell from 0.950 to 0.906, and a drifting ocean from 0.931 to 0.860. A first measurement cannot tell them apart.
-So a small job on a quick network still scatters as a hedge, and its figures are unchanged. Any other must win outright, or have shown that its load moves.
+So a small job on a quick network still scatters as a hedge, and its figures in the model are unchanged. Real runs of that job were made only on an overloaded host, and show nothing either way. Any other must win outright, or have shown that its load moves.
 
 **What failed.** A second imbalance was at first taken as proof of that. In one seed of three, what the first patch left over then scattered all 24,000 partitions.
 A large job must now be 25% off again, among the same workers.
@@ -67,10 +68,10 @@ Now a run of windows in which one worker has twice the median load is a span of 
 | It joins, with iterations of 60 ms (simulator, four seeds) | 2.0 to 2.2 s | 7 to 13 |
 | It turns slow, with iterations of 25 ms | 2.0 to 2.3 s | 13 to 15 |
 | It turns slow, with iterations of 60 ms | **3.4 to 5.2 s** | 13 to 16 |
-| It joins (**emulated** on one host, one run, until the patch was logged) | 1.2 s, from 7 to 14 | 15, from 180 |
+| It joins (**emulated** on one host at loads of 100 to 200, until the patch was logged) | 1.2, 2.8 and **3.5 s**, from 7 to 14 | 12 to 16, from 180 |
 
 **The third row misses the aim of 3 s.** The machine already holds three grants of eight iterations, which take it 4.3 s, and a patch takes effect after them. Grants that are limited by time would mend that,
-but messages for each iteration would then grow with the job, which [a promise](quiet-control.md) forbids. Taking grants back would mend it too, and was not built.
+but messages for each iteration would then grow with the job, which [a promise](quiet-control.md) forbids. Recalling grants for a patch would mend it too, and was not tried.
 
 **What failed.** A window first counted at 1.45 times the mean load, and kept grants short for 32 windows. Stolen time during a checkpoint then set it off, and an even job with large partitions made two patches.
 
