@@ -3,6 +3,7 @@
 Most of these kernels act late, in a task whose inputs a worker does not hash.
 """
 
+import resource
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -168,3 +169,16 @@ def test_a_field_that_is_only_read_is_held_once(tmp_path: Path, kernels: Any) ->
         shared_mib = arena.stat().st_blocks / 2048
         assert mib <= shared_mib < 1.05 * mib
         assert memory_mib(worker, "RssAnon") < mib * 0.75
+
+
+@pytest.mark.parametrize("limit", [resource.RLIMIT_AS, resource.RLIMIT_FSIZE], ids=["-v", "-f"])
+def test_inputs_are_hashed_under_ulimit(tmp_path: Path, kernels: Any, limit: int) -> None:
+    with Cluster(tmp_path / "cluster", machines=1, cores=1) as cluster:
+        (worker,) = cluster.pids("worker")
+        resource.prlimit(worker, limit, (1 << 40, 1 << 40))
+        refusal = pytest.raises(stencil.JobFailed, match=f"iteration {LATE}.*wrote to `u`")
+        with refusal, stencil.Job(cluster=cluster.folder) as job:
+            job.graph(1)
+            out, u = job.array("out", (1,)), job.array("u", (1,))
+            for _ in job.steps(LATE + 3):
+                job.launch(kernels.adds, write(out), u, LATE)

@@ -181,21 +181,31 @@ impl Arena {
 
     fn allocate(&'static self, len: usize, spare: usize) -> Option<Box<dyn SharedMemory>> {
         let whole = (len + spare).next_multiple_of(FENCE_BYTES) + 2 * FENCE_BYTES;
-        let (extent, new) = self.space.lock().take(whole)?;
+        let mut space = self.space.lock();
+        let (extent, new) = space.take(whole)?;
         // The first page stays small, so that a small job takes little memory. So does spare room.
         let needed = (extent.start + len + 1).next_multiple_of(HUGE_PAGE_BYTES);
         let huge = new.start.max(HUGE_PAGE_BYTES)..new.end.min(needed);
-        // SAFETY: neither step changes any contents, and the bytes that are read are the block's.
+        // The next block may share the last page, and Linux gives up on a page that is in use.
+        let last = huge.end.saturating_sub(HUGE_PAGE_BYTES).max(huge.start);
+        self.collapse(last..huge.end);
+        drop(space);
+        self.collapse(huge.start..last);
+        Some(Box::new(Block { arena: self, extent }))
+    }
+
+    /// Asks for huge pages at these offsets, which no other thread uses yet.
+    fn collapse(&self, pages: Range<usize>) {
+        // SAFETY: neither step changes any contents.
         unsafe {
             // Linux collapses only what has at least one page.
-            for page in huge.clone().step_by(HUGE_PAGE_BYTES) {
-                ((self.start + page.max(extent.start)) as *const u8).read_volatile();
+            for page in pages.clone().step_by(HUGE_PAGE_BYTES) {
+                ((self.start + page) as *const u8).read_volatile();
             }
-            if !huge.is_empty() {
-                libc::madvise((self.start + huge.start) as _, huge.len(), MADV_COLLAPSE);
+            if !pages.is_empty() {
+                libc::madvise((self.start + pages.start) as _, pages.len(), MADV_COLLAPSE);
             }
         }
-        Some(Box::new(Block { arena: self, extent }))
     }
 }
 
