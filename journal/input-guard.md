@@ -37,6 +37,8 @@ Three things keep memory from growing.
    The worker now moves it before the task (`Kernel::sharer`), 4 MiB at a time.
 3. The worker reports the arena's own size, since Linux counts a page once for each mapping.
 
+With 375 MiB of fields in four tiles, a worker's proportional size was 407 MiB before its first native task and 419 MiB after it. With 1,600 tiles it was 622 and 650 MiB. Its resident size, which counts both mappings, can double.
+
 A forked child maps the arena privately. It can read the fields, and its writes stay its own.
 
 ## Results
@@ -80,3 +82,4 @@ About a fifth of what is left computes each argument's geometry from the schema 
 
 - We expected the rest of a call to go to the watch for files, to audits and to signal masks. The first takes about 3% of a tiny task, the second less, and no mask is saved.
 - We first hashed the inputs of extra runs on copies. That was 4% of a worker's samples in `stages`, and protected nothing.
+- We first asked for huge pages outside the arena's lock. With small tiles, other cores were already filling the same page, so Linux refused, and only 11-67% of the arena was on huge pages. A page that blocks share is now made under the lock, and nearly all are huge. The timings above are from before that.
