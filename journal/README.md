@@ -37,6 +37,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [fetches.md](fetches.md): workers offer parts and the leader pulls them, so a slow driver cannot fill its memory; large answers stay out of the log.
 - [replicated-log.md](replicated-log.md): a term of our own, one sync a commit, and elections that stalled on slow disks.
 - [finding-the-leader.md](finding-the-leader.md): 1,200 nodes that ask who leads stop the election; let followers tell them.
+- [recall.md](recall.md): a capped job runs ahead under leases, and its grants are recalled when it slows down.
 
 ## Placement and patches
 
@@ -50,6 +51,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [wary-balancer.md](wary-balancer.md): on noisy machines, wait out slow spells, price borders, and undo a patch that does harm.
 - [long-partitions.md](long-partitions.md): an even load left cores idle; spread costly partitions, and run them first.
 - [bounded-moves.md](bounded-moves.md): credits in bytes bound a patch's memory with no deadlock; the allocator keeps more than the budget does.
+- [placing-by-cost.md](placing-by-cost.md): a large job starts again with one costly and one cheap region for each machine; when scattering wins; stragglers; the price of a patch.
 
 ## Checkpoints
 
@@ -104,6 +106,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [arrays-and-vectors.md](arrays-and-vectors.md): a vector is many scalars; bins instead of axes; constant arrays go in the template.
 - [north-fold.md](north-fold.md): three links that each supply what they hold, so tiles need not be symmetric; points on the fold are left alone.
 - [global-ocean.md](global-ocean.md): a whole model against MPI; the compiler flag that halved its speed, and where the rest of the time goes.
+- [input-guard.md](input-guard.md): a read-only view and canaries, in place of hashing every native task's inputs twice.
 
 ## Comparing in place of guessing
 
