@@ -46,10 +46,16 @@ These are from a host of 32 cores with a load of 200 to 260, so the times are ro
 |---|---|---|---|
 | 400 steps, in turn (the messages were 10 and 1.25 before) | 2.00, 1.28 | 0.49, 0.88 | |
 | The same again | 1.42, 1.28 | 0.84, 0.88 | |
+| Three more pairs, as the load fell to 130 | 1.44, 1.25; 1.39, 1.25; 1.39, 1.28 | 0.89, 0.87; 0.90, 0.93; 0.92, 0.89 | |
 | The same with no balancer | 1.39, 1.25 | 0.51, 0.56 | |
 | 1,200 steps, side by side | 1.33, 1.25 | 0.821, 0.820 | 0.755, 0.766 |
 
 We did not find why the first run was so slow. The others' extra messages come to 55 to 100 for the whole job, which fits the slow start at each of the ocean's new kinds of block.
+
+**The ocean on seven workers of four cores** was not timed on a quiet host. With emulated tasks and no extra state, three pairs that ran side by side had a goodput of 0.837, 0.843 and 0.676 with the cap,
+and 0.837, 0.849 and 0.690 without. The capped job waited for grants for 0.6 to 1.4% of its time. In the two better pairs, the largest loss of both jobs was 8% for the network.
+With real tasks and 16 MiB a partition, in turn under a load of 60 to 200, the capped job had 0.26, 0.31, 0.62, 0.60, 0.67 and 0.32, and the other 0.24, 0.72, 0.80, 0.82, 0.49 and 0.37.
+Other programs took the cores at random, so these show little, but they do not rule out that the votes cost more where tasks are real. The run of 0.31 waited for grants for 40% of its time, while a large folder was being deleted on the logs' disk.
 
 **The cost of a block to the controllers.** A ring of 200,000 empty steps on one core, with a cap and three controllers, ran at about 27,000 blocks a second, and its worker was the limit.
 All other threads together took about 40 µs of CPU for each block. The profile is flat: decoding statements, allocating, and faulting in new pages. So neither the size of
