@@ -33,6 +33,18 @@ The worker's figure includes its copies on write, and is the difference of two n
 
 A worker's first save costs more, from 0.5 to 10 CPU-seconds a GB more in our runs, before and after alike. Its copies on write then touch new memory, which is dear on this virtual machine.
 
+## At full size
+
+One run on a quiet virtual machine of 32 cores, with three workers of 2.4 GB, whose stores shared its one disk. The job was paused for both saves. The earlier build was not run there.
+
+| Save | Time | To the acknowledgement | CPU-seconds a GB: worker | Stores | Total |
+|---|---|---|---|---|---|
+| First | 29.8 s | 0.03 s | 7.4 | 3.0 | 10.4 |
+| Second | 12.0 s | 0.03 s | 2.2 | 3.1 | **5.3** |
+
+**So the aim of 3.5 is met at a sixth of the size, and missed here.** We have no profile of this run, and do not know why its stores took 3.1 where the smaller ones took 1.8. The times were sampled every 0.2 s.
+A worker peaked at 5,023 MB, which is 2.08 times its state.
+
 ## Reading behind the writer
 
 [An audit](bugs/audit-1-copies-never-sound-at-once.md) corrupted a copy while its checkpoint waited for another, so a reading during the write is not enough by itself.
@@ -46,7 +58,7 @@ A worker's first save costs more, from 0.5 to 10 CPU-seconds a GB more in our ru
 The file's time is also checked before each block is written, and is set back by 2 s at the end, so that a later write shows even on a coarse clock. If anything is amiss, the pack is simply read whole as before.
 
 **What this gives up.** Rot in the medium changes no file's time. If it strikes a block between its reading and the acknowledgement, the save no longer notices. That window was the time of the
-second reading, about 6 s at full size, and is now the time of the save and at most 30 s more. So does a write by another program that hides its time, or that coincides with one of the store's own.
+second reading, about 6 s at full size, and is now the time of the save and at most 30 s more. Nor does it notice a write by another program that hides its time, or that coincides with one of the store's own.
 Inherited packs, packs that have waited for 30 s, and saves of at most 64 MiB a store are read again as before.
 
 ## Priority

@@ -34,6 +34,8 @@ copy, so the transfers themselves hold next to nothing.
 
 ## Priority
 
+Transfers [no longer lower their priority](cheap-saves.md#priority).
+
 The obvious choice is the lowest priority. 40 MiB, on two cores that each also ran a spinning process:
 
 | Niceness | 0 | **5** | 19 |

@@ -43,6 +43,23 @@ that the overloaded host starved them. It must be measured again on a quiet host
 With the recent estimate and the unpaced save taken out, the model below keeps 15% of its pace with saves of 3 s, and stalls for 117 s. The simulator's first test of churn passed even so,
 because its partitions are tiny and so its saves were cheap. Its workers now report 800 MiB each, and the old rules then keep 10% of the pace and stall for 102 s.
 
+## With cheaper saves
+
+Release builds with [cheaper saves that keep their priority](cheap-saves.md). Each row is one run, with all stores on one disk unless it says otherwise.
+
+| State | Failures | Host's load | Pace kept | Longest stall | Steady pace | Steady stall |
+|---|---|---|---|---|---|---|
+| 800 MiB, no cap | 6 | 65-240 | 26% | 67 s | 38% | 20 s |
+| The same | 5 | 135-280 | 37% | 61 s | 61% | 11 s |
+| 2.4 GB, no cap, stores in memory; cut short by our time limit | 7 | 110-260 | 31% | 65 s | 44% | 16 s |
+| 2.4 GB, a cap of 60 s, on a quiet machine | 6 | 9 | 23% | 66 s | 34% | 16 s |
+
+**The target is still missed.** The job now gains ground between every two failures from the second on. With stores in memory, a save was acknowledged about 3 s after it began. Each failure also
+costs 3 s to notice. On the quiet machine there were only nine saves, and we infer that its one disk, which writes and reads all three copies, was the limit.
+
+The long stall is always the first. The job loses 24 s of work or more, and its next save is not due before the second failure, so it replays that twice. An earlier first save after a rollback
+would shorten that to about 40 s, by arithmetic. It was not built. To stay under 30 s, the calm schedule would have to lose less.
+
 ## Snapshots in a neighbour's memory
 
 A failure costs the time to notice and restore, one save, and half an interval. This is a **model** (`churn` in the schedule's tests), with 4 s for the first part and an interval of about 10 s:

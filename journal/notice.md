@@ -39,6 +39,6 @@ A tenth of a large cluster has not been measured at full size.
 ## Wrong guesses
 
 We took the pace to be the only throttle, and missed 15 s twice. The threads that save also give way to other programs, and so got a fraction of a core on that host.
-They now take their priority back during a drain, where the system allows it. One run on a busy host does not show how much that gains.
+They then took their priority back during a drain, where the system allowed it, and [now never lower it](cheap-saves.md#priority). One run on a busy host does not show how much that gains.
 
 The node first passed the order to hurry like a ping, which the worker answered. The node tells the time by those answers, so a paused kernel would have been given up three times too soon.

@@ -13,4 +13,6 @@ close it, and would spare few of a large checkpoint's.
 **Cost.** Each machine reads from its disk all that it has just stored, which is three times its state. That uses no network and runs beside the job,
 but each save takes longer by that time and a round trip. A new leader has a pending checkpoint read again.
 
+Large new copies are [now read behind their writer](../cheap-saves.md#reading-behind-the-writer), and only checked for changes at the end.
+
 **Test.** `a_new_copy_that_goes_bad_while_the_last_is_awaited_does_not_count`, in `controller/src/tests/confirmation.rs`.
