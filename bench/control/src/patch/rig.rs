@@ -206,6 +206,7 @@ impl Rig {
             self.stirred.sort_unstable();
             self.stirred.dedup();
             for worker in take(&mut self.stirred) {
+                self.workers[worker].catch_up();
                 self.collect(worker, &mut frames)?;
                 while tasks == Tasks::Run && self.start(worker, busy.len()) {
                     busy.push(worker);

@@ -1,6 +1,6 @@
 //! What every task of a run needs, in a form that cores can read without the engine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
@@ -26,6 +26,8 @@ pub struct Context {
     pub serial: u64,
     pub schema: Arc<Schema>,
     pub addresses: BTreeMap<RankId, SocketAddr>,
+    /// The kernels of which a task has taken too long for them to be fused.
+    pub slow_kernels: BTreeSet<KernelId>,
     incarnation: Incarnation,
     /// The places of the saved and the pending checkpoint in the job's record.
     checkpoints: (u64, Option<u64>),
@@ -49,6 +51,7 @@ impl Context {
             serial,
             schema: Arc::new(schema),
             addresses: BTreeMap::new(),
+            slow_kernels: BTreeSet::new(),
             incarnation,
             checkpoints: (0, None),
             kernels,

@@ -1,92 +1,118 @@
 //! Halos that have arrived for a partition, and the pool that recycles their memory.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use smallvec::SmallVec;
 use stencil_model::{Buffer, Halo, Link};
 use stencil_protocol::Position;
 
+use super::lock::lock;
 use super::tape::Stamp;
+
+/// A core keeps spare buffers of at most this size in all, counting each as at least 1 KiB.
+const OWN_BYTES_MAX: usize = 256 << 10;
 
 /// Halos are filed by stamp and not by link, so one can arrive before its partition or its link does.
 /// The halos with one stamp are a batch. A neighbour is at most one exchange ahead on each channel,
 /// so there are few batches.
 #[derive(Default)]
 pub struct Inbox {
-    batches: Vec<(Stamp, Vec<Halo>)>,
+    /// An empty list is no batch, and is kept for the next one.
+    lists: SmallVec<[(Stamp, Vec<Halo>); 2]>,
 }
 
 impl Inbox {
     pub fn is_empty(&self) -> bool {
-        self.batches.is_empty()
+        self.batches().next().is_none()
     }
 
     /// Adds a halo, and returns how many have its stamp.
-    pub fn put(&mut self, stamp: Stamp, halo: Halo, pool: &mut Pool) -> usize {
-        let index = self.find(stamp).unwrap_or_else(|| {
-            self.batches.push((stamp, pool.lists.pop().unwrap_or_default()));
-            self.batches.len() - 1
-        });
-        self.batches[index].1.push(halo);
-        self.batches[index].1.len()
+    pub fn put(&mut self, stamp: Stamp, halo: Halo) -> usize {
+        let halos = self.list(stamp);
+        halos.push(halo);
+        halos.len()
     }
 
-    /// Takes the halos with this stamp, in key order, if there are as many as `links`.
-    pub fn take(&mut self, stamp: Stamp, links: usize) -> Option<Vec<Halo>> {
-        let Some(index) = self.find(stamp) else { return (links == 0).then(Vec::new) };
-        let halos = &mut self.batches[index].1;
-        if halos.len() < links {
-            return None;
-        }
+    /// The halos with this stamp, in key order, if there are as many as `links`. The caller takes them.
+    pub fn batch(&mut self, stamp: Stamp, links: usize) -> Option<&mut Vec<Halo>> {
+        let halos = Some(self.list(stamp)).filter(|halos| halos.len() >= links)?;
         halos.sort_unstable_by_key(Halo::key);
         halos.dedup_by_key(|halo| halo.key());
-        (halos.len() >= links).then(|| self.batches.swap_remove(index).1)
+        (halos.len() >= links).then_some(halos)
     }
 
     /// Whether a halo came for the same step as `stamp`, but from another epoch or attempt.
     pub fn contradicts(&self, stamp: Stamp) -> bool {
-        self.batches.iter().any(|(other, _)| other.tick == stamp.tick && *other != stamp)
+        self.batches().any(|(other, _)| other.tick == stamp.tick && *other != stamp)
     }
 
     /// The first of `links` over which nothing has come with this stamp.
     pub fn first_missing(&self, stamp: Stamp, links: &[Link]) -> Option<usize> {
-        let halos = self.find(stamp).map_or(&[][..], |index| &self.batches[index].1);
+        let halos = self.batches().find(|it| it.0 == stamp).map_or(&[][..], |it| &it.1);
         links.iter().position(|link| halos.iter().all(|halo| halo.key() != link.key()))
     }
 
     /// Drops halos for orders that the partition has finished. They can only be duplicates.
     pub fn forget_before(&mut self, position: Position) {
-        self.batches.retain(|(stamp, _)| stamp.tick.position >= position);
+        self.lists.retain(|(stamp, halos)| halos.is_empty() || stamp.tick.position >= position);
     }
 
-    fn find(&self, stamp: Stamp) -> Option<usize> {
-        self.batches.iter().position(|(other, _)| *other == stamp)
+    fn batches(&self) -> impl Iterator<Item = &(Stamp, Vec<Halo>)> {
+        self.lists.iter().filter(|(_, halos)| !halos.is_empty())
+    }
+
+    fn list(&mut self, stamp: Stamp) -> &mut Vec<Halo> {
+        let same = self.lists.iter().position(|(other, _)| *other == stamp);
+        let found = same.or_else(|| self.lists.iter().position(|(_, halos)| halos.is_empty()));
+        let index = found.unwrap_or_else(|| {
+            self.lists.push((stamp, Vec::new()));
+            self.lists.len() - 1
+        });
+        self.lists[index].0 = stamp;
+        &mut self.lists[index].1
     }
 }
 
-/// Memory of spent halos, so that steady replay allocates nothing for a task. It holds no more
-/// buffers than were once in use together.
+/// Memory of spent halos, so that steady replay allocates nothing for a task. Each core has a pool.
+/// What exceeds a small amount is shared with the others, so that together they hold hardly more
+/// buffers than were once in use at one time.
 #[derive(Default)]
 pub struct Pool {
-    buffers: Vec<Buffer>,
-    lists: Vec<Vec<Halo>>,
+    own: Vec<Buffer>,
+    own_bytes: usize,
+    shared: Arc<Mutex<Vec<Buffer>>>,
 }
 
 impl Pool {
+    /// An empty pool that shares with this one.
+    pub fn sibling(&self) -> Self {
+        Self { own: Vec::new(), own_bytes: 0, shared: self.shared.clone() }
+    }
+
     /// A buffer with any contents.
     pub fn buffer(&mut self) -> Buffer {
-        self.buffers.pop().unwrap_or_default()
+        let own = self.own.pop().inspect(|buffer| self.own_bytes -= weight(buffer));
+        own.or_else(|| lock(&self.shared).pop()).unwrap_or_default()
     }
 
     /// A buffer that is much larger than its contents is freed instead. Otherwise one huge halo,
     /// recycled through every link in turn, would make them all huge.
     pub fn recycle(&mut self, buffer: Buffer) {
-        if !buffer.is_oversized() {
-            self.buffers.push(buffer);
+        if buffer.is_oversized() {
+        } else if self.own_bytes + weight(&buffer) <= OWN_BYTES_MAX {
+            self.own_bytes += weight(&buffer);
+            self.own.push(buffer);
+        } else {
+            lock(&self.shared).push(buffer);
         }
     }
 
-    pub fn recycle_all(&mut self, mut halos: Vec<Halo>) {
+    pub fn recycle_all(&mut self, halos: &mut Vec<Halo>) {
         halos.drain(..).for_each(|halo| self.recycle(halo.data));
-        if halos.capacity() > 0 {
-            self.lists.push(halos);
-        }
     }
+}
+
+fn weight(buffer: &Buffer) -> usize {
+    buffer.len().max(1 << 10)
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use stencil_model::{Iteration, KernelId};
 use stencil_protocol::worker::{KernelHistory, RunningTask};
 use stencil_protocol::{Assignment, Attempt, JobId, Tick};
@@ -11,7 +12,7 @@ use super::Core;
 
 /// The history of each kernel that has run in one attempt, by [`KernelId`].
 #[derive(Default)]
-pub struct KernelHistories(Vec<Option<Times>>);
+pub struct KernelHistories(FxHashMap<KernelId, Times>);
 
 #[derive(Clone, Copy)]
 struct Times {
@@ -24,38 +25,41 @@ struct Times {
 
 impl KernelHistories {
     pub fn add(&mut self, kernel: KernelId, tick: Tick, iteration: Iteration, elapsed: Duration) {
-        if self.0.len() <= kernel.index() {
-            self.0.resize(kernel.index() + 1, None);
-        }
         let launch = (tick, iteration);
         let new = Times { first: launch, second: None, latest: tick, longest: elapsed };
-        let times = self.0[kernel.index()].get_or_insert(new);
+        let times = self.0.entry(kernel).or_insert(new);
         (times.latest, times.longest) = (times.latest.max(tick), times.longest.max(elapsed));
         if launch != times.first && times.second.is_none_or(|second| launch < second) {
             (times.first, times.second) = (launch.min(times.first), Some(launch.max(times.first)));
         }
     }
 
+    /// Moves all that `other` knows into this.
+    pub fn absorb(&mut self, other: &mut Self) {
+        for (kernel, Times { first, second, latest, longest }) in other.0.drain() {
+            for (tick, iteration) in std::iter::once(first).chain(second) {
+                self.add(kernel, tick, iteration, longest);
+            }
+            self.0.entry(kernel).and_modify(|times| times.latest = times.latest.max(latest));
+        }
+    }
+
     /// Whether a task at `tick` comes after two launches of its kernel on this worker. The first is
     /// not enough, since it is often unlike the others.
     pub fn has_history(&self, kernel: KernelId, tick: Tick) -> bool {
-        let second = self.0.get(kernel.index()).and_then(|times| (*times)?.second);
+        let second = self.0.get(&kernel).and_then(|times| times.second);
         second.is_some_and(|(second, _)| tick > second)
     }
 
-    /// The time of the kernel's longest task, if it has run.
-    pub fn longest(&self, kernel: KernelId) -> Option<Duration> {
-        Some(self.0.get(kernel.index()).copied()??.longest)
-    }
-
     pub fn history(&self, attempt: Attempt) -> Vec<KernelHistory> {
-        let history = (0..).map(KernelId).zip(&self.0).filter_map(|(id, times)| {
-            let Times { second, latest, longest, .. } = (*times)?;
+        let history = self.0.iter().map(|(&id, &Times { second, latest, longest, .. })| {
             let second_launch = second.map(|(_, iteration)| iteration);
             let (latest, longest_ms) = ((attempt, latest), longest.as_millis() as u64);
-            Some(KernelHistory { id, second_launch, latest, longest_ms })
+            KernelHistory { id, second_launch, latest, longest_ms }
         });
-        history.collect()
+        let mut history = Vec::from_iter(history);
+        history.sort_unstable_by_key(|kernel| kernel.id);
+        history
     }
 }
 

@@ -21,6 +21,7 @@ pub struct Load {
 }
 
 /// The sum of the loads of a worker's partitions.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct WorkerLoad {
     cores: u32,
     total: Load,
@@ -35,19 +36,17 @@ impl WorkerLoad {
         self.total
     }
 
-    /// Replaces one partition's term of the sum.
-    pub fn update(&mut self, term: &mut Load, new: Load) {
-        let old = std::mem::replace(term, new);
-        self.total.iteration_ns = self.total.iteration_ns - old.iteration_ns + new.iteration_ns;
-        self.total.state_bytes = self.total.state_bytes - old.state_bytes + new.state_bytes;
+    /// Adds a change in some partitions' loads. A decrease is a number that has wrapped around.
+    pub fn add(&mut self, change: Load) {
+        self.total.iteration_ns = self.total.iteration_ns.wrapping_add(change.iteration_ns);
+        self.total.state_bytes = self.total.state_bytes.wrapping_add(change.state_bytes);
     }
 
-    /// The time that is lost if one of so many `partitions` changes cores. It is nothing if they do
-    /// not fit in the caches.
-    pub fn core_change_cost(&self, partitions: usize) -> Duration {
-        let bytes = self.total.state_bytes;
-        let cached = if bytes <= CACHED_BYTES_MAX * u64::from(self.cores) { bytes } else { 0 };
-        Duration::from_nanos(cached / partitions.max(1) as u64 / BYTES_PER_NS)
+    /// The time that is lost if a partition of this size changes cores. It is nothing if the worker's
+    /// partitions do not fit in the caches.
+    pub fn core_change_cost(&self, state_bytes: u64) -> Duration {
+        let is_cached = self.total.state_bytes <= CACHED_BYTES_MAX * u64::from(self.cores);
+        Duration::from_nanos(if is_cached { state_bytes / BYTES_PER_NS } else { 0 })
     }
 
     /// A partition's time, as a share of what each core would have if the load were shared evenly.

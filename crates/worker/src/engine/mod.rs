@@ -1,5 +1,7 @@
 //! A worker's logic: its assignment, its session with the leader, and the run in that assignment.
 
+mod atomic;
+mod board;
 mod context;
 mod core;
 mod frame;
@@ -9,9 +11,11 @@ pub mod fuzzing;
 mod inbox;
 mod kernel_history;
 mod load;
+mod lock;
 mod partition;
 mod partition_times;
 mod run;
+mod signals;
 mod splitting;
 mod tape;
 mod task_kind;
@@ -30,11 +34,13 @@ use stencil_protocol::worker::{
 };
 use stencil_protocol::{Assignment, CheckpointId, JobId, PackId, Term};
 
+pub(crate) use self::board::{Board, Reach};
 pub use self::core::Core;
 use self::frame::Payload;
 use self::kernel_history::EarlierAttempts;
-pub use self::run::Affinity;
+pub(crate) use self::lock::lock;
 use self::run::{Clock, Run};
+pub(crate) use self::signals::Status;
 pub use self::task_kind::TaskKind;
 use self::transfer::Budget;
 use self::waiting_room::WaitingRoom;
@@ -78,11 +84,17 @@ pub enum Action {
     },
 }
 
+/// How often one call may let the run move on while partitions walk without finding a task.
+const WALKS_MAX: u32 = 32;
+
 /// A worker's state machine.
 ///
 /// Feed it events with the `on_*` methods. Then take its [`Action`]s with [`Self::poll`], and give
 /// each idle core a task with [`Self::start`]. A task is run by [`Core::execute`], during which the
 /// engine is free for other calls, and is handed back with [`Self::finish`].
+///
+/// Those two calls serve a caller with one thread. Threads take and return tasks at the board instead,
+/// which they share, and come to the engine only with news.
 pub struct Engine {
     info: WorkerInfo,
     loader: Arc<dyn KernelLoader>,
@@ -96,9 +108,11 @@ pub struct Engine {
     run: Option<Box<Run>>,
     /// The job whose native code this process has been given.
     dedicated_to: Option<JobId>,
-    /// A count that rises whenever links may have been closed: at each run, and each [`Action::Redial`].
-    wiring: u64,
-    /// The number of tasks that have ended plus frames that have come, by which a probe sees progress.
+    board: Arc<Board>,
+    /// How many runs it has begun.
+    runs: u64,
+    /// The frames that have come plus the tasks of earlier runs that have ended. With those of this
+    /// run, it is how a probe sees progress.
     deeds: u64,
     earlier: EarlierAttempts,
     waiting_room: WaitingRoom,
@@ -112,6 +126,7 @@ impl Engine {
     pub fn new(info: WorkerInfo, loader: Arc<dyn KernelLoader>) -> Self {
         let start = Instant::now();
         Self {
+            board: Arc::new(Board::new(info.cores.max(1) as usize)),
             info,
             loader,
             job_loader: None,
@@ -119,7 +134,7 @@ impl Engine {
             welcomed: false,
             run: None,
             dedicated_to: None,
-            wiring: 0,
+            runs: 0,
             deeds: 0,
             earlier: EarlierAttempts::default(),
             waiting_room: WaitingRoom::default(),
@@ -178,7 +193,10 @@ impl Engine {
             ToWorker::Measure(assignment, most) => {
                 self.in_assignment(assignment, |run| run.tell_loads(most as usize))
             }
-            ToWorker::Explain(assignment) => self.in_assignment(assignment, Run::tell_waits),
+            ToWorker::Explain(assignment) => {
+                self.catch_up();
+                self.in_assignment(assignment, Run::tell_waits)
+            }
             ToWorker::Pull(assignment, position) => {
                 self.in_assignment(assignment, |run| run.on_pull(position))
             }
@@ -227,40 +245,70 @@ impl Engine {
         self.actions.push_back(Action::Tell(FromWorker::WorkerFault(assignment, fault)));
     }
 
-    /// Gives the most urgent ready task to an idle core, if there is one.
+    /// Gives an idle core a task, if there is one.
     pub fn start(&mut self, core: &mut Core) -> bool {
-        self.start_near(core, None)
-    }
-
-    /// Like [`Self::start`], but keeps partitions on their cores where that costs no waiting.
-    pub(crate) fn start_near(&mut self, core: &mut Core, affinity: Option<Affinity>) -> bool {
-        core.set_wiring(self.wiring);
-        self.find_run(|run| run.ready() > 0).is_some_and(|run| run.start(core, affinity))
+        for _ in 0..WALKS_MAX {
+            let has_started = self.board.start(core, Reach::Any);
+            if !std::mem::take(&mut core.has_news) {
+                return has_started;
+            }
+            self.on_news();
+            if has_started {
+                return true;
+            }
+        }
+        self.run.iter_mut().for_each(|run| run.yield_turn());
+        false
     }
 
     /// Takes back a core that has executed its task, which took `elapsed`.
     pub fn finish(&mut self, core: &mut Core, elapsed: Duration) {
-        self.deeds += 1;
-        match self.find_run(|run| run.has_started(core)) {
-            Some(run) => run.finish(core, elapsed),
-            // The task began before a rollback. All that it wrote is in the core, and is dropped.
-            None => self.earlier.on_ended(&std::mem::take(core)),
+        if !self.board.finish(core, elapsed) {
+            self.on_abandoned_task_ended(core);
+        } else if std::mem::take(&mut core.has_news) {
+            self.on_news();
         }
     }
 
-    /// Takes back a core that has not executed its task, which is then ready again.
-    pub(crate) fn put_back(&mut self, core: &mut Core) {
-        match self.find_run(|run| run.has_started(core)) {
-            Some(run) => run.put_back(core),
-            None => self.earlier.on_ended(&std::mem::take(core)),
+    /// Takes the steps that need no task, which are otherwise left to the cores. Call it now and then,
+    /// since they may all be inside long tasks.
+    pub fn catch_up(&mut self) {
+        for _ in 0..WALKS_MAX {
+            let version = self.board.signals.version();
+            self.board.walk_woken();
+            self.on_news();
+            if version == self.board.signals.version() {
+                break;
+            }
         }
+        self.run.iter_mut().for_each(|run| _ = run.collect(false));
+    }
+
+    pub(crate) fn board(&self) -> &Arc<Board> {
+        &self.board
+    }
+
+    /// Does what cores have left for it on the board.
+    pub(crate) fn on_news(&mut self) {
+        self.run.iter_mut().for_each(|run| run.advance());
+    }
+
+    /// The task began before a rollback. All that it wrote is in the core, and is dropped.
+    pub(crate) fn on_abandoned_task_ended(&mut self, core: &mut Core) {
+        self.deeds += 1;
+        self.earlier.on_ended(core);
+        core.reset();
+    }
+
+    /// Whether its job has other workers.
+    pub(crate) fn has_peers(&self) -> bool {
+        self.run.as_ref().is_some_and(|run| run.has_peers())
     }
 
     /// The next thing to be done.
     pub fn poll(&mut self) -> Option<Action> {
         loop {
             let action = self.actions.pop_front().or_else(|| self.run.as_mut()?.poll())?;
-            self.wiring += u64::from(matches!(action, Action::Redial(_)));
             if self.welcomed || !matches!(action, Action::Tell(_)) {
                 return Some(action);
             }
@@ -273,19 +321,9 @@ impl Engine {
         self.run.iter().for_each(|run| run.check_invariants());
     }
 
-    /// How many tasks wait for a core.
+    /// How many partitions wait for a core.
     pub fn ready(&self) -> usize {
-        self.run.as_ref().map_or(0, |run| run.ready())
-    }
-
-    /// For each of those tasks, the core that last ran its partition.
-    pub(crate) fn homes(&self) -> impl Iterator<Item = usize> {
-        self.run.iter().flat_map(|run| run.homes())
-    }
-
-    /// How much longer a task would take on another core than that one.
-    pub(crate) fn core_change_cost(&self) -> Duration {
-        self.run.as_deref().map_or(Duration::ZERO, Run::core_change_cost)
+        self.board.signals.queued_in_all()
     }
 
     /// The assignment, if the worker has one.
@@ -305,6 +343,8 @@ impl Engine {
     }
 
     fn tell_probe_reply(&mut self, assignment: Assignment) {
+        self.catch_up();
+        let deeds = self.deeds + self.run.as_mut().map_or(0, |run| run.collect(false));
         let is_busy = self.run.as_deref().is_some_and(Run::is_busy);
         let own = self.run.as_deref().filter(|run| run.assignment() == assignment);
         let waits = own.map(Run::waits).unwrap_or_default();
@@ -312,7 +352,7 @@ impl Engine {
             own.map(|run| (run.running_tasks(), run.kernel_history())).unwrap_or_default();
         running.extend(self.earlier.tasks(assignment.job));
         kernels.extend(self.earlier.kernels(assignment.job));
-        let (deeds, wait) = (self.deeds, waits.into_iter().next());
+        let wait = waits.into_iter().next();
         let probe_reply =
             Box::new(ProbeReply { is_busy, deeds, unsent_bytes: 0, wait, running, kernels });
         self.actions.push_back(Action::Tell(FromWorker::ProbeReply(assignment, probe_reply)));
@@ -334,7 +374,7 @@ impl Engine {
         if join.schema.has_native_kernels() {
             self.dedicated_to = Some(assignment.job);
         }
-        self.wiring += 1;
+        self.runs += 1;
         self.job_loader
             .take_if(|(job, loader)| *job != assignment.job || !loader.survives_rollback())
             .inspect(|(_, loader)| loader.close());
@@ -344,8 +384,8 @@ impl Engine {
         if let Some(debugging) = join.debugging.clone() {
             loader = Arc::new(stencil_kernels::debug::DebugLoader { inner: loader, debugging });
         }
-        let (cores, clock) = (self.info.cores, self.clock.clone());
-        let mut run = Box::new(Run::new(join, self.wiring, cores, self.move_budget, loader, clock));
+        let (board, clock) = (self.board.clone(), self.clock.clone());
+        let mut run = Box::new(Run::new(join, self.runs, board, self.move_budget, loader, clock));
         for frame in self.waiting_room.admit(assignment) {
             if let Some((header, payload)) = frame::decode(&frame) {
                 run.on_peer(header, Payload::Inline(payload));
@@ -356,8 +396,10 @@ impl Engine {
 
     fn vacate(&mut self) {
         let Some(mut run) = self.run.take() else { return };
+        self.deeds += run.collect(true);
         self.earlier.add(run.assignment(), run.running_tasks(), run.kernel_history());
         self.actions.extend(std::iter::from_fn(|| run.poll()));
+        self.board.clear();
         self.actions.push_back(Action::Vacate { keep_saving: run.has_left() });
     }
 }

@@ -14,7 +14,7 @@ use crate::StallMeter;
 
 const INTERVAL: Duration = Duration::from_millis(25);
 
-/// Breaks up stalled batches, polls the network, reports links that keep stalling and the times for
+/// Takes the steps that need no task, polls the network, reports links that keep stalling and the times for
 /// which the process was stopped, and frees cores from kernels that go on after the worker has left
 /// their job. A thread cannot be stopped, so for that the process ends, and the node starts another.
 pub fn run(shared: &Arc<Shared>, timeouts: Timeouts) -> ! {
@@ -26,8 +26,8 @@ pub fn run(shared: &Arc<Shared>, timeouts: Timeouts) -> ! {
         if ms >= timeouts.heartbeat_ms() {
             shared.tell_leader(FromWorker::Paused { ms });
         }
-        shared.break_up_stalled_batches();
         shared.poll_network();
+        shared.with(|state| state.engine.catch_up());
         let reports = stalls.sample(began.elapsed().as_millis() as u64, || shared.stalled_links());
         reports.into_iter().for_each(|report| shared.tell_leader(report));
         let assigned = shared.job();

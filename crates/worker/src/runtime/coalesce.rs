@@ -4,7 +4,13 @@
 //! more halos are likely to join it, and only for a part of the time that its halos can spare.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use stencil_net::Link;
+
+use super::links::Unflushed;
 
 /// However much slack a partition has, its halos wait no longer than this.
 const WAIT_MAX: Duration = Duration::from_millis(2);
@@ -12,6 +18,41 @@ const WAIT_MAX: Duration = Duration::from_millis(2);
 /// How long halos may wait, out of their partition's slack. The rest is for the network.
 pub fn wait_allowed(slack: Duration, is_tight: bool) -> Duration {
     WAIT_MAX.min(if is_tight { slack / 3 } else { slack * 2 / 3 })
+}
+
+/// The links that are held back, and the decision when to let them go.
+pub struct HeldLinks {
+    pub coalescer: Coalescer,
+    links: FxHashMap<SocketAddr, Arc<Link>>,
+}
+
+impl HeldLinks {
+    pub fn new(cores: usize) -> Self {
+        Self { coalescer: Coalescer::new(cores), links: FxHashMap::default() }
+    }
+
+    /// A core's task has ended, having pushed frames to `links` that must leave by `due`.
+    pub fn on_ended(
+        &mut self,
+        core: usize,
+        due: Instant,
+        links: impl Iterator<Item = (SocketAddr, Arc<Link>)>,
+        unflushed: &mut Unflushed,
+    ) {
+        let addresses = links.map(|(address, link)| {
+            // Around a rollback, two links can have one address.
+            let other = self.links.insert(address, link.clone());
+            other.filter(|other| !Arc::ptr_eq(other, &link)).inspect(|other| unflushed.add(other));
+            address
+        });
+        self.coalescer.on_ended(core, due, addresses);
+    }
+
+    /// Adds the links whose halos should wait no longer, while `ready` tasks wait for a core.
+    pub fn release(&mut self, now: Instant, ready: usize, unflushed: &mut Unflushed) {
+        let links = self.coalescer.release(now, ready).filter_map(|it| self.links.remove(&it));
+        links.for_each(|link| unflushed.add(&link));
+    }
 }
 
 pub struct Coalescer {

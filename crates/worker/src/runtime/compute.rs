@@ -1,41 +1,38 @@
-//! The loop of one core: run some tasks, poll the network, and take the next ones.
+//! The loop of one core: take a task from the board, run it, give it back, and poll the network.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
 use stencil_net::Link;
 
 use super::TaskObserver;
-use super::batch::Batch;
 use super::coalesce;
 use super::links::Unflushed;
-use super::mail::Mail;
-use super::shared::{Shared, State};
+use super::shared::Shared;
 use super::spin_policy::SpinPolicy;
 use crate::Core;
-use crate::engine::Affinity;
+use crate::engine::{Reach, lock};
 
-/// A ready task is left for the idle core that last ran its partition. Another core takes it after
-/// this long plus the cost of a change of cores, since the first may have lost its CPU.
-const HEAD_START: Duration = Duration::from_micros(8);
+/// An idle core with short tasks looks for one to borrow this often. Its own next task is usually
+/// nearer than that, and a borrowed one costs both cores microseconds of cache misses.
+static BORROW_INTERVAL: std::sync::LazyLock<Duration> =
+    std::sync::LazyLock::new(|| tune("T_BORROW", 4));
+fn tune(name: &str, us: u64) -> Duration {
+    Duration::from_micros(std::env::var(name).map_or(us, |it| it.parse().unwrap()))
+}
+
+/// A task is left for its own core while that is idle and awake. Another core takes it after this
+/// long plus the cost of a change of cores, since the first may have lost its CPU.
+const HEAD_START: Duration = Duration::from_micros(20);
+
+/// A core that has tasks waiting polls the network this often, since a poll is a system call.
+const POLL_INTERVAL: Duration = Duration::from_micros(50);
 
 /// A core waits while more than this is queued on a link, so that the queue never holds a whole
 /// second copy of a large partition that is moving.
 const BACKLOG_BYTES_MAX: usize = 32 << 20;
-
-/// Why a core has stopped spinning.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Waking {
-    /// There may be a task for it.
-    Called,
-    /// A task has waited too long for another core.
-    Impatient,
-    /// It has been idle for long enough to sleep.
-    Drowsy,
-}
 
 struct Thread<'a> {
     shared: &'a Arc<Shared>,
@@ -43,117 +40,155 @@ struct Thread<'a> {
     observer: &'a dyn TaskObserver,
     /// The links that this thread has used under `wiring`; `None` if the assignment was gone by then.
     links: FxHashMap<SocketAddr, Option<Arc<Link>>>,
-    wiring: u64,
-    /// The workers that the current batch has sent to.
-    fed: Vec<SocketAddr>,
+    wiring: Option<(u64, usize)>,
+    /// The links that its last task has sent on, and when their frames must leave.
+    fed: Vec<(SocketAddr, Arc<Link>)>,
+    due: Instant,
+    /// Whether links may be held back until its task ends.
+    is_awaited: bool,
     unflushed: Unflushed,
     /// When its last task ended.
     idle_since: Instant,
-    /// Since when, while it has been idle, a task has been left for some core.
-    left_since: Option<Instant>,
+    polled: Instant,
     spin_policy: SpinPolicy,
 }
 
 pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn TaskObserver) -> ! {
+    let now = Instant::now();
     let mut thread = Thread {
         shared,
         index,
         observer,
         links: FxHashMap::default(),
-        wiring: 0,
+        wiring: None,
         fed: Vec::new(),
+        due: now,
+        is_awaited: false,
         unflushed: Unflushed::default(),
-        idle_since: Instant::now(),
-        left_since: None,
+        idle_since: now,
+        polled: now,
         spin_policy: SpinPolicy::new(),
     };
-    let mut state = shared.lock();
-    let (mut batch, mut core) = (shared.batches[index].lock(), Box::<Core>::default());
+    shared.threads[index].get_or_init(std::thread::current);
+    let mut core = Core::new(index);
     loop {
-        thread.take_tasks(state, &mut batch);
-        let (mut due, mut is_tight) = (None, false);
-        while batch.begin(&mut core) {
-            let elapsed = MutexGuard::unlocked(&mut batch, || thread.execute(&mut core));
-            let slack = core.slack(elapsed);
-            let allowed = thread.idle_since + coalesce::wait_allowed(slack, core.is_tight());
-            due = Some(allowed.min(due.unwrap_or(allowed)));
-            is_tight |= core.is_tight();
-            if owns_cpu {
-                thread.spin_policy.on_task_ended(slack);
-            }
-            batch.end(&mut core, elapsed);
+        if !thread.start(&mut core, Reach::Usual) {
+            thread.coalesce(None);
+            thread.wait_for_task(&mut core);
         }
-        state = shared.lock_with(shared.collect(false));
-        state.coalescer.on_ended(index, due.expect("a batch has a task"), thread.fed.drain(..));
-        if owns_cpu && is_tight {
-            state.tight_task_ended = Some(thread.idle_since);
+        thread.coalesce(Some(&core));
+        thread.pass_on();
+        let elapsed = thread.execute(&mut core);
+        let (ended, slack) = (thread.idle_since, core.slack(elapsed));
+        thread.due = ended + coalesce::wait_allowed(slack, core.is_tight());
+        if owns_cpu {
+            thread.spin_policy.on_task_ended(slack);
+            core.is_tight().then(|| shared.on_tight_task_ended(ended));
         }
-        batch.tasks().iter_mut().for_each(|task| state.engine.finish(&mut task.core, task.elapsed));
+        thread.finish(&mut core, elapsed);
     }
 }
 
-impl<'a> Thread<'a> {
-    /// Waits until `batch` has a task.
-    fn take_tasks(&mut self, mut state: MutexGuard<'a, State>, batch: &mut Batch) {
-        let mut waking = Waking::Called;
-        self.left_since = None;
-        loop {
-            let State { engine, is_spinning, .. } = &mut *state;
-            let idle = if waking == Waking::Called { &is_spinning[..] } else { &[] };
-            let started = batch.refill(engine, Affinity { core: self.index, idle });
-            self.shared.dispatch(&mut state, &mut self.unflushed);
-            let now = Instant::now();
-            if started {
-                let ends = batch.forecast().map(|length| now + length);
-                state.coalescer.on_started(self.index, ends, batch.destinations());
-            }
-            state.release_halos(now, &mut self.unflushed);
-            if started {
-                self.shared.unlock_and_wake(state);
-                return self.unflushed.flush();
-            }
-            if waking != Waking::Drowsy || !self.unflushed.is_empty() {
-                state.is_spinning[self.index] = true;
-                self.spin_policy.begin(now, state.tight_task_ended);
-                let patience = HEAD_START + state.engine.core_change_cost();
-                drop(state);
-                let mail;
-                (waking, mail) = self.spin(now, patience);
-                state = self.shared.lock_with(mail);
-                state.is_spinning[self.index] = false;
-            } else if state.listening {
-                self.shared.sleep(&mut state);
-                waking = Waking::Called;
-            } else {
-                state.listening = true;
-                drop(state);
-                state = self.shared.lock_with(self.shared.collect(true));
-                (state.listening, waking) = (false, Waking::Called);
-            }
+impl Thread<'_> {
+    fn start(&mut self, core: &mut Core, reach: Reach) -> bool {
+        let has_started = self.shared.board.start(core, reach);
+        self.bring_news(core);
+        has_started
+    }
+
+    fn finish(&mut self, core: &mut Core, elapsed: Duration) {
+        let shared = self.shared;
+        if !shared.board.finish(core, elapsed) {
+            shared.tell_engine(&mut self.unflushed, |it| it.engine.on_abandoned_task_ended(core));
+        }
+        self.bring_news(core);
+        if shared.has_peers() && self.idle_since >= self.polled + POLL_INTERVAL {
+            self.polled = self.idle_since;
+            shared.receive(&mut self.unflushed);
         }
     }
 
-    /// Watches the engine and the network for a while. A task that is left for another core is taken
-    /// after `patience`.
-    fn spin(
-        &mut self,
-        mut now: Instant,
-        patience: Duration,
-    ) -> (Waking, Option<MutexGuard<'a, Mail>>) {
+    fn bring_news(&mut self, core: &mut Core) {
+        if std::mem::take(&mut core.has_news) {
+            self.shared.tell_engine(&mut self.unflushed, |state| state.engine.on_news());
+        }
+    }
+
+    /// Sets other cores and workers going on what this one has done.
+    fn pass_on(&mut self) {
+        self.shared.wake_needed();
         self.unflushed.flush();
+    }
+
+    /// Lets go of the halos that should not wait for the `next` task, or for those of other cores.
+    /// A short task that has nothing to do with other workers takes no lock for this.
+    fn coalesce(&mut self, next: Option<&Core>) {
+        let awaited = next.filter(|core| {
+            !self.fed.is_empty()
+                || core.destinations().next().is_some()
+                || (self.shared.has_peers() && core.runs_long_tasks())
+        });
+        let was_awaited = std::mem::replace(&mut self.is_awaited, awaited.is_some());
+        if !was_awaited && !self.is_awaited && self.fed.is_empty() {
+            return;
+        }
+        let board = &self.shared.board;
+        let ready = match next.is_some_and(Core::runs_long_tasks) {
+            true => board.signals.queued_in_all(),
+            false => board.signals.queued(self.index) * board.cores(),
+        };
+        let (now, mut held) = (Instant::now(), lock(&self.shared.held_links));
+        held.on_ended(self.index, self.due, self.fed.drain(..), &mut self.unflushed);
+        if let Some(core) = awaited {
+            let ends = core.forecast().map(|length| now + length);
+            held.coalescer.on_started(self.index, ends, core.destinations());
+        }
+        held.release(now, ready, &mut self.unflushed);
+    }
+
+    /// Watches the board and the network, and sleeps now and then, until the core has a task.
+    fn wait_for_task(&mut self, core: &mut Core) {
+        let signals = &self.shared.board.signals;
+        signals.set_spinning(self.index, true);
+        self.pass_on();
+        while !self.spin(core) {
+            self.shared.sleep(self.index, &mut self.unflushed);
+            if self.start(core, Reach::Unattended) {
+                break;
+            }
+            self.pass_on();
+        }
+        signals.set_spinning(self.index, false);
+    }
+
+    /// Returns true once the core has a task, or false once it has been idle for long enough to sleep.
+    fn spin(&mut self, core: &mut Core) -> bool {
+        let (shared, signals) = (self.shared, &self.shared.board.signals);
+        let mut now = Instant::now();
+        self.spin_policy.begin(now, shared.tight_task_ended());
+        let (mut looked, mut left_since) = (now, None);
         loop {
-            let is_left = self.shared.calls.is_any_called();
-            self.left_since = is_left.then(|| self.left_since.unwrap_or(now));
-            if self.left_since.take_if(|since| now - *since >= patience).is_some() {
-                return (Waking::Impatient, None);
-            } else if self.shared.calls.answer(self.index) {
-                return (Waking::Called, None);
-            } else if !self.spin_policy.goes_on(now, self.shared.is_resting()) {
-                return (Waking::Drowsy, None);
+            let has_mail = shared.has_peers() && shared.receive(&mut self.unflushed);
+            let mut reach = (has_mail || signals.queued(self.index) > 0).then_some(Reach::Usual);
+            if core.runs_long_tasks() || now >= looked + *BORROW_INTERVAL {
+                looked = now;
+                left_since = (signals.queued_in_all() > 0).then(|| left_since.unwrap_or(now));
+                let patience = HEAD_START + core.core_change_cost();
+                let others =
+                    |since| if now >= since + patience { Reach::Any } else { Reach::Unattended };
+                reach = reach.max(left_since.map(others));
             }
-            if let Some(mail) = self.shared.collect(false) {
-                return (Waking::Called, Some(mail));
+            if let Some(reach) = reach {
+                if self.start(core, reach) {
+                    return true;
+                }
+                self.pass_on();
             }
+            // It may not sleep while any queue has work, so it stays until that is its to take.
+            if !self.spin_policy.goes_on(now, shared.is_resting()) && left_since.is_none() {
+                return false;
+            }
+            std::hint::spin_loop();
             now = Instant::now();
         }
     }
@@ -167,7 +202,7 @@ impl<'a> Thread<'a> {
         }
         if let (Some(assignment), Some((kernel, partition, iteration))) = (assignment, core.place())
         {
-            self.shared.activity.begin(self.index, assignment.job, partition);
+            self.shared.activity.begin(self.index, assignment.job);
             self.observer.begin(self.index, assignment.job, kernel, partition, iteration);
             self.shared.tracer.begin(self.index, assignment.job, kernel, partition, iteration);
         }
@@ -184,8 +219,8 @@ impl<'a> Thread<'a> {
             {
                 wait_for_room(self.shared, link);
                 link.push_buffer(header, payload);
-                if !self.fed.contains(&address) {
-                    self.fed.push(address);
+                if self.fed.iter().all(|(other, _)| *other != address) {
+                    self.fed.push((address, link.clone()));
                 }
             }
         });

@@ -1,12 +1,10 @@
 //! Gives the engine threads and sockets.
 //!
-//! One lock guards the engine. The threads that compute also drive the network between their
+//! One lock guards the engine, and tasks do not need it. The threads that compute also drive the network between their
 //! tasks, as MPI ranks do, so a halo never waits for another thread to be scheduled.
 
 mod activity;
 mod backstop;
-mod batch;
-mod calls;
 mod coalesce;
 mod compute;
 mod links;
@@ -29,7 +27,6 @@ use stencil_protocol::worker::WorkerInfo;
 use stencil_protocol::{Incarnation, JobId, WorkerName};
 use tokio::sync::watch;
 
-pub use self::batch::{Batch, BatchedTask};
 use self::shared::Shared;
 use self::transfers::Transfers;
 use crate::Engine;

@@ -102,8 +102,6 @@ impl Session<'_> {
             FromWorker::ProbeReply(_, reply) => {
                 // One large frame on a slow link is progress too.
                 reply.unsent_bytes = self.shared.unsent_bytes();
-                let is_running = |partition| self.shared.activity.is_running(partition);
-                reply.running.retain(|task| task.place.partition.is_some_and(is_running));
             }
             FromWorker::Loads(_, loads) => {
                 loads.resident_bytes =

@@ -1,4 +1,4 @@
-//! Engines of one core each, joined by hand, with a stand-in for the controller.
+//! Engines, joined by hand, with a stand-in for the controller.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -43,6 +43,10 @@ fn add_halos(task: &mut Task<'_>) -> Result<(), KernelError> {
 
 impl Harness {
     pub fn new(workers: u32, topology: Topology, edit: Edit) -> Self {
+        Self::with_cores(workers, 1, topology, edit)
+    }
+
+    pub fn with_cores(workers: u32, cores: u32, topology: Topology, edit: Edit) -> Self {
         let layout = match &topology {
             Topology::Grid(grid) if grid.auto => {
                 Layout::Tiled(Tiled::new(Dtype::U64, (TopologyId(0), grid), &[16, 16]))
@@ -59,7 +63,7 @@ impl Harness {
         structure.apply(&Change::Declare(Declaration::Field(Field::new("u", layout))));
         structure.apply(&Change::Declare(Declaration::Kernel(kernel)));
         structure.apply(&Change::Edit(edit));
-        let workers = (0..workers).map(Worker::new).collect();
+        let workers = (0..workers).map(|index| Worker::new(index, cores)).collect();
         let mut harness =
             Self { structure, workers, attempt: Attempt(0), granted: Position(0), epoch: Epoch(1) };
         harness.begin_attempt();
@@ -140,6 +144,7 @@ impl Harness {
             entries,
         };
         self.workers[worker].engine.on_leader(ToWorker::Grant(grant));
+        self.workers[worker].engine.catch_up();
     }
 
     /// Runs tasks and delivers frames until nothing is left to do.
@@ -179,11 +184,11 @@ impl Harness {
 }
 
 impl Worker {
-    fn new(index: u32) -> Self {
+    fn new(index: u32, cores: u32) -> Self {
         let name = WorkerName { machine: MachineName("m".into()), index };
         let address = address(RankId(index));
         let info =
-            WorkerInfo { name, incarnation: Incarnation(0), address, cores: 1, memory_bytes: 0 };
+            WorkerInfo { name, incarnation: Incarnation(0), address, cores, memory_bytes: 0 };
         let mut kernels = Registry::default();
         kernels.add("add", add_halos);
         kernels.add("sweep", crate::fusion::Sweep);

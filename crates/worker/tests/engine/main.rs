@@ -1,6 +1,6 @@
 //! The engine's own guarantees. Whole programs are checked against the reference by the simulator.
 
-mod batches;
+mod cores;
 mod fusion;
 mod harness;
 mod subsets;

@@ -93,7 +93,7 @@ impl World {
                 .with_move_budget(self.setup.move_budget)
                 .with_clock(move || Duration::from_micros(clock.load(Ordering::Relaxed))),
             now,
-            idle: (0..cores).map(|_| (Core::default(), self.now)).collect(),
+            idle: (0..cores as usize).map(|index| (Core::new(index), self.now)).collect(),
             leader: None,
             session: None,
             links: BTreeMap::new(),
@@ -165,6 +165,9 @@ impl World {
                 core.assignment().into_iter().for_each(|it| world.note_task_ended(it.job, due));
                 world.finish_task(pid, core, time);
             });
+        }
+        if self.worker(pid).idle.is_empty() {
+            self.worker(pid).engine.catch_up();
         }
         while let Some(action) = self.worker(pid).engine.poll() {
             self.perform_for_worker(pid, action);

@@ -26,6 +26,9 @@ use super::splitting::edges::{self, EarlyEdges};
 use super::tape::{Stamp, Tape, Work};
 use super::{TaskKind, frame};
 
+/// A task of at least this length is long. Looking at every core's queue then costs little beside it.
+const LONG_TASK: Duration = Duration::from_micros(200);
+
 /// What the engine expects of a task, by which the runtime decides when its halos must leave.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Forecast {
@@ -35,6 +38,8 @@ pub(super) struct Forecast {
     pub launch_length: Duration,
     /// The partition's [slack](super::load::WorkerLoad::slack).
     pub slack: f32,
+    /// How much longer it would take on another core than the one that ran the partition last.
+    pub core_change_cost: Duration,
 }
 
 /// A launch, with the values of its parameters.
@@ -52,8 +57,13 @@ struct Bound {
 /// the partition back.
 #[derive(Default)]
 pub struct Core {
+    /// Which of the worker's cores it is.
+    index: usize,
+    /// Whether it has left the engine something to do.
+    pub(crate) has_news: bool,
+    /// Whether its latest kernel took less than [`LONG_TASK`].
+    runs_short_tasks: bool,
     context: Option<Arc<Context>>,
-    wiring: u64,
     kind: TaskKind,
     id: PartitionId,
     /// `None` between tasks.
@@ -74,14 +84,30 @@ pub struct Core {
 }
 
 impl Core {
+    /// The worker's core with this number. The default is core 0.
+    pub fn new(index: usize) -> Self {
+        Self { index, ..Self::default() }
+    }
+
     /// The assignment whose task this is.
     pub fn assignment(&self) -> Option<Assignment> {
         self.context.as_ref().map(|context| context.assignment)
     }
 
     /// Changes whenever the links that earlier tasks used may have been closed.
-    pub fn wiring(&self) -> u64 {
-        self.wiring
+    /// A link is dialled again only for a new run, or for a rank that is new in the run.
+    pub(crate) fn wiring(&self) -> Option<(u64, usize)> {
+        self.context.as_ref().map(|context| (context.serial, context.addresses.len()))
+    }
+
+    /// Whether its latest kernel was long, or it has run none.
+    pub(crate) fn runs_long_tasks(&self) -> bool {
+        !self.runs_short_tasks
+    }
+
+    /// What a task like its latest would lose by changing cores.
+    pub(crate) fn core_change_cost(&self) -> Duration {
+        self.forecast.core_change_cost
     }
 
     /// What the task does.
@@ -195,8 +221,13 @@ impl Core {
 
 /// The engine's side of a core.
 impl Core {
-    pub(super) fn set_wiring(&mut self, wiring: u64) {
-        self.wiring = wiring;
+    pub(super) fn index(&self) -> usize {
+        self.index
+    }
+
+    /// Drops the task and all scratch memory.
+    pub(super) fn reset(&mut self) {
+        *self = Self::new(self.index);
     }
 
     /// Takes the task of this `kind` that begins at the partition's cursor.
@@ -256,13 +287,16 @@ impl Core {
         self.waited
     }
 
-    /// Ends a task, and returns its partition. After a fault the
+    /// Ends a task that took `elapsed`, and returns its partition. After a fault the
     /// core's scratch memory may be in any state, so it is dropped.
-    pub(super) fn release(&mut self) -> Result<Box<Partition>, WorkerFault> {
+    pub(super) fn release(&mut self, elapsed: Duration) -> Result<Box<Partition>, WorkerFault> {
+        if !self.launches.is_empty() && self.kind != TaskKind::Edges {
+            self.runs_short_tasks = elapsed < LONG_TASK;
+        }
         let Some(fault) = self.fault.take() else {
             return Ok(self.partition.take().expect("a core with a task has its partition"));
         };
-        *self = Self::default();
+        self.reset();
         Err(fault)
     }
 

@@ -9,7 +9,7 @@ use stencil_protocol::worker::{
 };
 
 use super::Run;
-use super::slot::{Slot, State};
+use crate::engine::board::{Slot, State};
 use crate::engine::load::Load;
 use crate::engine::tape::{Cursor, TapeStep, Work};
 
@@ -20,16 +20,20 @@ const BRIEF_MS: u64 = 500;
 
 impl Run {
     pub fn tell_loads(&mut self, most: usize) {
-        let here = self.slots.iter().filter(|(_, slot)| slot.state != State::Away);
-        let mut partitions = Vec::from_iter(here.map(|(&partition, slot)| {
+        let mut partitions = self.each_slot(|partition, slot| {
             let Load { iteration_ns, state_bytes } = slot.load;
-            PartitionLoad { partition, iteration_ns, state_bytes }
-        }));
+            (slot.state != State::Away).then_some(PartitionLoad {
+                partition,
+                iteration_ns,
+                state_bytes,
+            })
+        });
         partitions.sort_unstable_by_key(|load| (Reverse(load.iteration_ns), load.partition));
         partitions.truncate(most);
 
         let (mut exchanges, mut exchange_bytes, mut kernels) = (0.0, 0, BTreeMap::new());
-        for times in partitions.iter().map(|load| &self.slots[&load.partition].times) {
+        for slot in partitions.iter().map(|load| self.board.slots.get(load.partition)) {
+            let times = &slot.lock().times;
             exchanges += times.exchanges_per_iteration() / partitions.len() as f32;
             exchange_bytes += times.bytes_per_exchange() / partitions.len() as u64;
             for (kernel, ns) in times.kernel_costs_ns() {
@@ -49,13 +53,15 @@ impl Run {
 
     /// Whether the run can make progress without another message.
     pub fn is_busy(&self) -> bool {
-        let has_task = |slot: &Slot| matches!(slot.state, State::Running(_) | State::Ready(_));
-        self.restored.is_none() || self.has_yielded || self.slots.values().any(has_task)
+        let is_running = |_, slot: &Slot| matches!(slot.state, State::Running(_)).then_some(());
+        self.restored.is_none()
+            || self.has_yielded
+            || self.board.while_still(|has_work| has_work || !self.each_slot(is_running).is_empty())
     }
 
     /// The tasks that are in a kernel.
     pub fn running_tasks(&self) -> Vec<RunningTask> {
-        let tasks = self.slots.iter().filter_map(|(&id, slot)| {
+        self.each_slot(|id, slot| {
             let State::Running(cursor) = slot.state else { return None };
             let step = self.tape.get(cursor)?;
             let Work::Launch(launch, _) = &step.work else { return None };
@@ -63,8 +69,7 @@ impl Run {
             let place = self.context.place(kernel, Some(id), iteration);
             let has_history = self.kernel_histories.has_history(kernel, tick);
             Some(RunningTask { place, kernel, attempt: step.stamp.attempt, tick, has_history })
-        });
-        tasks.collect()
+        })
     }
 
     pub fn kernel_history(&self) -> Vec<KernelHistory> {
@@ -74,6 +79,7 @@ impl Run {
     /// Has the next report carry the histories, which must outlast this process. A job may declare
     /// a kernel for each step, so those that ran once and briefly are left out.
     pub(super) fn report_histories(&mut self) {
+        self.collect(false);
         let mut kernels = self.kernel_history();
         if !kernels.is_empty() {
             kernels.retain(|it| it.second_launch.is_some() || it.longest_ms >= BRIEF_MS);
@@ -83,12 +89,18 @@ impl Run {
 
     /// What the partitions wait for, beginning with those that are furthest behind.
     pub fn waits(&self) -> Vec<Wait> {
-        let mut waits: Vec<_> =
-            self.slots.iter().filter_map(|(&id, slot)| self.wait_of(id, slot)).collect();
+        let mut waits = self.each_slot(|id, slot| self.wait_of(id, slot));
         waits.push(self.own_wait());
         waits.sort_unstable_by_key(|wait| (wait.tick, wait.partition));
         waits.truncate(WAITS_MAX);
         waits
+    }
+
+    /// What `look` finds in the slots, in the order of their partitions.
+    fn each_slot<T>(&self, look: impl Fn(PartitionId, &Slot) -> Option<T>) -> Vec<T> {
+        let mut slots = self.board.slots.all();
+        slots.sort_unstable_by_key(|&(id, _)| id);
+        slots.iter().filter_map(|(id, slot)| look(*id, &slot.lock())).collect()
     }
 
     /// What the worker as a whole waits for.
@@ -106,13 +118,10 @@ impl Run {
         let here = slot.partition.as_deref();
         let (cursor, cause) = match slot.state {
             State::Running(cursor) => (cursor, Cause::Running),
-            State::Ready(_) | State::Woken => (here?.cursor, Cause::Core),
+            State::Ready(_) | State::Woken | State::Departing => (here?.cursor, Cause::Core),
             State::Parked => (here?.cursor, Cause::Value),
             State::Idle => return None,
-            State::Away => {
-                let next = slot.expected.front()?;
-                (next.cursor, Cause::Move(next.arrival.from?))
-            }
+            State::Away => self.next_arrival(id).map(|(at, from)| (at, Cause::Move(from)))?,
             State::Receiving(stamp, _) => {
                 let cursor = here?.cursor;
                 let Work::Receive(exchange, _) = self.tape.get(cursor)?.work else { return None };

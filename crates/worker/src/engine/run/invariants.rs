@@ -1,7 +1,7 @@
-//! What must be true of a run between any two calls.
+//! What must be true of a run between any two calls, if one thread makes them all.
 
 use super::Run;
-use super::slot::{Slot, State};
+use crate::engine::board::{Slot, State};
 use crate::engine::load::Load;
 
 impl Run {
@@ -9,18 +9,20 @@ impl Run {
         if self.outbox.is_halted() {
             return;
         }
-        let slots = || self.slots.values();
-        let count = |is_it: fn(State) -> bool| slots().filter(|slot| is_it(slot.state)).count();
-        assert!(self.woken.is_empty() && count(|state| state == State::Woken) == 0);
-        assert_eq!(count(|state| matches!(state, State::Ready(_))), self.ready.len());
-        assert_eq!(count(|state| state == State::Parked), self.parked.len());
-        assert_eq!(count(|state| state == State::Idle), self.idle.len());
-        let total = Load {
-            iteration_ns: slots().map(|slot| slot.load.iteration_ns).sum(),
-            state_bytes: slots().map(|slot| slot.load.state_bytes).sum(),
-        };
-        assert_eq!(total, self.worker_load.total());
-        slots().for_each(|slot| self.check_slot(slot));
+        let (mut waiting, mut total) = (Vec::new(), Load::default());
+        for (id, slot) in self.board.slots.all() {
+            let slot = slot.lock();
+            self.check_slot(&slot);
+            if let State::Woken | State::Ready(_) | State::Parked | State::Idle = slot.state {
+                waiting.push(id);
+            }
+            total.iteration_ns += slot.counted_load.iteration_ns;
+            total.state_bytes += slot.counted_load.state_bytes;
+        }
+        let mut listed = self.board.listed();
+        [&mut listed, &mut waiting].into_iter().for_each(|ids| ids.sort_unstable());
+        assert_eq!(listed, waiting);
+        assert!(self.tape.front().is_some() || total == self.worker_load.total());
     }
 
     fn check_slot(&self, slot: &Slot) {
@@ -30,9 +32,9 @@ impl Run {
             (State::Idle, _) => return,
             (State::Running(cursor), _) => cursor,
             (_, Some(partition)) => partition.cursor,
-            _ => return assert_eq!(slot.load, Load::default()),
+            _ => return assert_eq!(slot.counted_load, Load::default()),
         };
         // A step stays on the tape until all its audience has passed it.
-        assert!(self.tape.get(cursor).is_some_and(|step| step.remaining > 0));
+        assert!(self.tape.get(cursor).is_some() && !self.has_been_passed(cursor));
     }
 }

@@ -1,29 +1,28 @@
 //! One worker's part in one attempt. A rollback drops it whole and makes another.
 //!
-//! Grants are [unrolled](unroll) onto the tape; partitions [walk] it until they need a core, which
-//! [`tasks`] gives them; steps that all have passed are retired, which moves the [`watermark`].
+//! Grants are [unrolled](unroll) onto the tape, which is [published](publish) on the cores' board.
+//! Steps that all partitions have passed are retired, which moves the [`watermark`].
 
 mod audiences;
 mod explain;
 mod fetch;
 mod gate;
+mod homes;
 mod invariants;
 mod moves;
 mod outbox;
-mod ready;
+mod publish;
 mod reduce;
-mod slot;
-mod tasks;
 mod unroll;
-mod walk;
 mod watermark;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use stencil_model::{Buffer, FieldId, Halo, KernelLoader, PartitionId};
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::{Grant, Join, WorkerFault};
@@ -32,23 +31,23 @@ use stencil_protocol::{Assignment, Position, RankId};
 use self::fetch::Fetches;
 pub use self::gate::Clock;
 use self::gate::Gate;
+use self::homes::Homes;
+use self::moves::Expected;
 use self::outbox::Outbox;
-pub use self::ready::Affinity;
-use self::ready::ReadyQueue;
+use self::publish::Publisher;
 use self::reduce::{Partials, Reductions};
-use self::slot::Slot;
 use self::unroll::Unroller;
 use self::watermark::Watermark;
+use super::board::Board;
 use super::context::Context;
 use super::frame::Payload;
 use super::inbox::Pool;
 use super::kernel_history::KernelHistories;
-use super::load::WorkerLoad;
-use super::splitting::HaloLateness;
-use super::tape::{Mark, Stamp, Tape, TapeStep, Work};
+use super::load::{Load, WorkerLoad};
+use super::tape::{Cursor, Fetch, Mark, Stamp, Tape, TapeStep, Work};
 use super::transfer::{Budget, Transfers};
 use super::values::Values;
-use super::{Action, Core, Restored};
+use super::{Action, Restored};
 
 /// How often the tape may be refilled in one call. A loop with no task here needs no core, so
 /// nothing else would let a cancellation in.
@@ -60,20 +59,17 @@ pub struct Run {
     gate: Gate,
     tape: Tape,
     values: Values,
-    /// For partitions that are here or on their way.
-    slots: FxHashMap<PartitionId, Slot>,
-    ready: ReadyQueue,
-    /// Partitions that wait for a value.
-    parked: Vec<PartitionId>,
-    /// Partitions that have no step to take on the tape.
-    idle: FxHashSet<PartitionId>,
-    /// Partitions that may be able to walk on. Empty between calls.
-    woken: Vec<PartitionId>,
+    board: Arc<Board>,
+    publisher: Publisher,
+    homes: Homes,
+    /// The arrivals on the tape of partitions that have yet to make them, earliest first.
+    expected: FxHashMap<PartitionId, VecDeque<Expected>>,
     reductions: Reductions,
     pool: Pool,
     worker_load: WorkerLoad,
-    lateness: HaloLateness,
+    /// These cover the tasks that have been collected from the cores.
     kernel_histories: KernelHistories,
+    tasks_ended: u64,
     watermark: Watermark,
     fetches: Fetches,
     transfers: Transfers,
@@ -90,7 +86,7 @@ impl Run {
     pub fn new(
         join: Join,
         serial: u64,
-        cores: u32,
+        board: Arc<Board>,
         budget: Budget,
         loader: Arc<dyn KernelLoader>,
         clock: Clock,
@@ -101,22 +97,24 @@ impl Run {
         if restored.is_none() {
             outbox.push(Action::Restore(assignment, restore));
         }
+        let context = Arc::new(Context::new(assignment, incarnation, serial, schema, loader));
+        let (pool, worker_load) = (Pool::default(), WorkerLoad::new(board.cores() as u32));
+        board.open(&context, worker_load, &pool);
         Self {
-            context: Arc::new(Context::new(assignment, incarnation, serial, schema, loader)),
+            context,
             unroller: Unroller::new(position, templates),
             gate: Gate::new(clock),
             tape: Tape::default(),
             values: Values::default(),
-            slots: FxHashMap::default(),
-            ready: ReadyQueue::default(),
-            parked: Vec::new(),
-            idle: FxHashSet::default(),
-            woken: Vec::new(),
+            publisher: Publisher::default(),
+            homes: Homes::new(board.cores()),
+            board,
+            expected: FxHashMap::default(),
             reductions: Reductions::default(),
-            pool: Pool::default(),
-            worker_load: WorkerLoad::new(cores),
-            lateness: HaloLateness::default(),
+            pool,
+            worker_load,
             kernel_histories: KernelHistories::default(),
+            tasks_ended: 0,
             watermark: Watermark::new(position),
             fetches: Fetches::default(),
             transfers: Transfers::new(budget),
@@ -136,9 +134,15 @@ impl Run {
         self.unroller.granted
     }
 
-    /// Whether the core's task is one of this run's.
-    pub fn has_started(&self, core: &Core) -> bool {
-        core.belongs_to(&self.context)
+    /// Collects the cores' records, and returns how many tasks have ended. If the run `is_over`,
+    /// those that are running stay so for ever.
+    pub fn collect(&mut self, is_over: bool) -> u64 {
+        self.tasks_ended += self.board.collect(&mut self.kernel_histories, is_over);
+        self.tasks_ended
+    }
+
+    pub fn has_peers(&self) -> bool {
+        self.context.addresses.len() > 1
     }
 
     /// Whether a patch has taken this worker out of a job that goes on.
@@ -147,7 +151,11 @@ impl Run {
     }
 
     pub fn poll(&mut self) -> Option<Action> {
-        self.outbox.pop()
+        let action = self.outbox.pop()?;
+        if self.outbox.is_halted() {
+            self.board.halt();
+        }
+        Some(action)
     }
 
     pub fn on_grant(&mut self, grant: Grant) {
@@ -179,7 +187,8 @@ impl Run {
         match content {
             Content::Halo { to, from, side } => {
                 let data = payload.into_buffer(self.pool.buffer());
-                self.deliver(to, stamp, Halo { side, from, data });
+                let slot = self.board.slots.get(to);
+                return self.board.deliver((to, &slot), stamp, Halo { side, from, data });
             }
             Content::Partials(child, accumulators) => {
                 // Those for a reduction that is over are repeats.
@@ -252,54 +261,84 @@ impl Run {
     }
 
     /// Does all that can be done without a core or a message, or yields.
-    fn advance(&mut self) {
-        let mut refills = 0;
-        while !self.outbox.is_halted() {
+    pub fn advance(&mut self) {
+        self.take_notices();
+        for _ in 0..REFILLS_MAX {
             if self.reductions.take_has_finished() {
                 self.values.settle();
-                self.woken.append(&mut self.parked);
+                self.publisher.wakes.all_parked = true;
             }
-            if let Some(id) = self.woken.pop() {
-                self.walk(id, false);
-                continue;
+            if self.outbox.is_halted() {
+                break;
             }
             self.retire();
-            if refills == REFILLS_MAX {
-                if !std::mem::replace(&mut self.has_yielded, true) {
-                    self.outbox.push(Action::Yield(self.assignment()));
-                }
-                return;
-            } else if !self.unroll() {
+            let has_grown = self.unroll();
+            if self.outbox.is_halted() {
+                break;
+            }
+            self.publish();
+            if !has_grown {
                 return;
             }
-            refills += 1;
         }
+        match self.outbox.is_halted() {
+            true => self.board.halt(),
+            false => self.yield_turn(),
+        }
+    }
+
+    /// Asks to be called again once other events have had their turn.
+    pub fn yield_turn(&mut self) {
+        if !std::mem::replace(&mut self.has_yielded, true) {
+            self.outbox.push(Action::Yield(self.assignment()));
+        }
+    }
+
+    /// Whether all the audience of the published step at `cursor` has passed it.
+    fn has_been_passed(&self, cursor: Cursor) -> bool {
+        let tally = || self.tape.from(cursor).find_map(|step| step.tally.as_ref());
+        self.tape.get(cursor).is_some_and(|step| step.partitions == 0)
+            || tally().is_some_and(|tally| tally.sums().is_some())
     }
 
     /// Takes finished steps off the tape. A launch stays until its reductions are back, so by a
     /// block's end all its values are known. A patch stays until its moves are finished.
     fn retire(&mut self) {
         while let Some(step) = self.tape.front()
-            && step.remaining == 0
+            && let cursor = self.tape.first()
+            && self.has_been_passed(cursor)
             && !(step.reduces() && self.reductions.is_open(step.stamp.tick))
             && (!matches!(step.work, Work::Patch(_))
                 || self.transfers.is_finished(step.stamp.tick.position))
-            && let Some(TapeStep { stamp, busy, files, work, .. }) = self.tape.pop()
+            && let Some(TapeStep { stamp, tally, work, .. }) = self.tape.pop()
         {
-            self.watermark.add_busy(busy);
-            self.watermark.add_files(stamp.tick.position, files);
+            if let Some([busy_ns, iteration_ns, state_bytes]) =
+                tally.as_ref().and_then(|it| it.sums())
+            {
+                self.watermark.add_busy(Duration::from_nanos(busy_ns));
+                self.worker_load.add(Load { iteration_ns, state_bytes });
+            }
+            self.publisher.spare_tallies.extend(tally);
+            let position = stamp.tick.position;
             match work {
+                Work::Launch(..) => {
+                    self.watermark.add_files(position, self.board.take_files(cursor))
+                }
                 Work::Mark(Mark::Values(first, cells)) => self.watermark.add_values(first, &cells),
                 Work::Mark(Mark::Granted(until)) => {
                     self.context.drop_discarded(until);
                     self.watermark.advance(until, self.worker_load.total(), &mut self.outbox);
                 }
+                Work::Upload(_, slices) => *slices.write() = Vec::new(),
                 Work::Fetch(fetch) => {
-                    let (position, schema) = (stamp.tick.position, &self.context.schema);
-                    self.fetches.answer(position, *fetch, schema, &mut self.outbox)
+                    let Fetch { selection, found } = &mut *fetch.lock();
+                    let fetch =
+                        Fetch { selection: selection.clone(), found: std::mem::take(found) };
+                    self.fetches.answer(position, fetch, &self.context.schema, &mut self.outbox)
                 }
                 Work::Checkpoint(shard) => {
-                    let (write, mut data) = *shard;
+                    let (write, data) = &mut *shard.lock();
+                    let (write, mut data) = (write.clone(), std::mem::take(data));
                     data.iter_mut()
                         .for_each(|(_, pieces)| pieces.sort_unstable_by_key(|&(id, _)| id));
                     self.outbox.push(Action::Save { assignment: self.assignment(), write, data });

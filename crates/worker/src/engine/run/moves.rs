@@ -2,22 +2,34 @@
 //! applies it when its own cursor reaches it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use stencil_model::{PartitionId, Topology};
-use stencil_placement::SharePatch;
+use stencil_placement::{Arrival, SharePatch};
 use stencil_protocol::RankId;
 use stencil_protocol::peer::{Content, Transfer};
 use stencil_protocol::worker::Patch;
 
 use super::Run;
 use super::outbox::Outbox;
-use super::slot::{Expected, State};
+use crate::engine::board::State;
 use crate::engine::context::Context;
 use crate::engine::load::Load;
 use crate::engine::partition::Partition;
-use crate::engine::tape::{Amendment, Mark, Stamp, Work};
-use crate::engine::transfer::Post;
+use crate::engine::tape::{Amendment, Cursor, Mark, Stamp, Work};
+use crate::engine::transfer::{ArrivedPartition, Post};
 use crate::engine::{Action, frame};
+
+/// An arrival that a patch has ordered.
+pub struct Expected {
+    arrival: Arrival,
+    /// The stamp of that patch.
+    stamp: Stamp,
+    /// The step after the patch.
+    cursor: Cursor,
+    /// The partition's contents, once another worker has sent them.
+    contents: Option<Box<ArrivedPartition>>,
+}
 
 /// Turns the messages of transfers into actions.
 struct Frames<'a>(&'a Context, &'a mut Outbox);
@@ -42,9 +54,16 @@ impl Post for Frames<'_> {
 }
 
 impl Run {
+    /// Where a partition that is away will join the tape, and the rank that sends it.
+    pub(super) fn next_arrival(&self, id: PartitionId) -> Option<(Cursor, RankId)> {
+        let next = self.expected.get(&id)?.front()?;
+        Some((next.cursor, next.arrival.from?))
+    }
+
     pub(super) fn unroll_patch(&mut self, Patch { share, addresses, refresh }: Patch) {
         let SharePatch { arrivals, departures, mut reroutes, relinks, branch } = share;
         self.add_addresses(addresses);
+        self.homes.add(arrivals.iter().map(|arrival| arrival.partition), &self.context.schema);
         let audiences = &mut self.unroller.audiences;
         relinks.iter().for_each(|(id, routes)| audiences.set(*id, routes));
 
@@ -57,7 +76,7 @@ impl Run {
         amendments.extend(departures.iter().map(|&(id, to)| (id, Amendment::Depart(to))));
         self.unroller.audiences.begin_patch(amendments.keys().copied());
         let stamp = self.unroller.stamp;
-        self.push(Work::Patch(amendments));
+        self.push(Work::Patch(Arc::new(amendments)));
         self.transfers.begin(
             stamp,
             departures.iter().filter(|(_, to)| to.is_some()).count(),
@@ -73,7 +92,7 @@ impl Run {
             let id = arrival.partition;
             self.unroller.audiences.set(id, &arrival.routes);
             let expected = Expected { arrival, stamp, cursor: self.tape.end(), contents: None };
-            self.slots.entry(id).or_default().expected.push_back(expected);
+            self.expected.entry(id).or_default().push_back(expected);
             self.admit(id);
         }
         self.push(Work::Mark(Mark::Arrivals));
@@ -91,8 +110,8 @@ impl Run {
         match self.transfers.on_message(stamp, id, message, payload, frames) {
             Ok(None) => {}
             Ok(contents) => {
-                let slot = self.slots.get_mut(&id).expect("only an expected partition has credit");
-                let expected = slot.expected.iter_mut().find(|it| it.stamp == stamp);
+                let expected =
+                    self.expected.get_mut(&id).into_iter().flatten().find(|it| it.stamp == stamp);
                 expected.expect("only an expected partition has credit").contents = contents;
                 self.admit(id);
             }
@@ -101,33 +120,44 @@ impl Run {
     }
 
     /// Takes a partition off the tape, at a patch that moves it `to` a rank or else removes it.
-    pub(super) fn depart(&mut self, mut partition: Partition, to: Option<RankId>) {
-        let id = partition.id;
-        self.count_passed(partition.cursor);
-        let slot = self.slots.get_mut(&id).expect("a partition that departs has a slot");
+    pub(super) fn depart(&mut self, id: PartitionId, to: Option<RankId>) {
+        let shared = self.board.slots.get(id);
+        let mut slot = shared.lock();
+        let mut partition = *slot.partition.take().expect("a partition that departs is here");
         partition.carried_state.times = std::mem::take(&mut slot.times);
+        (slot.state, slot.load) = (State::Away, Load::default());
+        let step = self.tape.get(partition.cursor).expect("it is at the patch");
+        step.tally.as_ref().expect("a patch is counted").pass(slot.take_terms(Load::default()));
+        let is_unused = slot.inbox.is_empty();
+        drop(slot);
         if let Some(to) = to {
-            let stamp = self.tape.get(partition.cursor).expect("it is at the patch").stamp;
             let frames = &mut Frames(&self.context, &mut self.outbox);
-            self.transfers.depart(partition, to, stamp, frames);
+            self.transfers.depart(partition, to, step.stamp, frames);
         }
-        slot.state = State::Away;
-        self.worker_load.update(&mut slot.load, Load::default());
-        if slot.is_unused() {
-            self.slots.remove(&id);
-        } else {
-            self.admit(id);
+        if self.expected.contains_key(&id) {
+            return self.admit(id);
+        }
+        self.homes.remove(id);
+        if is_unused {
+            self.board.slots.remove(id);
+            self.publisher.removals += 1;
         }
     }
 
     /// Puts an expected partition on the tape, once its data has arrived and any earlier departure
     /// from this worker is complete.
     fn admit(&mut self, id: PartitionId) {
-        let Some(slot) = self.slots.get_mut(&id).filter(|slot| slot.state == State::Away) else {
+        let shared = self.board.slots.get(id);
+        let mut slot = shared.lock();
+        let Some(expected) = self.expected.get_mut(&id).filter(|_| slot.state == State::Away)
+        else {
             return;
         };
         let has_data = |next: &mut Expected| next.arrival.from.is_none() || next.contents.is_some();
-        let Some(next) = slot.expected.pop_front_if(has_data) else { return };
+        let Some(next) = expected.pop_front_if(has_data) else { return };
+        if expected.is_empty() {
+            self.expected.remove(&id);
+        }
         let (mut partition, here) =
             (Box::new(Partition::new(id, next.cursor)), self.context.assignment.rank);
         partition.begin_patch(next.stamp.tick.position);
@@ -147,20 +177,20 @@ impl Run {
         slot.times = std::mem::take(&mut partition.carried_state.times);
         slot.times.on_moved();
         (slot.state, slot.partition) = (State::Woken, Some(partition));
-        self.woken.push(id);
+        (slot.home, slot.core) = (self.homes.of(id), self.homes.of(id));
+        self.publisher.arrived.push(id);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use stencil_model::{Registry, Schema};
-    use stencil_placement::{Arrival, Routes};
+    use stencil_placement::Routes;
     use stencil_protocol::worker::Join;
     use stencil_protocol::{Assignment, Attempt, JobId, Position, RankId};
 
     use super::*;
+    use crate::engine::board::Board;
 
     #[test]
     fn a_patch_wakes_only_the_partitions_that_it_concerns() {
@@ -174,7 +204,8 @@ mod tests {
             debugging: None,
         };
         let (loader, clock) = (Arc::new(Registry::default()), Arc::new(Default::default));
-        let mut run = Run::new(join, 0, 1, Default::default(), loader, clock);
+        let board = Arc::new(Board::new(1));
+        let mut run = Run::new(join, 0, board.clone(), Default::default(), loader, clock);
         let arrival =
             |id| Arrival { partition: PartitionId(id), from: None, routes: Routes::default() };
         let first = SharePatch { arrivals: (0..100).map(arrival).collect(), ..Default::default() };
@@ -187,7 +218,9 @@ mod tests {
         for (position, share, woken) in [(0, first, 100), (1, second, 3)] {
             run.unroller.stamp.tick.position = Position(position);
             run.unroll_patch(Patch { share, addresses: Vec::new(), refresh: Vec::new() });
-            assert_eq!(run.woken.len(), woken);
+            run.publish();
+            assert_eq!(board.signals.queued(0), woken);
+            board.walk_woken();
             run.advance();
             run.check_invariants();
             assert!(run.tape.front().is_none());

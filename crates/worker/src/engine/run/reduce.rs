@@ -104,12 +104,10 @@ impl Reductions {
         self.by_tick.iter().find_map(|(&tick, reduction)| Some((tick, reduction.awaited()?)))
     }
 
-    /// Takes one task's terms.
-    pub fn contribute(&mut self, tick: Tick, terms: &[Accumulator]) {
-        if !terms.is_empty()
-            && let Some(open) = self.open_mut(tick)
-        {
-            merge(&mut open.accumulators, terms);
+    /// Takes a term for the reduction at `index` in the launch at `tick`.
+    pub fn contribute(&mut self, tick: Tick, index: usize, term: &Accumulator) {
+        if let Some(open) = self.open_mut(tick) {
+            open.accumulators[index].merge(term);
         }
     }
 

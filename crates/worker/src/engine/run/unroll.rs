@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use stencil_model::{
     Arg, Failure, Iteration, Launch, Operand, Place, Scalar, Serial, Until, ValueId,
@@ -14,8 +13,7 @@ use stencil_template::{Halos, Step, Template};
 
 use super::Run;
 use super::audiences::Audiences;
-use super::slot::State;
-use crate::engine::tape::{Audience, Exchange, Fetch, Mark, Stamp, TapeStep, Work};
+use crate::engine::tape::{Exchange, Fetch, Mark, Stamp, TapeStep, Work};
 use crate::engine::values::Cell;
 
 /// Rounds with no launch need no core, so they run under the engine's lock, where not even a
@@ -121,30 +119,11 @@ impl Run {
     /// Appends a step, and wakes the idle partitions of its audience.
     pub(super) fn push(&mut self, work: Work) {
         let Unroller { stamp, iteration, serial, .. } = self.unroller;
-        let (audience, awake) = (work.audience(), self.woken.len());
-        let partitions = self.unroller.audiences.partitions(audience);
-        match audience {
-            _ if self.idle.is_empty() => {}
-            Audience::Everybody => self.woken.extend(self.idle.drain()),
-            _ => self.woken.extend(partitions.iter().filter(|id| self.idle.remove(id))),
-        }
-        for id in &self.woken[awake..] {
-            let slot = self.slots.get_mut(id).expect("an idle partition has a slot");
-            slot.partition.as_mut().expect("an idle partition is here").cursor = self.tape.end();
-            slot.state = State::Woken;
-        }
-        let remaining = partitions.len() as u32;
+        let partitions = self.unroller.audiences.partitions(work.audience()).len() as u32;
+        self.call(work.audience());
         // A tick must be the same on every worker, and marks are not, so they take no tick.
         self.unroller.stamp.tick.step += u64::from(!matches!(work, Work::Mark(_)));
-        self.tape.push(TapeStep {
-            stamp,
-            iteration,
-            serial,
-            remaining,
-            busy: Duration::ZERO,
-            files: Vec::new(),
-            work,
-        });
+        self.tape.push(TapeStep { stamp, iteration, serial, partitions, tally: None, work });
     }
 
     /// Pushes whole exchanges: every send, then every receive.
@@ -216,15 +195,15 @@ impl Run {
                     ));
                 }
             }
-            Order::Upload(field, pieces) => self.push(Work::Upload(field, pieces)),
+            Order::Upload(field, pieces) => self.push(Work::Upload(field, Arc::new(pieces.into()))),
             Order::Fetch(selection) => {
                 let fetch = Fetch { selection: *selection, found: Vec::new() };
-                self.push(Work::Fetch(Box::new(fetch)));
+                self.push(Work::Fetch(Arc::new(fetch.into())));
             }
             Order::Patch(patch) => self.unroll_patch(*patch),
             Order::Checkpoint(write) => {
                 let data = write.fields.iter().map(|&field| (field, Vec::new())).collect();
-                self.push(Work::Checkpoint(Box::new((*write, data))));
+                self.push(Work::Checkpoint(Arc::new((*write, data).into())));
             }
         }
     }
@@ -326,7 +305,7 @@ impl Run {
         self.unroller.serial.launch += 1;
         if let Some(step) = self.tape.get(cursor).filter(|step| step.reduces()) {
             self.reductions.open(step, &self.unroller.branch, results);
-            if step.remaining == 0 {
+            if step.partitions == 0 {
                 self.reductions.on_all_contributed(
                     step.stamp.tick,
                     &self.context,

@@ -20,7 +20,6 @@ use self::edges::EarlyEdges;
 pub use self::lateness::HaloLateness;
 use super::TaskKind;
 use super::context::Context;
-use super::kernel_history::KernelHistories;
 use super::load::WorkerLoad;
 use super::partition::Partition;
 use super::partition_times::PartitionTimes;
@@ -28,13 +27,17 @@ use super::tape::{Tape, Work};
 
 const TUNING: GrainTuning = GrainTuning::DEFAULT;
 
+/// Whether a fused task may take this long.
+pub fn is_brief(time: Duration) -> bool {
+    time < Duration::from_millis(TUNING.fused_task_ms_max)
+}
+
 /// What the choice depends on, besides the partition.
 pub struct Planner<'a> {
     pub context: &'a Context,
     pub tape: &'a Tape,
     pub worker_load: &'a WorkerLoad,
     pub lateness: &'a HaloLateness,
-    pub kernel_histories: &'a KernelHistories,
 }
 
 impl Planner<'_> {
@@ -65,7 +68,6 @@ impl Planner<'_> {
         partition: &Partition,
         times: &mut PartitionTimes,
     ) -> Option<TaskKind> {
-        let is_brief = |time: Duration| time < Duration::from_millis(TUNING.fused_task_ms_max);
         let mut alone = Duration::ZERO;
         let kernels = self.tape.from(partition.cursor).map_while(|step| {
             let Work::Launch(launch, params) = &step.work else { return None };
@@ -73,7 +75,7 @@ impl Planner<'_> {
             let can_fuse = step.iteration.0 % TUNING.fusion_review_iterations != 2
                 && fusion::can_fuse(self.context, launch)
                 && params.iter().all(|cell| cell.get().is_some())
-                && self.kernel_histories.longest(launch.kernel).is_some_and(is_brief)
+                && !self.context.slow_kernels.contains(&launch.kernel)
                 && !partition.checks.is_due(&self.context.schema, launch.kernel, partition.id);
             if !can_fuse {
                 return None;
