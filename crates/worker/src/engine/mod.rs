@@ -237,6 +237,7 @@ impl Engine {
     /// Goes on after an [`Action::Yield`].
     pub fn on_turn(&mut self, assignment: Assignment) {
         self.in_assignment(assignment, Run::on_turn);
+        self.catch_up();
     }
 
     /// Learns that an [`Action::Save`] failed.
@@ -273,15 +274,18 @@ impl Engine {
     /// Takes the steps that need no task, which are otherwise left to the cores. Call it now and then,
     /// since they may all be inside long tasks.
     pub fn catch_up(&mut self) {
-        for _ in 0..WALKS_MAX {
-            let version = self.board.signals.version();
+        let Some(run) = &mut self.run else { return };
+        let has_settled = (0..WALKS_MAX).any(|_| {
             self.board.walk_woken();
-            self.on_news();
-            if version == self.board.signals.version() {
-                break;
-            }
+            let version = self.board.signals.version();
+            run.advance();
+            version == self.board.signals.version()
+        });
+        if !has_settled {
+            self.board.walk_woken();
+            run.yield_turn();
         }
-        self.run.iter_mut().for_each(|run| _ = run.collect(false));
+        run.collect(false);
     }
 
     pub(crate) fn board(&self) -> &Arc<Board> {

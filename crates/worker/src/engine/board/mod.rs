@@ -237,16 +237,10 @@ impl Board {
         look(has_notices || self.signals.queued_in_all() > 0)
     }
 
-    /// The partitions in every queue, and those that are parked or idle.
-    pub fn listed(&self) -> Vec<PartitionId> {
-        let mut all = Vec::new();
-        for core in &self.cores {
-            let Queue { woken, ready, parked, idle, .. } = &*lock(&core.queue);
-            all.extend(
-                woken.iter().chain(parked).chain(idle).chain(ready.iter().map(|it| &it.0.1)),
-            );
-        }
-        all
+    /// How many partitions the queues list as parked, idle or waiting for a core.
+    pub fn listed(&self) -> usize {
+        let queues = self.cores.iter().map(|core| lock(&core.queue));
+        queues.map(|queue| queue.len() + queue.parked.len() + queue.idle.len()).sum()
     }
 
     fn notify(&self, notice: Notice) {

@@ -87,8 +87,9 @@ impl Slots {
         self.0.write().remove(&id);
     }
 
-    pub fn all(&self) -> Vec<(PartitionId, SharedSlot)> {
-        self.0.read().iter().map(|(&id, slot)| (id, slot.clone())).collect()
+    /// Shows `look` every slot, in no particular order.
+    pub fn visit(&self, mut look: impl FnMut(PartitionId, &Slot)) {
+        self.0.read().iter().for_each(|(&id, slot)| look(id, &slot.lock()));
     }
 
     pub fn clear(&self) {

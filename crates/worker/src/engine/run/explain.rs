@@ -98,9 +98,9 @@ impl Run {
 
     /// What `look` finds in the slots, in the order of their partitions.
     fn each_slot<T>(&self, look: impl Fn(PartitionId, &Slot) -> Option<T>) -> Vec<T> {
-        let mut slots = self.board.slots.all();
-        slots.sort_unstable_by_key(|&(id, _)| id);
-        slots.iter().filter_map(|(id, slot)| look(*id, &slot.lock())).collect()
+        let mut found = BTreeMap::new();
+        self.board.slots.visit(|id, slot| found.extend(look(id, slot).map(|it| (id, it))));
+        found.into_values().collect()
     }
 
     /// What the worker as a whole waits for.

@@ -9,19 +9,16 @@ impl Run {
         if self.outbox.is_halted() {
             return;
         }
-        let (mut waiting, mut total) = (Vec::new(), Load::default());
-        for (id, slot) in self.board.slots.all() {
-            let slot = slot.lock();
-            self.check_slot(&slot);
+        let (mut waiting, mut total) = (0, Load::default());
+        self.board.slots.visit(|_, slot| {
+            self.check_slot(slot);
             if let State::Woken | State::Ready(_) | State::Parked | State::Idle = slot.state {
-                waiting.push(id);
+                waiting += 1;
             }
             total.iteration_ns += slot.counted_load.iteration_ns;
             total.state_bytes += slot.counted_load.state_bytes;
-        }
-        let mut listed = self.board.listed();
-        [&mut listed, &mut waiting].into_iter().for_each(|ids| ids.sort_unstable());
-        assert_eq!(listed, waiting);
+        });
+        assert_eq!(self.board.listed(), waiting);
         assert!(self.tape.front().is_some() || total == self.worker_load.total());
     }
 
