@@ -17,11 +17,7 @@ use crate::engine::{Reach, lock};
 
 /// An idle core with short tasks looks for one to borrow this often. Its own next task is usually
 /// nearer than that, and a borrowed one costs both cores microseconds of cache misses.
-static BORROW_INTERVAL: std::sync::LazyLock<Duration> =
-    std::sync::LazyLock::new(|| tune("T_BORROW", 4));
-fn tune(name: &str, us: u64) -> Duration {
-    Duration::from_micros(std::env::var(name).map_or(us, |it| it.parse().unwrap()))
-}
+const BORROW_INTERVAL: Duration = Duration::from_micros(4);
 
 /// A task is left for its own core while that is idle and awake. Another core takes it after this
 /// long plus the cost of a change of cores, since the first may have lost its CPU.
@@ -170,7 +166,7 @@ impl Thread<'_> {
         loop {
             let has_mail = shared.has_peers() && shared.receive(&mut self.unflushed);
             let mut reach = (has_mail || signals.queued(self.index) > 0).then_some(Reach::Usual);
-            if core.runs_long_tasks() || now >= looked + *BORROW_INTERVAL {
+            if core.runs_long_tasks() || now >= looked + BORROW_INTERVAL {
                 looked = now;
                 left_since = (signals.queued_in_all() > 0).then(|| left_since.unwrap_or(now));
                 let patience = HEAD_START + core.core_change_cost();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use stencil_model::PartitionId;
@@ -17,14 +18,10 @@ use crate::engine::tape::{Cursor, Stamp};
 /// A slot can exist while its partition is on another worker. Halos may arrive before the partition
 /// does, and a later patch may already have ordered a departing partition back.
 ///
-/// The fields that neighbours touch come first, so that they share cache lines with the lock.
+/// The fields that neighbours touch come last, so that they share cache lines with the lock.
 #[derive(Default)]
 #[repr(C)]
 pub struct Slot {
-    pub state: State,
-    /// The core in whose queue it waits for its next task. That is its home, except after a long task.
-    pub core: usize,
-    pub inbox: Inbox,
     pub home: usize,
     /// `None` while it is away or running.
     pub partition: Option<Box<Partition>>,
@@ -34,6 +31,10 @@ pub struct Slot {
     pub counted_load: Load,
     /// The time of its tasks since then.
     pub uncounted_busy: Duration,
+    pub state: State,
+    /// The core in whose queue it waits for its next task. That is its home, except after a long task.
+    pub core: usize,
+    pub inbox: Inbox,
 }
 
 impl Slot {
@@ -70,11 +71,11 @@ pub enum State {
     Departing,
 }
 
-pub type SharedSlot = Arc<Mutex<Slot>>;
+pub type SharedSlot = Arc<CachePadded<Mutex<Slot>>>;
 
 /// The slots of the partitions that are here or on their way.
 #[derive(Default)]
-pub struct Slots(RwLock<FxHashMap<PartitionId, SharedSlot>>);
+pub struct Slots(CachePadded<RwLock<FxHashMap<PartitionId, SharedSlot>>>);
 
 impl Slots {
     /// The partition's slot, which is made if it has none.
