@@ -36,6 +36,7 @@ impl KernelHistories {
 
     /// Moves all that `other` knows into this.
     pub fn absorb(&mut self, other: &mut Self) {
+        #[expect(clippy::iter_over_hash_type, reason = "each kernel is merged by itself")]
         for (kernel, Times { first, second, latest, longest }) in other.0.drain() {
             for (tick, iteration) in std::iter::once(first).chain(second) {
                 self.add(kernel, tick, iteration, longest);
