@@ -75,6 +75,10 @@ but messages for each iteration would then grow with the job, which [a promise](
 
 **What failed.** A window first counted at 1.45 times the mean load, and kept grants short for 32 windows. Stolen time during a checkpoint then set it off, and an even job with large partitions made two patches.
 
+**The estimate of speed can miss a slow machine where costs are rough.** The simulator's tests of relief showed it when a change to the worker made their dice fall differently. On a ring with hot spots,
+a machine had just turned three times as slow, and the balancer scattered the job in 180 moves before it relieved that machine. So a job whose loads have only just become lopsided now keeps its style.
+With that alone one seed took 6.3 s against a limit of 5.8, since its first sample led to no patch. So a rank whose load has jumped in that way also counts as a straggler from an estimate of 1.4 times the median, instead of 2.
+
 ## The price of a patch
 
 A machine's workers share its network, so their bytes are added up. That alone takes the forecast for the patch of 235 GiB from 2.2 s to 4 or 5 (calculated), which is probably still too little. No rate is known before the first transfer, so that patch now sends nothing.

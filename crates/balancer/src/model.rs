@@ -22,6 +22,9 @@ const LONG: f64 = 0.6;
 /// because a rank that is emptied can no longer be measured.
 const LONGEST_MAX: f64 = 1.1;
 
+/// A rank comes near being a straggler at this share of the slowness that makes one.
+const SUSPECT_SHARE: f64 = 0.7;
+
 /// What has been measured of a job.
 #[derive(Clone, Debug)]
 pub(crate) struct Sample {
@@ -174,10 +177,22 @@ impl Model {
         most_remote_links(&self.tiles, |tile| self.machines[owners[tile]]) * self.wire_ms
     }
 
-    /// The ranks that are far slower than most.
-    pub fn stragglers(&self) -> Vec<usize> {
+    /// The ranks that are far slower than most. The estimate of slowness is rough where costs are. So if
+    /// the loads in `jumped` have only just become lopsided, a rank whose load is that of a straggler
+    /// need only come near that.
+    pub fn stragglers(&self, jumped: Option<&Window>) -> Vec<usize> {
         let limit = speed::straggling(self.slowness.clone());
-        (0..self.ranks.len()).filter(|&rank| self.slowness[rank] > limit).collect()
+        let has_jumped = |rank: usize| {
+            jumped.is_some_and(|window| {
+                let loads = Vec::from_iter(self.ranks.iter().map(|it| window.load_ms(it.0)));
+                window.load_ms(self.ranks[rank].0) > speed::straggling(loads)
+            })
+        };
+        let is_straggler = |&rank: &usize| {
+            let slowness = self.slowness[rank];
+            slowness > limit || (slowness > SUSPECT_SHARE * limit && has_jumped(rank))
+        };
+        (0..self.ranks.len()).filter(is_straggler).collect()
     }
 
     /// Whether `rank` has the memory for `load`.

@@ -35,6 +35,9 @@ pub struct Planner {
     pub(crate) is_scattered: bool,
     /// Whether a compact job may be scattered, or a scattered one made compact.
     pub(crate) may_change_style: bool,
+    /// Whether the loads have only just become lopsided. That is how a machine turns slow, which no
+    /// change of style cures.
+    pub(crate) is_sudden: bool,
     /// Whether an earlier patch has evened out these same ranks, and so has not lasted.
     pub(crate) is_patched: bool,
     /// Whether this would be its first patch, and it could start again for that.
@@ -116,7 +119,7 @@ impl Planner {
         let present = Draft::new(model, model.tiles.iter().map(|tile| tile.home));
         let before_ms = present.peak_ms();
         let plan = |kind, draft: Draft| self.plan(model, before_ms, kind, &draft);
-        let stragglers = model.stragglers();
+        let stragglers = model.stragglers(self.is_sudden.then_some(&self.sample.window));
         let relief = (!stragglers.is_empty()).then(|| present.clone().relieved(&stragglers));
         let refined = plan(Kind::Refine, present.refined());
         let is_rival = |plan: &Plan| {
@@ -130,7 +133,8 @@ impl Planner {
         let afresh = (is_due && moved > AFRESH_MOVES_MIN).then(|| self.by_cost(model));
         let afresh = afresh.flatten().map(|draft| plan(Kind::Afresh, draft)).filter(is_rival);
 
-        let may_change_style = self.may_change_style && relief.is_none() && afresh.is_none();
+        let may_change_style =
+            self.may_change_style && !self.is_sudden && relief.is_none() && afresh.is_none();
         let restyled = match (may_change_style, self.is_scattered, self.should_scatter(model)) {
             (true, true, false) => self.by_cost(model).map(|draft| plan(Kind::Gather, draft)),
             (true, false, true) => self.scattered(model).map(|draft| plan(Kind::Scatter, draft)),

@@ -257,6 +257,7 @@ impl Balancer {
             sample: Sample { ranks, answers, window, round_trip_ms: now.round_trip_ms },
             is_scattered: now.placement.is_scattered(),
             may_change_style: now.is_style_free && !self.has_scattered,
+            is_sudden: self.placed.history.has_turned_lopsided(self.placed.windows),
             is_patched: self.evened_ranks == Some(membership(now)),
             may_start_again: self.patches == 0 && now.age_ms.is_some(),
             results,

@@ -157,6 +157,11 @@ impl History {
             .is_some_and(|(it, count)| *count == 1 || it.wall_ms <= LOPSIDED_MS_MIN)
     }
 
+    /// Whether the latest windows are lopsided, though not all of the `windows` so far were.
+    pub fn has_turned_lopsided(&self, windows: u64) -> bool {
+        self.lopsided.as_ref().is_some_and(|&(_, count)| count < windows)
+    }
+
     /// Adds a window, and returns the spans that it completes, the shortest first. Costs O(ranks)
     /// on average.
     pub fn add(&mut self, newest: &Window) -> Vec<Span> {
