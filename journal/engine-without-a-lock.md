@@ -47,7 +47,7 @@ Batches, and the thread that broke them up when one task stalled, are gone.
 
 ## Results
 
-Real, on a quiet machine of 32 cores, in three alternating runs of 71b87c37 and the first commit of this engine. All digests agreed. The first six rows have one worker of 30 cores and no cap.
+Real, on a quiet machine of 32 cores, in three alternating runs of 71b87c37 and this engine as first written. All digests agreed. The first six rows have one worker of 30 cores and no cap.
 
 | `stencil bench` | Before | After | Target |
 |---|---|---|---|
@@ -58,7 +58,7 @@ Real, on a quiet machine of 32 cores, in three alternating runs of 71b87c37 and 
 | `ocean --grid 12x10` at 30 µs | 0.15-0.17 | 0.38-0.41 | |
 | The same at 300 µs | 0.876-0.888 | 0.891-0.901 | |
 | `ring --grid 16x10` at 20 µs, on four workers of four cores | 0.589-0.598 | 0.590-0.595 | |
-| Goodput of `ocean --grid 10x10 --state-mib 16 --checkpoint-every 5`, on seven workers of four cores | 0.68, 0.83, 0.84 | 0.830-0.837 | |
+| Goodput of `ocean --grid 10x10 --state-mib 16 --checkpoint-every 5`, 200 steps on seven workers of four cores | 0.68, 0.83, 0.84 | 0.830-0.837 | |
 
 **Borrowing gains little on an even job.** An idle core looked for a task to borrow every 1, 4, 16 or 100 µs. At 5 µs a task the efficiencies were 0.405-0.412, 0.397-0.400, 0.389-0.402 and 0.364-0.381.
 Empty tasks ran at 3.8-4.4, 4.4-4.6, 4.2-4.4 and 4.0-4.1 million a second. So it is 4 µs.
@@ -79,6 +79,7 @@ We guessed that an empty task would take about 3 µs of a core. It takes 6.7, an
 
 We infer that most of this is cache misses. A halo between cores costs two, since its buffer is written next by the core that read it.
 At 20 µs, the time inside tasks beyond the declared 20 is 14% of all time, and the engine and waiting are 11%. The former includes the benchmark's own clock, which takes 0.6 µs to read.
+Partitions and slots were then aligned to cache lines of their own. That change was not timed, and nor were the C kernels of `bench/mpi`.
 
 Not tried: buffers that return to their sender, which is what the polled slots would give; routes and receive lists worked out once for each exchange; and delivering the network's halos without the engine's lock.
 Those take it once for each poll. Four workers of four cores gained nothing; we infer that packets limit them, and not the lock.

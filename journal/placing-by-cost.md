@@ -78,6 +78,7 @@ but messages for each iteration would then grow with the job, which [a promise](
 **The estimate of speed can miss a slow machine where costs are rough.** The simulator's tests of relief showed it when a change to the worker made their dice fall differently. On a ring with hot spots,
 a machine had just turned three times as slow, and the balancer scattered the job in 180 moves before it relieved that machine. So a job whose loads have only just become lopsided now keeps its style.
 With that alone one seed took 6.3 s against a limit of 5.8, since its first sample led to no patch. So a rank whose load has jumped in that way also counts as a straggler from an estimate of 1.4 times the median, instead of 2.
+Applied to every sudden lopsided load, those rules cost `storms+shared` 2.7% against no balancing, which breaks requirement 3. They now apply only if no other rank is over 1.25 times the median.
 
 ## The price of a patch
 

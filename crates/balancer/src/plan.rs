@@ -35,7 +35,7 @@ pub struct Planner {
     pub(crate) is_scattered: bool,
     /// Whether a compact job may be scattered, or a scattered one made compact.
     pub(crate) may_change_style: bool,
-    /// Whether the loads have only just become lopsided. That is how a machine turns slow, which no
+    /// Whether one rank has just made the loads lopsided. That is how a machine turns slow, which no
     /// change of style cures.
     pub(crate) is_sudden: bool,
     /// Whether an earlier patch has evened out these same ranks, and so has not lasted.

@@ -15,6 +15,8 @@ const WINDOW_MS: f64 = 50.0;
 const WANDER_SPAN_MS_MIN: f64 = 1000.0;
 const WANDER_WEIGHT: f64 = 0.25;
 const WANDER_MAX: f64 = 0.1;
+/// A rank's load is usual up to this multiple of the median.
+const USUAL_LOAD_MAX: f64 = 1.25;
 /// Lopsided windows in a row make a span once they have lasted this long.
 const LOPSIDED_MS_MIN: f64 = 400.0;
 
@@ -157,9 +159,15 @@ impl History {
             .is_some_and(|(it, count)| *count == 1 || it.wall_ms <= LOPSIDED_MS_MIN)
     }
 
-    /// Whether the latest windows are lopsided, though not all of the `windows` so far were.
+    /// Whether one rank alone has made the latest windows lopsided, though not all of the `windows` so
+    /// far were. A load that moves seldom keeps to one rank.
     pub fn has_turned_lopsided(&self, windows: u64) -> bool {
-        self.lopsided.as_ref().is_some_and(|&(_, count)| count < windows)
+        self.lopsided.as_ref().is_some_and(|(latest, count)| {
+            let mut loads = Vec::from_iter(latest.busy_ms.values().copied().filter(|&ms| ms > 0.0));
+            loads.sort_by(f64::total_cmp);
+            let usual = loads[(loads.len() - 1) / 2] * USUAL_LOAD_MAX;
+            *count < windows && loads.iter().filter(|&&ms| ms > usual).count() == 1
+        })
     }
 
     /// Adds a window, and returns the spans that it completes, the shortest first. Costs O(ranks)
