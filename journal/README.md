@@ -25,6 +25,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [task-rate.md](task-rate.md): the engine's lock, and not packets, limited the task rate; cores take short tasks in batches.
 - [automatic-tiles.md](automatic-tiles.md): tile counts are chosen once from cores and latency; workers then compute edges first, on copies.
 - [crowded-machines.md](crowded-machines.md): with 20 workers on a machine, late wake-ups set the pace; Unix sockets and CPU homes gained nothing.
+- [engine-without-a-lock.md](engine-without-a-lock.md): each core copies the tape and has its own queue; counters were built in place of polled slots, and batches are gone.
 
 ## Control
 
@@ -70,6 +71,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [checkpoints-at-imposed-waits.md](checkpoints-at-imposed-waits.md): a checkpoint is put off past a wait that the script did not make, since it could hold a blow-up.
 - [zones.md](zones.md): no pack has all its copies in one zone, or only on preemptible machines.
 - [churn.md](churn.md): saves follow the last few failures; half the pace needs saves of 5 s; what snapshots in memory would buy.
+- [cheap-saves.md](cheap-saves.md): bulk frames, reading behind the writer, fewer wake-ups, and no lowered priority.
 
 ## Faults
 
