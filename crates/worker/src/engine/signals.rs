@@ -30,7 +30,12 @@ impl Tally {
 
     /// The sums, once every partition has passed.
     pub fn sums(&self) -> Option<[u64; 3]> {
-        (self.remaining.load(Acquire) == 0).then(|| self.sums.each_ref().map(|it| it.load(Relaxed)))
+        (self.remaining.load(Acquire) == 0).then(|| self.sums_so_far())
+    }
+
+    /// The sums of those that have passed. They are exact only while no core is passing.
+    pub fn sums_so_far(&self) -> [u64; 3] {
+        self.sums.each_ref().map(|it| it.load(Relaxed))
     }
 }
 

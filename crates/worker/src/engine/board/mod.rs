@@ -237,10 +237,13 @@ impl Board {
         look(has_notices || self.signals.queued_in_all() > 0)
     }
 
-    /// How many partitions the queues list as parked, idle or waiting for a core.
-    pub fn listed(&self) -> usize {
-        let queues = self.cores.iter().map(|core| lock(&core.queue));
-        queues.map(|queue| queue.len() + queue.parked.len() + queue.idle.len()).sum()
+    /// How many partitions the queues list as ready, parked, idle and woken.
+    pub fn listed(&self) -> [usize; 4] {
+        self.cores.iter().fold([0; 4], |[ready, parked, idle, woken], core| {
+            let it = lock(&core.queue);
+            let waiting = (parked + it.parked.len(), idle + it.idle.len());
+            [ready + it.ready.len(), waiting.0, waiting.1, woken + it.woken.len()]
+        })
     }
 
     fn notify(&self, notice: Notice) {

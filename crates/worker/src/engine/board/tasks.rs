@@ -194,3 +194,27 @@ fn assign(core: &mut Core, view: &View, slot: &mut Slot, kind: TaskKind) {
     }
     core.assign(&view.context, &view.tape, partition, kind, forecast);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_core_prefers_its_own_partitions_only_where_nothing_waits_for_that() {
+        // Each of three queues has one long task, with this urgency, or else none.
+        let chosen = |urgencies: [Option<u64>; 3], spinning: Option<usize>, reach: Reach| {
+            let board = Board::new(3);
+            for (core, urgency) in urgencies.into_iter().enumerate() {
+                board.signals.show(core, usize::from(urgency.is_some()), urgency.unwrap_or(0));
+                board.signals.set_spinning(core, spinning == Some(core));
+            }
+            board.choose_queue(&Core::new(1), reach)
+        };
+        assert_eq!(chosen([Some(5), Some(5), Some(5)], None, Reach::Usual), Some(1));
+        assert_eq!(chosen([Some(3), Some(5), Some(5)], None, Reach::Usual), Some(0));
+        // A task is left for its own core while that is idle and awake.
+        assert_eq!(chosen([Some(3), Some(5), Some(5)], Some(0), Reach::Usual), Some(1));
+        assert_eq!(chosen([Some(3), None, None], Some(0), Reach::Unattended), None);
+        assert_eq!(chosen([Some(3), None, None], Some(0), Reach::Any), Some(0));
+    }
+}

@@ -9,17 +9,29 @@ impl Run {
         if self.outbox.is_halted() {
             return;
         }
-        let (mut waiting, mut total) = (0, Load::default());
+        let (mut counts, mut total) = ([0usize; 4], Load::default());
         self.board.slots.visit(|_, slot| {
             self.check_slot(slot);
-            if let State::Woken | State::Ready(_) | State::Parked | State::Idle = slot.state {
-                waiting += 1;
+            match slot.state {
+                State::Ready(_) => counts[0] += 1,
+                State::Parked => counts[1] += 1,
+                State::Idle => counts[2] += 1,
+                State::Woken => counts[3] += 1,
+                _ => {}
             }
             total.iteration_ns += slot.counted_load.iteration_ns;
             total.state_bytes += slot.counted_load.state_bytes;
         });
-        assert_eq!(self.board.listed(), waiting);
-        assert!(self.tape.front().is_some() || total == self.worker_load.total());
+        // A parked or idle partition keeps its state when it is listed as woken.
+        let listed @ [ready, parked, idle, _] = self.board.listed();
+        assert_eq!(listed.iter().sum::<usize>(), counts.iter().sum::<usize>());
+        assert!(ready == counts[0] && parked <= counts[1] && idle <= counts[2], "{listed:?}");
+        let mut load = self.worker_load;
+        for tally in self.tape.from(self.tape.first()).filter_map(|step| step.tally.as_ref()) {
+            let [_, iteration_ns, state_bytes] = tally.sums_so_far();
+            load.add(Load { iteration_ns, state_bytes });
+        }
+        assert_eq!(total, load.total());
     }
 
     fn check_slot(&self, slot: &Slot) {
