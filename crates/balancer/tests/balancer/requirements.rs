@@ -323,6 +323,7 @@ fn r6_a_machine_that_turns_slow_in_a_large_job_gives_up_only_its_own_partitions(
         run.until(run.committed + 1);
     }
     assert!(run.patches[patches].0 < since_s + 3.0, "{since_s} {:?}", run.patches);
+    assert!(run.patches[patches].2.contains("from a slow machine"), "{:?}", run.patches);
     for rank in before.ranks() {
         let (old, new) = (before.partitions(rank), run.placement.partitions(rank));
         let is_right =

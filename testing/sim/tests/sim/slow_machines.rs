@@ -27,14 +27,20 @@ fn running(seed: u64, iteration: Micros, has_hot_spots: bool) -> World {
 
 /// The time until the job, which a machine has just begun to hold up, is back near its usual `iteration`.
 /// Checks that the patch which did that moved no more than a share, and that the job ends well.
-fn time_to_relieve(mut world: World, iteration: Micros) -> Micros {
+/// If partitions cost the same, the `slow` machine must also be down to half a share by then.
+fn time_to_relieve(mut world: World, iteration: Micros, slow: Option<Host>) -> Micros {
     let (since, earlier_events) = (world.now, world.events(JOB).len());
     // When the last task of each iteration began.
     let mut ends = BTreeMap::<Iteration, Micros>::new();
+    // When the slow machine began each iteration, and how many tasks it ran in it.
+    let mut own = BTreeMap::<Iteration, (Micros, u32)>::new();
     world.run_until(8 * SECOND, |world| {
         for moment in &world.moments {
-            if let Moment::Task(_, iteration) = *moment {
+            if let Moment::Task(worker, iteration) = *moment {
                 ends.insert(iteration, world.now);
+                if Some(world.host_of(worker)) == slow {
+                    own.entry(iteration).or_insert((world.now, 0)).1 += 1;
+                }
             }
         }
         false
@@ -43,7 +49,13 @@ fn time_to_relieve(mut world: World, iteration: Micros) -> Micros {
     // took over twice as long as usual.
     let ends = Vec::from_iter(ends.into_values());
     let last_slow = ends.windows(3).rfind(|it| it[2] > it[0] + 2 * 2 * iteration);
-    let relieved = last_slow.expect("the machine held the job up")[2];
+    let mut relieved = last_slow.expect("the machine held the job up")[2];
+    if slow.is_some() {
+        // The first and last few were seen only in part.
+        let mut whole = own.values().skip(4).take(own.len().saturating_sub(8));
+        let relief = whole.find(|&&(_, tasks)| tasks <= SHARE / 2);
+        relieved = relieved.max(relief.expect("the machine kept over half of a share").0);
+    }
     let events = world.events(JOB).split_off(earlier_events);
     let moves = Vec::from_iter(events.iter().filter_map(|event| match &event.kind {
         EventKind::Patched { partitions, reason, .. } if reason.starts_with("balancing") => {
@@ -60,7 +72,7 @@ fn turn_slow(seed: u64, iteration: Micros) -> Micros {
     let mut world = running(seed, iteration, seed.is_multiple_of(2));
     let host = world.machine_hosts()[seed as usize];
     world.slow_down(host, 3);
-    time_to_relieve(world, iteration)
+    time_to_relieve(world, iteration, (!seed.is_multiple_of(2)).then_some(host))
 }
 
 #[test]
@@ -72,7 +84,7 @@ fn a_slow_machine_that_joins_is_relieved_within_three_seconds() {
         // It has its share once it runs a task.
         let is_its_task = |world: &World, moment: &Moment| matches!(*moment, Moment::Task(worker, _) if world.host_of(worker) == host);
         assert!(world.run_until(10 * SECOND, |it| it.moments.iter().any(|at| is_its_task(it, at))));
-        let time = time_to_relieve(world, 60 * MS);
+        let time = time_to_relieve(world, 60 * MS, (!seed.is_multiple_of(2)).then_some(host));
         assert!(time <= 3 * SECOND, "seed {seed}: {time} µs");
     }
 }
