@@ -4,6 +4,43 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by a model
 that wrote none of the system. All figures are real.
 
+## The twenty-first audit
+
+It followed zones, leases and recalls, bounded moves, cheaper saves, read-only views of inputs, and the engine without a lock. **In 769 faults on 4f84e802, no answer was wrong,
+no commit was undone, no checkpoint was lost, nothing panicked and no job stalled for over 22 s once faults had settled. It found two bugs.**
+Six seeds ran side by side for about five minutes each, with a development build, on one host of 32 CPUs whose load was 140 to 320.
+
+| Seed | Shape | Cores a worker | Faults | Breaks |
+|---|---|---|---|---|
+| 32101 | apart | 4 | 178 | 0 |
+| 32102 | shared | 2 | 162 | 6 |
+| 32103 | five | 3 | 157 | 0 |
+| 32104, with no job that uses files or large partitions | four | 8 | 123 | 0 |
+| 32105 | three | 1 | 133 | 7 |
+| 32106, with five kinds of lasting fault and no storm | apart | 4 | 16 | 2 |
+
+Of 110 jobs, 87 finished. All but two of the rest were cancelled on purpose. 47,988 values, 1,167 fetches and 370 exports were NumPy's. 2,620 checkpoints were checked against the disks,
+and 308 rollbacks against those. Two jobs lost a provisional checkpoint, and both went back. Before that, seeds 32002 and 32004 had no break in 239 faults on 7f32fd1c, which has the old engine.
+
+### The breaks
+
+| Count | Seed | What happened | Cause |
+|---|---|---|---|
+| 1 | 32102 | **A bug: a checkpoint was saved with a pack in one zone** (promise 80). Machines of both other zones held its other packs. It began 39 ms after a new leader took over, and was acknowledged 104 ms later. The next replaced it after 0.2 s | Inferred from the code, and not reproduced. `Spread::unavoidable` is worked out only at each heartbeat. A new leader's first finds few nodes or none, and until its next, both the copysets and the acknowledgement skip the rule |
+| 2 | 32106 | **A bug: a sound resume was refused** (36, 72). Each export was cut at a `job.wait()` after which the script replaces an input. The resumed script replaced it again, and its first task was refused for reading it. To put the file back, as the error advises, cannot help | A script of 20 lines shows it with no fault, with `mv` or `os.replace`. With declared state, or an export two steps later, it resumes rightly. We infer that the driver still counts as repeating its record, and so never states the change (`state_uses`). Exports have named inputs since 633247e9 |
+| 5 | 32102 | A resumed job seemed to pass its cap of 4 s | A false alarm. It had saved its set-up, which the event calls iteration 0, and the check counted from there. The tasks' log shows that it went back to its import at 27, so at most eight steps of 0.15 s were unsaved |
+| 7 | 32105 | A save seemed to hold an old step, and its packs to be deleted | A false alarm. It inherited a provisional checkpoint of its own iteration, whose packs were sound, tagged rightly and on three machines 57 ms before the acknowledgement. The deleted packs were the previous save's. The check refuses a provisional checkpoint at a step with no wait. This one followed a change of leader with a machine cut off, and we did not establish what asked for it |
+
+Neither false alarm's check was changed.
+
+### What changed in the audit
+
+Promises 80 to 85 are new, and so are `--cores`, the checks `zones` and `recalls`, and a fault that slows a capped job down and takes its leader away.
+That fault struck 28 times on 4f84e802, and 27 times before. No event shows a recall, so we cannot say how many there were. In one, a job ran five slow steps, stood still for 7 s, and went on from a checkpoint at that place once it had a leader.
+`recalls` counts only the slow steps, so it is lenient: 2 of 165 began with the cap used up by its measure, and 7 of 373 before.
+
+The audit has no durable machine, and does not check that a notice costs no rollback, what `status` says would survive, or a move's memory. Most kinds of lasting fault were not run.
+
 ## The twentieth audit
 
 It followed the ledger of files, the undoing of tasks' writes, and three changes to checkpoints. **In its two waves no answer was wrong, no commit was undone and no checkpoint was lost.
