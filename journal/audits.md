@@ -876,3 +876,6 @@ iterations beyond the saved one, of 40 allowed.
 [The fourth audit](#the-fourth-audit) describes those passes. The bugs found before, each
 with its regression test, are listed for [real processes](fault-tests.md#bugs-found) and for
 [the simulator](simulator.md).
+
+Both bugs were then fixed, each with a test. The inventory works out which losses can be avoided whenever a node connects. A driver that has come to the end of an export's record states its changes to files, although the fields are not loaded yet.
+Under plain `python` a program's change is not seen, so such a resume should still be refused there; that was not tried.

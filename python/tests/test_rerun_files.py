@@ -199,3 +199,33 @@ def test_a_resume_needs_an_input_as_it_was_exported(cluster, tmp_path, monkeypat
     Path("rate").write_text("1")
     cluster.run(*line, *resume)
     assert Path("answer").read_text() == "104\n"
+
+
+@pytest.mark.parametrize("move", ['os.replace("next", "rate")', 'os.system("mv next rate")'])
+def test_a_resume_may_replace_an_input_where_its_export_was_cut(
+    cluster, tmp_path, monkeypatch, move
+):
+    script = f"""
+    def put(rate):
+        np.savetxt("next", [rate])
+        {move}
+
+    with stencil.Job(workers=1) as job:
+        u = job.grid((4,), (1,)).field("u")
+        put(1)
+        for step in job.steps(8):
+            if step == 4:
+                job.wait()
+                die()
+                put(10)
+            job.launch(lambda u: u.fill(u[0] + np.loadtxt("rate")), write(u))
+        np.savetxt("answer", u.fetch()[:1], "%d")
+    """
+    monkeypatch.chdir(tmp_path)
+    Path("model.py").write_text(HEAD + textwrap.dedent(script))
+    line = "run", "model.py", "--name", tmp_path.name
+    cluster.run(*line, "--", "die", code=9)
+    cluster.run("export", tmp_path.name, "export")
+    cluster.run("cancel", tmp_path.name)
+    cluster.run(*line, "--resume-from", "export")
+    assert Path("answer").read_text() == "44\n"

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use stencil_checkpoint::Owner;
+use stencil_checkpoint::{Inventory, Owner};
 use stencil_protocol::{CorrelatedLoss, FailureDomain};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -59,6 +59,18 @@ fn no_rack_and_no_wave_of_preemptions_takes_a_whole_set_of_a_large_cluster() {
         assert_eq!(report("zones", sets(|it| domain(it / zone_size, false))).0, 0.0);
         let both = sets(|it| domain(it / zone_size, is_durable(it)));
         assert_eq!(report("zones and durable", both), (0.0, 0.0));
+    }
+}
+
+#[test]
+fn a_new_leader_spreads_the_copies_of_a_checkpoint_that_it_begins_at_once() {
+    let mut world = World::of((0..5).map(|it| domain(it / 4, false)).collect());
+    world.inventory = Inventory::new(0, Default::default());
+    (0..5).for_each(|it| world.connect(it));
+    let mut copysets = world.inventory.copysets(0).unwrap();
+    world.inventory.spread(&mut copysets);
+    for set in (0..5).flat_map(|owner| copysets.of(&machine(owner))) {
+        assert!(set.iter().any(|holder| number(&holder.0) == 4));
     }
 }
 

@@ -40,7 +40,9 @@ impl Job {
             });
         }
         let (mut has_changed_input, mut read_result) = (false, None);
-        let place = self.session().and_then(|it| it.replayed_place());
+        // What follows the last entry of an export's record is new, though its fields are not loaded.
+        let is_repeating = self.session().is_some_and(|it| it.has_entries_ahead());
+        let place = self.session().and_then(|it| it.replayed_place()).filter(|_| is_repeating);
         for ((path, access), before) in self.files.watch.take() {
             let uses = self.files.known.path(&path);
             let is_change = access > FileAccess::Update
