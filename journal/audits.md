@@ -41,6 +41,9 @@ That fault struck 28 times on 4f84e802, and 27 times before. No event shows a re
 
 The audit has no durable machine, and does not check that a notice costs no rollback, what `status` says would survive, or a move's memory. Most kinds of lasting fault were not run.
 
+Both bugs were then fixed, each with a test. The inventory works out which losses can be avoided whenever a node connects. A driver that has come to the end of an export's record states its changes to files, although the fields are not loaded yet.
+Under plain `python` a program's change is not seen, so such a resume should still be refused there; that was not tried.
+
 ## The twentieth audit
 
 It followed the ledger of files, the undoing of tasks' writes, and three changes to checkpoints. **In its two waves no answer was wrong, no commit was undone and no checkpoint was lost.
@@ -876,6 +879,3 @@ iterations beyond the saved one, of 40 allowed.
 [The fourth audit](#the-fourth-audit) describes those passes. The bugs found before, each
 with its regression test, are listed for [real processes](fault-tests.md#bugs-found) and for
 [the simulator](simulator.md).
-
-Both bugs were then fixed, each with a test. The inventory works out which losses can be avoided whenever a node connects. A driver that has come to the end of an export's record states its changes to files, although the fields are not loaded yet.
-Under plain `python` a program's change is not seen, so such a resume should still be refused there; that was not tried.
