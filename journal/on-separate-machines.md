@@ -14,3 +14,8 @@ One host of 32 cores cannot answer these. It cannot run 128 spinning cores or ho
 3. Does [placing by cost](placing-by-cost.md) raise the ocean's efficiency with 25 GiB from 0.79 to 0.92?
 4. With 235 GiB, do [bounded moves](bounded-moves.md) end the rollbacks that no fault caused? How long does starting again take?
 5. Does that job give the same digest after losing a whole [zone](zones.md) and the leader?
+
+**On 40 machines of one core,** with the same share of the job on each. This was asked after the run with 235 GiB had rolled back twice. A quarter of the stores had stalled there, so 40 should show it.
+
+6. Do a machine's own transfer threads keep its node from running during a save at full speed? Does a lower priority for them, on every other machine, end the stalls there?
+7. Question 5, at this size.
