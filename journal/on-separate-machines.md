@@ -19,3 +19,62 @@ One host of 32 cores cannot answer these. It cannot run 128 spinning cores or ho
 
 6. Do a machine's own transfer threads keep its node from running during a save at full speed? Does a lower priority for them, on every other machine, end the stalls there?
 7. Question 5, at this size.
+
+All runs are of commit 4f84e802, on shared virtual machines with a round trip of at least 2 ms. Their traffic passes through tunnels that use their own cores.
+
+## Tasks a second
+
+    stencil bench ring --grid 155x155 --steps 1000 --task-us 20 --checkpoint-every 5 --use-workers 16
+
+The runs are **real**, with the default cap of 60 s. Those with shorter tasks saved every 2 s. The builds took turns in the first two rows. Every run of 24,025 partitions gave the reference run's digest.
+
+| Build | Partitions | Task | Million tasks a second | Efficiency | Core time waiting for halos |
+|---|---|---|---|---|---|
+| 2c8e4fa | 24,025 | 20 µs | 2.73, 2.65, 2.31 | 0.43, 0.41, 0.36 | 35 to 36% |
+| Now | 24,025 | 20 µs | 3.42, 3.48, 3.35 | 0.53, 0.54, 0.52 | 19 to 22% |
+| Now | 24,025 | 5 µs | 4.07 | 0.16 | 51% |
+| 2c8e4fa | 24,025 | Empty | 2.36 | | 86% |
+| Now | 24,025 | Empty | 5.64, 6.15, 4.28 | | 78 to 83% |
+| Now | 96,100, for 250 steps | Empty | 11.5, 8.9, 9.0 | | 65 to 67% |
+
+**Both targets are missed.** The last row's three digests agree with each other.
+
+A task of 20 µs takes about 26 µs of a core, so 128 cores could run 4.9 million a second if they never waited. Imbalance takes a further 6 to 7%. The tunnels took about 0.4 of a core on the machine that we looked at.
+
+With empty tasks a launch takes 4 to 6 ms, and cores mostly wait for halos. Every launch needs its neighbours' last one, so 20 million a second would leave 1.2 ms for each, which is about one trip across this network.
+Four times the partitions gave only 1.5 to 2 times the rate, so latency is not the only limit. We did not separate the tunnels' share from that of the worker's own path for halos.
+
+## 300 machines
+
+    stencil node --workers 4 --cores 8 --zone ZONE      # ten zones of 30 machines
+    stencil bench ocean --grid 222x154 --task-us 100000 --kernel wait --seed 5 --state-mib 1 --steps 60 --warmup 12 --checkpoint-every 20
+    stencil bench ocean --grid 222x154 --task-us 100000 --kernel wait --seed 5 --state-mib 10 --steps 90 --warmup 12
+
+The tasks sleep, so the speeds are **emulated**. Each job ran once.
+
+**With 25 GiB** the digest was the reference run's. The job started again by cost after 12 s, and made no other patch. Its efficiency was **0.917, just under the target of 0.92**, with 5.8% lost to imbalance and 0.7% to halos.
+The 0.79 of 2c8e4fa had a warm-up of 6 steps and not 12. By the times of its commits, this run would have given about 0.89 from step 6. Goodput rose only from 0.70 to 0.71, since starting again costs so short a job what it gains.
+
+**With 235 GiB the job rolled back twice with no fault, so that target is missed.** We stopped it after 230 s, with 56 of 90 steps committed and 15 saved. It gave no digest, and the loss of a zone and the leader was not tried at this size.
+
+- Memory is no longer the cause. No worker was killed, and the largest held 729 MiB for 282 MiB of fields. The restart took about 13 s, and the next step was committed 8 s later.
+- The first save was paced, and took 41 s. The job was then to be paused for each save, at full speed.
+- The second and third saves each ended in a rollback after 13 to 14 s, because one machine "fell silent". It was a different machine each time, and it was back within 2 s.
+- In those saves and the fourth, writers gave up on a store 259 times, since it was "silent for 8s". That touched 82 of the 300 stores. The fourth save was still rebuilding such copies after 37 s.
+
+## Why the stores stall
+
+**Wrong guesses.** We first blamed the network, but 52 of the 259 stalls were between a worker and the store on its own machine. No machine was short of memory, and only four of the 82 had run short of memory for TCP.
+We then blamed the transfers' priority, whose [lowering had just been deleted](cheap-saves.md#priority).
+
+On 40 machines, with `--grid 81x56 --state-mib 10 --work-lost-max 15`, a probe read the state of every thread of each node every 0.4 s. Every other machine had its transfers at a niceness of 5.
+In the first three saves, 16 stalls were at four of those stores, and 33 at seven of the others. So priority is no cure. No machine fell silent in this run, and no virtual machine froze for more than 0.04 s.
+
+**The stalled sessions were waiting in `mmap`.** When a save at full speed began, up to 32 of a node's threads queued for the lock on its address space, while others were pinning pages for direct transfers.
+On the worst machine that queue shortened by about two threads a second, and lasted 17 s. Each holder of the lock must first wait for the one core, behind 20 to 50 other threads.
+A store maps a new block of 2 MiB for each file, and keeps only 16 spare ones (`crates/checkpoint/src/disk/blocks.rs`), so every such save maps and unmaps blocks. We take those to be the calls, but took no stack traces.
+
+The store's listening thread was seen in that queue for 1.2 s. We **infer** that the thread which sends the node's heartbeats can join it too, and that this made two machines fall silent. The probe never caught that.
+The remedy to try first is to map a store's blocks once, before any transfer. A heartbeat that shares no address space with the store would be safe from the whole class.
+
+The fifth save on the 40 machines was refused, because one disk of 8 GiB was full. Placing by cost gave some machines 1.1 GiB of state against a mean of 0.8, and a store holds six times a machine's state or more.
