@@ -161,6 +161,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [projection.md](projection.md): the tail of halo delays decides the ocean's speed; a model that says so, and where it fails.
 - [baseline.md](baseline.md): the commit that later versions are measured against, and its figures.
 - [earlier-results.md](earlier-results.md): the figures that were published for the first two versions, and how each was taken.
+- [on-separate-machines.md](on-separate-machines.md): the ring on 16 machines and the ocean on 300; a save at full speed queues a node's threads in `mmap`.
 
 ## The code
 

@@ -52,11 +52,11 @@ resume_from_the_older_checkpoint() {
 # The job's own state stays right, so only what clients were told can show it.
 announce_a_replayed_iteration() {
     expected='announced iteration'
-    plant controller/src/state/job/attempt/commit.rs 'if mark.statement <= self.committed.statement' '
+    plant controller/src/state/job/attempt/commit.rs 'if mark.statement > self.committed.statement' '
         if 0 < mark.iteration.0 && mark.iteration < self.committed.iteration {
             self.events.push(cx.time_ms, mark.iteration, EventKind::Committed);
         }
-        if mark.statement <= self.committed.statement'
+        if mark.statement > self.committed.statement'
 }
 
 never_hold_back() {
