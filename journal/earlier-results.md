@@ -481,3 +481,60 @@ Milliseconds a step on 16 workers, after the warm-up, at commit 57e63b4. Each se
 
 On fixed tiles the gain over 80b0278 does not come from the balancer's moves. At full size those moves stall the job for 8 to 17 s, which these runs of 1,200 steps, 800 of them warm-up, did not always win back:
 with the warm-up, steps took 93, 85 and 90 ms, against 100, 84 and 89 with no balancer.
+
+## What checking inputs cost
+
+These runs are from before [the engine without a lock](engine-without-a-lock.md).
+
+**Real.** Milliseconds a step for [the C kernels that we compare with MPI](../docs/benchmarks.md#real-kernels-against-mpi), on one worker of eight cores. The builds took turns, and gave MPI's digests. [The journal](input-guard.md) has more.
+
+| Case | No check | Read-only memory | Ratio of medians | Hashing every task |
+|---|---|---|---|---|
+| `0.1ms` | 0.235, 0.266, 0.304 | 0.267, 0.251, 0.382 | 1.00 | 0.378, 0.366, 0.503 |
+| `7ms` | 11.7, 13.1, 11.8 | 11.7, 14.1, 13.3 | 1.12 | 18.9, 20.8, 23.6 |
+| `land` | 8.49, 7.67, 7.44 | 7.84, 9.96, 8.31 | 1.08 | 9.67, 9.74, 10.37 |
+| `solver` | 0.290, 0.323, 0.360 | 0.314, 0.375, 0.324 | 1.00 | 0.456, 0.560, 0.682 |
+| `stages` | 58.1, 65.6, 70.3 | 60.1, 69.1, 76.1 | 1.05 | 122, 123, 136 |
+
+## C kernels against MPI, under f713791
+
+This section and the next are from before workers guarded every native task's inputs, which [makes these C kernels take up to 1.12 times as long](#what-checking-inputs-cost).
+
+**Real.** Stencil's time over Open MPI's for [the same C kernels](../docs/benchmarks.md#real-kernels-against-mpi), on eight CPUs that Stencil's controllers and driver share, so under 1 is faster than MPI.
+One worker of eight cores is compared with shared memory, and four workers of two with TCP. The script fails unless the bits are MPI's.
+The columns of f713791 are the last 51 lines of [the raw results](../bench/results/mpi.jsonl), in which Stencil and MPI took turns on a quiet host. They cover two builds: f713791 with its buffers not staggered, and for `land`, `stages` and `stages-fine` on four workers, that with the fix of e411d80. Its `7ms`, `land` and `stages` cases ran half their usual steps.
+Those of eca1007 are that commit or a slightly earlier build, on other guests of the same kind.
+
+| Case | 1 x 8: eca1007 | 1 x 8: f713791 | 4 x 2: eca1007 | 4 x 2: f713791 | Target |
+|---|---|---|---|---|---|
+| `0.1ms` | 1.38, 1.73, 1.42 | 1.42, 1.17, 1.42 | 1.17, 1.26, 1.35 | 1.42, 1.59, 1.16 | 1.35: **missed** in four runs of six |
+| `0.4ms` | 1.36, 1.79, 1.88 | 1.33, 1.10, 1.57 | 0.89, 1.45, 1.52 | 1.24, 1.40, 1.30 | 1.15 and 1.05: **missed** in five |
+| `7ms` | 0.82, 1.05, 1.10 | 1.13, 0.90, 0.96 | 1.16, 1.00, 1.11 | 0.93, 1.07, 1.08 | 1.15: met. 1.05: **missed** in two of three |
+| `land` | 0.94, 0.96, 0.99 | 0.93, 1.04, 0.97 | 1.05, 0.95, 1.02 | **1.50, 0.91, 1.27** | 0.90: **missed** |
+| `solver` | 1.42, 1.57, 1.85 | 1.52, 1.55, 1.41 | 1.38, 1.45, 1.40 | 1.33, 1.33, 1.31 | 1.3: **missed** |
+| `stages` | 0.58, 0.49, 0.60 | 0.67, 0.59, 0.62 | 0.65, 0.66, 0.90 | 0.61, 0.753, 0.60 | 0.75: met in five runs of six |
+| `stages-fine` | 0.51, 0.63, 0.54 | 0.84, 0.73, 0.90 | 0.59, 0.58, 0.47 | 1.09, 0.82, 0.72 | 0.75: **missed** in four |
+
+With several stages between exchanges, on automatic tiles, Stencil was faster than MPI, whose stages here are not fused by hand. With one short task for each core it was slower.
+Both sides' times vary by up to 50% from run to run, so only large differences count. Within one job, [keeping partitions on their cores](core-affinity.md) shortened the steps of the first two rows by 10 to 38%.
+**`stages-fine`, and `land` on four workers, are worse than before.** That may be the guest or the shorter runs, and is not explained. Taking turns on a busy host, `stages-fine` under a979f36 took 62 and 63 ms a step on one worker and a recent build 66 and 66; on four workers they took 65 and 64, and 67 and 58.
+A first set on four workers was scattered by mistake, so its `land`, `stages` and `stages-fine` rows were run again after the fix. It had given 1.43, 0.85, 0.83; 0.80, 0.72, 0.83; and 1.40, 1.15, 0.97.
+The journal entry also says where the rest of the time goes. There has been no comparison with MPI on separate machines.
+
+## A draft of the Fortran ocean, against MPI
+
+**Real.** [The ocean example](../examples/ocean) with 40 levels, on one virtual host of 32 cores: one worker, against 32 ranks of Open MPI over shared memory. Stencil's controllers and driver share those cores, and neither side saves anything.
+The figures are simulated years a day, so more is better. Both sides gave the same digest at each size. **Each figure is one run.** Another of Stencil gave 7.1 at a quarter of a degree, and 34 at a half, so the first row is a tie.
+These runs are of a draft of the model from before commit a890e0b, whose viscosity did not yet grow with speed, and which later blew up at half a degree.
+
+| Grid | Cells | MPI | Stencil | Stencil's time over MPI's |
+|---|---|---|---|---|
+| 1/4 degree | 1440 x 672 x 40 | 7.0 | 7.7 | 0.91 |
+| 1/2 degree | 720 x 336 x 40 | 75 | 37 | 2.0 |
+| 1 degree | 360 x 168 x 40 | 648 | 153 | 4.2 |
+
+On 8 CPUs of a busy host, in three turns at a quarter of a degree, Stencil made 5.4, 5.8 and 4.8 years a day, and MPI 3.9, 3.6 and 1.4. Those runs timed only 30 steps, MPI's ranks were not bound to cores,
+and its last run was probably disturbed. [The raw results](../bench/results/global-ocean.jsonl) hold both sets.
+
+The target was to be faster than MPI. **On 32 cores it is missed, most of all on the smaller grids,** whose solver makes about 55 exchanges a step between tasks of some tens of microseconds.
+[The journal](global-ocean.md) says where the time goes, and which of the model's choices favour which side.

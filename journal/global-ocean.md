@@ -1,7 +1,7 @@
 # A whole ocean model, against MPI
 
 Our comparisons with MPI used kernels that we had written for the purpose. [The ocean example](../examples/ocean) is meant as the test that a modeller would set: a global, three-dimensional model
-in Fortran, with `t(i,j,k)` arrays, real coasts, a tripolar grid and an iterative solver, under two drivers. Both gave the same bits on the first try, at every size and tiling. [The speeds](../docs/performance.md#a-whole-model-against-mpi) are published.
+in Fortran, with `t(i,j,k)` arrays, real coasts, a tripolar grid and an iterative solver, under two drivers. Both gave the same bits on the first try, at every size and tiling. [The speeds](earlier-results.md#a-draft-of-the-fortran-ocean-against-mpi) are published.
 
 ## Choices that affect the comparison
 

@@ -7,7 +7,7 @@
 
 `rival.c` took its fields from `calloc`, which put them 16 bytes past a cache line. At 0.1 and 0.4 ms it took 1.25 to 1.39 times as long as with aligned
 fields in huge pages, so **every ratio in the last section flatters Stencil**. The rival is repaired, and Stencil's buffers now begin on a cache line too.
-Fields that all began a page showed no disadvantage against packed ones. [docs/performance.md](../docs/performance.md#real-kernels-against-mpi) has the corrected
+Fields that all began a page showed no disadvantage against packed ones. [earlier-results.md](earlier-results.md#c-kernels-against-mpi-under-f713791) has the corrected
 ratios for commit 46e52b2, and those after these changes:
 
 - [Stages share the cache](cache-scheduling.md), which took the multi-stage model from above MPI's time to 0.5-0.9 of it.
