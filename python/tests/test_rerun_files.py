@@ -229,3 +229,28 @@ def test_a_resume_may_replace_an_input_where_its_export_was_cut(
     cluster.run("cancel", tmp_path.name)
     cluster.run(*line, "--resume-from", "export")
     assert Path("answer").read_text() == "44\n"
+
+
+@pytest.mark.parametrize("state", ["None", "stencil.State()"])
+def test_but_it_may_not_add_to_one_there_twice(cluster, tmp_path, monkeypatch, state):
+    script = f"""
+    with stencil.Job(workers=1) as job:
+        u = job.grid((4,), (1,)).field("u")
+        for step in job.steps(8, {state}):
+            if step == 4:
+                job.wait()
+                die()
+                with open("rate", "a") as file:
+                    print(9, file=file)
+            job.launch(lambda u: u.fill(u[0] + np.loadtxt("rate").sum()), write(u))
+        u.fetch()
+    """
+    monkeypatch.chdir(tmp_path)
+    Path("model.py").write_text(HEAD + textwrap.dedent(script))
+    Path("rate").write_text("1\n")
+    line = "run", "model.py", "--name", tmp_path.name
+    cluster.run(*line, "--", "die", code=9)
+    cluster.run("export", tmp_path.name, "export")
+    cluster.run("cancel", tmp_path.name)
+    Path("rate").write_text("1\n9\n")
+    assert "before the export" in cluster.run(*line, "--resume-from", "export", code=1)[1]

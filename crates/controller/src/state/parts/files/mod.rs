@@ -219,8 +219,10 @@ impl Ledger {
                     history.forget_versions_before(saved);
                     history.on_driver(deed, how, place, is_in_loop);
                     // A resumed script's set-up only writes what the exported job began with.
+                    // An addition keeps the old bytes, which may not be the exported ones.
+                    let yields = history.carried.yields(is_in_loop) && deed != Deed::Add;
                     if let DriverUse::Added(version) | DriverUse::Written(version) = how
-                        && (history.last_task.is_some() || history.carried.yields(is_in_loop))
+                        && (history.last_task.is_some() || yields)
                     {
                         history.carried.on_change(place, version, saved);
                     }
