@@ -44,6 +44,20 @@ The audit has no durable machine, and does not check that a notice costs no roll
 Both bugs were then fixed, each with a test. The inventory works out which losses can be avoided whenever a node connects. A driver that has come to the end of an export's record states its changes to files, although the fields are not loaded yet.
 Under plain `python` a program's change is not seen, so such a resume should still be refused there; that was not tried.
 
+### Repeated after the fixes
+
+**In 594 faults on 0a5c5bf8, no answer was wrong and no checkpoint was lost, but a script with no fault showed that the second fix let a wrong answer through.**
+Seeds 32102, 32106, 32201 and 32203 to 32205 ran for about three minutes and gave 434 faults, so 32206 to 32209 ran one storm each. None had a lasting fault.
+30,648 values and 745 fetches were NumPy's. 1,730 checkpoints and 225 rollbacks were checked, and none of 17,335 packs lay in one zone. The script of the refused resume is now right in all four forms.
+
+| Count | Seed | What happened | Cause |
+|---|---|---|---|
+| | A script | **A bug: a resume gave 80 for 44, with no error** (36, 72). The script adds to an input where its export was cut, and an earlier resume had done so already | Any stated change took the place of the version that the export names. We infer that it was refused before the fix, unless the script declared its state. 191f8e7d excepts additions; the audit read that commit, and did not run it |
+| 1 | 32102 | A retry seemed to go back to 149, before the input changed at 150 | A false alarm. The checkpoint was cut at that wait, and its event names the step before. The tasks' log shows that step 149 ran once, and that the retry began with 150 |
+| 3 | 32209 | A driver died of SIGTERM, so its job stood for 95 s and never ended. The run was stopped early, and its record checked | The audit sent no such signal then, and does not restart a driver that it has not harmed. The job was suspended with its work saved, as promised. We infer that the signal came from elsewhere on the shared host |
+
+In seed 32207 the checks held, but missed one doctored record, `recovery_uses_an_unacknowledged_checkpoint_after_one_has_failed`. That was not diagnosed. No check was changed.
+
 ## The twentieth audit
 
 It followed the ledger of files, the undoing of tasks' writes, and three changes to checkpoints. **In its two waves no answer was wrong, no commit was undone and no checkpoint was lost.
