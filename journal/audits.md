@@ -52,9 +52,9 @@ Seeds 32102, 32106, 32201 and 32203 to 32205 ran for about three minutes and gav
 
 | Count | Seed | What happened | Cause |
 |---|---|---|---|
-| | A script | **A bug: a resume gave 80 for 44, with no error** (36, 72). The script adds to an input where its export was cut, and an earlier resume had done so already | Any stated change took the place of the version that the export names. We infer that it was refused before the fix, unless the script declared its state. 191f8e7d excepts additions; the audit read that commit, and did not run it |
+| | A script | **A bug: a resume gave 80 for 44, with no error** (36, 72). The script adds to an input where its export was cut, and an earlier resume had done so already | Any stated change took the place of the version that the export names. We infer that it was refused before the fix, unless the script declared its state. 191f8e7d excepts additions, so such a resume is refused, even if it is sound. No faults were run on that commit |
 | 1 | 32102 | A retry seemed to go back to 149, before the input changed at 150 | A false alarm. The checkpoint was cut at that wait, and its event names the step before. The tasks' log shows that step 149 ran once, and that the retry began with 150 |
-| 3 | 32209 | A driver died of SIGTERM, so its job stood for 95 s and never ended. The run was stopped early, and its record checked | The audit sent no such signal then, and does not restart a driver that it has not harmed. The job was suspended with its work saved, as promised. We infer that the signal came from elsewhere on the shared host |
+| 3 | 32209 | A driver died of SIGTERM, so its job stood for 95 s and never ended. The run was stopped early, and its record checked | The audit sent no such signal then, and does not restart a driver that it has not harmed. The job was suspended with its work saved, as promised. Another test run on that host was being stopped by a list of process ids in that second, and we infer that one id had been reused |
 
 In seed 32207 the checks held, but missed one doctored record, `recovery_uses_an_unacknowledged_checkpoint_after_one_has_failed`. That was not diagnosed. No check was changed.
 
