@@ -22,7 +22,7 @@ GROUPS := "test-python lint-python $(MORE_BUSY_SUITES)" "test-rust" \
 FAILURES := target/failed-stages
 stages = $(MAKE) --no-print-directory --jobs $(call share,$(1)) --output-sync=recurse --keep-going
 
-.PHONY: system-tools faketime g++ gdb gfortran strace network-tools mpi chromium toolchain \
+.PHONY: system-tools faketime g++ gdb gfortran strace network-tools mpi chromium toolchain room \
 	debug-build python other-pythons wheel docs audit clean demo formats fuzz lint lint-python \
 	test test-quick test-wheel test-rust test-sim \
 	test-planted test-known-issues test-root test-slurm test-python test-python-faults test-other-pythons test-dashboard
@@ -34,7 +34,7 @@ demo: toolchain
 
 # Builds once, and then runs each group of suites. `.ci/run` adds those that need root.
 # The debug build takes several gigabytes, so it is deleted after a pass, unless KEEP_BUILD is set.
-test:
+test: room
 	@mkdir -p target && : >$(FAILURES)
 	@$(MAKE) --no-print-directory timed-system-tools
 	@+code=0; $(call stages,5) $(FIRST:%=timed-%) || code=1; \
@@ -43,6 +43,14 @@ test:
 	done; \
 	[ $$code = 0 ] || echo "== Failed stages:" $$(cat $(FAILURES)); exit $$code
 	$(if $(KEEP_BUILD),,cargo clean --profile dev && rm -rf target/lint target/maturin target/wheel target/python3.* python/stencil/*.so)
+
+# Tests that fill the disk hang, since a cluster waits for room to save.
+ROOM_GB := 25
+room:
+	@for folder in . "$${TMPDIR:-/tmp}"; do \
+		free=$$(df --output=avail -BG "$$folder" | tr -dc 0-9); \
+		[ $$free -ge $(ROOM_GB) ] || { echo "The tests need $(ROOM_GB) GB of disk, and $$folder has $$free free"; exit 1; }; \
+	done
 
 # Makes one target, and says how long that took. Empty MAKEFLAGS keep Cargo from sharing make's jobs.
 timed-%:

@@ -1,4 +1,6 @@
+import contextlib
 import os
+from pathlib import Path
 
 import pytest
 from support import HERE, Cluster
@@ -23,11 +25,26 @@ def no_compiled_code_from_other_tests():
     files._on_compiled_code.cache_clear()
 
 
+def drop_large_files(folder: Path) -> None:
+    """pytest keeps the folders of three runs. The small files explain a failure, and the rest fill the disk."""
+    for file in folder.rglob("*"):
+        with contextlib.suppress(OSError):
+            if file.lstat().st_size > 1 << 20:
+                file.unlink()
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    yield tmp_path
+    drop_large_files(tmp_path)
+
+
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
     """A cluster that no test harms."""
     with Cluster(tmp_path_factory.mktemp("cluster"), machines=3, cores=2) as cluster:
         yield cluster
+    drop_large_files(cluster.folder)
 
 
 @pytest.fixture
