@@ -1,0 +1,224 @@
+//! A rank's open files and its working directory.
+
+use std::fs::{self, File, Metadata, OpenOptions};
+use std::io::{self, Seek, SeekFrom};
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsRawFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
+
+use anyhow::{Context, Result, bail, ensure};
+use libc::c_int;
+
+use crate::{RESERVED_FDS, checked};
+
+/// Devices that keep nothing for whoever has them open.
+const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
+
+struct Process {
+    /// The device, inode and access mode of the standard streams that the process was given.
+    streams: [Option<(u64, u64, c_int)>; 3],
+    /// What a restored rank has yet to open.
+    closed: Option<Table>,
+}
+
+fn process() -> MutexGuard<'static, Process> {
+    static PROCESS: Mutex<Process> = Mutex::new(Process { streams: [None; 3], closed: None });
+    PROCESS.lock().expect("nothing panics while it holds the lock")
+}
+
+pub fn note_standard_streams() {
+    process().streams = [0, 1, 2].map(|fd| {
+        let (status, flags) = (borrow(fd).metadata().ok()?, control(fd, libc::F_GETFL, 0).ok()?);
+        Some((status.dev(), status.ino(), flags & libc::O_ACCMODE))
+    });
+}
+
+/// Opens the files of a rank that has just been restored.
+pub fn reopen() -> Result<()> {
+    let table = process().closed.take();
+    table.map_or(Ok(()), |it| it.open())
+}
+
+/// A file that leaves its descriptor open.
+pub fn borrow(fd: RawFd) -> ManuallyDrop<File> {
+    // SAFETY: it is never closed through this, and no other thread can close it meanwhile.
+    ManuallyDrop::new(unsafe { File::from_raw_fd(fd) })
+}
+
+/// The open descriptors that are not reserved, in order.
+pub fn list() -> io::Result<Vec<RawFd>> {
+    let mut all = Vec::new();
+    for entry in fs::read_dir("/proc/self/fd")? {
+        all.extend(entry?.file_name().to_str().and_then(|it| it.parse::<RawFd>().ok()));
+    }
+    all.retain(|&fd| !RESERVED_FDS.contains(&fd) && control(fd, libc::F_GETFD, 0).is_ok());
+    all.sort_unstable();
+    Ok(all)
+}
+
+fn control(fd: RawFd, command: c_int, argument: c_int) -> io::Result<c_int> {
+    // SAFETY: this file uses no command that takes a pointer.
+    checked(unsafe { libc::fcntl(fd, command, argument) })
+}
+
+fn duplicate(fd: RawFd, lowest: RawFd) -> io::Result<OwnedFd> {
+    // SAFETY: the descriptor is new.
+    control(fd, libc::F_DUPFD, lowest).map(|new| unsafe { OwnedFd::from_raw_fd(new) })
+}
+
+fn link_to(fd: RawFd) -> PathBuf {
+    format!("/proc/self/fd/{fd}").into()
+}
+
+#[derive(Clone)]
+enum Target {
+    /// One of the standard streams of whichever process runs the rank.
+    Stream(usize),
+    /// A lower descriptor, whose offset it shares.
+    Duplicate(RawFd),
+    Path(PathBuf),
+    /// A file with no name, such as Fortran's scratch files, and its contents.
+    Scratch(Vec<u8>),
+}
+
+#[derive(Clone)]
+struct Descriptor {
+    fd: RawFd,
+    target: Target,
+    inode: (u64, u64),
+    flags: c_int,
+    own_flags: c_int,
+    offset: Option<u64>,
+}
+
+#[derive(Clone)]
+pub struct Table {
+    working_directory: PathBuf,
+    descriptors: Vec<Descriptor>,
+}
+
+impl Table {
+    /// Describes every descriptor but `image`.
+    pub fn note(image: RawFd) -> Result<Self> {
+        if let Some(closed) = &process().closed {
+            return Ok(closed.clone());
+        }
+        let working_directory = std::env::current_dir().context("its working directory is gone")?;
+        let mut table = Self { working_directory, descriptors: Vec::new() };
+        for fd in list()?.into_iter().filter(|&fd| fd != image) {
+            let (status, flags) = (borrow(fd).metadata()?, control(fd, libc::F_GETFL, 0)?);
+            table.descriptors.push(Descriptor {
+                fd,
+                target: table.target_of(fd, &status, flags & libc::O_ACCMODE)?,
+                inode: (status.dev(), status.ino()),
+                flags,
+                own_flags: control(fd, libc::F_GETFD, 0)?,
+                offset: borrow(fd).stream_position().ok(),
+            });
+        }
+        Ok(table)
+    }
+
+    fn target_of(&self, fd: RawFd, status: &Metadata, mode: c_int) -> Result<Target> {
+        let (kind, path, streams) =
+            (status.file_type(), link_to(fd).read_link()?, process().streams);
+        let is_device = kind.is_char_device() && DEVICES.iter().any(|it| path == Path::new(it));
+        let inode = (status.dev(), status.ino());
+        // The model may open `/dev/null` for itself, although that is its standard input too.
+        let is_stream = |&index: &usize| {
+            let stream = streams.get(index).copied().flatten();
+            stream.is_some_and(|it| (it.0, it.1) == inode && (!is_device || it.2 == mode))
+        };
+        if let Some(index) = [fd as usize, 0, 1, 2].into_iter().find(is_stream) {
+            return Ok(Target::Stream(index));
+        } else if is_device {
+            return Ok(Target::Path(path));
+        } else if !kind.is_file() && !kind.is_dir() {
+            bail!("its descriptor {fd} is `{}`, and an image can hold only files", path.display());
+        }
+        let mut alike = self.descriptors.iter().filter(|it| it.inode == inode);
+        if let Some(first) = alike.clone().find(|it| shares_offset(it.fd, fd).unwrap_or(false)) {
+            return Ok(Target::Duplicate(first.fd));
+        } else if is_name_of(&path, status) {
+            return Ok(Target::Path(path));
+        }
+        ensure!(kind.is_file(), "it holds the folder `{}` open", path.display());
+        match alike.next() {
+            Some(first) => Ok(Target::Path(link_to(first.fd))),
+            None => Ok(Target::Scratch(fs::read(link_to(fd)).context("reading a scratch file")?)),
+        }
+    }
+
+    pub fn keep_until_reopened(self) {
+        note_standard_streams();
+        process().closed = Some(self);
+    }
+
+    fn open(&self) -> Result<()> {
+        let folder = &self.working_directory;
+        std::env::set_current_dir(folder)
+            .with_context(|| format!("the rank cannot return to `{}`", folder.display()))?;
+        let above = self.descriptors.last().map_or(0, |it| it.fd).max(2) + 1;
+        let streams = [duplicate(0, above)?, duplicate(1, above)?, duplicate(2, above)?];
+        for it in &self.descriptors {
+            it.open(&streams).with_context(|| match &it.target {
+                Target::Path(path) => format!("the rank cannot open `{}` again", path.display()),
+                _ => format!("the rank cannot open its descriptor {} again", it.fd),
+            })?;
+        }
+        for fd in (0..3).filter(|&fd| self.descriptors.iter().all(|it| it.fd != fd)) {
+            // SAFETY: the rank had closed this stream, so nothing owns it.
+            unsafe { libc::close(fd) };
+        }
+        Ok(())
+    }
+}
+
+impl Descriptor {
+    fn open(&self, streams: &[OwnedFd; 3]) -> io::Result<()> {
+        let opened = match &self.target {
+            Target::Stream(index) => streams[*index].try_clone()?,
+            Target::Duplicate(first) => duplicate(*first, 0)?,
+            Target::Path(path) => self.open_at_offset(path)?,
+            Target::Scratch(contents) => {
+                let file = tempfile::tempfile()?;
+                file.write_all_at(contents, 0)?;
+                self.open_at_offset(&link_to(file.as_raw_fd()))?
+            }
+        };
+        if opened.as_raw_fd() == self.fd {
+            _ = opened.into_raw_fd();
+        } else {
+            // SAFETY: the number is free, or a standard stream that the rank had replaced.
+            checked(unsafe { libc::dup2(opened.as_raw_fd(), self.fd) })?;
+        }
+        control(self.fd, libc::F_SETFD, self.own_flags).map(drop)
+    }
+
+    fn open_at_offset(&self, path: &Path) -> io::Result<OwnedFd> {
+        let (mode, mut options) = (self.flags & libc::O_ACCMODE, OpenOptions::new());
+        options.read(mode != libc::O_WRONLY).write(mode != libc::O_RDONLY);
+        let flags = self.flags & !(libc::O_TMPFILE | libc::O_NOFOLLOW);
+        let mut file = options.custom_flags(flags).open(path)?;
+        self.offset.map(|it| file.seek(SeekFrom::Start(it))).transpose()?;
+        Ok(file.into())
+    }
+}
+
+/// NFS gives a file that was removed while open a hidden name, until it is closed.
+fn is_name_of(path: &Path, status: &Metadata) -> bool {
+    path.metadata().is_ok_and(|it| (it.dev(), it.ino()) == (status.dev(), status.ino()))
+        && !path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b".nfs"))
+}
+
+/// Moves one descriptor for a moment, to see whether the other follows.
+fn shares_offset(first: RawFd, second: RawFd) -> io::Result<bool> {
+    let (mut first, mut second) = (borrow(first), borrow(second));
+    let (own, before) = (first.stream_position()?, second.stream_position()?);
+    first.seek(SeekFrom::Start(own ^ 1))?;
+    let after = second.stream_position();
+    first.seek(SeekFrom::Start(own))?;
+    Ok(after? != before)
+}
