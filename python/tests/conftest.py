@@ -26,7 +26,7 @@ def no_compiled_code_from_other_tests():
 
 
 def drop_large_files(folder: Path) -> None:
-    """pytest keeps the folders of three runs. The small files explain a failure, and the rest fill the disk."""
+    """pytest keeps three runs. Small files explain a failure, and the rest only fill the disk."""
     for file in folder.rglob("*"):
         with contextlib.suppress(OSError):
             if file.lstat().st_size > 1 << 20:
