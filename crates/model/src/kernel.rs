@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use crate::files::{FileUse, Lineage};
+use crate::resident::ResidentKernel;
 use crate::{
     Accumulator, Buffer, FieldId, Halo, Iteration, KernelError, KernelSource, KernelSpec, Launch,
     Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema, Tile,
@@ -81,13 +82,21 @@ impl Task<'_> {
 
     /// Runs `kernel`. A panic, a bad contribution or a resized array is an error like any other.
     pub fn run(&mut self, kernel: &dyn Kernel) -> Result<(), KernelError> {
+        self.run_with(|task| kernel.run(task))
+    }
+
+    /// Like [`Self::run`], for a kernel that `call` runs.
+    pub fn run_with(
+        &mut self,
+        call: impl FnOnce(&mut Self) -> Result<(), KernelError>,
+    ) -> Result<(), KernelError> {
         if self.params.iter().any(|param| param.has_overflowed()) {
             return Err("it was given an integer that has overflowed 64 bits; multiply the value \
                         by 1.0 if the nearest float will do"
                 .into());
         }
         self.clear_outputs();
-        let outcome = catch_unwind(AssertUnwindSafe(|| kernel.run(self))).map_err(panic_message);
+        let outcome = catch_unwind(AssertUnwindSafe(|| call(self))).map_err(panic_message);
         for (&field, buffer) in self.launch.writes.iter().zip(&*self.writes) {
             let bytes = match self.part.filter(|_| !self.is_in_place) {
                 None => self.schema.stored_bytes(field, self.partition),
@@ -174,6 +183,11 @@ pub trait Kernel: Send + Sync {
     /// The files that this thread's runs have used since it last asked.
     fn take_files(&self) -> Vec<FileUse> {
         Vec::new()
+    }
+
+    /// What a worker calls instead of [`Self::run`], if the kernel keeps state outside its fields.
+    fn as_resident(&self) -> Option<&dyn ResidentKernel> {
+        None
     }
 }
 

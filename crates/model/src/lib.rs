@@ -26,6 +26,7 @@ mod non_finite;
 mod part;
 mod random;
 mod reduction;
+pub mod resident;
 mod scalar;
 mod schema;
 pub mod secrets;

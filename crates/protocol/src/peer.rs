@@ -40,6 +40,8 @@ pub enum Content {
     Vote(RankId, bool),
     /// Whether that block may begin, from the parent.
     Verdict(bool),
+    /// Bytes that follow, for the job's [resident kernel](stencil_model::resident).
+    ForKernel,
 }
 
 /// A moving partition travels as one stream of bytes, at the pace that its receiver sets.

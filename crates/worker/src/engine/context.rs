@@ -13,6 +13,7 @@ use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::Secured;
 use stencil_protocol::{Assignment, Incarnation, Position, RankId};
 
+use super::residents::KernelFrames;
 use super::tape::Stamp;
 
 type Loaded = OnceLock<Result<Arc<dyn Kernel>, KernelError>>;
@@ -28,6 +29,7 @@ pub struct Context {
     pub addresses: BTreeMap<RankId, SocketAddr>,
     /// The kernels of which a task has taken too long for them to be fused.
     pub slow_kernels: BTreeSet<KernelId>,
+    pub kernel_frames: Arc<KernelFrames>,
     incarnation: Incarnation,
     /// The places of the saved and the pending checkpoint in the job's record.
     checkpoints: (u64, Option<u64>),
@@ -52,6 +54,7 @@ impl Context {
             schema: Arc::new(schema),
             addresses: BTreeMap::new(),
             slow_kernels: BTreeSet::new(),
+            kernel_frames: Arc::default(),
             incarnation,
             checkpoints: (0, None),
             kernels,

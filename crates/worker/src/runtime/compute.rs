@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use stencil_net::Link;
+use stencil_protocol::Assignment;
 
 use super::TaskObserver;
 use super::coalesce;
@@ -13,7 +14,7 @@ use super::links::Unflushed;
 use super::shared::Shared;
 use super::spin_policy::SpinPolicy;
 use crate::Core;
-use crate::engine::{Reach, lock};
+use crate::engine::{Network, Reach, lock};
 
 /// An idle core with short tasks looks for one to borrow this often. Its own next task is usually
 /// nearer than that, and a borrowed one costs both cores microseconds of cache misses.
@@ -67,6 +68,7 @@ pub fn run(shared: &Arc<Shared>, index: usize, owns_cpu: bool, observer: &dyn Ta
     };
     shared.threads[index].get_or_init(std::thread::current);
     let mut core = Core::new(index);
+    core.network = Some(Box::new(shared.clone()));
     loop {
         if !thread.start(&mut core, Reach::Usual) {
             thread.coalesce(None);
@@ -225,7 +227,25 @@ impl Thread<'_> {
         self.observer.end(self.index);
         self.shared.activity.end(self.index);
         core.set_waited(began - std::mem::replace(&mut self.idle_since, ended));
-        ended - began
+        core.take_resident_time().unwrap_or(ended - began)
+    }
+}
+
+impl Network for Arc<Shared> {
+    fn send(&self, assignment: Assignment, to: SocketAddr, parts: &[&[u8]]) {
+        if let Some(link) = self.link(Some(assignment), to) {
+            wait_for_room(self, &link);
+            link.push(parts);
+            link.flush();
+        }
+    }
+
+    fn poll(&self) {
+        let mut unflushed = Unflushed::default();
+        if self.receive(&mut unflushed) {
+            self.wake_needed();
+            unflushed.flush();
+        }
     }
 }
 

@@ -27,6 +27,9 @@ enum Stop {
     Inconsistent(&'static str),
 }
 
+/// Any task that runs no kernel saves the partition's resident.
+const SAVE_RESIDENT: Stop = Stop::Wait(State::Ready(TaskKind::Send));
+
 /// A core at work on one partition.
 pub struct Walker<'a> {
     board: &'a Board,
@@ -192,6 +195,7 @@ impl<'a> Walker<'a> {
                     fetch.found.push((id, contents));
                 }
             }
+            Work::Checkpoint(_) if partition.has_unsaved_resident() => return Err(SAVE_RESIDENT),
             Work::Checkpoint(shard) => {
                 for (field, pieces) in &mut lock(shard).1 {
                     pieces.push((id, partition.snapshot(*field, schema)));
@@ -201,6 +205,9 @@ impl<'a> Walker<'a> {
                 partition.begin_patch(stamp.tick.position);
                 match amendments.get(&id) {
                     None => {}
+                    Some(Amendment::Depart(_)) if partition.has_unsaved_resident() => {
+                        return Err(SAVE_RESIDENT);
+                    }
                     Some(&Amendment::Depart(to)) => return Err(Stop::Departs(to)),
                     Some(Amendment::Reroute(reroutes)) => partition.reroute(reroutes, here),
                     Some(Amendment::Relink(routes)) => {

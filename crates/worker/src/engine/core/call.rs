@@ -15,7 +15,9 @@ use super::land::HiddenLand;
 use super::sends::Sends;
 use crate::engine::context::Context;
 use crate::engine::partition::Partition;
+use crate::engine::residents::{Network, TaskPeers};
 use crate::engine::splitting::{edges, fusion};
+use crate::engine::tape::Stamp;
 
 /// The arguments of one call. The lists keep their memory, so that a task allocates nothing.
 #[derive(Default)]
@@ -45,11 +47,23 @@ impl KernelCall {
         context: &Context,
         partition: &mut Partition,
         bound: &Bound,
+        (stamp, network): (Stamp, Option<&dyn Network>),
     ) -> Result<(), WorkerFault> {
         let mut checks: RectangleChecks = take(&mut partition.checks);
-        let outcome =
-            self.lend(context, partition, bound, None, |task, kernel, _| checks.run(task, kernel));
-        partition.checks = checks;
+        let mut residence = partition.residence.take();
+        if let Some(field) = residence.as_ref().map(|residence| residence.field())
+            && bound.launch.writes.contains(&field)
+        {
+            partition.set_field(field, Buffer::default());
+        }
+        let outcome = self.lend(context, partition, bound, None, |task, kernel, partition| {
+            let Some((kernel, network)) = kernel.as_resident().zip(network) else {
+                return checks.run(task, kernel);
+            };
+            let peers = TaskPeers { context, partition, stamp, network };
+            peers.run((task, kernel), bound.place(context, partition.id), &mut residence)
+        });
+        (partition.checks, partition.residence) = (checks, residence);
         outcome
     }
 

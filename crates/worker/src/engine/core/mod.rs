@@ -22,6 +22,7 @@ use self::sends::Sends;
 use super::context::Context;
 use super::load::TIGHT_SLACK;
 use super::partition::Partition;
+use super::residents::{self, Network};
 use super::splitting::edges::{self, EarlyEdges};
 use super::tape::{Stamp, Tape, Work};
 use super::{TaskKind, frame};
@@ -81,6 +82,8 @@ pub struct Core {
     call: KernelCall,
     sends: Sends,
     header: Vec<u8>,
+    /// Without this it cannot run resident kernels.
+    pub(crate) network: Option<Box<dyn Network>>,
 }
 
 impl Core {
@@ -142,6 +145,11 @@ impl Core {
         peers.filter_map(|peer| self.context.as_ref()?.addresses.get(peer).copied())
     }
 
+    /// For how long the partition's resident has computed in the task, if there is a resident.
+    pub(crate) fn take_resident_time(&self) -> Option<Duration> {
+        Some(self.partition.as_ref()?.residence.as_ref()?.take_busy())
+    }
+
     /// How long the task took last time, if it has run before.
     pub(crate) fn forecast(&self) -> Option<Duration> {
         self.forecast.length
@@ -197,12 +205,12 @@ impl Core {
         on_band: impl FnMut(&str, Iteration),
         post: impl FnMut(RankId, Stamp, Content, &mut Buffer),
     ) -> Result<(), WorkerFault> {
-        let Self { call, sends, launches, .. } = self;
+        let Self { call, sends, launches, stamp, network, .. } = self;
         call.files.clear();
         match self.kind {
-            TaskKind::Send => {}
+            TaskKind::Send => residents::save(partition)?,
             TaskKind::Launch | TaskKind::Trial => {
-                call.run_tile(context, partition, &launches[0])?
+                call.run_tile(context, partition, &launches[0], (*stamp, network.as_deref()))?
             }
             TaskKind::Fused { .. } => call.run_fused(context, partition, launches, on_band)?,
             TaskKind::Edges => {
@@ -227,7 +235,7 @@ impl Core {
 
     /// Drops the task and all scratch memory.
     pub(super) fn reset(&mut self) {
-        *self = Self::new(self.index);
+        *self = Self { network: self.network.take(), ..Self::new(self.index) };
     }
 
     /// Takes the task of this `kind` that begins at the partition's cursor.

@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -137,6 +138,7 @@ impl Run {
     /// Collects the cores' records, and returns how many tasks have ended. If the run `is_over`,
     /// those that are running stay so for ever.
     pub fn collect(&mut self, is_over: bool) -> u64 {
+        self.context.kernel_frames.is_closed.fetch_or(is_over, Ordering::Relaxed);
         self.tasks_ended += self.board.collect(&mut self.kernel_histories, is_over);
         self.tasks_ended
     }
@@ -189,6 +191,10 @@ impl Run {
                 let data = payload.into_buffer(self.pool.buffer());
                 let slot = self.board.slots.get(to);
                 return self.board.deliver((to, &slot), stamp, Halo { side, from, data });
+            }
+            Content::ForKernel => {
+                let frame = payload.into_buffer(Buffer::default());
+                return self.context.kernel_frames.frames.lock().push(frame);
             }
             Content::Partials(child, accumulators) => {
                 // Those for a reduction that is over are repeats.

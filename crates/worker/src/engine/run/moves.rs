@@ -124,6 +124,7 @@ impl Run {
         let shared = self.board.slots.get(id);
         let mut slot = shared.lock();
         let mut partition = *slot.partition.take().expect("a partition that departs is here");
+        partition.residence = None;
         partition.carried_state.times = std::mem::take(&mut slot.times);
         (slot.state, slot.load) = (State::Away, Load::default());
         let step = self.tape.get(partition.cursor).expect("it is at the patch");

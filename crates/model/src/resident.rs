@@ -1,0 +1,46 @@
+//! Kernels whose state lives outside their fields, as an MPI rank's lives in its process
+//! (`journal/mpi-ranks.md`).
+
+use std::time::Duration;
+
+use crate::{Buffer, FieldId, KernelError, PartitionId, Task};
+
+/// Holds one field of one partition in a live form, from task to task. It is dropped when the
+/// partition moves away or is rolled back.
+pub trait Resident: Send + Sync {
+    /// The field that it stands for. Each launch that changes it must write that field.
+    fn field(&self) -> FieldId;
+
+    /// The field's contents, for a checkpoint or a move.
+    fn save(&self) -> Result<Buffer, KernelError>;
+
+    /// For how long it has computed since this was last asked. That counts as its task's time.
+    fn take_busy(&self) -> Duration;
+}
+
+/// The other workers of a job's attempt, as a task sees them. They are named by their ranks' numbers.
+pub trait Peers {
+    /// The worker that holds a neighbour of the task's partition, or `None` if this one does.
+    fn worker_of(&self, neighbour: PartitionId) -> Option<u32>;
+
+    /// Sends a frame. Those for one worker arrive in order, unless the attempt ends.
+    fn send(&mut self, worker: u32, frame: &[u8]);
+
+    /// Adds the frames that have come for this worker.
+    fn receive(&mut self, frames: &mut Vec<Buffer>);
+
+    /// Whether the attempt has ended, so that the task's outcome will be dropped.
+    fn is_abandoned(&self) -> bool;
+}
+
+/// A kernel that leaves [`Resident`]s in its partitions, and carries their messages.
+pub trait ResidentKernel {
+    /// Runs one task. If the partition has no `resident`, the field holds what one last saved, and
+    /// otherwise it is empty. No frame may be on its way when the last task of a block ends.
+    fn run(
+        &self,
+        task: &mut Task<'_>,
+        resident: &mut Option<Box<dyn Resident>>,
+        peers: &mut dyn Peers,
+    ) -> Result<(), KernelError>;
+}
