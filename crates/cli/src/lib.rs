@@ -63,6 +63,7 @@ pub fn main_as(
         }
     };
     export::Loader::register(&mut kernels);
+    stencil_mpi_job::register(&mut kernels);
     stencil_workloads::register(&mut kernels);
     stencil_programs::register(&mut kernels, Default::default());
     let context = Context { json: line.json, program, kernels };

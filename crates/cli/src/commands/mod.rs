@@ -13,6 +13,7 @@ mod guard;
 mod init;
 mod jobs;
 mod logs;
+mod mpirun;
 mod options;
 mod recover;
 mod replace;
@@ -58,6 +59,8 @@ pub(crate) enum Command {
     Status(ClusterArg),
     /// Run a Python driver
     Run(run::Args),
+    /// Run an MPI program, with checkpoints that need nothing from it
+    Mpirun(mpirun::Args),
     /// Have the cluster run a driver, and run it again if it dies
     Submit(submit::Args),
     /// List the jobs
@@ -128,6 +131,7 @@ impl Command {
             Self::Down(cluster) => up::down(cluster, context),
             Self::Status(cluster) => status::run(cluster, context),
             Self::Run(args) => run::run(args, context),
+            Self::Mpirun(args) => mpirun::run(args, context),
             Self::Submit(args) => submit::run(args, context),
             Self::Jobs(cluster) => jobs::run(cluster, context),
             Self::Wait(job) => wait::run(&job.cluster.connect()?, &job.name, context),

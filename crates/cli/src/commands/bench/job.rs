@@ -1,4 +1,4 @@
-//! The options of every benchmark that runs a job.
+//! The options of `mpirun`, and of every benchmark that runs a job.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -62,6 +62,11 @@ impl JobArgs {
             cluster = cluster.with_interrupt(catch_ctrl_c());
         }
         Ok(Some(Site { cluster, _job_cluster: job_cluster }))
+    }
+
+    /// Whether the job has a name, on a cluster that was running already.
+    pub fn outlives_command(&self) -> bool {
+        self.name.is_some() && self.target.cluster.is_some() && !self.target.reference
     }
 
     /// What to ask for. A job with no name gets one that starts with `kind` and that no other has.

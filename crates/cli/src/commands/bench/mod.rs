@@ -1,7 +1,7 @@
 //! The options and output of `stencil bench`. The benchmarks themselves are the crates in `bench/`.
 
 mod control;
-mod job;
+pub(super) mod job;
 mod random;
 mod workload;
 

@@ -1,0 +1,72 @@
+//! The driver of an MPI job.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use stencil_client::protocol::client::Refusal;
+use stencil_client::{DriverState, Job, Launch, Result};
+use stencil_model::{Dtype, Edge, Edit, Grid, Layout, PartitionId, Reduce, Topology};
+
+use crate::{Program, kernel, output, pace};
+
+/// Runs `program` as `job` until it ends, and shows what it prints. It carries on from where an
+/// earlier driver, or the job's export, left off.
+pub fn drive(job: &mut Job, program: &Program, checkpoint_every: Option<Duration>) -> Result<()> {
+    declare_ranks(job, program.ranks)?;
+    let images = job.field("images", Layout::List(Dtype::U8))?;
+    let printed = job.field("printed", Layout::List(Dtype::U8))?;
+    let encode = |it: &Program| postcard::to_stdvec(it).expect("a program can be encoded");
+    // A rank takes its environment from its image, so a later driver's may differ.
+    let identity = encode(&Program { variables: Vec::new(), ..program.clone() });
+    let state =
+        |budget: u64| DriverState { data: identity.clone().into(), scalars: vec![budget.into()] };
+    let mut budget = pace::BUDGET_FIRST;
+    if let Some(saved) = job.resume_loop(state(budget))? {
+        let Some(scalar) =
+            saved.scalars.first().and_then(|it| it.literal()).filter(|_| saved.data == identity)
+        else {
+            job.detach();
+            return Err(Refusal::Invalid(OTHER_PROGRAM.into()).into());
+        };
+        budget = scalar.u64();
+    }
+    let (folder, id) = (Path::new(&program.folder), job.incarnation().map_or(0, |it| it.0));
+    if let Err(why) = stencil_mpi_image::prepare_files(folder, id) {
+        job.fail(&why);
+        return Err(Refusal::Invalid(why).into());
+    }
+    let kernel = job.builtin_with(kernel::NAME, encode(program))?;
+    let phase = |phase: u64| Launch::new(kernel).writes(images).param(phase).reduce(Reduce::Sum);
+    let wanted = checkpoint_every.map_or(pace::ITERATION, |every| pace::ITERATION.min(every / 4));
+    loop {
+        let (began, is_repeat) = (Instant::now(), job.is_catching_up());
+        // Each phase takes a reduced value of the one before, which makes a barrier.
+        let started = job.launch(&phase(kernel::START))?[0];
+        let opened = job.launch(&phase(kernel::OPEN).param(started))?[0];
+        let run = phase(kernel::RUN).param(budget).param(opened);
+        let has_ended = job.launch(&run.overwrites(printed).reduce(Reduce::Sum))?[0];
+        job.end_iteration()?;
+        job.fetch(printed)?.iter().for_each(|(_, printed)| output::show(printed));
+        if job.read(has_ended)?.u64() != 0 {
+            return job.finish().map(|()| stencil_mpi_image::forget(folder, id));
+        }
+        // A budget changes only where a restart point will tell a later driver of it.
+        if !is_repeat {
+            budget = pace::next_budget(budget, began.elapsed(), wanted);
+        }
+        job.restart_point(state(budget))?;
+    }
+}
+
+const OTHER_PROGRAM: &str = "the job began with another command, number of ranks or working \
+    directory; give the same ones, or use another name";
+
+fn declare_ranks(job: &mut Job, ranks: u32) -> Result<()> {
+    // Placement keeps ranks with neighbouring numbers together.
+    job.grid(Grid::new(&[ranks]))?;
+    // Placement ignores this graph. It only tells each worker where every rank is.
+    let topology = job.topology(Topology::Gather)?.id();
+    let edge = |a, b| Edge { topology, from: PartitionId(a), to: PartitionId(b) };
+    let add_edges = (0..ranks).flat_map(|a| (0..a).map(move |b| edge(a, b))).collect();
+    job.edit(Edit { add_edges, ..Edit::default() })
+}

@@ -1,0 +1,36 @@
+//! The memory that one worker's ranks share in one attempt.
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io;
+use std::sync::atomic::AtomicU64;
+
+use memmap2::MmapRaw;
+use stencil_mpi_rank::shared::Segment;
+
+use crate::Program;
+use crate::process::memory_file;
+
+/// What all the ranks on one worker have in common.
+pub struct Host {
+    pub program: Program,
+    pub file: File,
+    /// The place in the job's record of the latest iteration.
+    pub place: AtomicU64,
+    mapping: MmapRaw,
+}
+
+impl Host {
+    pub fn new(program: Program) -> io::Result<Self> {
+        let file = memory_file("stencil-mpi-rings")?;
+        file.set_len(Segment::bytes(program.ranks) as u64)?;
+        let mapping = MmapRaw::map_raw(&file)?;
+        mapping.advise(memmap2::Advice::DontDump)?;
+        Ok(Self { program, file, place: AtomicU64::new(0), mapping })
+    }
+
+    pub fn segment(&self) -> Segment<'_> {
+        // SAFETY: the mapping has that size, lasts as long as `self`, and has no other use.
+        unsafe { Segment::at(self.mapping.as_mut_ptr(), self.program.ranks) }
+    }
+}

@@ -1,0 +1,42 @@
+//! Runs an MPI program as a job (`docs/mpi.md`, `journal/mpi-ranks.md`).
+//!
+//! Each rank is a process, which is the [resident](stencil_model::resident) of one partition. The
+//! [`drive`]r launches one kernel three times in each iteration. The first two give every partition a
+//! process, new or from an image. In the third, each worker's relay lets its ranks run, and carries
+//! their messages until all the job's ranks have stopped. So an iteration ends at a consistent cut.
+
+mod driver;
+mod failure;
+mod host;
+mod kernel;
+mod output;
+mod pace;
+mod process;
+mod reference;
+mod relay;
+mod spawn;
+
+use std::ffi::OsString;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::driver::drive;
+pub use self::failure::exit_code;
+pub use self::kernel::register;
+pub use self::reference::run_reference;
+
+/// The controllers keep a route between every two ranks, which sets this limit.
+pub const RANKS_MAX: u32 = 1024;
+
+/// What to run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Program {
+    /// How many ranks it has.
+    pub ranks: u32,
+    /// The executable's full path, and its arguments.
+    pub command: Vec<OsString>,
+    /// The ranks' working directory.
+    pub folder: OsString,
+    /// What the ranks' environment has beyond their workers'.
+    pub variables: Vec<(OsString, OsString)>,
+}

@@ -1,0 +1,152 @@
+//! One rank's process, as its worker sees it.
+
+use std::fs::File;
+use std::io::{self, Seek};
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use stencil_forensics::oom;
+use stencil_model::Buffer;
+use stencil_mpi_rank::shared::{Header, IMAGE_FD, Order, Report, SEGMENT_FD, VARIABLE, VERSION};
+
+use crate::failure::{Cause, Failure};
+use crate::host::Host;
+use crate::output::Streams;
+use crate::{Program, spawn};
+
+/// How often a rank that is starting or saving is looked at.
+const READY_POLL: Duration = Duration::from_micros(500);
+
+/// Dropping it kills the process.
+pub struct Process {
+    pub rank: u32,
+    pub streams: Streams,
+    host: Arc<Host>,
+    /// `None` once it has exited.
+    child: Option<Child>,
+    image: File,
+    has_opened_files: bool,
+    /// The count of kills for lack of memory when it started.
+    oom_kills: Option<u64>,
+}
+
+pub fn memory_file(name: &str) -> io::Result<File> {
+    Ok(memfd_create(name, MemfdFlags::CLOEXEC)?.into())
+}
+
+impl Process {
+    /// Starts a rank from its `image`, or from the beginning if that is empty, and waits until it
+    /// can take orders.
+    pub fn start(host: &Arc<Host>, rank: u32, image: &[u8]) -> Result<Self, Failure> {
+        let Program { ranks, command: words, folder, variables } = &host.program;
+        let mut command = Command::new(&words[0]);
+        command.args(&words[1..]).current_dir(folder).stdin(Stdio::null());
+        command.env_remove("LD_PRELOAD").envs(variables.iter().cloned());
+        command.env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y").env("PWD", folder);
+        command.env(VARIABLE, format!("{VERSION} {rank} {ranks}"));
+        stencil_mpi_image::configure(&mut command)?;
+        let (streams, file) = (Streams::attach(&mut command)?, memory_file("stencil-mpi-image")?);
+        file.write_all_at(image, 0)?;
+        let descriptors = [(host.file.as_fd(), SEGMENT_FD), (file.as_fd(), IMAGE_FD)];
+        let child = spawn::spawn(command, descriptors).map_err(|error| {
+            format!(
+                "cannot start {} in {} ({error}); every machine must have both under those paths",
+                words[0].display(),
+                folder.display()
+            )
+        })?;
+        let (host, child, oom_kills) = (host.clone(), Some(child), oom::kills());
+        let mut process =
+            Self { rank, streams, host, child, image: file, has_opened_files: false, oom_kills };
+        process.await_ready()?;
+        process.image.set_len(0)?;
+        Ok(process)
+    }
+
+    /// Adds the image of a stopped rank to `bytes`.
+    pub fn save(&mut self, bytes: &mut Buffer) -> Result<(), Failure> {
+        self.image.rewind()?;
+        self.command(Order { action: Order::SAVE, ..Order::default() })?;
+        let start = bytes.len();
+        bytes.resize(start + self.image.metadata()?.len() as usize);
+        self.image.read_exact_at(&mut bytes[start..], 0)?;
+        Ok(self.image.set_len(0)?)
+    }
+
+    /// Has a new process open its files, for the attempt that `order` names.
+    pub fn open_files(&mut self, order: Order) -> Result<(), Failure> {
+        match std::mem::replace(&mut self.has_opened_files, true) {
+            true => Ok(()),
+            false => self.command(Order { action: Order::OPEN, ..order }),
+        }
+    }
+
+    fn command(&mut self, order: Order) -> Result<(), Failure> {
+        self.host.segment().slot(self.rank).give(order);
+        self.await_ready()
+    }
+
+    fn await_ready(&mut self) -> Result<(), Failure> {
+        let mut packets = Vec::new();
+        while packets.is_empty() {
+            std::thread::sleep(READY_POLL);
+            self.collect(&mut packets, true)?;
+        }
+        Ok(())
+    }
+
+    /// Whether it has exited as it should, and all that it sent has been collected.
+    pub fn has_ended(&self) -> bool {
+        self.child.is_none()
+    }
+
+    /// Replaces `packets` with those in its outbox. It fails if the rank says that it has failed, or
+    /// `checks_exit` and finds that it has.
+    pub fn collect(&mut self, packets: &mut Vec<u8>, checks_exit: bool) -> Result<(), Failure> {
+        packets.clear();
+        let Some(child) = &mut self.child else { return Ok(()) };
+        let status = if checks_exit { child.try_wait()? } else { None };
+        let segment = self.host.segment();
+        let (outbox, slot) = (segment.outbox(self.rank), segment.slot(self.rank));
+        packets.resize(outbox.available(), 0);
+        outbox.pop(packets);
+        if let Some((header, packet)) = Header::packets(packets).last()
+            && let Some(report @ (Report::Failed | Report::Unlike)) = Report::of(&header)
+        {
+            let (status, why) =
+                (child.wait()?, String::from_utf8_lossy(&packet[Header::BYTES..]).into_owned());
+            packets.truncate(packets.len() - packet.len());
+            return Err(match report {
+                Report::Unlike => Failure { message: why, cause: Cause::UnlikeMachine },
+                _ => self.failure(status, Some(&why)),
+            });
+        }
+        match status {
+            None => {}
+            Some(status) if status.success() && slot.is_finalized.load(Relaxed) => {
+                self.child = None
+            }
+            Some(status) => return Err(self.failure(status, None)),
+        }
+        Ok(())
+    }
+
+    fn failure(&mut self, status: ExitStatus, why: Option<&str>) -> Failure {
+        let mut failure = Failure::of_exit(self.rank, status, why, &self.streams.last_lines());
+        if failure.cause == Cause::Killed && oom::kills() > self.oom_kills {
+            failure.cause = Cause::OutOfMemory;
+        }
+        failure
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.child.take().into_iter().for_each(spawn::kill);
+    }
+}

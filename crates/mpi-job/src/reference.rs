@@ -1,0 +1,39 @@
+//! Runs a program on this machine, with no cluster and no images.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use stencil_mpi_rank::shared::{Order, Round};
+
+use crate::failure::Failure;
+use crate::host::Host;
+use crate::process::Process;
+use crate::relay::{Location, Relay};
+use crate::{Program, output, pace};
+
+/// Runs `program` to its end, and shows what it prints. It defines what a cluster must give.
+pub fn run_reference(program: Program) -> Result<(), String> {
+    run(program).map_err(|failure| failure.message)
+}
+
+fn run(program: Program) -> Result<(), Failure> {
+    let host = Arc::new(Host::new(program)?);
+    let processes = (0..host.program.ranks).map(|rank| Process::start(&host, rank, &[]));
+    let mut processes = processes.collect::<Result<Vec<_>, _>>()?;
+    let (round, budget, attempt) = (Round::first(0), pace::BUDGET_FIRST, Order::REFERENCE);
+    let mut order = Order { action: Order::RUN, round, budget, attempt, ..Order::default() };
+    processes.iter_mut().try_for_each(|process| process.open_files(order))?;
+    loop {
+        let began = Instant::now();
+        let locations = processes.iter_mut().map(Some).map(Location::Local).collect();
+        let outcome = Relay::new(host.segment(), locations, None).run(order);
+        for process in &mut processes {
+            output::show(&process.streams.take()?);
+        }
+        if outcome? {
+            return Ok(());
+        }
+        order.round = Round::first(order.round.iteration() + 1);
+        order.budget = pace::next_budget(order.budget, began.elapsed(), pace::ITERATION);
+    }
+}

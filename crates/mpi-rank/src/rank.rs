@@ -1,0 +1,230 @@
+//! A rank's streams, and the points at which it stops.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::{Duration, Instant};
+
+use stencil_mpi_image::on_epoch;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::inbox::Inbox;
+use crate::process;
+use crate::shared::{Header, Order, Report, Ring, Round, Segment, Slot};
+
+/// A send takes one tick of logical time, and one more for each so many bytes.
+const BYTES_PER_TICK: usize = 8 << 10;
+/// A standstill takes about as long as this many sends.
+const SETTLE_TICKS: u32 = 64;
+/// A rank that waits keeps its CPU for this long, or offers it to others if they need it.
+const SPIN: Duration = Duration::from_micros(200);
+/// Nothing wakes a sender that waits for room, so it looks this often.
+const ROOM_POLL: Duration = Duration::from_micros(100);
+const SLEEP_MAX: Duration = Duration::from_secs(3600);
+
+/// All of this is part of the rank's image.
+pub struct Rank {
+    pub id: u32,
+    pub segment: Segment<'static>,
+    inboxes: Vec<Inbox>,
+    round: Round,
+    /// A Lamport clock, which starts from zero in each iteration. Ranks in the same phase of the
+    /// program have nearly the same time, so they reach the budget together.
+    clock: u32,
+    budget: u32,
+    hash: u64,
+    /// Whether it has got further since the last standstill.
+    pub has_progressed: bool,
+    is_finalized: bool,
+    busy_since: Instant,
+}
+
+impl Rank {
+    /// Returns once the first round has begun.
+    pub fn start(id: u32, segment: Segment<'static>) -> Self {
+        let mut rank = Self {
+            id,
+            segment,
+            inboxes: (0..segment.size()).map(|_| Inbox::default()).collect(),
+            round: Round::default(),
+            clock: 0,
+            budget: 0,
+            hash: 0,
+            has_progressed: true,
+            is_finalized: false,
+            busy_since: Instant::now(),
+        };
+        rank.stop(Report::Ready);
+        rank
+    }
+
+    fn slot(&self) -> &'static Slot {
+        self.segment.slot(self.id)
+    }
+
+    pub fn send(&mut self, to: u32, parts: &[&[u8]]) {
+        let len: usize = parts.iter().map(|part| part.len()).sum();
+        self.spend(1 + (len / BYTES_PER_TICK) as u32);
+        self.has_progressed = true;
+        let absorb = |hash, part: &&[u8]| xxh3_64_with_seed(part, hash);
+        self.hash = parts.iter().fold(self.hash ^ u64::from(to), absorb);
+        self.slot().hash.store(self.hash, Relaxed);
+        let most = self.segment.packet_bytes_max();
+        match *parts {
+            [head, body] if len <= most => self.send_packet(to, head, body),
+            _ => (parts.iter().flat_map(|part| part.chunks(most)))
+                .for_each(|chunk| self.send_packet(to, &[], chunk)),
+        }
+    }
+
+    fn send_packet(&mut self, to: u32, head: &[u8], body: &[u8]) {
+        let (len, reader) = ((head.len() + body.len()) as u32, self.segment.slot(to));
+        let header = Header { round: self.round, clock: self.clock, from: self.id, to, len };
+        let parts = [bytemuck::bytes_of(&header), head, body];
+        if to == self.id {
+            let inbox = &mut self.inboxes[to as usize];
+            parts.iter().for_each(|part| inbox.extend(part.len()).copy_from_slice(part));
+        } else if reader.is_local.load(Relaxed) {
+            self.push(self.segment.ring(self.id, to), &parts, Some(reader));
+            reader.bell.ring_for(self.id);
+        } else {
+            self.tell_relay(&parts);
+        }
+    }
+
+    fn tell_relay(&mut self, parts: &[&[u8]]) {
+        self.push(self.segment.outbox(self.id), parts, None);
+        self.segment.common.relay.ring();
+    }
+
+    fn push(&mut self, ring: Ring<'_>, parts: &[&[u8]], reader: Option<&Slot>) {
+        let is_gone = || reader.is_some_and(|reader| reader.has_ended.load(Relaxed));
+        while !ring.push(parts) && !is_gone() {
+            let len = parts.iter().map(|part| part.len()).sum();
+            reader.into_iter().for_each(Slot::press);
+            self.wait(None, ROOM_POLL, || ring.has_room(len) || is_gone());
+        }
+    }
+
+    pub fn recv(&mut self, from: u32, mut into: &mut [u8]) {
+        while !into.is_empty() {
+            let left = self.inboxes[from as usize].left_in_packet;
+            self.inboxes[from as usize].left_in_packet = if left == 0 {
+                let mut header = Header::default();
+                self.read(from, bytemuck::bytes_of_mut(&mut header));
+                if header.round.iteration() == self.round.iteration() {
+                    self.clock = self.clock.max(header.clock);
+                }
+                header.len as usize
+            } else {
+                let part = into.split_off_mut(..left.min(into.len())).expect("it is that long");
+                self.read(from, part);
+                left - part.len()
+            };
+            self.has_progressed = true;
+        }
+    }
+
+    /// Reads bytes of one packet. A packet arrives whole, so they are in one place or in none.
+    fn read(&mut self, from: u32, into: &mut [u8]) {
+        let (ring, sender) = (self.segment.ring(from, self.id), self.segment.slot(from));
+        while self.inboxes[from as usize].pop(into) == 0 {
+            let round = self.round;
+            // This is looked at first, since the sender's last bytes come before its stop.
+            let has_stopped = from == self.id || sender.has_stopped_in(round);
+            if from != self.id && ring.pop(into) > 0 {
+                return;
+            } else if has_stopped {
+                self.stop(Report::Starved);
+            } else {
+                let has_news = || ring.available() > 0 || sender.has_stopped_in(round);
+                self.wait(Some(from), SLEEP_MAX, has_news);
+            }
+        }
+    }
+
+    pub fn settle(&mut self) -> Vec<usize> {
+        self.spend(SETTLE_TICKS);
+        let report = if self.has_progressed { Report::Settling } else { Report::StillSettling };
+        while self.stop(report) != Order::RUN_SETTLED {}
+        self.has_progressed = false;
+        self.empty_rings();
+        self.inboxes.iter().map(|inbox| inbox.sent_before(self.round)).collect()
+    }
+
+    pub fn finalize(&mut self) {
+        self.is_finalized = true;
+        self.slot().is_finalized.store(true, Relaxed);
+    }
+
+    fn spend(&mut self, ticks: u32) {
+        while self.clock >= self.budget {
+            self.stop(Report::Spent);
+        }
+        self.clock += ticks;
+    }
+
+    /// Ends the rank's part in this round, and obeys orders until one begins another round. Returns
+    /// that order's action, perhaps in another process.
+    fn stop(&mut self, mut report: Report) -> u64 {
+        let (slot, mut is_restored) = (self.slot(), false);
+        loop {
+            let (seen, from) = (slot.orders_given(), self.id);
+            slot.hash.store(self.hash, Relaxed);
+            slot.is_finalized.store(self.is_finalized, Relaxed);
+            self.count_busy();
+            let header = Header { round: self.round, from, to: report as u32, ..Header::default() };
+            self.tell_relay(&[bytemuck::bytes_of(&header)]);
+            while slot.orders_given() == seen {
+                self.wait(None, SLEEP_MAX, || slot.orders_given() != seen);
+            }
+            let order = slot.order();
+            match order.action {
+                Order::OPEN => process::open_files(self.id, &order, is_restored),
+                Order::SAVE => {
+                    self.empty_rings();
+                    is_restored = process::save();
+                }
+                action => {
+                    if action == Order::RUN {
+                        self.clock = 0;
+                        on_epoch(order.place, order.saved, order.saved);
+                    }
+                    (self.round, self.budget) = (order.round, order.budget as u32);
+                    return action;
+                }
+            }
+            (report, self.busy_since) = (Report::Ready, Instant::now());
+        }
+    }
+
+    fn empty_rings(&mut self) {
+        for (from, inbox) in (0..).zip(&mut self.inboxes).filter(|(from, _)| *from != self.id) {
+            inbox.absorb(self.segment.ring(from, self.id));
+        }
+    }
+
+    fn count_busy(&mut self) {
+        let since = std::mem::replace(&mut self.busy_since, Instant::now());
+        self.slot().busy_ns.fetch_add((self.busy_since - since).as_nanos() as u64, Relaxed);
+    }
+
+    /// Waits until `is_ready`, or for less time. If a sender needs room, it empties the rings, so
+    /// two ranks that send each other much never deadlock.
+    fn wait(&mut self, awaited: Option<u32>, sleep_max: Duration, is_ready: impl Fn() -> bool) {
+        self.count_busy();
+        let (slot, is_crowded) = (self.slot(), self.segment.common.is_crowded.load(Relaxed));
+        let is_over = || is_ready() || slot.is_pressed.load(Relaxed);
+        while !is_over() {
+            if self.busy_since.elapsed() > SPIN {
+                slot.bell.sleep(awaited, sleep_max, is_over);
+            } else if is_crowded {
+                std::thread::yield_now();
+            } else {
+                std::hint::spin_loop();
+            }
+        }
+        if slot.is_pressed.load(Relaxed) && slot.is_pressed.swap(false, SeqCst) {
+            self.empty_rings();
+        }
+        self.busy_since = Instant::now();
+    }
+}
