@@ -17,17 +17,23 @@ SOURCES = [Path(__file__).resolve().with_name(name) for name in ("physics.f90", 
 OPTIMISATION = ["-O3", "-ffp-contract=off", *FLAGS]
 
 
+def prepare(world: World, folder: str | Path, compiler: list[str]) -> None:
+    """Builds the program `ocean` in `folder`, and writes its input `world` there."""
+    rows, columns = world.sea.shape
+    subprocess.run([*compiler, *OPTIMISATION, *SOURCES, "-o", "ocean"], cwd=folder, check=True)
+    with open(Path(folder, "world"), "wb") as file:
+        sizes = columns, rows, len(world.dz), EXCHANGES_A_ROUND, ROUNDS_MAX
+        np.array(sizes, np.int32).tofile(file)
+        np.array([world.dt, TOLERANCE, *world.dz]).tofile(file)
+        for name in ("cells", "east", "north", "corners", "pivots", "gate_east", "gate_north"):
+            getattr(world, name).tofile(file)
+
+
 def run(world, ranks, steps, warmup=0, options=()):
     """Returns the seconds after the warm-up, the solver's rounds, and the final state's planes."""
     rows, columns = world.sea.shape
     with tempfile.TemporaryDirectory() as folder:
-        subprocess.run(["mpif90", *OPTIMISATION, *SOURCES, "-o", "ocean"], cwd=folder, check=True)
-        with open(Path(folder, "world"), "wb") as file:
-            sizes = columns, rows, len(world.dz), EXCHANGES_A_ROUND, ROUNDS_MAX
-            np.array(sizes, np.int32).tofile(file)
-            np.array([world.dt, TOLERANCE, *world.dz]).tofile(file)
-            for name in ("cells", "east", "north", "corners", "pivots", "gate_east", "gate_north"):
-                getattr(world, name).tofile(file)
+        prepare(world, folder, ["mpif90"])
         as_root = ["--allow-run-as-root"] if os.geteuid() == 0 else []
         program = ["./ocean", "world", "result", steps, warmup]
         line = map(str, ["mpirun", *as_root, *options, "-n", ranks, *program])

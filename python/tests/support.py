@@ -18,7 +18,7 @@ def start(*words, **options):
 
     line = [sys.executable, "-m", "stencil", *map(str, words)]
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "encoding": "utf-8"}
-    return subprocess.Popen(line, preexec_fn=hear_interrupts, **pipes, **options)
+    return subprocess.Popen(line, preexec_fn=hear_interrupts, **pipes | options)
 
 
 def finish(process, code=0):

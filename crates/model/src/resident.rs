@@ -14,6 +14,9 @@ pub trait Resident: Send + Sync {
     /// The field's contents, for a checkpoint or a move.
     fn save(&self) -> Result<Buffer, KernelError>;
 
+    /// About how large those are. It is asked often, so it must be quick.
+    fn bytes(&self) -> u64;
+
     /// For how long it has computed since this was last asked. That counts as its task's time.
     fn take_busy(&self) -> Duration;
 }

@@ -17,7 +17,7 @@ pub fn drive(job: &mut Job, program: &Program, checkpoint_every: Option<Duration
     let printed = job.field("printed", Layout::List(Dtype::U8))?;
     let encode = |it: &Program| postcard::to_stdvec(it).expect("a program can be encoded");
     // A rank takes its environment from its image, so a later driver's may differ.
-    let identity = encode(&Program { variables: Vec::new(), ..program.clone() });
+    let identity = encode(&Program { variables: Vec::new(), is_logged: false, ..program.clone() });
     let state =
         |budget: u64| DriverState { data: identity.clone().into(), scalars: vec![budget.into()] };
     let mut budget = pace::BUDGET_FIRST;

@@ -17,6 +17,8 @@ pub struct Host {
     pub file: File,
     /// The place in the job's record of the latest iteration.
     pub place: AtomicU64,
+    /// By rank, about how large its image would be.
+    pub image_bytes: Vec<AtomicU64>,
     mapping: MmapRaw,
 }
 
@@ -26,7 +28,8 @@ impl Host {
         file.set_len(Segment::bytes(program.ranks) as u64)?;
         let mapping = MmapRaw::map_raw(&file)?;
         mapping.advise(memmap2::Advice::DontDump)?;
-        Ok(Self { program, file, place: AtomicU64::new(0), mapping })
+        let image_bytes = (0..program.ranks).map(|_| AtomicU64::new(0)).collect();
+        Ok(Self { program, file, place: AtomicU64::new(0), image_bytes, mapping })
     }
 
     pub fn segment(&self) -> Segment<'_> {

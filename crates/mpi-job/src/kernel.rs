@@ -18,6 +18,7 @@ use stencil_mpi_rank::shared::{Order, Round};
 
 use crate::failure::Failure;
 use crate::host::Host;
+use crate::output;
 use crate::process::Process;
 use crate::relay::{Location, Relay};
 
@@ -82,6 +83,10 @@ impl Resident for Rank {
             process.save(&mut bytes).map_err(Failure::on_worker)?;
         }
         Ok(bytes)
+    }
+
+    fn bytes(&self) -> u64 {
+        self.host.image_bytes[self.id as usize].load(Relaxed)
     }
 
     fn take_busy(&self) -> Duration {
@@ -178,6 +183,10 @@ impl ResidentKernel for Ranks {
         };
         if let Some(process) = &mut *self.process(id)?.lock() {
             task.writes[1] = process.streams.take().map_err(|it| Failure::from(it).on_worker())?;
+            if self.host.program.is_logged {
+                output::show(&task.writes[1]);
+            }
+            self.host.image_bytes[id as usize].store(process.private_bytes(), Relaxed);
         }
         task.reductions[0].add_boolean(has_ended);
         // A rank that had ended gives zero. The shift leaves room for the sum.

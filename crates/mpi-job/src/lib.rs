@@ -39,4 +39,14 @@ pub struct Program {
     pub folder: OsString,
     /// What the ranks' environment has beyond their workers'.
     pub variables: Vec<(OsString, OsString)>,
+    /// Whether workers repeat what ranks print, for `stencil logs`. A driver that the cluster runs
+    /// puts it there itself.
+    pub is_logged: bool,
+}
+
+/// Whether these bytes of an executable hold Stencil's MPI library. Any other program would run
+/// once for each rank, with nothing to undo what it wrote.
+pub fn is_linked(executable: &[u8]) -> bool {
+    let mark = stencil_mpi_rank::shared::VARIABLE.as_bytes();
+    executable.windows(mark.len()).any(|bytes| bytes == mark)
 }

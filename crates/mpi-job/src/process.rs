@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use stencil_forensics::oom;
+use stencil_forensics::{family, oom};
 use stencil_model::Buffer;
 use stencil_mpi_rank::shared::{Header, IMAGE_FD, Order, Report, SEGMENT_FD, VARIABLE, VERSION};
 
@@ -43,7 +43,7 @@ impl Process {
     /// Starts a rank from its `image`, or from the beginning if that is empty, and waits until it
     /// can take orders.
     pub fn start(host: &Arc<Host>, rank: u32, image: &[u8]) -> Result<Self, Failure> {
-        let Program { ranks, command: words, folder, variables } = &host.program;
+        let Program { ranks, command: words, folder, variables, .. } = &host.program;
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).current_dir(folder).stdin(Stdio::null());
         command.env_remove("LD_PRELOAD").envs(variables.iter().cloned());
@@ -98,6 +98,10 @@ impl Process {
             self.collect(&mut packets, true)?;
         }
         Ok(())
+    }
+
+    pub fn private_bytes(&self) -> u64 {
+        self.child.as_ref().and_then(|child| family::private_bytes(child.id())).unwrap_or(0)
     }
 
     /// Whether it has exited as it should, and all that it sent has been collected.

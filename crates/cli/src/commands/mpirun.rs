@@ -1,10 +1,13 @@
 //! `stencil mpirun`: becomes the driver of an MPI program.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use stencil_client::Monitor;
+use stencil_model::Failure;
 use stencil_mpi_job::{Program, RANKS_MAX};
 use stencil_protocol::client::PlacementStyle;
 
@@ -14,6 +17,7 @@ use crate::{Context, Error, Result};
 
 /// Ranks get this variable without being asked, since their libraries may not be found otherwise.
 const LIBRARY_PATH: &str = "LD_LIBRARY_PATH";
+const NOTICE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -60,7 +64,28 @@ fn drive(args: &Args, program: Program, context: &Context) -> Result<()> {
     args.resume.prepare(&site.cluster, &spec.name, context)?;
     spec.is_rerun = args.resume.resume_from.is_some();
     let checkpoint_every = spec.checkpoint_every_ms.map(Duration::from_millis);
-    Ok(stencil_mpi_job::drive(&mut site.cluster.open(spec)?, &program, checkpoint_every)?)
+    let mut job = site.cluster.open(spec)?;
+    let monitor = job.monitor();
+    std::thread::spawn(move || show_notices(&monitor));
+    stencil_mpi_job::drive(&mut job, &program, checkpoint_every).map_err(|error| match error {
+        stencil_client::Error::Failed(Failure::NotDeterministic { place }) => Error::failed(format!(
+            "the ranks sent other messages when iteration {} was run again after a failure. They \
+             must send nothing that depends on a clock, their machine or uninitialised memory",
+            place.iteration
+        )),
+        error => error.into(),
+    })
+}
+
+/// Shows the cluster's notices. Workers' lines only repeat what the ranks have printed.
+fn show_notices(monitor: &Monitor) {
+    let mut progress = monitor.progress();
+    while !progress.ended {
+        progress = monitor.wait_for_change(&progress, NOTICE_INTERVAL);
+        for notice in monitor.take_notices().iter().filter(|notice| !notice.starts_with('[')) {
+            _ = writeln!(std::io::stderr(), "{notice}");
+        }
+    }
 }
 
 impl Args {
@@ -71,6 +96,13 @@ impl Args {
         })?;
         let mut command = self.command.clone();
         command[0] = find_executable(Path::new(&command[0]), &folder)?.into();
+        if !std::fs::read(&command[0]).is_ok_and(|bytes| stencil_mpi_job::is_linked(&bytes)) {
+            return Err(Error::bad_input(format!(
+                "{} lacks Stencil's MPI library; link it with `stencil mpicc` or `stencil mpif90`, \
+                 and name the program itself, not a script that runs it",
+                command[0].display()
+            )));
+        }
         let inherited = |name: &str| Some((name.into(), std::env::var_os(name)?));
         let mut variables = Vec::from_iter(inherited(LIBRARY_PATH));
         for word in &self.variables {
@@ -78,7 +110,8 @@ impl Args {
             let unset = || Error::bad_input(format!("{word} is not set; write -x {word}=VALUE"));
             variables.push(given.or_else(|| inherited(word)).ok_or_else(unset)?);
         }
-        Ok(Program { ranks: self.ranks, command, folder: folder.into(), variables })
+        let is_logged = std::env::var_os("STENCIL_SUBMISSION").is_none();
+        Ok(Program { ranks: self.ranks, command, folder: folder.into(), variables, is_logged })
     }
 }
 

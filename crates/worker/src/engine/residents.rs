@@ -45,6 +45,10 @@ impl Residence {
         self.resident.field()
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.resident.bytes()
+    }
+
     pub fn is_unsaved(&self) -> bool {
         self.unsaved.is_some()
     }
