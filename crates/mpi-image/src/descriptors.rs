@@ -151,6 +151,15 @@ impl Table {
         }
     }
 
+    /// The paths that are open, and whether each is open for writing.
+    pub fn paths(&self) -> Vec<(&Path, bool)> {
+        let named = self.descriptors.iter().filter_map(|it| match &it.target {
+            Target::Path(path) => Some((&**path, it.flags & libc::O_ACCMODE != libc::O_RDONLY)),
+            _ => None,
+        });
+        named.collect()
+    }
+
     pub fn keep_until_reopened(self) {
         note_standard_streams();
         process().closed = Some(self);
@@ -183,7 +192,7 @@ impl Descriptor {
             Target::Duplicate(first) => duplicate(*first, 0)?,
             Target::Path(path) => self.open_at_offset(path)?,
             Target::Scratch(contents) => {
-                let file = tempfile::tempfile()?;
+                let file = tempfile::tempfile().or_else(|_| tempfile::tempfile_in("."))?;
                 file.write_all_at(contents, 0)?;
                 self.open_at_offset(&link_to(file.as_raw_fd()))?
             }

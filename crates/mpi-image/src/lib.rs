@@ -31,6 +31,7 @@ use std::path::Path;
 use std::process::Command;
 
 pub use fingerprint::{Fingerprint, Processor};
+use stencil_mpi_files as files;
 
 /// Addresses that belong to the process and not to the rank. They are never saved or replaced.
 pub const RESERVED: Range<usize> = 0x2000_0000_0000..0x2100_0000_0000;
@@ -83,13 +84,19 @@ pub fn configure(command: &mut Command) -> io::Result<()> {
     Ok(())
 }
 
-/// Starts a fresh rank, before any of the model's code. With no `run`, its files cannot be undone.
+/// Starts a fresh rank, before any of the model's code. From now on, a call that could not be undone
+/// ends the process. With no `run`, nothing is kept for a rollback.
 pub fn begin(run: Option<Run>) -> Result<(), String> {
     descriptors::note_standard_streams();
-    run.map_or(Ok(()), |_| attributes::check_support().map_err(sentence))
+    if let Some(Run { job, attempt, rank }) = run {
+        attributes::check_support().map_err(sentence)?;
+        *files::recorder() = Some(files::Recorder::new(job, attempt, rank).map_err(sentence)?);
+    }
+    files::watch(RESERVED_FDS).map_err(sentence)
 }
 
-/// Writes this process's image to `fd`. It returns again in each process that restores the image.
+/// Syncs the rank's files, and writes its image to `fd`, between two epochs. It returns again in each
+/// process that restores the image.
 pub fn save(fd: RawFd) -> Result<Saved, String> {
     save::save(fd).map_err(|error| sentence(error.context("the rank cannot be saved")))
 }
@@ -100,27 +107,37 @@ pub fn restore(fd: RawFd) -> String {
     sentence(error.context("the rank cannot be restored on this machine"))
 }
 
-/// Returns a restored rank to its working directory, and opens its files again.
-pub fn reopen(_run: Run) -> Result<(), String> {
-    descriptors::reopen().map_err(sentence)
+/// Returns a restored rank to its working directory, and opens its files again. No rank may run
+/// between its [`save`] and this, unless [`roll_back`] has undone that.
+pub fn reopen(run: Run) -> Result<(), String> {
+    let resumed = files::recorder().as_mut().map_or(Ok(()), |it| it.resume(run.job, run.attempt));
+    resumed
+        .and_then(|()| descriptors::reopen())
+        .and_then(|()| files::watch(RESERVED_FDS))
+        .map_err(sentence)
 }
 
-/// Tells a rank that `epoch` begins, and at which epochs the newest checkpoint and the newest saved
-/// one were taken.
-pub fn on_epoch(_epoch: u64, _checkpoint: u64, _saved: u64) {}
+/// Tells a rank that `epoch` begins, and that no epoch before `saved` will run again. Epochs are
+/// numbered as for [`roll_back`]. The numbers must grow, but may have gaps.
+pub fn on_epoch(epoch: u64, saved: u64) {
+    files::recorder().iter_mut().for_each(|it| it.on_epoch(epoch, saved));
+}
 
 /// Prepares for a job's changes to files, before it is submitted.
-pub fn prepare_files(_cwd: &Path, _job: u64) -> Result<(), String> {
-    Ok(())
+pub fn prepare_files(cwd: &Path, job: u64) -> Result<(), String> {
+    files::prepare(cwd, job).map_err(sentence)
 }
 
-/// Starts an attempt. Changes to files cannot be undone, so only a job's first attempt may run.
-pub fn roll_back(_cwd: &Path, _job: u64, attempt: u32, epoch: u64) -> Result<(), String> {
-    if attempt <= 1 && epoch == 0 { Ok(()) } else { Err("ranks' files cannot be undone".into()) }
+/// Starts an attempt, before any of its ranks runs: fences the ranks of earlier attempts, and undoes
+/// what they did to files from `epoch` on. The first attempt needs it too.
+pub fn roll_back(cwd: &Path, job: u64, attempt: u32, epoch: u64) -> Result<(), String> {
+    files::roll_back(cwd, job, attempt, epoch).map_err(sentence)
 }
 
-/// Notes that a job has ended.
-pub fn forget(_cwd: &Path, _job: u64) {}
+/// Deletes what was kept for the rollbacks of a job that has ended.
+pub fn forget(cwd: &Path, job: u64) {
+    files::forget(cwd, job);
+}
 
 fn sentence(error: anyhow::Error) -> String {
     format!("{error:#}")

@@ -30,8 +30,11 @@ const FILES_OWN: u64 = 1 << 61;
 pub fn save(fd: RawFd) -> Result<Saved> {
     attributes::check_support()?;
     let _blocked = BlockedSignals::new();
+    // While this is locked, the calls that write the image are not taken for the model's.
+    let mut recorder = stencil_mpi_files::recorder();
     attributes::check_is_alone()?;
     let open_files = descriptors::Table::note(fd)?;
+    recorder.as_mut().map_or(Ok(()), |it| it.end_period(&open_files.paths()))?;
     let (attributes, entries) = (Attributes::note()?, vdso::entries()?);
     let (mut survey, mut outcome) = (Survey::default(), Ok(()));
     let handover = machine::suspend(&mut |stack_pointer| {

@@ -186,7 +186,7 @@ impl Rank {
                 action => {
                     if action == Order::RUN {
                         self.clock = 0;
-                        on_epoch(order.place, order.saved, order.saved);
+                        on_epoch(order.place, order.saved);
                     }
                     (self.round, self.budget) = (order.round, order.budget as u32);
                     return action;

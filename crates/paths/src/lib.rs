@@ -10,6 +10,7 @@
 mod exemptions;
 mod library;
 mod observer;
+pub mod stores;
 mod versions;
 mod wire;
 

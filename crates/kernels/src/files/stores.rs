@@ -5,12 +5,12 @@
 
 use std::fs::{self, DirBuilder};
 use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use xxhash_rust::xxh3::xxh3_128;
+pub use stencil_paths::stores::name_for;
+use stencil_paths::stores::{is_trusted, outermost};
 
 const PREFIX: &str = ".stencil-undo-";
 const LINKS: &str = "undo";
@@ -68,17 +68,6 @@ pub fn store_of_marks(folder: &Path) -> Option<PathBuf> {
     outermost(folder, &format!(".stencil-marks-{}", rustix::process::geteuid().as_raw()))
 }
 
-fn outermost(folder: &Path, name: &str) -> Option<PathBuf> {
-    let existing = folder.ancestors().filter_map(|it| Some((it, it.metadata().ok()?.dev())));
-    let device = existing.clone().next()?.1;
-    let alike = Vec::from_iter(existing.take_while(|it| it.1 == device).map(|it| it.0));
-    let candidates = alike.iter().rev().filter(|it| it.parent().is_some() || alike.len() == 1);
-    candidates
-        .filter(|it| rustix::fs::access(**it, rustix::fs::Access::WRITE_OK).is_ok())
-        .map(|it| it.join(name))
-        .find(|store| is_trusted(store))
-}
-
 /// Makes `store`, and a `folder` in it, for this user alone.
 pub fn make_folder(store: &Path, folder: &Path) -> io::Result<()> {
     if let Some(links) = job_of(store).and(DATA_DIR.get()).map(|it| it.join(LINKS)) {
@@ -88,15 +77,4 @@ pub fn make_folder(store: &Path, folder: &Path) -> io::Result<()> {
     }
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     if is_trusted(store) { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
-}
-
-/// A short name that stands for a folder's whole path.
-pub fn name_for(folder: &Path) -> String {
-    format!("{:032x}", xxh3_128(folder.as_os_str().as_bytes()))
-}
-
-/// Whether nobody else can have put copies there, as they could in a shared folder such as `/tmp`.
-fn is_trusted(store: &Path) -> bool {
-    let is_own = |it: fs::Metadata| it.is_dir() && it.uid() == rustix::process::geteuid().as_raw();
-    store.symlink_metadata().ok().is_none_or(is_own)
 }

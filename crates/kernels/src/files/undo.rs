@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use stencil_model::files::Lineage;
+use stencil_paths::stores::is_in_folder;
 
 use super::copy::{Copy, Original};
 use super::stores::{self, name_for};
@@ -234,11 +235,6 @@ fn generations(store: &Path) -> impl Iterator<Item = Generation> {
 /// The name, in a generation, of the link to the copy that was made as this file was renamed.
 fn name_of_renaming(path: &Path) -> Option<String> {
     Some(format!("renamed{}", path.symlink_metadata().ok().filter(|it| it.is_file())?.ino()))
-}
-
-/// Whether its folder exists, and has not become a link to another.
-fn is_in_folder(path: &Path) -> bool {
-    path.parent().is_some_and(|folder| folder.canonicalize().is_ok_and(|it| it == folder))
 }
 
 #[cfg(test)]

@@ -1,6 +1,9 @@
 //! Saves and restores real processes. This program is both the tests and the ranks that they start.
 #![allow(unsafe_code)]
 
+mod files;
+mod job;
+mod operations;
 mod process;
 
 use std::fs::File;
@@ -28,9 +31,9 @@ fn main() {
         fail(&image::restore(File::open(path).unwrap().as_raw_fd()));
     }
     if let Ok(role) = std::env::var("RANK_ROLE") {
-        return process::ROLES.iter().find(|it| it.0 == role).unwrap().1();
+        return process::ROLES.iter().chain(job::ROLES).find(|it| it.0 == role).unwrap().1();
     }
-    let trials = process::TESTS.iter().map(|&(name, test)| {
+    let trials = process::TESTS.iter().chain(files::TESTS).map(|&(name, test)| {
         let run = move || {
             test();
             Ok(())

@@ -176,7 +176,9 @@ fn a_changed_library_or_a_damaged_image_is_refused() {
 fn unsaveable() {
     use std::mem::forget;
     use std::process::{Command, Stdio};
-    image::begin(None).unwrap();
+    if std::env::var_os("BEGIN_FIRST").is_some() {
+        image::begin(None).unwrap();
+    }
     match &*std::env::var("HOLD").unwrap() {
         "2 threads" => forget(std::thread::spawn(|| std::thread::sleep(Duration::MAX))),
         "child process" => forget(Command::new("cat").stdin(Stdio::piped()).spawn()),
@@ -185,11 +187,12 @@ fn unsaveable() {
         // SAFETY: it writes one identifier.
         "timer_create" => _ = unsafe { libc::timer_create(0, null_mut(), &mut null_mut()) },
         _ => {
-            let file = File::create_new("mapped").unwrap();
+            let file = tempfile::NamedTempFile::new_in(".").unwrap();
             // SAFETY: the mapping is never used.
             forget(unsafe { MmapOptions::new().len(4096).map_mut(file.as_raw_fd()) });
         }
     }
+    image::begin(None).unwrap();
     save_as("image");
 }
 
@@ -199,5 +202,16 @@ fn what_an_image_cannot_hold_is_refused_by_name() {
         ["2 threads", "child process", "socket:", "pipe:", "timer_create", "writable mapping"]
     {
         assert_refused(rank("unsaveable", folder.path()).env("HOLD", name), name);
+    }
+    let at_the_call = [
+        ("2 threads", "start a thread"),
+        ("child process", "another program"),
+        ("", "cannot make a shared"),
+    ];
+    for (name, words) in at_the_call {
+        assert_refused(
+            rank("unsaveable", folder.path()).env("HOLD", name).env("BEGIN_FIRST", ""),
+            words,
+        );
     }
 }

@@ -1,0 +1,49 @@
+//! Undoes what MPI ranks have done to files since a checkpoint (`journal/mpi-files.md`).
+//!
+//! A job's time is divided into periods. A new one begins for all ranks whenever one is saved or has
+//! ended, between two epochs, when none is running. Before a rank changes a name or overwrites a
+//! block, it makes sure that the period's folder on the shared file system says what was there when
+//! the period began. Whichever rank comes first writes that down, so changes need no common order.
+//!
+//! [`roll_back`] puts those states back. It first fences the ranks of earlier attempts, which may
+//! still be alive: they reach every name through a link that it removes, and it replaces each file
+//! that they were writing by a copy.
+//!
+//! The tests need images too, so they are in `crates/mpi-image/tests`.
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+
+#[cfg(target_arch = "x86_64")]
+mod calls;
+mod inputs;
+mod recorder;
+mod store;
+#[cfg(target_arch = "x86_64")]
+mod trap;
+mod undo;
+
+use std::ops::Range;
+use std::os::fd::RawFd;
+use std::sync::{Mutex, MutexGuard};
+
+pub use recorder::Recorder;
+pub use store::{forget, prepare};
+pub use undo::roll_back;
+
+static RECORDER: Mutex<Option<Recorder>> = Mutex::new(None);
+
+/// This process's recorder, if it has one. Calls are not watched while it is locked.
+pub fn recorder() -> MutexGuard<'static, Option<Recorder>> {
+    RECORDER.lock().expect("a panic ends a rank")
+}
+
+/// From now on, shows this process's calls to its [`recorder`], and ends the process at any call
+/// that cannot be undone. Writes to `own_fds` and to the present standard streams are not watched.
+pub fn watch(own_fds: Range<RawFd>) -> anyhow::Result<()> {
+    #[cfg(target_arch = "x86_64")]
+    return trap::install(own_fds);
+    #[cfg(not(target_arch = "x86_64"))]
+    {
+        _ = own_fds;
+        anyhow::bail!("MPI ranks run only on x86-64 processors")
+    }
+}

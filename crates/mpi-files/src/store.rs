@@ -1,0 +1,292 @@
+//! The hidden folder from which a job's files can be put back.
+//!
+//! ```text
+//! .stencil-ranks-JOB/
+//!     created                        its time is when the job was submitted
+//!     gate-ATTEMPT                   a link to `/`, for as long as the attempt may change files
+//!     store-HASH                     a link to the job's store on another file system
+//!     period-ATTEMPT-EPOCH/          attempts count from 1 here
+//!         name-HASH                  a note of what a path led to when the period began
+//!         input-HASH                 a note of the version of a file that was read
+//!         file-INODE                 a hard link, which keeps a file that loses its name
+//!         block-INODE-INDEX          a part of that file, as it was
+//!         writer-INODE-MACHINE-PID   a process that can write to that file without passing the gate
+//!         part-ID                    a link to the period's folder on another file system
+//! ```
+//!
+//! A note is a symbolic link, since one call makes it whole, and fails if another rank was first.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, DirBuilder, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stencil_paths::stores::{is_trusted, name_for, outermost};
+
+pub const PREFIX: &str = ".stencil-ranks-";
+pub const BLOCK_BYTES: u64 = 1 << 20;
+
+/// What a path led to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Original {
+    Absent,
+    Folder {
+        mode: u32,
+    },
+    /// A file, a symbolic link, or anything else that a hard link can keep.
+    File(KeptFile),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptFile {
+    pub inode: u64,
+    pub len: u64,
+    pub mode: u32,
+    pub modified: std::time::SystemTime,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Period {
+    /// It holds no earlier epoch than this.
+    pub epoch: u64,
+    /// The period with which a store is made belongs to none.
+    pub attempt: Option<u32>,
+}
+
+impl Period {
+    pub fn folder(self, store: &Path) -> PathBuf {
+        store.join(format!(
+            "period-{}-{}",
+            self.attempt.map_or(0, |it| u64::from(it) + 1),
+            self.epoch
+        ))
+    }
+}
+
+/// One attempt's access to a job's store.
+pub struct Store {
+    pub job: u64,
+    pub attempt: u32,
+    pub root: PathBuf,
+}
+
+/// Makes the store of a job that is about to start in `working_directory`. Nothing else does, so a
+/// process that wakes after the job has ended can change no file.
+pub fn prepare(working_directory: &Path, job: u64) -> Result<()> {
+    let root = Store::find(working_directory, job, 0)?.root;
+    make_folder(&root)?;
+    make_folder(&Period { epoch: 0, attempt: None }.folder(&root))?;
+    unless(ErrorKind::AlreadyExists, File::create_new(root.join("created")).map(drop))?;
+    Ok(root.ancestors().take(2).try_for_each(sync)?)
+}
+
+/// Deletes the stores of a job that has ended.
+pub fn forget(working_directory: &Path, job: u64) {
+    let Ok(Store { root, .. }) = Store::find(working_directory, job, 0) else { return };
+    for (_, gate) in entries(&root, "gate").unwrap_or_default() {
+        _ = fs::remove_file(gate);
+    }
+    // A rollback must not find half of it.
+    let ended = root.with_extension("ended");
+    _ = fs::rename(root, &ended);
+    for (_, link) in entries(&ended, "store").unwrap_or_default() {
+        _ = link.read_link().and_then(fs::remove_dir_all);
+    }
+    _ = fs::remove_dir_all(ended);
+}
+
+impl Store {
+    pub fn find(working_directory: &Path, job: u64, attempt: u32) -> Result<Self> {
+        let root = working_directory.canonicalize().ok().and_then(|it| root_for(&it, job));
+        let why =
+            || format!("`{}` is no folder that ranks can write to", working_directory.display());
+        Ok(Self { job, attempt, root: root.with_context(why)? })
+    }
+
+    /// Another way to an absolute path, which closes when a later attempt begins.
+    pub fn gated(&self, path: &Path) -> PathBuf {
+        let mut gated = self.gate().into_os_string();
+        gated.push(path);
+        gated.into()
+    }
+
+    fn gate(&self) -> PathBuf {
+        self.root.join(format!("gate-{}", self.attempt))
+    }
+
+    pub fn check_gate(&self) -> Result<()> {
+        // NFS refreshes what it knows of a folder when that is opened.
+        let is_open = File::open(&self.root).and_then(|_| self.gate().symlink_metadata());
+        is_open.map(drop).with_context(|| self.why_closed())
+    }
+
+    fn why_closed(&self) -> String {
+        format!("this attempt is over, or not all machines share `{}`", self.root.display())
+    }
+
+    /// Opens this attempt's gate and closes the earlier ones, unless a later attempt has begun.
+    pub fn take_over(&self) -> Result<()> {
+        let gates = || entries(&self.root, "gate").with_context(|| self.why_closed());
+        let is_latest = || anyhow::Ok(gates()?.iter().all(|it| it.0[0] <= self.attempt.into()));
+        ensure!(is_latest()?, self.why_closed());
+        unless(ErrorKind::AlreadyExists, symlink("/", self.gate()))?;
+        ensure!(is_latest()?, self.why_closed());
+        for (_, gate) in gates()?.iter().filter(|it| it.0[0] < self.attempt.into()) {
+            unless(ErrorKind::NotFound, fs::remove_file(gate))?;
+        }
+        Ok(())
+    }
+
+    /// The periods before the one that holds the latest attempt's `epoch`, and then the others, in order.
+    pub fn periods(&self, epoch: u64) -> Result<(Vec<Period>, Vec<Period>)> {
+        let found = entries(&self.root, "period").with_context(|| self.why_closed())?;
+        let mut all = Vec::from_iter(found.iter().map(|&([attempt, epoch, _], _)| Period {
+            epoch,
+            attempt: attempt.checked_sub(1).map(|it| it as u32),
+        }));
+        let latest = all.last().and_then(|it| it.attempt);
+        let index = all.iter().rposition(|it| it.attempt == latest && it.epoch <= epoch);
+        let due =
+            all.split_off(index.context("the ranks' files can no longer be put back so far")?);
+        Ok((all, due))
+    }
+
+    pub fn begin_period(&self, epoch: u64) -> io::Result<Period> {
+        let period = Period { epoch, attempt: Some(self.attempt) };
+        make_folder(&self.gated(&period.folder(&self.root)))?;
+        sync(&self.root).map(|()| period)
+    }
+
+    /// Makes the part of a period that lies in the store `root`, unless that is this one.
+    pub fn make_part(&self, period: Period, root: &Path) -> io::Result<PathBuf> {
+        let (part, main) = (period.folder(root), period.folder(&self.root));
+        if part != main {
+            self.link(root, &self.root.join(format!("store-{}", name_for(root))))?;
+            [root, &part].iter().try_for_each(|it| make_folder(&self.gated(it)))?;
+            // It tells this folder from one of the same name on another machine's own disk.
+            let random = RandomState::new().hash_one(());
+            self.link(format!("part-{random}").as_ref(), &part.join("id"))?;
+            part.ancestors().take(3).try_for_each(sync)?;
+            self.link(&part, &main.join(part.join("id").read_link()?))?;
+            sync(&main)?;
+        }
+        Ok(part)
+    }
+
+    /// Deletes periods. Of several processes that try at once, all but one fail.
+    pub fn delete(&self, periods: &[Period]) -> io::Result<()> {
+        let root = self.gated(&self.root);
+        for folder in periods.iter().map(|it| it.folder(&root)) {
+            fs::rename(&folder, root.join(format!("deleted-{}", name_for(&folder))))?;
+        }
+        // This also finishes the work of a process that was killed, or that NFS stopped.
+        for (_, folder) in entries(&root, "deleted")? {
+            for (_, link) in entries(&folder, "part").unwrap_or_default() {
+                _ = link.read_link().and_then(|it| fs::remove_dir_all(self.gated(&it)));
+            }
+            _ = fs::remove_dir_all(folder);
+        }
+        Ok(())
+    }
+
+    fn link(&self, target: &Path, place: &Path) -> io::Result<()> {
+        unless(ErrorKind::AlreadyExists, symlink(target, self.gated(place)))
+    }
+
+    /// Notes a `value` for an absolute path at `place`, unless there is a note already.
+    pub fn note(&self, place: &Path, path: &Path, value: impl Serialize) -> Result<()> {
+        let bytes = postcard::to_stdvec(&value)?;
+        let mut text =
+            OsString::from(String::from_iter(bytes.iter().map(|it| format!("{it:02x}"))));
+        text.push(path);
+        Ok(self.link(text.as_ref(), place)?)
+    }
+
+    /// Notes that this process is about to write to a kept file.
+    pub fn note_writer(&self, folder: &Path, inode: u64) -> io::Result<()> {
+        let name = format!("writer-{inode}-{}-{}", this_machine()?, std::process::id());
+        self.link("-".as_ref(), &folder.join(name))
+    }
+}
+
+/// The job's store for the files in `folder`, if the user can write there or anywhere above.
+pub fn root_for(folder: &Path, job: u64) -> Option<PathBuf> {
+    outermost(folder, &format!("{PREFIX}{job:016x}"))
+}
+
+pub fn place_of_note(folder: &Path, kind: &str, path: &Path) -> PathBuf {
+    folder.join(format!("{kind}-{}", name_for(path)))
+}
+
+pub fn place_of_file(folder: &Path, inode: u64) -> PathBuf {
+    folder.join(format!("file-{inode}"))
+}
+
+pub fn read_note<T: DeserializeOwned>(place: &Path) -> Result<Option<(PathBuf, T)>> {
+    let Some(text) = if_there(place.read_link())? else { return Ok(None) };
+    let decode = |text: &[u8]| {
+        let (digits, path) = text.split_at(text.iter().position(|&it| it == b'/')?);
+        let byte = |pair| u8::from_str_radix(str::from_utf8(pair).ok()?, 16).ok();
+        let bytes = Option::<Vec<_>>::from_iter(digits.chunks(2).map(byte))?;
+        Some((OsStr::from_bytes(path).into(), postcard::from_bytes(&bytes).ok()?))
+    };
+    let note = decode(text.as_os_str().as_bytes());
+    note.with_context(|| format!("`{}` is damaged", place.display())).map(Some)
+}
+
+/// The numbers in a name, with 0 for any that it lacks, and its whole path.
+pub type Entry = ([u64; 3], PathBuf);
+
+/// The entries of one kind in a folder, in order.
+pub fn entries(folder: &Path, kind: &str) -> io::Result<Vec<Entry>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let name = entry?.file_name();
+        let mut words = name.to_str().unwrap_or_default().split('-');
+        if words.next() == Some(kind) {
+            let numbers =
+                [(); 3].map(|()| words.next().and_then(|it| it.parse().ok()).unwrap_or(0));
+            found.push((numbers, folder.join(name)));
+        }
+    }
+    found.sort_unstable();
+    Ok(found)
+}
+
+/// A number that two processes share if they mean the same by a process id.
+pub fn this_machine() -> io::Result<u64> {
+    let mut name = fs::read_link("/proc/self/ns/pid")?;
+    for file in ["/proc/sys/kernel/random/boot_id", "/proc/sys/kernel/hostname"] {
+        name.push(fs::read_to_string(file)?);
+    }
+    u64::from_str_radix(&name_for(&name)[..16], 16).map_err(io::Error::other)
+}
+
+fn make_folder(path: &Path) -> io::Result<()> {
+    unless(ErrorKind::AlreadyExists, DirBuilder::new().mode(0o700).create(path))?;
+    if is_trusted(path) { Ok(()) } else { Err(ErrorKind::PermissionDenied.into()) }
+}
+
+pub fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Counts one kind of error as a success.
+pub fn unless(kind: ErrorKind, result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == kind { Ok(()) } else { Err(error) })
+}
+
+/// Tells a path that leads nowhere from other failures.
+pub fn if_there<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
+        Err(it) if it.raw_os_error() == Some(libc::ELOOP) => Ok(None),
+        other => other.map(Some),
+    }
+}

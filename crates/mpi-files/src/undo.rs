@@ -1,0 +1,221 @@
+//! Puts files back as they were when a period began.
+//!
+//! It sets states rather than reversing steps, and deletes its notes last, so it can be killed and
+//! run again. Its own changes pass through its attempt's gate, so it can also be paused and wake late.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
+use stencil_model::files::Version;
+use stencil_paths::stores::is_in_folder;
+
+use crate::inputs;
+use crate::store::{
+    self, BLOCK_BYTES, KeptFile, Original, Store, entries, if_there, read_note, sync, unless,
+};
+
+/// Starts an attempt: fences the earlier ones, and undoes what their ranks did from `epoch` on. It
+/// fails if a file that they read meanwhile has changed. No rank of the attempt may run before it returns.
+pub fn roll_back(working_directory: &Path, job: u64, attempt: u32, epoch: u64) -> Result<()> {
+    let store = Store::find(working_directory, job, attempt)?;
+    store.take_over()?;
+    let (obsolete, due) = store.periods(epoch)?;
+    if due[0].attempt == Some(attempt) {
+        return Ok(());
+    }
+    let mut notes = Notes::default();
+    due.iter().try_for_each(|it| notes.add_period(&it.folder(&store.root)))?;
+    Undo { store: &store, files: notes.files }.put_back(&notes.names)?;
+    notes.inputs.iter().try_for_each(|(path, &version)| inputs::check(path, version))?;
+    // This commits the rollback, since only the latest attempt's periods count.
+    store.begin_period(due[0].epoch)?;
+    Ok(store.delete(&[obsolete, due].concat())?)
+}
+
+/// What is known of a file that a period has kept.
+#[derive(Default)]
+struct History {
+    /// A hard link to it.
+    place: PathBuf,
+    /// The earliest copy of each block that was overwritten.
+    blocks: BTreeMap<u64, PathBuf>,
+    is_changed: bool,
+    /// Whether a process that was writing to it may be alive.
+    has_writer: bool,
+}
+
+/// Histories by store and inode.
+type Histories = BTreeMap<(PathBuf, u64), History>;
+
+/// The earliest note of each thing in some periods.
+#[derive(Default)]
+struct Notes {
+    /// Each with its store.
+    names: BTreeMap<PathBuf, (PathBuf, Original)>,
+    inputs: BTreeMap<PathBuf, Version>,
+    files: Histories,
+}
+
+impl Notes {
+    fn add_period(&mut self, folder: &Path) -> Result<()> {
+        for (_, place) in entries(folder, "input")? {
+            // An earlier period's output is no input.
+            if let Some((path, version)) = read_note(&place)?
+                && !self.names.contains_key(&path)
+            {
+                self.inputs.entry(path).or_insert(version);
+            }
+        }
+        for (_, link) in entries(folder, "part")? {
+            let part = link.read_link()?;
+            ensure!(
+                part.join("id").read_link().is_ok_and(|id| link.ends_with(id)),
+                "ranks have changed files under `{}`, which not all machines share",
+                part.ancestors().nth(2).unwrap_or(&part).display()
+            );
+            self.add_part(&part)?;
+        }
+        self.add_part(folder)
+    }
+
+    fn add_part(&mut self, folder: &Path) -> Result<()> {
+        let (root, this_machine) = (folder.parent().unwrap_or(folder), store::this_machine()?);
+        for (_, place) in entries(folder, "name")? {
+            if let Some((path, original)) = read_note(&place)? {
+                self.names.entry(path).or_insert((root.into(), original));
+            }
+        }
+        for ([inode, ..], place) in entries(folder, "file")? {
+            self.files.entry((root.into(), inode)).or_default().place = place;
+        }
+        for ([inode, index, _], place) in entries(folder, "block")? {
+            self.files
+                .entry((root.into(), inode))
+                .or_default()
+                .blocks
+                .entry(index)
+                .or_insert(place);
+        }
+        for ([inode, machine, pid], _) in entries(folder, "writer")? {
+            let is_gone = |pid| test_kill_process(pid) == Err(Errno::SRCH);
+            let has_ended =
+                machine == this_machine && Pid::from_raw(pid as i32).is_some_and(is_gone);
+            let history = self.files.entry((root.into(), inode)).or_default();
+            history.is_changed = true;
+            history.has_writer |= !has_ended;
+        }
+        Ok(())
+    }
+}
+
+struct Undo<'a> {
+    store: &'a Store,
+    files: Histories,
+}
+
+impl Undo<'_> {
+    fn put_back(&mut self, names: &BTreeMap<PathBuf, (PathBuf, Original)>) -> Result<()> {
+        let why = |path: &Path| format!("`{}` cannot be put back as it was", path.display());
+        // A renamed file gets its old name before it loses the new one, unless that is in the way.
+        let mut later = Vec::new();
+        for (path, (root, original)) in names {
+            let has_folder = is_in_folder(path) && path.parent().is_some_and(Path::is_dir);
+            if has_folder && !is_in_the_way(path, *original)? {
+                self.restore(path, root, *original).with_context(|| why(path))?;
+            } else {
+                later.push((path, root, *original));
+            }
+        }
+        for &(path, _, original) in later.iter().rev() {
+            if is_in_folder(path) && is_in_the_way(path, original)? {
+                self.remove(path).with_context(|| why(path))?;
+            }
+        }
+        for (path, root, original) in later {
+            self.restore(path, root, original).with_context(|| why(path))?;
+        }
+        let folders = BTreeSet::from_iter(names.keys().filter_map(|it| it.parent()));
+        Ok(folders.into_iter().try_for_each(|it| if_there(sync(it)).map(drop))?)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        match path.symlink_metadata()?.is_dir() {
+            // It stays if it holds a file that no rank has put there.
+            true => unless(ErrorKind::DirectoryNotEmpty, fs::remove_dir(self.store.gated(path))),
+            false => fs::remove_file(self.store.gated(path)),
+        }
+    }
+
+    fn restore(&mut self, path: &Path, root: &Path, original: Original) -> Result<()> {
+        let gated = self.store.gated(path);
+        let mode = match original {
+            Original::Absent => return Ok(()),
+            Original::Folder { mode } => {
+                unless(ErrorKind::AlreadyExists, fs::create_dir(&gated))?;
+                mode
+            }
+            Original::File(kept) => {
+                let source = self.restore_contents(root, kept)?;
+                let inode = |it: &Path| it.symlink_metadata().map(|it| it.ino());
+                if if_there(inode(path))? != Some(inode(&source)?) {
+                    let draft = self.store.gated(&source.with_file_name("restored"));
+                    unless(ErrorKind::NotFound, fs::remove_file(&draft))?;
+                    fs::hard_link(source, &draft).and_then(|()| fs::rename(draft, &gated))?;
+                }
+                kept.mode
+            }
+        };
+        if path.symlink_metadata()?.mode() != mode {
+            fs::set_permissions(gated, Permissions::from_mode(mode))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the place of a file that has the old contents, and that no earlier attempt can change.
+    fn restore_contents(&mut self, root: &Path, kept: KeptFile) -> Result<PathBuf> {
+        let history =
+            self.files.get_mut(&(root.into(), kept.inode)).context("its copy has gone")?;
+        if !std::mem::take(&mut history.is_changed) {
+            return Ok(history.place.clone());
+        }
+        let old = self.store.gated(&history.place);
+        self.store.note_writer(history.place.parent().unwrap_or(root), kept.inode)?;
+        let in_place = (!history.has_writer).then(|| File::options().write(true).open(&old));
+        let mut file = if let Some(Ok(file)) = in_place {
+            file
+        } else {
+            // This name goes with the old period.
+            history.place.set_file_name(format!("copy-{}", kept.inode));
+            let place = self.store.gated(&history.place);
+            unless(ErrorKind::NotFound, fs::remove_file(&place))?;
+            let mut copy = File::create_new(place)?;
+            io::copy(&mut File::open(&old)?.take(kept.len), &mut copy)?;
+            // Only a member of the group can keep it.
+            _ = std::os::unix::fs::fchown(&copy, None, Some(old.metadata()?.gid()));
+            copy
+        };
+        for (index, block) in &history.blocks {
+            file.seek(SeekFrom::Start(index * BLOCK_BYTES))?;
+            io::copy(&mut File::open(block)?, &mut file)?;
+        }
+        file.set_len(kept.len)?;
+        file.set_modified(kept.modified)?;
+        file.sync_all()?;
+        Ok(history.place.clone())
+    }
+}
+
+/// Whether something is at `path` that a restore cannot simply replace.
+fn is_in_the_way(path: &Path, original: Original) -> io::Result<bool> {
+    Ok(if_there(path.symlink_metadata())?.is_some_and(|status| match original {
+        Original::Absent => true,
+        Original::Folder { .. } => !status.is_dir(),
+        Original::File(_) => status.is_dir(),
+    }))
+}

@@ -1,0 +1,282 @@
+//! Files are as after a run with no fault.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::time::Duration;
+
+use rand::prelude::*;
+
+use crate::job::{Job, Process, Tree};
+use crate::operations::RANKS;
+use crate::{Functions, named};
+
+pub const TESTS: Functions = named![
+    random_operations_survive_random_faults,
+    a_rank_that_wakes_writes_nothing,
+    an_append_copies_nothing,
+    a_changed_input_fails_the_replay,
+    what_cannot_be_undone_is_refused,
+    files_on_another_file_system_are_undone_if_it_is_shared,
+    a_resumed_export_refuses_files_that_the_old_job_went_on_to_change,
+];
+
+const EPOCHS: u64 = 12;
+/// Epochs' numbers have gaps, as they do on a cluster.
+const STRIDE: u64 = 2;
+
+/// The orders of one epoch. Those in one turn are carried out at the same time.
+fn turns(seed: u64, epoch: u64) -> Vec<Vec<(usize, String)>> {
+    let mut random = StdRng::seed_from_u64(seed * 1000 + epoch);
+    let turn = |_| {
+        let (rank, seed) = (random.random_range(0..=RANKS), random.random::<u64>());
+        match rank {
+            RANKS => Vec::from_iter((0..RANKS).map(|rank| (rank, format!("part {rank} {seed}")))),
+            _ => vec![(rank, format!("random {rank} {seed}"))],
+        }
+    };
+    (0..5).map(turn).collect()
+}
+
+fn job_with_old_files(seed: u64) -> Job {
+    let job = Job::new();
+    turns(seed, EPOCHS).concat().iter().for_each(|it| drop(job.ask(&it.1).unwrap()));
+    job
+}
+
+/// A run of plain processes, which nothing watches.
+struct Reference {
+    /// Before each epoch, and after the ranks have ended.
+    trees: Vec<Tree>,
+    replies: Vec<Vec<String>>,
+}
+
+fn reference(seed: u64) -> Reference {
+    let (job, mut trees, mut replies) = (job_with_old_files(seed), Vec::new(), Vec::new());
+    let mut ranks = [(); RANKS].map(|()| Process::start(job.folder.path(), None));
+    for epoch in 0..EPOCHS {
+        trees.push(job.tree());
+        let ask = |(rank, order): &(usize, String)| ranks[*rank].ask(order).unwrap();
+        replies.push(turns(seed, epoch).concat().iter().map(ask).collect());
+    }
+    ranks.into_iter().for_each(|it| assert!(it.finish().success()));
+    trees.push(job.tree());
+    Reference { trees, replies }
+}
+
+struct FaultyRun {
+    seed: u64,
+    random: StdRng,
+    wanted: Reference,
+    ranks: Vec<Process>,
+    /// Paused or cut-off processes of earlier attempts.
+    stale: Vec<Process>,
+    epoch: u64,
+    saved: (u64, Vec<Vec<u8>>),
+    job: Job,
+}
+
+impl FaultyRun {
+    fn check(seed: u64) {
+        let (job, wanted, random) =
+            (job_with_old_files(seed), reference(seed), StdRng::seed_from_u64(seed));
+        let (ranks, stale, epoch, saved) = Default::default();
+        let mut run = Self { seed, random, wanted, ranks, stale, epoch, saved, job };
+        run.recover();
+        while run.epoch < EPOCHS {
+            if run.try_epoch() { run.between_epochs() } else { run.recover() }
+        }
+        run.ranks.drain(..).for_each(|it| assert!(it.finish().success()));
+        run.stale.drain(..).for_each(|it| _ = it.finish());
+        run.check_tree();
+    }
+
+    fn check_tree(&self) {
+        let (seed, epoch) = (self.seed, self.epoch);
+        assert_eq!(
+            self.job.tree(),
+            self.wanted.trees[epoch as usize],
+            "seed {seed}, epoch {epoch}"
+        );
+    }
+
+    /// Returns false if a fault strikes, while ranks are at work.
+    fn try_epoch(&mut self) -> bool {
+        let begin = format!("epoch {} {}", self.epoch * STRIDE, self.saved.0 * STRIDE);
+        self.ranks.iter_mut().for_each(|it| drop(it.ask(&begin).unwrap()));
+        let mut wanted = self.wanted.replies[self.epoch as usize].iter();
+        for turn in turns(self.seed, self.epoch) {
+            turn.iter().for_each(|(rank, order)| self.ranks[*rank].tell(order));
+            if self.job.attempt < 12 && self.random.random_bool(0.06) {
+                return false;
+            }
+            self.stale.choose(&mut self.random).inspect(|it| it.signal(libc::SIGCONT));
+            for (rank, order) in turn {
+                let reply = self.ranks[rank].reply();
+                assert_eq!(
+                    reply.as_ref(),
+                    Ok(wanted.next().unwrap()),
+                    "seed {}: {order}",
+                    self.seed
+                );
+            }
+        }
+        self.epoch += 1;
+        true
+    }
+
+    /// Takes a checkpoint, which may never be saved, or moves a rank.
+    fn between_epochs(&mut self) {
+        if self.random.random_bool(0.4) {
+            let rank = self.random.random_range(0..RANKS);
+            let image = self.ranks[rank].save();
+            self.ranks[rank] = self.job.start_rank(rank, Some(&image)).unwrap();
+        }
+        if self.random.random_bool(0.5) {
+            let images = self.ranks.iter_mut().map(Process::save).collect();
+            if self.random.random_bool(0.7) {
+                self.saved = (self.epoch, images);
+            }
+        }
+    }
+
+    /// Kills a process at some point in its work, or pauses it there, or lets it run on.
+    fn lose(&mut self, process: Process) {
+        std::thread::sleep(Duration::from_micros(1 << self.random.random_range(0..14)));
+        match self.random.random_range(0..3) {
+            0 => return drop(process),
+            1 => process.signal(libc::SIGSTOP),
+            _ => {}
+        }
+        self.stale.push(process);
+    }
+
+    fn recover(&mut self) {
+        for (rank, mut process) in std::mem::take(&mut self.ranks).into_iter().enumerate() {
+            // These differ from anything that a replay does, so any that takes effect shows.
+            (0..4).for_each(|_| {
+                process.tell(&format!("stray {rank} {}", self.random.random::<u64>()))
+            });
+            self.lose(process);
+        }
+        self.epoch = self.saved.0;
+        while self.random.random_bool(0.4) {
+            let interrupted = self.job.start_rollback(self.epoch * STRIDE);
+            self.lose(interrupted);
+        }
+        self.job
+            .roll_back(self.epoch * STRIDE)
+            .unwrap_or_else(|why| panic!("seed {}: {why}", self.seed));
+        self.check_tree();
+        let start = |rank| self.job.start_rank(rank, self.saved.1.get(rank).map(Vec::as_slice));
+        self.ranks = Result::from_iter((0..RANKS).map(start)).unwrap();
+    }
+}
+
+/// `SEEDS=100..2000` runs others.
+fn random_operations_survive_random_faults() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(FaultyRun::check);
+}
+
+/// Starts an attempt of one rank, and gives it orders.
+fn run(job: &mut Job, orders: &[&str]) -> Result<Process, String> {
+    job.roll_back(0)?;
+    let mut rank = job.start_rank(0, None)?;
+    ["epoch 0 0"].iter().chain(orders).try_for_each(|it| rank.ask(it).map(drop))?;
+    Ok(rank)
+}
+
+#[track_caller]
+fn assert_says<T>(result: Result<T, String>, words: &str) {
+    let why = result.err().expect(words);
+    assert!(why.contains(words), "`{words}` is not in: {why}");
+}
+
+fn a_rank_that_wakes_writes_nothing() {
+    for order in ["add", "write log 1", "write new 1", "rename log new", "mkdir new", "hold log"] {
+        let mut job = Job::new();
+        job.ask("write log 5").unwrap();
+        let before = job.tree();
+        let mut stale = run(&mut job, &["hold log", "add"]).unwrap();
+        job.roll_back(0).unwrap();
+        if order != "add" {
+            assert_says(stale.ask(order), "this attempt is over");
+        }
+        _ = stale.ask("add");
+        assert_eq!(job.tree(), before, "{order}");
+        job.ask(&format!("forget {}", job.id)).unwrap();
+        assert_says(job.roll_back(0), "this attempt is over");
+    }
+}
+
+fn an_append_copies_nothing() {
+    let mut job = Job::new();
+    job.ask("write log 20000000").unwrap();
+    let inode = job.path("log").metadata().unwrap().ino();
+    let mut rank = run(&mut job, &["hold log", "add"]).unwrap();
+    assert!(rank.bytes_moved() < 1_000_000);
+    rank.save();
+    rank.ask("epoch 1 1").and_then(|_| rank.ask("add")).unwrap();
+    drop(rank);
+    job.roll_back(1).unwrap();
+    let status = job.path("log").metadata().unwrap();
+    assert_eq!((status.ino(), status.len()), (inode, 20_000_001));
+}
+
+fn a_changed_input_fails_the_replay() {
+    for order in ["read input", "hold input"] {
+        let mut job = Job::new();
+        job.ask("write input 3").unwrap();
+        let image = run(&mut job, &[order]).unwrap().save();
+        fs::write(job.path("input"), "new").unwrap();
+        assert_says(job.roll_back(0), "/input` has changed");
+        assert_says(job.roll_back(0), "/input` has changed");
+        // A file that was closed before the checkpoint is not read again.
+        job.roll_back(1).unwrap();
+        assert_eq!(job.start_rank(0, Some(&image)).is_ok(), order == "read input");
+    }
+}
+
+fn what_cannot_be_undone_is_refused() {
+    let mut job = Job::new();
+    ["write one 1", "link one two", "mkdir folder"]
+        .iter()
+        .for_each(|it| drop(job.ask(it).unwrap()));
+    let before = job.tree();
+    assert_says(run(&mut job, &["link one three"]), "cannot make a hard link (it called `linkat`)");
+    assert_says(run(&mut job, &["hold one", "add"]), "/one` could not be undone");
+    assert_says(run(&mut job, &["write two 9"]), "it has a second name");
+    assert_says(run(&mut job, &["rename folder other"]), "cannot rename a folder");
+    assert_eq!(job.tree(), before);
+}
+
+fn files_on_another_file_system_are_undone_if_it_is_shared() {
+    let (other, mut job) = (tempfile::tempdir_in("/dev/shm").unwrap(), Job::new());
+    fs::set_permissions(&other, PermissionsExt::from_mode(0o777)).unwrap();
+    std::os::unix::fs::symlink(&other, job.path("far")).unwrap();
+    job.ask("write far/old 3").unwrap();
+    run(&mut job, &["write far/old 9", "rename far/old far/new"]).unwrap();
+    job.roll_back(0).unwrap();
+    assert!(fs::read(job.path("far/old")).unwrap() == [1; 3] && !job.path("far/new").exists());
+
+    run(&mut job, &["write far/old 9"]).unwrap();
+    fs::remove_dir_all(format!("/dev/shm/.stencil-ranks-{:016x}", job.id)).unwrap();
+    assert_says(job.roll_back(0), "not all machines share");
+}
+
+fn a_resumed_export_refuses_files_that_the_old_job_went_on_to_change() {
+    let mut job = Job::new();
+    let mut rank = run(&mut job, &["write early 1"]).unwrap();
+    let image = rank.save();
+    rank.ask("epoch 1 1").and_then(|_| rank.ask("write late 1")).unwrap();
+    drop(rank);
+    job.ask(&format!("forget {}", job.id)).unwrap();
+    // The file system's clock must move on before the next job is submitted.
+    std::thread::sleep(Duration::from_millis(20));
+    job.id ^= 1;
+    job.ask(&format!("prepare {}", job.id)).and_then(|_| job.roll_back(1)).unwrap();
+    let mut rank = job.start_rank(0, Some(&image)).unwrap();
+    rank.ask("epoch 1 1").and_then(|_| rank.ask("hold early")).unwrap();
+    assert_says(rank.ask("hold late"), "/late` was changed after the export's checkpoint");
+}

@@ -1,0 +1,37 @@
+//! Where Stencil keeps the hidden folders from which it undoes changes to files.
+
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::xxh3_128;
+
+/// The place for a store called `name`: the outermost folder around `folder`, on the same file
+/// system, to which the user can write.
+pub fn outermost(folder: &Path, name: &str) -> Option<PathBuf> {
+    let existing = folder.ancestors().filter_map(|it| Some((it, it.metadata().ok()?.dev())));
+    let device = existing.clone().next()?.1;
+    let alike = Vec::from_iter(existing.take_while(|it| it.1 == device).map(|it| it.0));
+    let candidates = alike.iter().rev().filter(|it| it.parent().is_some() || alike.len() == 1);
+    candidates
+        .filter(|it| rustix::fs::access(**it, rustix::fs::Access::WRITE_OK).is_ok())
+        .map(|it| it.join(name))
+        .find(|store| is_trusted(store))
+}
+
+/// A short name that stands for a folder's whole path.
+pub fn name_for(folder: &Path) -> String {
+    format!("{:032x}", xxh3_128(folder.as_os_str().as_bytes()))
+}
+
+/// Whether nobody else can have put copies there, as they could in a shared folder such as `/tmp`.
+pub fn is_trusted(store: &Path) -> bool {
+    let is_own = |it: fs::Metadata| it.is_dir() && it.uid() == rustix::process::geteuid().as_raw();
+    store.symlink_metadata().ok().is_none_or(is_own)
+}
+
+/// Whether a resolved path's folder exists, and has not become a link to another.
+pub fn is_in_folder(path: &Path) -> bool {
+    path.parent().is_some_and(|folder| folder.canonicalize().is_ok_and(|it| it == folder))
+}
