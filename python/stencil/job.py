@@ -9,6 +9,7 @@ import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any, Literal, TypeAlias, overload
 
 import numpy as np
@@ -108,12 +109,12 @@ class Job(JobCore):
         elif self._cluster is None:
             self._native = _native.Job.reference(self.name)
         else:
-            if folder := cluster or os.environ.get("STENCIL_CLUSTER"):
-                self._trail = Trail(self._cluster, folder, self.name)
             seconds = checkpoint_every, work_lost_max, driver_grace
-            self._native = self._cluster.open(
-                named, (workers, spares), iterations, seconds, balance, placement
-            )
+            spec = named, (workers, spares), iterations, seconds, (balance, placement)
+            opener = partial(self._cluster.open, *spec)
+            if folder := cluster or os.environ.get("STENCIL_CLUSTER"):
+                self._trail = Trail(folder, self.name)
+            self._native = self._trail.open(self._cluster, opener) if self._trail else opener(False)
             naming.note_opened(named, self._native)
             if unfinished.jobs() and folder:
                 check = queueing.deadlock_check(folder, self.name, (workers or 1) + spares)
@@ -132,7 +133,7 @@ class Job(JobCore):
         try:
             self._native.discard_snapshots()
             if self._trail:
-                self._trail.erase_marks(but_of=self._native.incarnation())
+                self._trail.note_opened(self._native)
             files.follow(self._native, self.name, self._trail.folder if self._trail else None)
         except BaseException as error:
             self._leave(error)
@@ -491,6 +492,8 @@ class Job(JobCore):
         unfinished.discard(self)
         self._launcher.close()
         naming.note_finished(self.name)
+        if self._trail:
+            self._trail.note_end()
         rescue = venue.rescue_command(self._cluster, self.name)
         self._cluster.close_at_exit(self._native, endings, rescue)
         self._log_records.drain()
@@ -503,17 +506,17 @@ class Job(JobCore):
         self._is_open, interrupted = False, isinstance(error, KeyboardInterrupt)
         self._state = "finished" if error is None else "cancelled" if interrupted else "failed"
         unfinished.discard(self)
-        if error is not None and self._trail:
-            self._trail.note_error()
-        elif self._trail:
+        if error is None and self._trail:
             self._trail.note_finish()
         self._launcher.close()
         self._loop_copies.clear()
         try:
             blamed = error is not None and not interrupted
-            self._native.leave(
+            has_ended = self._native.leave(
                 traceback.format_exception_only(error)[0].strip() if blamed else None
             )
+            if (has_ended or interrupted) and self._trail:
+                self._trail.note_end()
             if interrupted and self._cluster is not None:
                 self._cancel(self._cluster)
             elif blamed and self._cluster is not None:

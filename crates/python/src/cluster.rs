@@ -63,12 +63,16 @@ impl Cluster {
         self.temporary.as_ref().map(|cluster| cluster.folder().into())
     }
 
-    /// Why the newest job of this name failed, if that was over its files.
-    fn failure_over_files(&self, name: &str) -> PyResult<Option<String>> {
-        let jobs = blocking(|| self.cluster.status())?.jobs.into_iter();
-        Ok(match jobs.filter(|it| it.name == name).max_by_key(|it| it.id).map(|it| it.state) {
-            Some(JobState::Ended(Outcome::Failed(Failure::Files(why)))) => Some(why),
-            _ => None,
+    /// Whether the job of this name has ended, and why if it has failed.
+    fn ending(&self, name: &str) -> PyResult<(bool, Option<String>)> {
+        let jobs = blocking(|| match self.cluster.status_with_leader()? {
+            status if status.leader.is_some() => Ok(status.jobs),
+            _ => Err(client::Error::Unreachable("none of them leads".into())),
+        })?;
+        let newest = jobs.into_iter().filter(|it| it.name == name).max_by_key(|it| it.id);
+        Ok(match newest.map(|it| it.state) {
+            Some(JobState::Ended(Outcome::Failed(why))) => (true, Some(why.to_string())),
+            state => (matches!(state, Some(JobState::Ended(_))), None),
         })
     }
 
@@ -82,14 +86,15 @@ impl Cluster {
         workers_and_spares: (Option<u32>, u32),
         iterations: Option<u64>,
         seconds: [Option<f64>; 3],
-        balance: bool,
-        placement: &str,
+        balance_and_placement: (bool, String),
+        is_rerun: bool,
     ) -> PyResult<Job> {
         let (name, number, asked, is_first) = name_and_place;
+        let (balance, placement) = balance_and_placement;
         let mut spec =
             JobSpec { iterations: iterations.map(Iteration), balance, ..job_spec(&name) };
         (spec.number_in_script, spec.name_in_script) = (number, asked);
-        spec.is_named_as_first = is_first;
+        (spec.is_named_as_first, spec.is_rerun) = (is_first, is_rerun);
         (spec.workers, spec.spares) = workers_and_spares;
         [spec.checkpoint_every_ms, spec.work_lost_max_ms, spec.driver_grace_ms] =
             seconds.map(|seconds| Some((seconds? * 1e3).round() as u64));

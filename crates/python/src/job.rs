@@ -691,15 +691,15 @@ impl Job {
         self.call(client::Job::finish)
     }
 
-    /// Stops driving. With a reason, the job fails unless it has ended.
-    fn leave(&self, py: Python<'_>, reason: Option<String>) -> PyResult<()> {
+    /// Stops driving. With a reason, the job fails unless it has ended. Says if it is known to have.
+    fn leave(&self, py: Python<'_>, reason: Option<String>) -> PyResult<bool> {
         let Driver { job, bar, .. } = &mut *self.driver()?;
-        py.detach(|| {
-            reason.into_iter().for_each(|reason| job.fail(reason));
+        Ok(py.detach(|| {
+            let has_ended = reason.is_some_and(|reason| job.try_to_fail(reason));
             job.detach();
             *bar = None;
-        });
-        Ok(())
+            has_ended
+        }))
     }
 }
 

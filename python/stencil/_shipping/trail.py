@@ -1,4 +1,4 @@
-"""What the cluster's folder holds of the marks that a job's drivers leave before their changes.
+"""What the cluster's folder holds of a job: whether a driver saw it end, and where its marks are.
 
 The client writes and compares the marks (`crates/client/src/job/files/trail.rs`).
 """
@@ -7,6 +7,7 @@ import atexit
 import hashlib
 import os
 import shutil
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,41 +17,70 @@ from stencil.errors import Refused
 
 
 class Trail:
-    @files.unobserved()
-    def __init__(self, cluster: _native.Cluster, folder: str | os.PathLike[str], name: str) -> None:
-        """Make it before the job is opened. A rerun would begin a failed job again, unawares."""
+    """Whoever runs a script again expects it to continue its job. If that has failed meanwhile, a
+    new one would begin with the files that the old one changed. So a script begins a new job only
+    once some run of it has been told of that failure."""
+
+    def __init__(self, folder: str | os.PathLike[str], name: str) -> None:
         key = hashlib.sha256(os.fsencode(name)).hexdigest()
-        self.folder = Path(folder, "trails", key).absolute()
-        self._told = self.folder / "told"
-        has_died = os.path.exists(self.folder) and not os.path.exists(self._told)
-        if has_died and (why := cluster.failure_over_files(name)):
-            self.note_error()
-            raise Refused(
-                f"the script's last run died after it had opened files to update them, and the job "
-                f"`{name}` has failed since: {why}. A new job would begin with those files as they "
-                "are now. Put them back, or give each version of a file a name of its own, and "
-                "then run the script again"
-            )
-        with suppress(OSError):
-            self._told.unlink()
+        self.folder, self._name = Path(folder, "trails", key).absolute(), name
+        self._unended = self.folder.with_suffix(".job")
+        """Holds the incarnation of the last job, until a driver has seen that end."""
 
     @files.unobserved()
-    def note_error(self) -> None:
-        """Notes that the user is told why this run ends."""
+    def open(self, cluster: _native.Cluster, opener: Callable[[bool], _native.Job]) -> _native.Job:
+        """`opener` is told whether it may only continue a job. The leader judges that as it logs
+        the request, since the job can fail at any moment before."""
+        if os.path.exists(self._unended):
+            try:
+                return opener(True)
+            except Refused:
+                has_ended, failure = cluster.ending(self._name)
+                if not has_ended:
+                    raise
+            self.note_end()
+            if failure:
+                raise self._refusal(f"which has failed since: {failure.rstrip('.')}")
+        return opener(False)
+
+    @files.unobserved()
+    def note_opened(self, job: _native.Job) -> None:
+        """Refuses a new job if the last has changed files, and nothing says how it ended."""
+        incarnation, last = job.incarnation(), ""
         with suppress(OSError):
-            self._told.touch()
+            last = self._unended.read_text()
+        if last != str(incarnation):
+            if last and self.folder.exists() and not job.is_catching_up():
+                raise self._refusal("which had changed files, and which the cluster has forgotten")
+            with suppress(OSError):
+                self.folder.parent.mkdir(exist_ok=True)
+                self._unended.write_text(str(incarnation))
+        self._erase_marks(but_of=incarnation)
+
+    def _refusal(self, fate: str) -> Refused:
+        return Refused(
+            f"the script's last run did not see the end of the job `{self._name}`, {fate}. Another "
+            "run will begin a new job, with the files as they are now. So first put back any input "
+            "that the job has changed, or give each version of a file a name of its own"
+        )
+
+    @files.unobserved()
+    def note_end(self) -> None:
+        """Notes that the user knows that the job has ended."""
+        with suppress(OSError):
+            self._unended.unlink()
+        shutil.rmtree(self.folder, ignore_errors=True)
 
     def note_finish(self) -> None:
         """A submitted script is run again if it is killed after its job, so it keeps its marks."""
         if "STENCIL_SUBMISSION" in os.environ:
-            atexit.register(self.erase_marks)
+            atexit.register(self._erase_marks)
         else:
-            self.erase_marks()
-        with files.unobserved():
-            shutil.rmtree(self.folder, ignore_errors=True)
+            self._erase_marks()
+        self.note_end()
 
     @files.unobserved()
-    def erase_marks(self, but_of: int | None = None) -> None:
+    def _erase_marks(self, but_of: int | None = None) -> None:
         """Deletes the marks of the jobs that have had this name."""
         for link in self.folder.with_suffix(".stores").glob("*"):
             with suppress(OSError):

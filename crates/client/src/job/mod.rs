@@ -38,7 +38,7 @@ use self::import::Import;
 pub use self::scopes::{Bookmark, History};
 use self::scratch::ScratchFields;
 use crate::handle::Owner;
-use crate::session::{Cause, Session};
+use crate::session::{Cause, End, Session};
 use crate::{Backend, Error, Interrupt, Misuse, Monitor, Param, ReferenceBackend, Result};
 
 /// All that a driver carries from one iteration to the next, besides the job's fields.
@@ -251,10 +251,18 @@ impl Job {
 
     /// Fails the job, unless it has ended, and frees its workers.
     pub fn fail(&mut self, reason: impl Into<String>) {
+        self.try_to_fail(reason.into());
+    }
+
+    /// The same, and says whether the job is known to have ended. A driver that was refused or cut
+    /// off cannot fail it.
+    pub fn try_to_fail(&mut self, reason: String) -> bool {
         if let Some(backend) = &mut self.backend {
-            backend.fail(reason.into());
+            backend.fail(reason);
         }
+        let has_ended = self.session().is_some_and(|it| matches!(it.end(), Some(End::Job(_))));
         self.detach();
+        has_ended
     }
 
     /// Leaves the job as if this process had died. It keeps its workers, and waits for the driver

@@ -382,6 +382,9 @@ impl Job {
             let new = self.files.known.add(news, !self.files.has_launched);
             self.files.in_block.add(if self.block.is_empty() { Default::default() } else { new });
             self.note_issued(new);
+            if new.changes {
+                self.files.watch.trail.on_writer();
+            }
         }
         if self.files.watch.is_empty() {
             let attempt = self.session().and_then(|it| it.steady_attempt());

@@ -148,6 +148,7 @@ struct OpenTrail {
     kept: usize,
     repeated: BTreeMap<String, Repeated>,
     conflict: Option<(String, Conflict)>,
+    has_changed: bool,
     has_warned: bool,
 }
 
@@ -167,6 +168,7 @@ impl Trail {
             kept: 0,
             repeated: BTreeMap::new(),
             conflict: None,
+            has_changed: false,
             has_warned: false,
         });
     }
@@ -182,6 +184,11 @@ impl Trail {
         self.with_open(|open, _| {
             open.used.get_mut(path).map(|it| it.note_left(path, &open.stores))
         });
+    }
+
+    /// Notes that the job's tasks change files.
+    pub fn on_writer(&self) {
+        self.with_open(|open, _| open.note_change());
     }
 
     pub fn on_op(&self) {
@@ -442,6 +449,9 @@ impl OpenTrail {
         found: &dyn Fn(bool) -> Found,
         now: u64,
     ) {
+        if !used.is_made && access > FileAccess::Read && !path.ends_with('/') {
+            self.note_change();
+        }
         let is_asked = used.asked.is_some_and(|it| it <= now);
         let is_marked = match access {
             FileAccess::Look | FileAccess::Read => false,
@@ -480,11 +490,14 @@ impl OpenTrail {
         if used.is_replaced {
             _ = self.stores.save_for_resumes(path, &mark, None);
         }
-        if !is_log && last != ABSENT && !path.ends_with('/') {
-            // This tells the next run that a file may have been left half changed.
+        self.save(path, used, mark);
+    }
+
+    /// The folder's existence tells the next run that a new job may not find what this one did.
+    fn note_change(&mut self) {
+        if !std::mem::replace(&mut self.has_changed, true) {
             _ = fs::create_dir_all(&self.folder);
         }
-        self.save(path, used, mark);
     }
 
     fn save(&mut self, path: &str, used: &mut Used, mark: Mark) {
