@@ -92,6 +92,6 @@ would refuse every script that runs `make`. Instead the driver marks what it rea
 
 ## What is left
 
-- **Program 3460 gave a wrong answer with no error again,** on 191f8e7d, in one of three runs of the whole suite since these marks were built. Workers were killed in steps 3 and 4, and the driver in step 5, in which its Fortran adds 95 to an input. Tasks of step 1 then had 195 for 100. So the script seems to have begun again on the changed file, [as this program did before](trail-of-the-driver.md). That is not confirmed, and it is not fixed.
+- Program 3460 gave a wrong answer again after these marks were built. [Its cause lay elsewhere](unheard-failures.md).
 - Under plain `python`, a program before the first launch is judged only by the files that the script then reads, and not by what it prints.
 - Each step that appends to a log writes a mark of 48 bytes, and one that replaces what it has read writes two more. That cost has not been measured.

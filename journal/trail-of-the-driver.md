@@ -12,7 +12,7 @@ Sixteen of 250 careless [generated programs](breaking-files.md#5000-generated-pr
 | The driver died before the job heard of its change | 2020, 2200, 4900 | The change is marked on disk first |
 | Under plain `python`, Fortran or a shell used files of later tasks | 760, 1300, 2560 | Such a rerun needs `stencil run` |
 | A file's absence was no result, so a rerun made what a task had renamed | 1300, once observed | That call is denied too |
-| A rollback failed the job while its driver was dead, and the rerun began a new job on the changed input | 3460 | The next run is refused once, with that failure |
+| A rollback failed the job while its driver was dead, and the rerun began a new job on the changed input | 3460 | The next run is refused once, with that failure. [That check had a race](unheard-failures.md) |
 | Compiled code was loaded after a writer that had not been saved | 1920 | Loading it saves first |
 | A denial lacked the remedy of a name for each version, or a program's error buried it | 2500, 4060 | It names that, and the error gets a note |
 | Tiles raced for one file, and a task failed before their uses were compared | 2740, 3200, 3480, 3920 | The failure gives the remedy |

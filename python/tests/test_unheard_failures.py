@@ -42,6 +42,7 @@ if "die" in sys.argv:
 print(total)
 """
 UPDATE = SCRIPT % "open('rate', 'r+').write('195')"
+BY_TASK = (SCRIPT % "None").replace('"rate")', '"rate"); open("rate", "a").write("0")')
 
 
 @pytest.fixture(scope="module")
@@ -91,15 +92,16 @@ def test_a_job_fails_after_its_rerun_was_refused(drive, cluster, tmp_path):  # n
     assert "has failed since" in drive("run", UPDATE, code=3)[1]
 
 
-def test_a_failed_job_is_forgotten(drive, cluster, tmp_path, rate):  # noqa: F811
-    drive("run", UPDATE, "die", code=9)
-    fail_by_rollback(cluster, tmp_path.name)
+@pytest.mark.parametrize("script", [UPDATE, BY_TASK], ids=["driver", "task"])
+def test_a_job_that_changed_a_file_is_forgotten(drive, cluster, tmp_path, rate, script):  # noqa: F811
+    drive("run", script, "die", code=9)
+    cluster.run("cancel", tmp_path.name)
     while cluster.job(tmp_path.name):
         for _ in range(65):
             stencil.Job(cluster=cluster.folder).finish()
-    assert "has forgotten" in drive("run", UPDATE, code=3)[1]
+    assert "has forgotten" in drive("run", script, code=3)[1]
     rate.write_text("100")
-    assert drive("run", UPDATE)[0] == "100"
+    assert drive("run", script)[0] == "100"
 
 
 def test_a_user_who_cancels_the_job_needs_no_telling(drive, cluster, tmp_path):  # noqa: F811

@@ -63,7 +63,7 @@ impl Cluster {
         self.temporary.as_ref().map(|cluster| cluster.folder().into())
     }
 
-    /// Whether the job of this name has ended, and why if it has failed.
+    /// Whether the job of this name has ended, and why if anything but its driver has failed it.
     fn ending(&self, name: &str) -> PyResult<(bool, Option<String>)> {
         let jobs = blocking(|| match self.cluster.status_with_leader()? {
             status if status.leader.is_some() => Ok(status.jobs),
@@ -71,6 +71,7 @@ impl Cluster {
         })?;
         let newest = jobs.into_iter().filter(|it| it.name == name).max_by_key(|it| it.id);
         Ok(match newest.map(|it| it.state) {
+            Some(JobState::Ended(Outcome::Failed(Failure::Driver(_)))) => (true, None),
             Some(JobState::Ended(Outcome::Failed(why))) => (true, Some(why.to_string())),
             state => (matches!(state, Some(JobState::Ended(_))), None),
         })

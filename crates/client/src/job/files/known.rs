@@ -67,6 +67,7 @@ impl Known {
             let did = self.kernel(name);
             new.reads |= does.reads && !did.reads;
             new.writes |= does.writes && !did.writes;
+            new.changes |= does.changes && !did.changes;
         }
         if let Some(forgotten) = news.forgotten {
             let kept = BTreeSet::from_iter(news.paths.iter().map(|it| &it.0).chain(&self.unread));
