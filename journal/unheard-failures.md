@@ -41,6 +41,6 @@ A job that was cancelled, has finished, or was failed by its own driver is follo
 
 ## The result
 
-RESULT
+Ten loops on four cores of a busy machine then ran the program 465 times. Each run was refused with a remedy, 259 of them by this rule.
 
 A script that is run again with another copy of the cluster's folder finds no note there. `STENCIL_RERUN=1` covers that.
