@@ -103,11 +103,21 @@ impl<'a> Relay<'a> {
             reports.retain(|&(_, report)| report != Report::Ended);
             let has = |wanted| reports.iter().any(|&(_, report)| report == wanted);
             if reports.is_empty() || has(Report::Spent) {
+                self.share_out_time();
                 return Ok(reports.is_empty());
             } else if !has(Report::Settling) {
                 return Err(deadlock(reports.iter().map(|&(rank, _)| rank).collect()).into());
             }
             (order.action, order.round) = (Order::RUN_SETTLED, order.round.next());
+        }
+    }
+
+    /// Ranks that share a CPU also count the time for which they wait for each other. This scales
+    /// their times, so that the sum is about that for which the worker's CPUs were wanted.
+    fn share_out_time(&self) {
+        let (ranks, cpus) = (self.locals.len() as u64, spawn::cpus() as u64);
+        for busy_ns in self.locals.iter().map(|local| &self.segment.slot(local.rank).busy_ns) {
+            busy_ns.store(busy_ns.load(Relaxed) / ranks * cpus.min(ranks), Relaxed);
         }
     }
 

@@ -1,14 +1,14 @@
 //! A rank's streams, and the points at which it stops.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use stencil_mpi_image::on_epoch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::inbox::Inbox;
 use crate::process;
-use crate::shared::{Header, Order, Report, Ring, Round, Segment, Slot};
+use crate::shared::{Header, Order, Report, Ring, Round, Segment, Slot, now};
 
 /// A send takes one tick of logical time, and one more for each so many bytes.
 const BYTES_PER_TICK: usize = 8 << 10;
@@ -34,7 +34,7 @@ pub struct Rank {
     /// Whether it has got further since the last standstill.
     pub has_progressed: bool,
     is_finalized: bool,
-    busy_since: Instant,
+    busy_since: Duration,
 }
 
 impl Rank {
@@ -50,7 +50,7 @@ impl Rank {
             hash: 0,
             has_progressed: true,
             is_finalized: false,
-            busy_since: Instant::now(),
+            busy_since: now(),
         };
         rank.stop(Report::Ready);
         rank
@@ -192,7 +192,7 @@ impl Rank {
                     return action;
                 }
             }
-            (report, self.busy_since) = (Report::Ready, Instant::now());
+            (report, self.busy_since) = (Report::Ready, now());
         }
     }
 
@@ -203,8 +203,10 @@ impl Rank {
     }
 
     fn count_busy(&mut self) {
-        let since = std::mem::replace(&mut self.busy_since, Instant::now());
-        self.slot().busy_ns.fetch_add((self.busy_since - since).as_nanos() as u64, Relaxed);
+        let since = std::mem::replace(&mut self.busy_since, now());
+        self.slot()
+            .busy_ns
+            .fetch_add(self.busy_since.saturating_sub(since).as_nanos() as u64, Relaxed);
     }
 
     /// Waits until `is_ready`, or for less time. If a sender needs room, it empties the rings, so
@@ -213,9 +215,12 @@ impl Rank {
         self.count_busy();
         let (slot, is_crowded) = (self.slot(), self.segment.common.is_crowded.load(Relaxed));
         let is_over = || is_ready() || slot.is_pressed.load(Relaxed);
+        let began = self.busy_since;
         while !is_over() {
-            if self.busy_since.elapsed() > SPIN {
+            self.busy_since = now();
+            if self.busy_since > began + SPIN {
                 slot.bell.sleep(awaited, sleep_max, is_over);
+                self.busy_since = self.busy_since.max(slot.bell.woken_at());
             } else if is_crowded {
                 std::thread::yield_now();
             } else {
@@ -225,6 +230,5 @@ impl Rank {
         if slot.is_pressed.load(Relaxed) && slot.is_pressed.swap(false, SeqCst) {
             self.empty_rings();
         }
-        self.busy_since = Instant::now();
     }
 }

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use bytemuck::{Pod, Zeroable};
 
 pub use self::bell::Bell;
+pub(crate) use self::bell::now;
 use self::ring::Positions;
 pub use self::ring::Ring;
 
@@ -166,7 +167,7 @@ pub struct Slot {
     order: [AtomicU64; Order::WORDS],
     /// A hash of all that it has sent.
     pub hash: AtomicU64,
-    /// For how long it has computed since the worker last took this figure.
+    /// For how long it has computed, or waited for a CPU, since the worker last took this figure.
     pub busy_ns: AtomicU64,
 }
 
