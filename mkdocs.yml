@@ -61,6 +61,8 @@ nav:
       - docs/fields.md
       - docs/control-flow.md
       - docs/files.md
+      - docs/forcing.md
+      - docs/ensembles.md
       - docs/restarting.md
       - docs/native-kernels.md
       - docs/tuning.md

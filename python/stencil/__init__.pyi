@@ -17,6 +17,7 @@ from stencil.fields import Field as Field
 from stencil.fields import LocalField as LocalField
 from stencil.fields import Messages as Messages
 from stencil.fields import TiledField as TiledField
+from stencil.forcing import Forcing as Forcing
 from stencil.job import Job as Job
 from stencil.launches import halo as halo
 from stencil.launches import out as out

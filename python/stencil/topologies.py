@@ -14,11 +14,14 @@ from stencil import _native
 from stencil._driver.core import GridCore, JobCore, TopologyCore
 from stencil._driver.notebook import Described
 from stencil._io.axes import Axes
+from stencil._io.cf import Time
+from stencil._io.input import Target
 from stencil._io.labels import Labels, attrs_of
 from stencil._io.layout import Layout, shifted
 from stencil._io.tiling import Tiling
 from stencil.errors import BadInput
 from stencil.fields import Messages, TiledField, contents
+from stencil.forcing import FilePath, Forcing, Options
 from stencil.task import Array, unmasked
 
 Edges: TypeAlias = Iterable[tuple[int, int]]
@@ -212,8 +215,7 @@ class Grid(Topology, GridCore):
             split, faces = self._positions(name, tuple(dims)), self._faces(name, staggered)
             has_levels = initial is not None and np.ndim(initial) > len(split)
             names = list(dims or (self._axes.dims if faces and not has_levels else ()))
-            for axis in faces if names else ():
-                names[split[axis]] += "_face"
+            names = _with_faces(names, split, faces)
             if (labels := Labels.of(initial)) and initial is not None:
                 own = tuple(names) or self._axes.staggered_dims(labels, faces)
                 # The array is put in the order of `coords`. Their lengths are checked below.
@@ -227,34 +229,9 @@ class Grid(Topology, GridCore):
                 initial = unmasked(initial, f"`{name}`")
                 dtype = dtype or initial.dtype
                 extra = extra or [n for axis, n in enumerate(initial.shape) if axis not in split]
-            if np.ndim(extra) != 1 or min(extra, default=0) < 0:
-                raise BadInput(f"`extra` lists lengths, as in extra=(40,); `{name}` has {extra!r}")
-            shape, kinds = list(extra), ["whole"] * len(extra)
-            for axis, position in enumerate(split):
-                shape.insert(position, self.shape[axis] + (axis in faces))
-                kinds.insert(position, "faces" if axis in faces else "cells")
-            if dims and len(dims) != len(shape):
-                unsplit = [dim for dim in dims if dim not in self._axes.dims]
-                raise BadInput(
-                    f"`{name}` needs a length for each of {unsplit}; give them in `extra`"
-                )
-            halo = self.halo if halo is None else halo
-            if np.ndim(halo) != 0 or not 0 <= halo <= self.halo:
-                raise BadInput(
-                    f"the halo of `{name}` must be one depth from 0 to its grid's {self.halo}; "
-                    "give job.grid the deepest of its fields'"
-                )
-            ghosts = self._has_ghosts if ghosts is None else ghosts
-            if self._lacks_coast and (ghosts or faces):
-                raise BadInput(
-                    f"`{name}` has ghost cells or faces on the coast, which may lie in tiles that "
-                    "the mask has left out; declare job.grid(..., ghosts=True) to keep those"
-                )
-            if point not in ("T", "U", "V", "F"):
-                raise BadInput(f'the `point` of `{name}` is "T", "U", "V" or "F", not {point!r}')
-            layout = Layout(tuple(shape), tuple(kinds), self._periodic, halo, ghosts, point, vector)
-            own_dims = tuple(names) if len(names) == len(shape) else ()
-            self._axes.add_coords(dict(zip(own_dims, shape, strict=False)), coords)
+            layout = self._lay_out(name, tuple(dims), extra, faces, point, vector, halo, ghosts)
+            own_dims = tuple(names) if len(names) == len(layout.shape) else ()
+            self._axes.add_coords(dict(zip(own_dims, layout.shape, strict=False)), coords)
             dtype = np.dtype(np.dtype(dtype or np.float64).name)
             if initial is not None:
                 initial = contents(name, dtype, initial, layout.shape, may_not_fit=True)
@@ -268,6 +245,97 @@ class Grid(Topology, GridCore):
             field.upload(initial)
         self._job._label_fields() if labels or coords else field._label()
         return field
+
+    def forcing(
+        self,
+        files: FilePath | Iterable[FilePath],
+        name: str,
+        *,
+        variable: str | None = None,
+        time_units: str | None = None,
+        calendar: str | None = None,
+        span: tuple[Time, Time] | None = None,
+        period: Time | None = None,
+        gap_max: Time | None = None,
+        method: Literal["linear", "nearest", "previous"] = "linear",
+        weights: FilePath | None = None,
+        fill: float = np.nan,
+        align: bool = True,
+        dtype: DTypeLike = np.float64,
+        extra: Sequence[int] = (),
+        dims: Sequence[str] = (),
+        staggered: str | int | Sequence[str | int] = (),
+        point: Literal["T", "U", "V", "F"] = "T",
+        vector: bool = False,
+        halo: int | None = None,
+    ) -> Forcing:
+        """Declares a variable whose records lie in NetCDF files or Zarr stores. See `Forcing.at`.
+
+        `files` is a path, a pattern such as `"u10_*.nc"`, or a list of those, in any order. Every
+        machine must see them. Their axes and times are checked now. The arguments from `dtype` on
+        describe the field that `at` returns, as they do in `field`.
+
+        Args:
+            variable: Its name in the files, if that is not `name`.
+            time_units: What the script's times count, such as "seconds since 1958-01-01". By
+                default they count what the files' do, if those agree.
+            calendar: The model's CF calendar; by default the files'. Records keep their dates, and
+                those whose dates it lacks are left out. A file that names no calendar has this one.
+            span: The run's first and last time. Files that do not reach them are refused now.
+            period: The time after which the records repeat, as those of a climatology do.
+            gap_max: The longest time between two records; by default 1.5 times the usual one.
+            method: Whether to interpolate in time, or to take the nearest or the previous record.
+            weights: A file of ESMF or SCRIP weights, from the files' grid to this one.
+            fill: What cells hold where the files or the weights give no value.
+            align: Whether axes are matched by their names and coordinates, or else by position.
+        """
+        self._check_thickness(name)
+        dims, faces = tuple(dims), self._faces(name, staggered)
+        layout = self._lay_out(name, dims, extra, faces, point, vector, halo, ghosts=False)
+        names = _with_faces(dims or (() if extra else self._axes.dims), layout.split, faces)
+        target = Target(name, layout, np.dtype(dtype).name, tuple(names))
+        times = time_units, calendar, span, period, gap_max, method
+        options = Options(variable or name, *times, weights, fill, align)
+        with self._axes.undone_on_error():
+            return Forcing(self, files, target, options)
+
+    def _lay_out(
+        self,
+        name: str,
+        dims: tuple[str, ...],
+        extra: Sequence[int],
+        faces: set[int],
+        point: str,
+        vector: bool,
+        halo: int | None,
+        ghosts: bool | None,
+    ) -> Layout:
+        """Checks the options of a field, and returns where its items lie."""
+        split = self._positions(name, dims)
+        if np.ndim(extra) != 1 or min(extra, default=0) < 0:
+            raise BadInput(f"`extra` lists lengths, as in extra=(40,); `{name}` has {extra!r}")
+        shape, kinds = list(extra), ["whole"] * len(extra)
+        for axis, position in enumerate(split):
+            shape.insert(position, self.shape[axis] + (axis in faces))
+            kinds.insert(position, "faces" if axis in faces else "cells")
+        if dims and len(dims) != len(shape):
+            unsplit = [dim for dim in dims if dim not in self._axes.dims]
+            raise BadInput(f"`{name}` needs a length for each of {unsplit}; give them in `extra`")
+        halo = self.halo if halo is None else halo
+        if np.ndim(halo) != 0 or not 0 <= halo <= self.halo:
+            raise BadInput(
+                f"the halo of `{name}` must be one depth from 0 to its grid's {self.halo}; "
+                "give job.grid the deepest of its fields'"
+            )
+        ghosts = self._has_ghosts if ghosts is None else ghosts
+        if self._lacks_coast and (ghosts or faces):
+            raise BadInput(
+                f"`{name}` has ghost cells or faces on the coast, which may lie in tiles that "
+                "the mask has left out; declare job.grid(..., ghosts=True) to keep those"
+            )
+        if point not in ("T", "U", "V", "F"):
+            raise BadInput(f'the `point` of `{name}` is "T", "U", "V" or "F", not {point!r}')
+        return Layout(tuple(shape), tuple(kinds), self._periodic, halo, ghosts, point, vector)
 
     def _check_thickness(self, name: str) -> None:
         """A halo comes from the next tile alone, so no tile may be thinner than it."""
@@ -307,6 +375,12 @@ class Grid(Topology, GridCore):
         if any(isinstance(axis, bool) or axis not in known for axis in given):
             raise BadInput(f"`{name}` can be staggered on the axes {known}, not on {staggered!r}")
         return {known.index(axis) % len(self.shape) for axis in given}
+
+
+def _with_faces(dims: Sequence[str], split: Sequence[int], faces: set[int]) -> list[str]:
+    """The names of a field's axes, of which those at `split` are the grid's."""
+    staggered = {split[axis] for axis in faces}
+    return [dim + "_face" * (axis in staggered) for axis, dim in enumerate(dims)]
 
 
 class Graph(Topology):

@@ -89,4 +89,10 @@ with stencil.Job() as job:
     if "forcing.nc" in text:
         forcing = {"u10": (("time", "lat", "lon"), np.ones((10, *SHAPE)))}
         import_module("xarray").Dataset(forcing).to_netcdf("forcing.nc")
+    if "u10_*.nc" in text:
+        forcing = {"u10": (("time", "lat", "lon"), np.ones((10, *SHAPE)))}
+        days = {"time": ("time", range(10), {"units": "days since 2000-01-01"})}
+        import_module("xarray").Dataset(forcing, days).to_netcdf("u10_2000.nc")
+        links = {name: ("link", [1]) for name in ("row", "col", "S")}
+        import_module("xarray").Dataset(links).to_netcdf("bilinear.nc")
     exec(compile(text, "fragment.py", "exec"), names(text))

@@ -61,8 +61,11 @@ class Stored(NamedTuple):
 
 
 @contextmanager
-def open_variable(path: str, name: str) -> Iterator[Stored]:
-    """`name` may lead through groups, as in `observed/sst`. A file of one array ignores it."""
+def open_variable(path: str, name: str, *other_names: str) -> Iterator[Stored]:
+    """`name` may lead through groups, as in `observed/sst`. A file of one array ignores it.
+
+    A NetCDF file may have the variable under one of the `other_names` instead.
+    """
     try:
         if path.lower().endswith(".npy"):
             yield _open_npy(path)
@@ -74,6 +77,7 @@ def open_variable(path: str, name: str) -> Iterator[Stored]:
 
             with netCDF4.Dataset(path) as dataset:
                 variables = dict(_netcdf_variables(dataset))
+                name = next((it for it in (name, *other_names) if it in variables), name)
                 if name.lstrip("/") not in variables:
                     raise _no_variable(path, name, variables)
                 if dataset.disk_format == "NETCDF3":

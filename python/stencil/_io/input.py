@@ -108,13 +108,17 @@ class Source:
         # The script may have replaced the file by one with another shape or order of axes.
         if os.path.exists(self._path):
             with open_variable(self._path, self._variable) as stored:
-                layout = self._lay_out(stored, self._axes, at)
-                self._check(stored, layout, at)
-            if np.dtype(self._dtype).kind == "f":
-                # Attributes that cannot be decoded are refused before they can fail the job.
-                cf.decode_items(np.zeros(1, stored.dtype), stored.attrs, self._what)
-            self._layout = layout
+                self._layout = self.checked_layout(stored, at)
         return self._layout.alignment.dims if self._layout else ()
+
+    def checked_layout(self, stored: Stored, at: int | None) -> _Layout:
+        """Where the field's items are in the open file. Fails if that does not suit the field."""
+        layout = self._lay_out(stored, self._axes, at)
+        self._check(stored, layout, at)
+        if np.dtype(self._dtype).kind == "f":
+            # Attributes that cannot be decoded are refused before they can fail the job.
+            cf.decode_items(np.zeros(1, stored.dtype), stored.attrs, self._what)
+        return layout
 
     def compare_here(self, at: int | None, tiles: Mapping[int, Any], checksum: float) -> None:
         """Fails if the workers' `checksum` of these `tiles`, by partition, is not the driver's.

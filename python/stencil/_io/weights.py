@@ -1,0 +1,197 @@
+"""Files of weights that map one grid onto another, as ESMF, xESMF, SCRIP, NCO and CDO write them.
+
+A file is a list of *links*, each with a target cell, a source cell and a factor. Cells are numbered
+in row-major order, and here from 0. A target cell's terms are added in the order of the file, so
+its bits do not depend on which other cells are computed with it.
+"""
+
+from __future__ import annotations
+
+import hashlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from math import prod
+from typing import NamedTuple
+
+import numpy as np
+
+from stencil._io import cf
+from stencil._io.formats import Stored, open_variable
+from stencil._io.labels import Coordinate, Labels
+from stencil.errors import BadInput
+from stencil.task import Array
+
+_BLOCK_LINKS = 1 << 16
+"""Links are read so many at a time, so that no process holds a whole file."""
+
+
+class _Convention(NamedTuple):
+    """What a family of programs calls the variables. Pairs are for the source and the target."""
+
+    factors: str
+    cells: tuple[str, str]
+    latitudes: tuple[str, str]
+    longitudes: tuple[str, str]
+
+
+_ESMF = _Convention("S", ("col", "row"), ("yc_a", "yc_b"), ("xc_a", "xc_b"))
+_SCRIP = _Convention(
+    "remap_matrix",
+    ("src_address", "dst_address"),
+    ("src_grid_center_lat", "dst_grid_center_lat"),
+    ("src_grid_center_lon", "dst_grid_center_lon"),
+)
+
+
+class Side(NamedTuple):
+    """What a file says of one of its two grids. xESMF's give neither shapes nor places."""
+
+    what: str
+    cells_min: int
+    """How many cells the grid must have, for the links to fit."""
+    shape: tuple[int, ...] | None
+    labels: Labels | None
+    """The latitudes and longitudes of the cells."""
+
+    def check(self, shape: tuple[int, ...], other: str) -> None:
+        """Fails unless it can be the grid of `other`, which has this shape."""
+        if self.shape not in (None, shape) or self.cells_min > prod(shape):
+            own = f"shape {self.shape}" if self.shape else f"at least {self.cells_min} cells"
+            raise BadInput(f"{self.what} has {own}, but {other} has {shape}")
+
+
+class Links(NamedTuple):
+    """The links that lead to some target cells, in the order of their file."""
+
+    shape: tuple[int, ...]
+    """That of the array of those cells."""
+    targets: Array
+    """Each link's place in that array, flattened."""
+    sources: Array
+    factors: Array
+
+    @property
+    def nbytes(self) -> int:
+        return self.targets.nbytes + self.sources.nbytes + self.factors.nbytes
+
+    def apply(self, items: Array) -> Array:
+        """Maps `items`, whose last axis is what `sources` indexes. A cell with no link gets NaN."""
+        count = prod(self.shape)
+        mapped = np.empty((*items.shape[:-1], count))
+        for level in np.ndindex(items.shape[:-1]):
+            terms = self.factors * items[level][self.sources]
+            mapped[level] = np.bincount(self.targets, terms, count)
+        mapped[..., np.bincount(self.targets, minlength=count) == 0] = np.nan
+        return mapped.reshape(*items.shape[:-1], *self.shape)
+
+
+class _Block(NamedTuple):
+    """A run of links, with the least and the greatest of their target cells."""
+
+    start: int
+    first: int
+    last: int
+    digest: bytes
+
+
+@dataclass(frozen=True)
+class Weights:
+    """An index of a file of weights. It is small, so a kernel may capture it."""
+
+    path: str
+    blocks: tuple[_Block, ...]
+
+    @staticmethod
+    def scan(path: str) -> tuple[Weights, Side, Side]:
+        """Checks a file, and returns its index, its source and its target."""
+        blocks, counts = [], [0, 0]
+        with _open(path) as file:
+            for start in range(0, file.factors.shape[0], _BLOCK_LINKS):
+                (*cells, factors), digest = file.block(start)
+                if min(it.min() for it in cells) < 0 or not np.isfinite(factors).all():
+                    raise BadInput(f"{path} must count its cells from 1, and have finite weights")
+                counts = [max(n, int(it.max()) + 1) for n, it in zip(counts, cells, strict=True)]
+                blocks.append(_Block(start, int(cells[1].min()), int(cells[1].max()), digest))
+            if not blocks:
+                raise BadInput(f"{path} holds no weights")
+            return Weights(path, tuple(blocks)), file.side(0, counts[0]), file.side(1, counts[1])
+
+    def links_to(self, cells: Array) -> Links:
+        """Reads the links to these distinct target cells, but for those whose factor is zero."""
+        order = np.argsort(cells, axis=None)
+        wanted = cells.ravel()[order]
+        found = [(order[:0], order[:0], np.zeros(0))]
+        with _open(self.path) as file:
+            for block in self.blocks:
+                if wanted.searchsorted(block.first) == wanted.searchsorted(block.last, "right"):
+                    continue
+                (sources, targets, factors), digest = file.block(block.start)
+                if digest != block.digest:
+                    raise BadInput(f"{self.path} has changed since the job began; put it back")
+                places = wanted.searchsorted(targets).clip(max=wanted.size - 1)
+                kept = (wanted[places] == targets) & (factors != 0)
+                found.append((order[places[kept]], sources[kept], factors[kept]))
+        return Links(cells.shape, *map(np.concatenate, zip(*found, strict=True)))
+
+
+@contextmanager
+def _open(path: str) -> Iterator[_File]:
+    with open_variable(path, _ESMF.factors, _SCRIP.factors) as factors:
+        yield _File(path, factors)
+
+
+class _File:
+    """An open file of weights."""
+
+    def __init__(self, path: str, factors: Stored) -> None:
+        self._path, self.factors = path, factors
+        self._names = _ESMF if factors.find(_ESMF.factors) else _SCRIP
+        self._cells = [it for it in map(factors.find, self._names.cells) if it]
+        if [it.shape for it in self._cells] != [factors.shape[:1]] * 2 or not factors.shape:
+            raise BadInput(f"{path} needs an item of each of {self._names.cells} for each weight")
+        if prod(factors.shape[1:]) != 1:
+            raise BadInput(
+                f"{path} has weights for gradients too, as SCRIP's bicubic and second-order "
+                "methods need; make bilinear or first-order weights, or use ESMF's"
+            )
+        method = str(getattr(factors.items.group(), "map_method", ""))
+        if "largest" in method.lower():
+            raise BadInput(f"{path} is for the method `{method}`, which is no weighted sum")
+
+    def block(self, start: int) -> tuple[list[Array], bytes]:
+        """The source cells, target cells and factors of some links, and a digest of those."""
+        span = slice(start, start + _BLOCK_LINKS)
+        arrays = [np.asarray(it.items[span], np.int64) - 1 for it in self._cells]
+        factors = np.ravel(self.factors.items[span])
+        arrays.append(cf.decode_items(factors, self.factors.attrs, self._path).astype(float))
+        return arrays, hashlib.sha256(b"".join(it.tobytes() for it in arrays)).digest()
+
+    def side(self, nth: int, cells_min: int) -> Side:
+        what = f"the {('source', 'target')[nth]} grid of {self._path}"
+        if (lengths := self.factors.find(("src_grid_dims", "dst_grid_dims")[nth])) is None:
+            return Side(what, cells_min, None, None)
+        # The file has them in Fortran's order.
+        shape = tuple(int(it) for it in np.ravel(lengths.items[:])[::-1])
+        found = [self.factors.find(it[nth]) for it in self._names[2:]]
+        places = [_degrees(it).reshape(shape) for it in found if it and it.shape == (prod(shape),)]
+        is_placed = len(places) == len(shape) == 2
+        return Side(what, cells_min, shape, _labels("ab"[nth], *places) if is_placed else None)
+
+
+def _degrees(angles: Stored) -> Array:
+    items = np.asarray(angles.items[:], float)
+    return np.degrees(items) if str(angles.attrs.get("units")).startswith("rad") else items
+
+
+def _labels(suffix: str, latitudes: Array, longitudes: Array) -> Labels:
+    """No grid has these names for its axes, so the points may be staggered from the grid's."""
+    lat, lon = f"lat_{suffix}", f"lon_{suffix}"
+    attrs = {lat: {"units": "degrees_north"}, lon: {"units": "degrees_east"}}
+    if np.allclose(latitudes, latitudes[:, :1]) and np.allclose(longitudes, longitudes[:1]):
+        return Labels((lat, lon), {lat: latitudes[:, 0], lon: longitudes[0]}, attrs)
+
+    def coordinate(name: str, items: Array) -> Coordinate:
+        return Coordinate(name, ("j", "i"), items.shape, attrs[name], lambda at: items[np.ix_(*at)])
+
+    return Labels(("j", "i"), {}, {}, [coordinate(lat, latitudes), coordinate(lon, longitudes)])
