@@ -200,6 +200,10 @@ impl Undo<'_> {
             _ = std::os::unix::fs::fchown(&copy, None, Some(old.metadata()?.gid()));
             copy
         };
+        let len = file.metadata()?.len();
+        let mut cut_off = len / BLOCK_BYTES..kept.len.div_ceil(BLOCK_BYTES);
+        let is_whole = len >= kept.len || cut_off.all(|it| history.blocks.contains_key(&it));
+        ensure!(is_whole, "something other than the ranks has shortened it");
         for (index, block) in &history.blocks {
             file.seek(SeekFrom::Start(index * BLOCK_BYTES))?;
             io::copy(&mut File::open(block)?, &mut file)?;

@@ -1,6 +1,7 @@
 //! Files are as after a run with no fault.
 
 use std::fs;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ pub const TESTS: Functions = named![
     random_operations_survive_random_faults,
     a_rank_that_wakes_writes_nothing,
     an_append_copies_nothing,
+    a_save_and_an_exit_sync_what_was_written,
+    an_output_that_someone_has_shortened_fails_the_replay,
     a_changed_input_fails_the_replay,
     what_cannot_be_undone_is_refused,
     files_on_another_file_system_are_undone_if_it_is_shared,
@@ -222,6 +225,39 @@ fn an_append_copies_nothing() {
     job.roll_back(1).unwrap();
     let status = job.path("log").metadata().unwrap();
     assert_eq!((status.ino(), status.len()), (inode, 20_000_001));
+}
+
+/// How many of a file's pages have yet to reach the disk, if the kernel can tell.
+fn unsynced_pages(file: &fs::File) -> Option<u64> {
+    const SYS_CACHESTAT: libc::c_long = 451;
+    let (whole, mut counts) = ([0_u64; 2], [0_u64; 5]);
+    // SAFETY: the arrays have the sizes of the call's structures.
+    let result = unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &whole, &mut counts, 0) };
+    (result == 0).then_some(counts[1] + counts[2])
+}
+
+fn a_save_and_an_exit_sync_what_was_written() {
+    let mut job = Job::new();
+    let mut rank = run(&mut job, &["write a 9000", "rename a closed", "hold open", "add"]).unwrap();
+    let check = |name| {
+        let file = fs::File::open(job.path(name)).unwrap();
+        let before = unsynced_pages(&file);
+        file.sync_all().unwrap();
+        assert_eq!(before, unsynced_pages(&file), "{name}");
+    };
+    rank.save();
+    ["closed", "open"].into_iter().for_each(check);
+    rank.ask("epoch 1 0").and_then(|_| rank.ask("add")).unwrap();
+    assert!(rank.finish().success());
+    check("open");
+}
+
+fn an_output_that_someone_has_shortened_fails_the_replay() {
+    let mut job = Job::new();
+    job.ask("write log 9").unwrap();
+    run(&mut job, &["hold log", "add"]).unwrap();
+    job.ask("write log 3").unwrap();
+    assert_says(job.roll_back(0), "has shortened it");
 }
 
 fn a_changed_input_fails_the_replay() {
