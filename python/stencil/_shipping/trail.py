@@ -50,7 +50,8 @@ class Trail:
         with suppress(OSError):
             last = self._unended.read_text()
         if last != str(incarnation):
-            if last and self.folder.exists() and not job.is_catching_up():
+            is_new = not (job.is_catching_up() or job.exported_place())
+            if last and is_new and self.folder.exists():
                 raise self._refusal("which had changed files, and which the cluster has forgotten")
             with suppress(OSError):
                 self.folder.parent.mkdir(exist_ok=True)
