@@ -90,6 +90,20 @@ An export now also names the paths that tasks found absent.
 Under plain `python`, `netCDF4` and `h5py` are wrapped as they are imported, and no longer only while a job is open. To refuse each program before the first launch
 would refuse every script that runs `make`. Instead the driver marks what it reads there, if that is newer than its process. A rerun must find the same bytes, and an observed one may not read it and then change it.
 
+## A resume that changes an input in place
+
+A resumed driver's change took the place of the version that the export names. So a second resume that added a line to an input got 80 for 44, with no error.
+To except additions refused sound resumes too, and left the same wrong answer for a file opened with `"r+"`.
+
+The rule is now that a change which keeps the old bytes has read them. The driver reports the version that it found, and the change counts only if that is the exported one.
+Otherwise the next task to read the file is refused, whatever it finds there, unless the script has replaced the file by then.
+
+| Option | Verdict |
+|---|---|
+| Fail the job at the change | It refuses a script that only goes on to annotate a file which no task reads again |
+| Go on expecting the exported version | A file that lacks one line has that version after the addition, and passed |
+| Name the newest version at the export's place | A change takes no room in the record, so one just after the cut has the same place. The export would name its result, and the resume would make it again |
+
 ## What is left
 
 - Program 3460 gave a wrong answer again after these marks were built. [Its cause lay elsewhere](unheard-failures.md).

@@ -232,18 +232,23 @@ def test_a_resume_may_replace_an_input_where_its_export_was_cut(
 
 
 @pytest.mark.parametrize("state", ["None", "stencil.State()"])
-def test_but_it_may_not_add_to_one_there_twice(cluster, tmp_path, monkeypatch, state):
+@pytest.mark.parametrize("mode", ["a", "r+"])
+@pytest.mark.parametrize("stop", ["die(); add()", "add(); die()"])
+def test_but_it_may_not_add_to_one_there_twice(cluster, tmp_path, monkeypatch, state, mode, stop):
     script = f"""
+    def add():
+        with open("rate", "{mode}") as file:
+            file.seek(0, os.SEEK_END)
+            print(9, file=file)
+
     with stencil.Job(workers=1) as job:
         u = job.grid((4,), (1,)).field("u")
         for step in job.steps(8, {state}):
             if step == 4:
                 job.wait()
-                die()
-                with open("rate", "a") as file:
-                    print(9, file=file)
+                {stop}
             job.launch(lambda u: u.fill(u[0] + np.loadtxt("rate").sum()), write(u))
-        u.fetch()
+        np.savetxt("answer", u.fetch()[:1], "%d")
     """
     monkeypatch.chdir(tmp_path)
     Path("model.py").write_text(HEAD + textwrap.dedent(script))
@@ -254,3 +259,33 @@ def test_but_it_may_not_add_to_one_there_twice(cluster, tmp_path, monkeypatch, s
     cluster.run("cancel", tmp_path.name)
     Path("rate").write_text("1\n9\n")
     assert "before the export" in cluster.run(*line, "--resume-from", "export", code=1)[1]
+    Path("rate").write_text("1\n")
+    cluster.run(*line, "--resume-from", "export")
+    assert Path("answer").read_text() == "44\n"
+
+
+@pytest.mark.parametrize(("state", "wanted"), [("None", 1), ("stencil.State()", 5)])
+def test_a_script_that_adds_in_every_step_is_resumed(cluster, tmp_path, monkeypatch, state, wanted):
+    script = f"""
+    with stencil.Job(workers=1) as job:
+        u = job.grid((4,), (1,)).field("u")
+        for step in job.steps(8, {state}):
+            if step == 4:
+                die()
+            job.launch(lambda u: u.fill(u[0] + np.loadtxt("rate").sum()), write(u))
+            with open("rate", "a") as file:
+                print(1, file=file)
+        np.savetxt("answer", u.fetch()[:1], "%d")
+    """
+    monkeypatch.chdir(tmp_path)
+    Path("model.py").write_text(HEAD + textwrap.dedent(script))
+    Path("rate").write_text("1\n")
+    line = "run", "model.py", "--name", tmp_path.name
+    cluster.run(*line, "--", "die", code=9)
+    cluster.run("export", tmp_path.name, "export")
+    cluster.run("cancel", tmp_path.name)
+    for count in wanted - 1, wanted + 1, wanted:
+        Path("rate").write_text("1\n" * count)
+        errors = cluster.run(*line, "--resume-from", "export", code=int(count != wanted))[1]
+        assert ("before the export" in errors) == (count != wanted)
+    assert Path("answer").read_text() == "36\n"

@@ -56,6 +56,8 @@ pub enum FileNote {
     Restorable(String),
     /// Only the logs of format 1 hold this, and it has no effect.
     Outdated(String),
+    /// Its next change of this path keeps the old bytes. A resumed driver says which those were.
+    InPlace { path: String, base: Option<Version> },
 }
 
 /// How a driver has used a path. A change has the version that later tasks must find, if it is known.

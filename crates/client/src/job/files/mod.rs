@@ -6,6 +6,7 @@
 //! fail the job if that turns out to have been a race, so no wait is needed for safety.
 
 mod access;
+mod exported;
 mod inherited;
 mod known;
 mod marks;
@@ -22,6 +23,7 @@ use stencil_model::files::{FileUse, Version};
 use stencil_model::{FileNote, Iteration, KernelId, Schema, StatementId, folder_of};
 use stencil_protocol::Attempt;
 use stencil_protocol::client::{InputFiles, KernelFiles, Refusal, TaskUses};
+use stencil_protocol::export::LOAD_KERNEL;
 
 pub use self::access::FileAccess;
 use self::known::Known;
@@ -131,6 +133,9 @@ impl Job {
         self.files.tools = tools;
         self.files.known.unobserved_since_ms = unobserved_since_ms;
         watch.protect(past.results.clone());
+        let lines =
+            past.origin.iter().flat_map(|it| it.contents.description.kernels.get(LOAD_KERNEL));
+        watch.exported.follow(lines.flatten(), tools.version);
         let mut lost =
             changed.iter().find(|it| it.1 && watch.protects(&it.0)).map(|it| it.0.clone());
         if self.is_catching_up() {

@@ -55,10 +55,19 @@ impl Job {
             if access >= FileAccess::Replace && place.is_some() && uses.changed.is_some() {
                 self.files.rewritten.insert(path.clone());
             }
-            if is_change && place.is_none() && self.id().is_some() {
+            let is_stated = is_change && place.is_none() && self.id().is_some();
+            let exported = &self.files.watch.exported;
+            let is_input = uses.is_read || exported.names(&path);
+            if matches!(access, FileAccess::Update | FileAccess::Add)
+                && let Some(base) = exported.take_base(&path, is_stated)
+                && (is_stated && is_input)
+            {
+                self.files.notes.push(FileNote::InPlace { path: path.clone(), base });
+            }
+            if is_stated {
                 // To hash a log each time would cost ever more.
                 let Files { known, tools, .. } = &mut self.files;
-                let version = if access != FileAccess::Add || uses.is_read {
+                let version = if access != FileAccess::Add || is_input {
                     known.on_stated(&path, tools.version);
                     (tools.version)(&path)
                 } else {

@@ -9,6 +9,7 @@ use stencil_model::{DriverUse, folder_of};
 use stencil_protocol::client::{ResultKind, Results, folders_above};
 
 use super::access::{FileAccess, Stamp};
+use super::exported::Exported;
 use super::inherited::Inherited;
 use super::trail::{Trail, TrailUse};
 
@@ -23,6 +24,7 @@ pub struct FileWatch {
     outputs: Mutex<Vec<String>>,
     has_compiled_code: AtomicBool,
     has_new_unobserved_code: AtomicBool,
+    pub(super) exported: Exported,
     pub(super) inherited: Inherited,
     pub(super) trail: Trail,
 }
@@ -32,6 +34,9 @@ impl FileWatch {
     pub fn note(&self, path: &str, access: FileAccess) {
         if self.is_in_output(path) {
             return;
+        }
+        if matches!(access, FileAccess::Update | FileAccess::Add) {
+            self.exported.before_change_in_place(path);
         }
         self.inherited.before_use(path, access);
         self.trail.before_use(path, TrailUse::Of(access));
@@ -52,6 +57,9 @@ impl FileWatch {
 
     /// Notes a use that matters only to reruns. Call it before the use is made.
     pub fn note_for_reruns(&self, path: &str, how: TrailUse) {
+        if how == TrailUse::Creation {
+            self.exported.before_creation(path);
+        }
         if !self.is_in_output(path) {
             self.trail.before_use(path, how);
         }

@@ -6,12 +6,16 @@
 use serde::{Deserialize, Serialize};
 use stencil_model::files::{FileUse, Version};
 
+use super::path::Deed;
+
 /// A checkpoint is cut near the newest of a file's changes, so the ones in the middle can go.
 const VERSIONS_MAX: usize = 256;
 /// Begins the line of a file that no task has written.
 const INPUT: &str = "input ";
 /// Stands for the contents of a path at which there was nothing.
 const ABSENT: &str = "absent";
+/// Agrees with no file. It stands for contents that a resumed script should have made, and has not.
+const UNMADE: Version = Version::Contents { len: u64::MAX, hash: 0 };
 
 /// What one path has held since the saved checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,10 +34,33 @@ impl Carried {
         self.exported.is_some()
     }
 
-    /// Whether a driver's change takes the place of what the export names. A set-up may write an
-    /// input anew, but what it writes to a file of tasks is only what the exported job began with.
-    pub fn yields(&self, is_in_loop: bool) -> bool {
-        self.is_from_export() && (is_in_loop || self.is_input)
+    /// Whether a driver's change counts although no task of this job has used the path. A set-up may
+    /// write an input anew, but what it writes to a file of tasks is only what the exported job began with.
+    pub fn follows_driver(&self, is_in_loop: bool, deed: Deed) -> bool {
+        match self.exported {
+            Some(_) => deed == Deed::Write && (is_in_loop || self.is_input),
+            None => !self.versions.is_empty(),
+        }
+    }
+
+    pub fn on_driver(&mut self, place: u64, left: Option<Version>, saved: u64) {
+        self.on_change(self.versions.last().map_or(place, |it| it.0.max(place)), left, saved);
+    }
+
+    /// Notes a driver's change that keeps the old bytes, which had the version `base`. A resume from
+    /// `place` makes it again, so an export there names the version before it.
+    pub fn on_change_in_place(
+        &mut self,
+        place: u64,
+        (base, left): (Option<Version>, Option<Version>),
+        saved: u64,
+    ) {
+        if self.exported.is_none_or(|it| base.is_some_and(|base| it.agrees_with(base))) {
+            self.on_driver(place + 1, left, saved);
+        } else {
+            self.on_driver(place + 1, Some(UNMADE), saved);
+            self.exported = Some(UNMADE);
+        }
     }
 
     /// Has exports name no version of it.
@@ -64,7 +91,7 @@ impl Carried {
         Ok(())
     }
 
-    pub fn on_change(&mut self, from: u64, version: Option<Version>, saved: u64) {
+    fn on_change(&mut self, from: u64, version: Option<Version>, saved: u64) {
         self.exported = None;
         let index = self.versions.partition_point(|it| it.0 <= from);
         self.versions.insert(index, (from, version));

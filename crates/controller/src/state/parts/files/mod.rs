@@ -135,7 +135,8 @@ impl Ledger {
                     "kernel `{kernel}` reads `{path}`, which tasks had {what} before the export, and \
                      which has changed since. An export does not hold such a file, so copy it when \
                      you export, or keep its data in a field. Put it back as it was and resume \
-                     again, or resume with a script that uses a file of another name"
+                     again, or resume with a script that uses a file of another name. A script that \
+                     declares no state repeats its own changes, so undo those too"
                 )
             })?;
         }
@@ -190,10 +191,12 @@ impl Ledger {
         (saved, place): (u64, u64),
         is_in_loop: bool,
     ) -> Result<(), String> {
+        let mut in_place = None;
         for note in notes {
             match note {
                 FileNote::Barrier | FileNote::Outdated(_) => {}
                 FileNote::Awaited(kernels) => self.awaited = (place, kernels),
+                FileNote::InPlace { path, base } => in_place = Some((path, base)),
                 FileNote::Output(path) => {
                     self.paths.entry(&path).is_tree = true;
                     self.paths.pin(&path);
@@ -218,13 +221,14 @@ impl Ledger {
                     }
                     history.forget_versions_before(saved);
                     history.on_driver(deed, how, place, is_in_loop);
-                    // A resumed script's set-up only writes what the exported job began with.
-                    // An addition keeps the old bytes, which may not be the exported ones.
-                    let yields = history.carried.yields(is_in_loop) && deed != Deed::Add;
-                    if let DriverUse::Added(version) | DriverUse::Written(version) = how
-                        && (history.last_task.is_some() || yields)
-                    {
-                        history.carried.on_change(place, version, saved);
+                    if let DriverUse::Added(left) | DriverUse::Written(left) = how {
+                        let (carried, is_used) =
+                            (&mut history.carried, history.last_task.is_some());
+                        if let Some((_, base)) = in_place.take_if(|it| it.0 == path) {
+                            carried.on_change_in_place(place, (base, left), saved);
+                        } else if is_used || carried.follows_driver(is_in_loop, deed) {
+                            carried.on_driver(place, left, saved);
+                        }
                     }
                     if is_lasting {
                         history.make_lasting(deed);
