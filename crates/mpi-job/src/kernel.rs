@@ -18,9 +18,9 @@ use stencil_mpi_rank::shared::{Order, Round};
 
 use crate::failure::Failure;
 use crate::host::Host;
-use crate::output;
 use crate::process::Process;
 use crate::relay::{Location, Relay};
+use crate::{output, spawn};
 
 /// The kernel's name. Each launch writes the field of images, and its first parameter is one of the
 /// three phases below. No task of a phase may begin until all those of the one before have ended.
@@ -147,6 +147,8 @@ impl Ranks {
 fn undo_files(folder: &Path, lineage: Lineage, saved_by: Option<SavedBy>) -> Result<(), String> {
     let Lineage { job, attempt, serial, .. } = lineage;
     if saved_by.is_none_or(|by| (by.job, by.attempt) != (job, attempt.into())) {
+        // The files of a rank that may be alive would have to be copied.
+        spawn::after_kills(|| ());
         roll_back(folder, job, attempt, serial.block)?;
     }
     if let Some(exported) = saved_by.filter(|by| by.job != job) {

@@ -46,9 +46,14 @@ pub fn spawn(mut command: Command, descriptors: [(BorrowedFd<'_>, RawFd); 2]) ->
     };
     // SAFETY: `set_up` makes only system calls, and allocates nothing.
     unsafe { command.pre_exec(set_up) };
+    after_kills(move || command.spawn())
+}
+
+/// Does `work` once all the processes that have been killed are gone.
+pub fn after_kills<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let (sender, receiver) = mpsc::channel();
-    _ = THREAD.send(Box::new(move || _ = sender.send(command.spawn())));
-    receiver.recv().map_err(io::Error::other)?
+    _ = THREAD.send(Box::new(move || _ = sender.send(work())));
+    receiver.recv().expect("the thread lasts as long as the process")
 }
 
 /// Kills a process, without waiting for its memory to be freed.
