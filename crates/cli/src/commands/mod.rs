@@ -13,6 +13,7 @@ mod guard;
 mod init;
 mod jobs;
 mod logs;
+mod mpicc;
 mod mpirun;
 mod options;
 mod recover;
@@ -61,6 +62,10 @@ pub(crate) enum Command {
     Run(run::Args),
     /// Run an MPI program, with checkpoints that need nothing from it
     Mpirun(mpirun::Args),
+    /// Compile an MPI program in C, with $STENCIL_CC or else cc
+    Mpicc(mpicc::Args),
+    /// Compile an MPI program in Fortran, with $STENCIL_FC or else gfortran
+    Mpif90(mpicc::Args),
     /// Have the cluster run a driver, and run it again if it dies
     Submit(submit::Args),
     /// List the jobs
@@ -132,6 +137,8 @@ impl Command {
             Self::Status(cluster) => status::run(cluster, context),
             Self::Run(args) => run::run(args, context),
             Self::Mpirun(args) => mpirun::run(args, context),
+            Self::Mpicc(args) => mpicc::run(args, mpicc::Language::C),
+            Self::Mpif90(args) => mpicc::run(args, mpicc::Language::Fortran),
             Self::Submit(args) => submit::run(args, context),
             Self::Jobs(cluster) => jobs::run(cluster, context),
             Self::Wait(job) => wait::run(&job.cluster.connect()?, &job.name, context),

@@ -1,0 +1,48 @@
+//! Generates MPI's bindings from the calls' signatures, and builds the library that models link to.
+
+mod c;
+mod fortran;
+mod signatures;
+mod symbols;
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+type Result<T = ()> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+fn main() -> Result {
+    // This script depends on the library's crates, so Cargo also runs it when one of them changes.
+    println!("cargo::rerun-if-changed=build");
+    let out = PathBuf::from(env::var("OUT_DIR")?);
+    let calls = signatures::read(Path::new("../mpi-calls/src/calls"))?;
+    fs::write(out.join("mpi.h"), c::header(&calls))?;
+    fs::write(out.join("mpif.h"), fortran::header(&calls))?;
+    fs::write(out.join("mpi.f90"), fortran::module(&calls, fortran::Handles::Integers))?;
+    fs::write(out.join("mpi_f08.f90"), fortran::module(&calls, fortran::Handles::Types))?;
+    fs::write(out.join("symbols.rs"), String::from_iter(calls.iter().map(symbols::define)))?;
+    build_library(&out)
+}
+
+/// Makes an archive of one object, which link-time optimisation has joined with Rust's library.
+/// Cargo's own archive would also bring functions such as `cbrt`, which would replace the model's.
+fn build_library(out: &Path) -> Result {
+    let object = out.join("stencil_mpi.o");
+    let mut cargo = Command::new(env::var("CARGO")?);
+    cargo.args(["rustc", "--package=stencil-mpi-calls", "--features=library", "--offline"]);
+    cargo.args([
+        "--crate-type=staticlib",
+        "--profile=mpi-library",
+        "--target",
+        &env::var("TARGET")?,
+    ]);
+    cargo.arg("--target-dir").arg(out.join("target"));
+    cargo.arg("--").arg(format!("--emit=obj={}", object.display()));
+    cargo.env("STENCIL_MPI_SYMBOLS", out.join("symbols.rs")).env_remove("RUSTC_WORKSPACE_WRAPPER");
+    run(&mut cargo)?;
+    run(Command::new("ar").arg("crsD").arg(out.join("libstencil_mpi.a")).arg(object))
+}
+
+fn run(command: &mut Command) -> Result {
+    if command.status()?.success() { Ok(()) } else { Err(format!("{command:?} failed").into()) }
+}

@@ -1,0 +1,41 @@
+//! Writes the Rust functions that C and Fortran call.
+
+use crate::signatures::{Call, Parameter};
+
+/// Defines a call's two symbols. Fortran's three bindings share one, since a handle of `mpi_f08`
+/// is laid out as an integer, and an absent `ierror` is passed as a null pointer.
+pub fn define(call: &Call) -> String {
+    let [mut c, mut from_c, mut fortran, mut lengths, mut from_fortran] =
+        [const { String::new() }; 5];
+    for Parameter { name, wrapper, base } in &call.parameters {
+        let whole = wrapper.as_ref().map_or(base.clone(), |it| format!("{it}<{base}>"));
+        c += &format!("{name}: <{whole} as Argument>::C, ");
+        from_c += &format!("<{whole}>::from_c({name}), ");
+        if base == "OnlyInC" {
+            from_fortran += "OnlyInC, ";
+            continue;
+        }
+        fortran += &format!("{name}: *mut u8, ");
+        let mut length = "0".to_owned();
+        if base.ends_with("Text") {
+            length = format!("{name}_length");
+            lengths += &format!("{length}: usize, ");
+        }
+        from_fortran += &format!("<{whole}>::from_fortran({name}, {length}), ");
+    }
+    let Call { name, path, .. } = call;
+    let [run_c, run_fortran] = [from_c, from_fortran]
+        .map(|arguments| format!("super::enter({name:?}, |mpi| calls::{path}(mpi, {arguments}))"));
+    let (head, lower) = ("#[unsafe(no_mangle)] unsafe extern \"C\" fn", name.to_lowercase());
+    if call.is_clock {
+        return format!(
+            "{head} {name}() -> f64 {{ {run_c} }} {head} {lower}_() -> f64 {{ {run_c} }}\n"
+        );
+    }
+    format!(
+        "{head} {name}({c}) -> i32 {{ unsafe {{ {run_c} }}; 0 }}
+        {head} {lower}_({fortran} ierror: *mut i32, {lengths}) {{
+            unsafe {{ {run_fortran}; <Out<i32>>::from_c(ierror).set(0) }}
+        }}\n"
+    )
+}

@@ -1,0 +1,329 @@
+//! The collectives that move data without combining it.
+
+use super::prelude::*;
+use super::requests::Pending;
+use crate::communicator::Topology;
+use crate::layout::Buffer;
+use crate::trees::{Exchange, check_size};
+
+/// How a call divides memory into a part for each peer.
+#[derive(Clone, Copy)]
+enum Parts {
+    /// Every peer has the same part.
+    Shared(Choice, i32, Datatype),
+    /// Parts of one count follow each other.
+    Even(Choice, i32, Datatype),
+    /// Each has a count, and a displacement in items.
+    Varied(Choice, Array<i32>, Array<i32>, Datatype),
+    /// Each has a count, a displacement in bytes, and a datatype.
+    Typed(Choice, Array<i32>, Array<i32>, Array<Datatype>),
+}
+
+impl Parts {
+    fn is_in_place(self) -> bool {
+        let (Self::Shared(data, ..)
+        | Self::Even(data, ..)
+        | Self::Varied(data, ..)
+        | Self::Typed(data, ..)) = self;
+        data.is_in_place()
+    }
+
+    fn get(self, mpi: &Mpi, index: usize) -> Result<Buffer> {
+        Ok(match self {
+            Self::Shared(data, count, datatype) => mpi.buffer(data, count, datatype)?,
+            Self::Even(data, count, datatype) => {
+                mpi.buffer(data, count, datatype)?.shifted_by_items(index as isize * count as isize)
+            }
+            Self::Varied(data, counts, starts, datatype) => mpi
+                .buffer(data, counts.get(index), datatype)?
+                .shifted_by_items(starts.get(index) as isize),
+            Self::Typed(data, counts, starts, datatypes) => mpi
+                .buffer(data, counts.get(index), datatypes.get(index))?
+                .shifted_by_bytes(starts.get(index) as isize),
+        })
+    }
+}
+
+/// Begins a collective in which a part goes between each pair of ranks that `is_route` accepts.
+fn begin(
+    mpi: &mut Mpi,
+    comm: Comm,
+    sent: Parts,
+    received: Parts,
+    is_route: impl Fn(usize, usize) -> bool,
+) -> Result<Exchange> {
+    let (rank, size) = mpi.comms.get(comm).map(|it| (it.rank, it.size()))?;
+    let (mut sends, mut receives) = (Vec::new(), Vec::new());
+    for peer in 0..size {
+        if is_route(rank, peer) {
+            sends.push((peer, sent.get(mpi, peer)?));
+        }
+        if is_route(peer, rank) {
+            receives.push((peer, received.get(mpi, peer)?));
+        }
+    }
+    mpi.collective(comm)?.exchange(sends, receives)
+}
+
+fn to_root(mpi: &mut Mpi, sent: Parts, received: Parts, root: i32, comm: Comm) -> Result {
+    let root = mpi.comms.get(comm)?.check_rank(root)?;
+    let is_route = |from, to| to == root && !(from == root && sent.is_in_place());
+    begin(mpi, comm, sent, received, is_route)?.wait(&mut mpi.matcher)
+}
+
+fn from_root(mpi: &mut Mpi, sent: Parts, received: Parts, root: i32, comm: Comm) -> Result {
+    let root = mpi.comms.get(comm)?.check_rank(root)?;
+    let is_route = |from, to| from == root && !(to == root && received.is_in_place());
+    begin(mpi, comm, sent, received, is_route)?.wait(&mut mpi.matcher)
+}
+
+fn all_to_all(mpi: &mut Mpi, sent: Parts, received: Parts, comm: Comm) -> Result {
+    let sent = if sent.is_in_place() { received } else { sent };
+    begin(mpi, comm, sent, received, |_, _| true)?.wait(&mut mpi.matcher)
+}
+
+fn gather_to_all(mpi: &mut Mpi, sent: Parts, received: Parts, comm: Comm) -> Result {
+    let (rank, size) = mpi.comms.get(comm).map(|it| (it.rank, it.size()))?;
+    let own = if sent.is_in_place() { received } else { sent }.get(mpi, rank)?;
+    let parts = (0..size).map(|it| received.get(mpi, it)).collect::<Result<Vec<_>>>()?;
+    check_size(own.size(), parts[rank].size())?;
+    let all = mpi.collective(comm)?.concatenate(own.pack().into())?;
+    check_size(all.len(), parts.iter().map(Buffer::size).sum())?;
+    let mut start = 0;
+    for part in parts {
+        part.unpack(&all[start..]);
+        start += part.size();
+    }
+    Ok(())
+}
+
+fn begin_with_neighbours(
+    mpi: &mut Mpi,
+    sent: Parts,
+    received: Parts,
+    comm: Comm,
+) -> Result<Exchange> {
+    let own = mpi.comms.get(comm)?;
+    let parts = |parts: Parts, peers: &[i32], swap: usize| -> Result<Vec<_>> {
+        let indexes = (0..peers.len()).map(|it| it ^ swap).filter(|&it| peers[it] != PROC_NULL);
+        indexes.map(|it| Ok((own.check_rank(peers[it])?, parts.get(mpi, it)?))).collect()
+    };
+    let (sends, receives) = match &own.topology {
+        Topology::None => return Err("the communicator has no topology".into()),
+        Topology::Graph { sources, destinations } => {
+            (parts(sent, destinations, 0)?, parts(received, sources, 0)?)
+        }
+        Topology::Cartesian(grid) => {
+            let pair = |axis| [-1, 1].map(|distance| grid.neighbour(own.rank, axis, distance));
+            let peers = Vec::from_iter((0..grid.0.len()).flat_map(pair));
+            // What is sent down arrives from above, even if one rank is both neighbours.
+            (parts(sent, &peers, 0)?, parts(received, &peers, 1)?)
+        }
+    };
+    mpi.collective(comm)?.exchange(sends, receives)
+}
+
+pub fn barrier(mpi: &mut Mpi, comm: Comm) -> Result {
+    check_size(mpi.collective(comm)?.concatenate(Vec::new())?.len(), 0)
+}
+
+pub fn bcast(
+    mpi: &mut Mpi,
+    buffer: OutChoice,
+    count: i32,
+    datatype: Datatype,
+    root: i32,
+    comm: Comm,
+) -> Result {
+    let (buffer, root) =
+        (mpi.buffer(buffer, count, datatype)?, mpi.comms.get(comm)?.check_rank(root)?);
+    mpi.collective(comm)?.broadcast(&buffer, root)
+}
+
+pub fn ibcast(
+    mpi: &mut Mpi,
+    buffer: OutChoice,
+    count: i32,
+    datatype: Datatype,
+    root: i32,
+    comm: Comm,
+    request: Out<Request>,
+) -> Result {
+    let (data, root) =
+        (Parts::Shared(buffer, count, datatype), mpi.comms.get(comm)?.check_rank(root)?);
+    let exchange = begin(mpi, comm, data, data, |from, to| from == root && to != root)?;
+    Pending::Collective(exchange).defer(mpi, request)
+}
+
+pub fn gather(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcount: i32,
+    sendtype: Datatype,
+    recvbuf: OutChoice,
+    recvcount: i32,
+    recvtype: Datatype,
+    root: i32,
+    comm: Comm,
+) -> Result {
+    let sent = Parts::Shared(sendbuf, sendcount, sendtype);
+    to_root(mpi, sent, Parts::Even(recvbuf, recvcount, recvtype), root, comm)
+}
+
+pub fn gatherv(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcount: i32,
+    sendtype: Datatype,
+    recvbuf: OutChoice,
+    recvcounts: Array<i32>,
+    displs: Array<i32>,
+    recvtype: Datatype,
+    root: i32,
+    comm: Comm,
+) -> Result {
+    let sent = Parts::Shared(sendbuf, sendcount, sendtype);
+    to_root(mpi, sent, Parts::Varied(recvbuf, recvcounts, displs, recvtype), root, comm)
+}
+
+pub fn scatter(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcount: i32,
+    sendtype: Datatype,
+    recvbuf: OutChoice,
+    recvcount: i32,
+    recvtype: Datatype,
+    root: i32,
+    comm: Comm,
+) -> Result {
+    let sent = Parts::Even(sendbuf, sendcount, sendtype);
+    from_root(mpi, sent, Parts::Shared(recvbuf, recvcount, recvtype), root, comm)
+}
+
+pub fn scatterv(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcounts: Array<i32>,
+    displs: Array<i32>,
+    sendtype: Datatype,
+    recvbuf: OutChoice,
+    recvcount: i32,
+    recvtype: Datatype,
+    root: i32,
+    comm: Comm,
+) -> Result {
+    let sent = Parts::Varied(sendbuf, sendcounts, displs, sendtype);
+    from_root(mpi, sent, Parts::Shared(recvbuf, recvcount, recvtype), root, comm)
+}
+
+pub fn allgather(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcount: i32,
+    sendtype: Datatype,
+    recvbuf: OutChoice,
+    recvcount: i32,
+    recvtype: Datatype,
+    comm: Comm,
+) -> Result {
+    let sent = Parts::Shared(sendbuf, sendcount, sendtype);
+    gather_to_all(mpi, sent, Parts::Even(recvbuf, recvcount, recvtype), comm)
+}
+
+pub fn allgatherv(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcount: i32,
+    sendtype: Datatype,
+    recvbuf: OutChoice,
+    recvcounts: Array<i32>,
+    displs: Array<i32>,
+    recvtype: Datatype,
+    comm: Comm,
+) -> Result {
+    let sent = Parts::Shared(sendbuf, sendcount, sendtype);
+    gather_to_all(mpi, sent, Parts::Varied(recvbuf, recvcounts, displs, recvtype), comm)
+}
+
+pub fn alltoall(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcount: i32,
+    sendtype: Datatype,
+    recvbuf: OutChoice,
+    recvcount: i32,
+    recvtype: Datatype,
+    comm: Comm,
+) -> Result {
+    let sent = Parts::Even(sendbuf, sendcount, sendtype);
+    all_to_all(mpi, sent, Parts::Even(recvbuf, recvcount, recvtype), comm)
+}
+
+pub fn alltoallv(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcounts: Array<i32>,
+    sdispls: Array<i32>,
+    sendtype: Datatype,
+    recvbuf: OutChoice,
+    recvcounts: Array<i32>,
+    rdispls: Array<i32>,
+    recvtype: Datatype,
+    comm: Comm,
+) -> Result {
+    let sent = Parts::Varied(sendbuf, sendcounts, sdispls, sendtype);
+    let received = Parts::Varied(recvbuf, recvcounts, rdispls, recvtype);
+    all_to_all(mpi, sent, received, comm)
+}
+
+pub fn alltoallw(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcounts: Array<i32>,
+    sdispls: Array<i32>,
+    sendtypes: Array<Datatype>,
+    recvbuf: OutChoice,
+    recvcounts: Array<i32>,
+    rdispls: Array<i32>,
+    recvtypes: Array<Datatype>,
+    comm: Comm,
+) -> Result {
+    let sent = Parts::Typed(sendbuf, sendcounts, sdispls, sendtypes);
+    all_to_all(mpi, sent, Parts::Typed(recvbuf, recvcounts, rdispls, recvtypes), comm)
+}
+
+pub fn neighbor_alltoallv(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcounts: Array<i32>,
+    sdispls: Array<i32>,
+    sendtype: Datatype,
+    recvbuf: OutChoice,
+    recvcounts: Array<i32>,
+    rdispls: Array<i32>,
+    recvtype: Datatype,
+    comm: Comm,
+) -> Result {
+    let sent = Parts::Varied(sendbuf, sendcounts, sdispls, sendtype);
+    let received = Parts::Varied(recvbuf, recvcounts, rdispls, recvtype);
+    begin_with_neighbours(mpi, sent, received, comm)?.wait(&mut mpi.matcher)
+}
+
+pub fn ineighbor_alltoallv(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcounts: Array<i32>,
+    sdispls: Array<i32>,
+    sendtype: Datatype,
+    recvbuf: OutChoice,
+    recvcounts: Array<i32>,
+    rdispls: Array<i32>,
+    recvtype: Datatype,
+    comm: Comm,
+    request: Out<Request>,
+) -> Result {
+    let sent = Parts::Varied(sendbuf, sendcounts, sdispls, sendtype);
+    let received = Parts::Varied(recvbuf, recvcounts, rdispls, recvtype);
+    Pending::Collective(begin_with_neighbours(mpi, sent, received, comm)?).defer(mpi, request)
+}

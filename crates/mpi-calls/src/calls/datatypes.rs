@@ -1,0 +1,159 @@
+//! Derived datatypes.
+
+use super::prelude::*;
+use crate::layout::Layout;
+
+fn add(mpi: &mut Mpi, layout: Layout, newtype: Out<Datatype>) -> Result {
+    newtype.set(mpi.datatypes.add(layout.into()));
+    Ok(())
+}
+
+/// Makes a datatype of `count` blocks, each with an offset in bytes, a length and a datatype.
+fn add_blocks(
+    mpi: &mut Mpi,
+    count: i32,
+    newtype: Out<Datatype>,
+    block: impl Fn(usize) -> (Aint, i32, Datatype),
+) -> Result {
+    let blocks = (0..natural(count)?).map(block).map(|(offset, length, datatype)| {
+        Ok((offset, natural(length)?, &**mpi.datatypes.get(datatype)?))
+    });
+    add(mpi, Layout::of_blocks(blocks.collect::<Result<Vec<_>>>()?), newtype)
+}
+
+pub fn type_contiguous(
+    mpi: &mut Mpi,
+    count: i32,
+    oldtype: Datatype,
+    newtype: Out<Datatype>,
+) -> Result {
+    add_blocks(mpi, 1, newtype, |_| (0, count, oldtype))
+}
+
+pub fn type_vector(
+    mpi: &mut Mpi,
+    count: i32,
+    blocklength: i32,
+    stride: i32,
+    oldtype: Datatype,
+    newtype: Out<Datatype>,
+) -> Result {
+    let stride = stride as Aint * mpi.datatypes.get(oldtype)?.extent;
+    type_create_hvector(mpi, count, blocklength, stride, oldtype, newtype)
+}
+
+pub fn type_create_hvector(
+    mpi: &mut Mpi,
+    count: i32,
+    blocklength: i32,
+    stride: Aint,
+    oldtype: Datatype,
+    newtype: Out<Datatype>,
+) -> Result {
+    add_blocks(mpi, count, newtype, |it| (it as Aint * stride, blocklength, oldtype))
+}
+
+pub fn type_hvector(
+    mpi: &mut Mpi,
+    count: i32,
+    blocklength: i32,
+    stride: OldAint,
+    oldtype: Datatype,
+    newtype: Out<Datatype>,
+) -> Result {
+    type_create_hvector(mpi, count, blocklength, stride.0, oldtype, newtype)
+}
+
+pub fn type_indexed(
+    mpi: &mut Mpi,
+    count: i32,
+    array_of_blocklengths: Array<i32>,
+    array_of_displacements: Array<i32>,
+    oldtype: Datatype,
+    newtype: Out<Datatype>,
+) -> Result {
+    let extent = mpi.datatypes.get(oldtype)?.extent;
+    add_blocks(mpi, count, newtype, |it| {
+        (array_of_displacements.get(it) as Aint * extent, array_of_blocklengths.get(it), oldtype)
+    })
+}
+
+pub fn type_create_struct(
+    mpi: &mut Mpi,
+    count: i32,
+    array_of_blocklengths: Array<i32>,
+    array_of_displacements: Array<Aint>,
+    array_of_types: Array<Datatype>,
+    newtype: Out<Datatype>,
+) -> Result {
+    add_blocks(mpi, count, newtype, |it| {
+        (array_of_displacements.get(it), array_of_blocklengths.get(it), array_of_types.get(it))
+    })
+}
+
+pub fn type_create_subarray(
+    mpi: &mut Mpi,
+    ndims: i32,
+    array_of_sizes: Array<i32>,
+    array_of_subsizes: Array<i32>,
+    array_of_starts: Array<i32>,
+    order: i32,
+    oldtype: Datatype,
+    newtype: Out<Datatype>,
+) -> Result {
+    let mut axes = Vec::from_iter(0..natural(ndims)?);
+    match order {
+        ORDER_FORTRAN => {}
+        ORDER_C => axes.reverse(),
+        _ => return Err(format!("there is no order {order}")),
+    }
+    let mut layout = Layout::clone(mpi.datatypes.get(oldtype)?);
+    for axis in axes {
+        let [size, length, start] =
+            [array_of_sizes, array_of_subsizes, array_of_starts].map(|it| it.get(axis) as Aint);
+        let is_within = start >= 0 && length >= 0 && start + length <= size;
+        ensure!(is_within, "{length} items from {start} are not within an axis of {size}");
+        let block = Layout::of_blocks([(start * layout.extent, length as usize, &layout)]);
+        layout = block.resized(0, size * layout.extent);
+    }
+    add(mpi, layout, newtype)
+}
+
+pub fn type_create_resized(
+    mpi: &mut Mpi,
+    oldtype: Datatype,
+    lb: Aint,
+    extent: Aint,
+    newtype: Out<Datatype>,
+) -> Result {
+    add(mpi, Layout::clone(mpi.datatypes.get(oldtype)?).resized(lb, extent), newtype)
+}
+
+/// A datatype is ready for use as soon as it is made.
+pub fn type_commit(mpi: &mut Mpi, datatype: Out<Datatype>) -> Result {
+    mpi.datatypes.get(datatype.get()).map(drop)
+}
+
+pub fn type_free(mpi: &mut Mpi, datatype: Out<Datatype>) -> Result {
+    mpi.datatypes.remove(datatype.replace(DATATYPE_NULL)).map(drop)
+}
+
+pub fn type_size(mpi: &mut Mpi, datatype: Datatype, size: Out<i32>) -> Result {
+    mpi.datatypes.get(datatype).map(|it| size.set(it.size.try_into().unwrap_or(UNDEFINED)))
+}
+
+pub fn type_get_extent(
+    mpi: &mut Mpi,
+    datatype: Datatype,
+    lb: Out<Aint>,
+    extent: Out<Aint>,
+) -> Result {
+    let layout = mpi.datatypes.get(datatype)?;
+    lb.set(layout.lower);
+    extent.set(layout.extent);
+    Ok(())
+}
+
+pub fn get_address(_: &mut Mpi, location: Choice, address: Out<Aint>) -> Result {
+    location.address().map(|it| address.set(it.expose_provenance() as Aint))
+}

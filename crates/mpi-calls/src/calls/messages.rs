@@ -1,0 +1,154 @@
+//! Messages from one rank to another. Every send is buffered, so it is complete when it returns.
+
+use super::prelude::*;
+use super::requests::{Pending, poll};
+
+const FROM_NOBODY: Status = Status::new(PROC_NULL, ANY_TAG, 0);
+
+pub fn send(
+    mpi: &mut Mpi,
+    buf: Choice,
+    count: i32,
+    datatype: Datatype,
+    dest: i32,
+    tag: i32,
+    comm: Comm,
+) -> Result {
+    let (buffer, comm) = (mpi.buffer(buf, count, datatype)?, mpi.comms.get(comm)?);
+    if dest != PROC_NULL {
+        mpi.matcher.send(comm.members[comm.check_rank(dest)?], comm.envelope(tag)?, &buffer.pack());
+    }
+    Ok(())
+}
+
+pub fn isend(
+    mpi: &mut Mpi,
+    buf: Choice,
+    count: i32,
+    datatype: Datatype,
+    dest: i32,
+    tag: i32,
+    comm: Comm,
+    request: Out<Request>,
+) -> Result {
+    send(mpi, buf, count, datatype, dest, tag, comm)?;
+    Pending::Done(Status::EMPTY).defer(mpi, request)
+}
+
+pub fn ssend(
+    mpi: &mut Mpi,
+    buf: Choice,
+    count: i32,
+    datatype: Datatype,
+    dest: i32,
+    tag: i32,
+    comm: Comm,
+) -> Result {
+    mpi.matcher.note_synchronous_send();
+    send(mpi, buf, count, datatype, dest, tag, comm)
+}
+
+pub fn issend(
+    mpi: &mut Mpi,
+    buf: Choice,
+    count: i32,
+    datatype: Datatype,
+    dest: i32,
+    tag: i32,
+    comm: Comm,
+    request: Out<Request>,
+) -> Result {
+    mpi.matcher.note_synchronous_send();
+    isend(mpi, buf, count, datatype, dest, tag, comm, request)
+}
+
+fn post(
+    mpi: &mut Mpi,
+    buf: Choice,
+    count: i32,
+    datatype: Datatype,
+    source: i32,
+    tag: i32,
+    comm: Comm,
+) -> Result<Pending> {
+    let buffer = mpi.buffer(buf, count, datatype)?;
+    Ok(match mpi.comms.get(comm)?.pattern(source, tag)? {
+        Some(pattern) => Pending::Receive(mpi.matcher.post(pattern, Some(buffer))?),
+        None => Pending::Done(FROM_NOBODY),
+    })
+}
+
+pub fn recv(
+    mpi: &mut Mpi,
+    buf: OutChoice,
+    count: i32,
+    datatype: Datatype,
+    source: i32,
+    tag: i32,
+    comm: Comm,
+    status: Out<Status>,
+) -> Result {
+    status.set(post(mpi, buf, count, datatype, source, tag, comm)?.wait(mpi)?);
+    Ok(())
+}
+
+pub fn irecv(
+    mpi: &mut Mpi,
+    buf: OutChoice,
+    count: i32,
+    datatype: Datatype,
+    source: i32,
+    tag: i32,
+    comm: Comm,
+    request: Out<Request>,
+) -> Result {
+    post(mpi, buf, count, datatype, source, tag, comm)?.defer(mpi, request)
+}
+
+pub fn sendrecv(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    sendcount: i32,
+    sendtype: Datatype,
+    dest: i32,
+    sendtag: i32,
+    recvbuf: OutChoice,
+    recvcount: i32,
+    recvtype: Datatype,
+    source: i32,
+    recvtag: i32,
+    comm: Comm,
+    status: Out<Status>,
+) -> Result {
+    send(mpi, sendbuf, sendcount, sendtype, dest, sendtag, comm)?;
+    recv(mpi, recvbuf, recvcount, recvtype, source, recvtag, comm, status)
+}
+
+pub fn probe(mpi: &mut Mpi, source: i32, tag: i32, comm: Comm, status: Out<Status>) -> Result {
+    let pattern = mpi.comms.get(comm)?.pattern(source, tag)?;
+    status.set(pattern.map_or(Ok(FROM_NOBODY), |it| mpi.matcher.probe(&it))?);
+    Ok(())
+}
+
+pub fn iprobe(
+    mpi: &mut Mpi,
+    source: i32,
+    tag: i32,
+    comm: Comm,
+    flag: Out<Flag>,
+    status: Out<Status>,
+) -> Result {
+    let pattern = mpi.comms.get(comm)?.pattern(source, tag)?;
+    let has_come = |mpi: &Mpi| pattern.map_or(Ok(true), |it| Ok(mpi.matcher.peek(&it)?.is_some()));
+    if poll(mpi, flag, has_come)? { probe(mpi, source, tag, comm, status) } else { Ok(()) }
+}
+
+pub fn get_count(mpi: &mut Mpi, status: In<Status>, datatype: Datatype, count: Out<i32>) -> Result {
+    let (bytes, size) = (status.get().bytes(), mpi.datatypes.get(datatype)?.size);
+    count.set(match bytes.checked_rem(size) {
+        None => 0,
+        Some(0) => (bytes / size).try_into().unwrap_or(UNDEFINED),
+        Some(_) => UNDEFINED,
+    });
+    Ok(())
+}

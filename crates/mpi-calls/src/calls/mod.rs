@@ -1,0 +1,20 @@
+//! The MPI calls. Each `pub fn` in these modules is one: `comm_rank` is `MPI_Comm_rank`.
+//!
+//! After the state come the standard's parameters, under the standard's names, since Fortran can
+//! pass them by keyword. Their types are those of [`arguments`](crate::arguments) and
+//! [`handles`](crate::handles). A comment says only what Stencil adds to the standard's definition.
+#![allow(missing_docs, clippy::too_many_arguments)]
+
+pub mod collectives;
+pub mod communicators;
+pub mod datatypes;
+pub mod environment;
+pub mod files;
+pub mod messages;
+pub mod reductions;
+pub mod requests;
+pub mod topologies;
+
+mod prelude {
+    pub(super) use crate::{Mpi, Result, arguments::*, constants::*, handles::*};
+}

@@ -1,0 +1,82 @@
+//! The collectives that combine values. All use the order that `trees` describes.
+
+use super::prelude::*;
+use super::requests::Pending;
+use crate::reduction::{Operator, Reduction};
+
+fn reduction(
+    mpi: &Mpi,
+    sendbuf: Choice,
+    recvbuf: OutChoice,
+    count: i32,
+    datatype: Datatype,
+    op: Op,
+) -> Result<Reduction> {
+    let input =
+        mpi.buffer(if sendbuf.is_in_place() { recvbuf } else { sendbuf }, count, datatype)?;
+    Ok(Reduction { operator: *mpi.operators.get(op)?, datatype, input })
+}
+
+fn combine(mpi: &mut Mpi, reduction: &Reduction, comm: Comm) -> Result<Vec<u8>> {
+    let own = reduction.input.pack().into();
+    mpi.collective(comm)?.combine(own, |left, right| reduction.combine(left, right))
+}
+
+pub fn allreduce(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    recvbuf: OutChoice,
+    count: i32,
+    datatype: Datatype,
+    op: Op,
+    comm: Comm,
+) -> Result {
+    let reduction = reduction(mpi, sendbuf, recvbuf, count, datatype, op)?;
+    mpi.buffer(recvbuf, count, datatype)?.unpack(&combine(mpi, &reduction, comm)?);
+    Ok(())
+}
+
+pub fn reduce(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    recvbuf: OutChoice,
+    count: i32,
+    datatype: Datatype,
+    op: Op,
+    root: i32,
+    comm: Comm,
+) -> Result {
+    let own = mpi.comms.get(comm)?;
+    if own.check_rank(root)? == own.rank {
+        return allreduce(mpi, sendbuf, recvbuf, count, datatype, op, comm);
+    }
+    combine(mpi, &reduction(mpi, sendbuf, sendbuf, count, datatype, op)?, comm).map(drop)
+}
+
+/// Each rank sends its value to every rank, so the messages grow as the square of the ranks.
+pub fn iallreduce(
+    mpi: &mut Mpi,
+    sendbuf: Choice,
+    recvbuf: OutChoice,
+    count: i32,
+    datatype: Datatype,
+    op: Op,
+    comm: Comm,
+    request: Out<Request>,
+) -> Result {
+    let reduction = reduction(mpi, sendbuf, recvbuf, count, datatype, op)?;
+    let (result, ranks) = (mpi.buffer(recvbuf, count, datatype)?, 0..mpi.comms.get(comm)?.size());
+    let sends = ranks.clone().map(|to| (to, reduction.input.clone()));
+    let exchange = mpi.collective(comm)?.exchange(sends, ranks.map(|from| (from, None)))?;
+    Pending::Collective(exchange.reduced(reduction, result)).defer(mpi, request)
+}
+
+/// Values are always combined in the order of ranks, so it does not matter whether they commute.
+pub fn op_create(mpi: &mut Mpi, user_fn: UserFunction, _commute: Flag, op: Out<Op>) -> Result {
+    op.set(mpi.operators.add(Operator::User(user_fn)));
+    Ok(())
+}
+
+pub fn op_free(mpi: &mut Mpi, op: Out<Op>) -> Result {
+    mpi.operators.remove(op.replace(OP_NULL)).map(drop)
+}

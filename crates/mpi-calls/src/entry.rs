@@ -1,0 +1,63 @@
+//! The way from a generated C or Fortran symbol to the process's one [`Mpi`].
+#![allow(unsafe_code)]
+
+use std::cell::RefCell;
+use std::mem::ManuallyDrop;
+
+use stencil_mpi_rank as rank;
+
+use crate::state::Phase;
+use crate::{Mpi, Result, Transport};
+
+/// The calls that the standard allows before `MPI_Init` and after `MPI_Finalize`, and the clock.
+const ALWAYS_ALLOWED: &str = "MPI_Init MPI_Init_thread MPI_Initialized MPI_Finalized MPI_Abort \
+    MPI_Get_version MPI_Get_library_version MPI_Error_string MPI_Wtime MPI_Wtick";
+
+struct Streams;
+
+impl Transport for Streams {
+    fn send(&mut self, to: u32, parts: &[&[u8]]) {
+        rank::send(to, parts);
+    }
+
+    fn receive(&mut self, from: u32, into: &mut [u8]) {
+        rank::recv(from, into);
+    }
+
+    fn settle(&mut self, is_polling: bool) -> Vec<usize> {
+        if is_polling {
+            rank::progress();
+        }
+        rank::settle()
+    }
+}
+
+thread_local! {
+    /// A rank has one thread. This is never dropped, since exit handlers may call `MPI_Finalize`.
+    static MPI: ManuallyDrop<RefCell<Mpi>> =
+        ManuallyDrop::new(RefCell::new(Mpi::new(rank::rank(), rank::size(), Box::new(Streams))));
+}
+
+/// Runs the call of that name, and ends the job if it fails.
+pub fn enter<T>(name: &str, call: impl FnOnce(&mut Mpi) -> Result<T>) -> T {
+    let result = MPI.with(|mpi| {
+        let mut mpi = mpi.try_borrow_mut().map_err(|_| "it was called within another MPI call")?;
+        ensure!(
+            mpi.phase == Phase::Running || ALWAYS_ALLOWED.split(' ').any(|it| it == name),
+            "it was called before MPI_Init or after MPI_Finalize"
+        );
+        call(&mut mpi)
+    });
+    result.unwrap_or_else(|why| rank::refuse(&format!("{name}: {why}")))
+}
+
+#[cfg(feature = "library")]
+mod symbols {
+    use crate::{arguments::*, calls, handles::*};
+
+    #[used]
+    #[unsafe(link_section = ".init_array")]
+    static START: extern "C" fn() = stencil_mpi_rank::start;
+
+    include!(env!("STENCIL_MPI_SYMBOLS"));
+}

@@ -1,0 +1,44 @@
+//! The MPI library that a model links to.
+//!
+//! Each call is one function in [`calls`]. The crate `stencil-mpi-build` reads their signatures,
+//! and generates from them the C and Fortran symbols, `mpi.h`, `mpif.h` and the Fortran modules.
+//!
+//! No result depends on timing. A rank learns of messages only by a blocking read from a named
+//! peer, or at a *standstill*, when every rank is blocked. See [`Transport`].
+
+/// Returns an error with a formatted message, unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(format!($($message)+));
+        }
+    };
+}
+
+pub mod arguments;
+pub mod calls;
+mod communicator;
+pub mod constants;
+pub mod entry;
+pub mod handles;
+mod layout;
+mod matching;
+mod reduction;
+mod state;
+mod trees;
+
+pub use state::Mpi;
+
+/// Every error ends the job, as under `MPI_ERRORS_ARE_FATAL`, so it is only a text for the user.
+pub type Result<T = ()> = std::result::Result<T, String>;
+
+/// An ordered stream of bytes from each rank to each rank, itself included.
+pub trait Transport {
+    /// Appends to a stream, without waiting for the reader.
+    fn send(&mut self, to: u32, parts: &[&[u8]]);
+    /// Blocks until `into` is full.
+    fn receive(&mut self, from: u32, into: &mut [u8]);
+    /// Blocks until every rank is blocked, and returns the number of unread bytes from each.
+    /// A rank that `is_polling` will carry on even if there are none, so it is not deadlocked.
+    fn settle(&mut self, is_polling: bool) -> Vec<usize>;
+}

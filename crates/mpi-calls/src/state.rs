@@ -1,0 +1,71 @@
+//! All that the library knows in one rank.
+
+use std::rc::Rc;
+
+use crate::arguments::{Choice, natural};
+use crate::calls::files::OpenFile;
+use crate::calls::requests::Pending;
+use crate::communicator::{CONTEXTS, Communicator, Members, Topology};
+use crate::handles::{Comm, Datatype, File, Group, Op, Request, Table};
+use crate::layout::{Buffer, Layout};
+use crate::matching::Matcher;
+use crate::reduction::{ELEMENTS, OPERATORS, Operator};
+use crate::trees::Collective;
+use crate::{Result, Transport};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Phase {
+    New,
+    Running,
+    Finalized,
+}
+
+/// One rank's MPI objects. They are ordinary memory, so the rank's image includes them.
+pub struct Mpi {
+    pub(crate) phase: Phase,
+    pub(crate) world_rank: u32,
+    pub(crate) clock_readings: u64,
+    pub(crate) thread_level: i32,
+    /// Greater than every context that this rank has used.
+    pub(crate) next_context: u64,
+    pub(crate) matcher: Matcher,
+    pub(crate) comms: Table<Comm, Rc<Communicator>>,
+    pub(crate) groups: Table<Group, Members>,
+    pub(crate) datatypes: Table<Datatype, Rc<Layout>>,
+    pub(crate) operators: Table<Op, Operator>,
+    pub(crate) requests: Table<Request, Pending>,
+    pub(crate) files: Table<File, OpenFile>,
+}
+
+impl Mpi {
+    /// The state of one of `size` ranks before `MPI_Init`.
+    pub fn new(rank: u32, size: u32, transport: Box<dyn Transport>) -> Self {
+        let comms =
+            [((0..size).collect(), 0), ([rank].into(), CONTEXTS)].map(|(members, context)| {
+                Communicator::new(members, rank, context, Topology::None)
+                    .expect("a rank of the world")
+            });
+        Self {
+            phase: Phase::New,
+            world_rank: rank,
+            clock_readings: 0,
+            thread_level: crate::constants::THREAD_SINGLE,
+            next_context: 2 * CONTEXTS,
+            matcher: Matcher::new(transport),
+            comms: Table::new(comms),
+            groups: Table::new([Members::default()]),
+            datatypes: Table::new(ELEMENTS.iter().map(|it| Rc::new(Layout::of_element(it.1)))),
+            operators: Table::new(OPERATORS.iter().map(|it| it.1)),
+            requests: Table::new([]),
+            files: Table::new([]),
+        }
+    }
+
+    pub(crate) fn buffer(&self, data: Choice, count: i32, datatype: Datatype) -> Result<Buffer> {
+        Buffer::new(data, natural(count)?, self.datatypes.get(datatype)?.clone())
+    }
+
+    pub(crate) fn collective(&mut self, comm: Comm) -> Result<Collective<'_>> {
+        Ok(Collective::begin(&mut self.matcher, self.comms.get(comm)?))
+    }
+}
