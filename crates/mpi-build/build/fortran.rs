@@ -80,6 +80,7 @@ fn declare_constants(handles: Handles) -> Vec<String> {
         ("integer", "UNWEIGHTED", "(1)"),
         (status, "STATUS_IGNORE", one),
         (status, "STATUSES_IGNORE", many),
+        ("integer", "STENCIL_PADDING", "(3)"),
     ] {
         lines.push(format!("{kind} :: MPI_{name}{shape}"));
         lines.push(format!("common /stencil_mpi_markers/ MPI_{name}"));

@@ -10,10 +10,10 @@ use crate::Result;
 /// Storage whose addresses stand for `MPI_BOTTOM`, `MPI_IN_PLACE`, `MPI_UNWEIGHTED`,
 /// `MPI_STATUS_IGNORE` and `MPI_STATUSES_IGNORE`, in that order. Fortran sees a common block.
 #[repr(C, align(64))]
-struct Markers([i32; 13]);
+struct Markers([i32; 16]);
 
 #[cfg_attr(feature = "library", unsafe(export_name = "stencil_mpi_markers_"))]
-static mut MARKERS: Markers = Markers([0; 13]);
+static mut MARKERS: Markers = Markers([0; 16]);
 
 /// Which word of the markers an address is, if any.
 fn marker<T>(address: *mut T) -> Option<usize> {
