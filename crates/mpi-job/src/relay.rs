@@ -98,6 +98,7 @@ impl<'a> Relay<'a> {
 
     /// Runs the iteration that `order` begins. Returns whether every rank has ended.
     pub fn run(mut self, mut order: Order) -> Result<bool, Failure> {
+        let mut running_before = None;
         loop {
             let mut reports = self.run_round(order)?;
             reports.retain(|&(_, report)| report != Report::Ended);
@@ -105,9 +106,10 @@ impl<'a> Relay<'a> {
             if reports.is_empty() || has(Report::Spent) {
                 self.share_out_time();
                 return Ok(reports.is_empty());
-            } else if !has(Report::Settling) {
+            } else if running_before == Some(reports.len()) && !has(Report::Blocked) {
                 return Err(deadlock(reports.iter().map(|&(rank, _)| rank).collect()).into());
             }
+            running_before = Some(reports.len());
             (order.action, order.round) = (Order::RUN_SETTLED, order.round.next());
         }
     }

@@ -12,8 +12,8 @@ use crate::shared::{Header, Order, Report, Ring, Round, Segment, Slot, now};
 
 /// A send takes one tick of logical time, and one more for each so many bytes.
 const BYTES_PER_TICK: usize = 8 << 10;
-/// A standstill takes about as long as this many sends.
-const SETTLE_TICKS: u32 = 64;
+/// A standstill takes this many, so an iteration has room for several.
+const SETTLE_TICKS: u32 = 16;
 /// A rank that waits keeps its CPU for this long, or offers it to others if they need it.
 const SPIN: Duration = Duration::from_micros(200);
 /// Nothing wakes a sender that waits for room, so it looks this often.
@@ -133,7 +133,7 @@ impl Rank {
             if from != self.id && ring.pop(into) > 0 {
                 return;
             } else if has_stopped {
-                self.stop(Report::Starved);
+                self.block();
             } else {
                 let has_news = || ring.available() > 0 || sender.has_stopped_in(round);
                 self.wait(Some(from), SLEEP_MAX, has_news);
@@ -143,9 +143,7 @@ impl Rank {
 
     pub fn settle(&mut self) -> Vec<usize> {
         self.spend(SETTLE_TICKS);
-        let report = if self.has_progressed { Report::Settling } else { Report::StillSettling };
-        while self.stop(report) != Order::RUN_SETTLED {}
-        self.has_progressed = false;
+        while self.block() != Order::RUN_SETTLED {}
         self.empty_rings();
         self.inboxes.iter().map(|inbox| inbox.sent_before(self.round)).collect()
     }
@@ -160,6 +158,10 @@ impl Rank {
             self.stop(Report::Spent);
         }
         self.clock += ticks;
+    }
+
+    fn block(&mut self) -> u64 {
+        self.stop(if self.has_progressed { Report::Blocked } else { Report::StillBlocked })
     }
 
     /// Ends the rank's part in this round, and obeys orders until one begins another round. Returns
@@ -188,6 +190,7 @@ impl Rank {
                         self.clock = 0;
                         on_epoch(order.place, order.saved);
                     }
+                    self.has_progressed &= action != Order::RUN_SETTLED;
                     (self.round, self.budget) = (order.round, order.budget as u32);
                     return action;
                 }

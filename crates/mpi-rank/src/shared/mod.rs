@@ -20,7 +20,7 @@ use self::ring::Positions;
 pub use self::ring::Ring;
 
 /// Changes with the layout or its meaning, since a model may have been linked by another build.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 /// The variable that holds `VERSION RANK SIZE` in a rank's environment.
 pub const VARIABLE: &str = "STENCIL_MPI_RANK";
 /// A rank's descriptor of the shared memory.
@@ -89,12 +89,10 @@ impl Header {
 pub enum Report {
     /// It has stopped, because its logical time has reached the iteration's budget.
     Spent = 1 << 31,
-    /// It has stopped, because it needs bytes from a rank that has stopped.
-    Starved,
-    /// It has stopped until all ranks stand still, and has got further since they last did.
-    Settling,
-    /// The same, but it has got no further.
-    StillSettling,
+    /// It has stopped, because it waits for a standstill or for a rank that has stopped.
+    Blocked,
+    /// The same, and it has got no further since the last standstill.
+    StillBlocked,
     /// Its process has exited as it should. The relay says this for it.
     Ended,
     /// It has started, or has obeyed an order that begins no round.
@@ -109,7 +107,7 @@ impl Report {
     /// The report that a packet is, if it is no message.
     pub fn of(header: &Header) -> Option<Self> {
         use Report::*;
-        let all = [Spent, Starved, Settling, StillSettling, Ended, Ready, Failed, Unlike];
+        let all = [Spent, Blocked, StillBlocked, Ended, Ready, Failed, Unlike];
         all.get(header.to.checked_sub(Spent as u32)? as usize).copied()
     }
 }
