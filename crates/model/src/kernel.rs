@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use crate::files::{FileUse, Lineage};
-use crate::resident::ResidentKernel;
+use crate::resident::{Peers, Resident};
 use crate::{
     Accumulator, Buffer, FieldId, Halo, Iteration, KernelError, KernelSource, KernelSpec, Launch,
     Layout, Link, PartitionId, Place, RandomStream, Rectangle, Scalar, Schema, Tile,
@@ -195,6 +195,18 @@ impl<F: Fn(&mut Task<'_>) -> Result<(), KernelError> + Send + Sync> Kernel for F
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
         self(task)
     }
+}
+
+/// A kernel that leaves [`Resident`]s in its partitions, and carries their messages.
+pub trait ResidentKernel {
+    /// Runs one task. If the partition has no `resident`, the field holds what one last saved, and
+    /// otherwise it is empty. No frame may be on its way when the last task of a block ends.
+    fn run(
+        &self,
+        task: &mut Task<'_>,
+        resident: &mut Option<Box<dyn Resident>>,
+        peers: &mut dyn Peers,
+    ) -> Result<(), KernelError>;
 }
 
 /// Asks that a job's tasks be watched, so that those which go wrong can be run again alone.

@@ -46,7 +46,9 @@ pub use flooding::run_and_flood;
 pub use grid::{Fold, Grid, Side};
 pub use halo::StoredLand;
 pub use ids::*;
-pub use kernel::{CHECKSUM_KERNEL, Debugging, Kernel, KernelLoader, Registry, Task};
+pub use kernel::{
+    CHECKSUM_KERNEL, Debugging, Kernel, KernelLoader, Registry, ResidentKernel, Task,
+};
 pub use land::Land;
 pub use limits::Limit;
 pub use link::{Halo, Link};

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::{Buffer, FieldId, KernelError, PartitionId, Task};
+use crate::{Buffer, FieldId, KernelError, PartitionId};
 
 /// Holds one field of one partition in a live form, from task to task. It is dropped when the
 /// partition moves away or is rolled back.
@@ -34,16 +34,4 @@ pub trait Peers {
 
     /// Whether the attempt has ended, so that the task's outcome will be dropped.
     fn is_abandoned(&self) -> bool;
-}
-
-/// A kernel that leaves [`Resident`]s in its partitions, and carries their messages.
-pub trait ResidentKernel {
-    /// Runs one task. If the partition has no `resident`, the field holds what one last saved, and
-    /// otherwise it is empty. No frame may be on its way when the last task of a block ends.
-    fn run(
-        &self,
-        task: &mut Task<'_>,
-        resident: &mut Option<Box<dyn Resident>>,
-        peers: &mut dyn Peers,
-    ) -> Result<(), KernelError>;
 }

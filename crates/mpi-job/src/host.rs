@@ -6,10 +6,10 @@ use std::io;
 use std::sync::atomic::AtomicU64;
 
 use memmap2::MmapRaw;
+use rustix::fs::{MemfdFlags, memfd_create};
 use stencil_mpi_rank::shared::Segment;
 
 use crate::Program;
-use crate::process::memory_file;
 
 /// What all the ranks on one worker have in common.
 pub struct Host {
@@ -20,6 +20,10 @@ pub struct Host {
     /// By rank, about how large its image would be.
     pub image_bytes: Vec<AtomicU64>,
     mapping: MmapRaw,
+}
+
+pub fn memory_file(name: &str) -> io::Result<File> {
+    Ok(memfd_create(name, MemfdFlags::CLOEXEC)?.into())
 }
 
 impl Host {

@@ -9,9 +9,10 @@ use std::time::Duration;
 use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
 use stencil_model::files::Lineage;
-use stencil_model::resident::{Peers, Resident, ResidentKernel};
+use stencil_model::resident::{Peers, Resident};
 use stencil_model::{
-    Buffer, FieldId, Iteration, Kernel, KernelError, PartitionId, Registry, Serial, Task,
+    Buffer, FieldId, Iteration, Kernel, KernelError, PartitionId, Registry, ResidentKernel, Serial,
+    Task,
 };
 use stencil_mpi_image::roll_back;
 use stencil_mpi_rank::shared::{Order, Round};

@@ -8,7 +8,7 @@ use std::process::Command;
 use rustix::fs::OFlags;
 use stencil_model::Buffer;
 
-use crate::process::memory_file;
+use crate::host::memory_file;
 
 /// A failure shows this much of the end of each of its rank's streams.
 const TAIL_BYTES: usize = 4096;

@@ -1,7 +1,7 @@
 //! One rank's process, as its worker sees it.
 
 use std::fs::File;
-use std::io::{self, Seek};
+use std::io::Seek;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -9,13 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustix::fs::{MemfdFlags, memfd_create};
 use stencil_forensics::{family, oom};
 use stencil_model::Buffer;
 use stencil_mpi_rank::shared::{Header, IMAGE_FD, Order, Report, SEGMENT_FD, VARIABLE, VERSION};
 
 use crate::failure::{Cause, Failure};
-use crate::host::Host;
+use crate::host::{Host, memory_file};
 use crate::output::Streams;
 use crate::{Program, spawn};
 
@@ -33,10 +32,6 @@ pub struct Process {
     has_opened_files: bool,
     /// The count of kills for lack of memory when it started.
     oom_kills: Option<u64>,
-}
-
-pub fn memory_file(name: &str) -> io::Result<File> {
-    Ok(memfd_create(name, MemfdFlags::CLOEXEC)?.into())
 }
 
 impl Process {

@@ -64,8 +64,8 @@ pub fn recv(from: u32, into: &mut [u8]) {
 /// Waits for a *standstill*, in which every rank waits here or in [`recv`], or has ended. Returns how
 /// many bytes from each rank were then unread. Timing has no part in that.
 ///
-/// The job fails as deadlocked if none of those who wait here has sent, received or noted
-/// [`progress`] since it last did.
+/// The job fails as deadlocked if no rank has sent, received, ended or noted [`progress`] since the
+/// last standstill.
 pub fn settle() -> Vec<usize> {
     with(Rank::settle)
 }

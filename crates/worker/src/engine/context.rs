@@ -2,21 +2,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use stencil_model::files::Lineage;
 use stencil_model::{
-    CodeHash, Declaration, Iteration, Kernel, KernelError, KernelId, KernelLoader, PartitionId,
-    Place, Schema, Serial,
+    Buffer, CodeHash, Declaration, Iteration, Kernel, KernelError, KernelId, KernelLoader,
+    PartitionId, Place, Schema, Serial,
 };
 use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::Secured;
 use stencil_protocol::{Assignment, Incarnation, Position, RankId};
 
-use super::residents::KernelFrames;
 use super::tape::Stamp;
 
 type Loaded = OnceLock<Result<Arc<dyn Kernel>, KernelError>>;
+
+/// The frames that have come for one run's resident kernel.
+#[derive(Default)]
+pub struct KernelFrames {
+    pub frames: Mutex<Vec<Buffer>>,
+    /// Whether the run is over, so that no more will come.
+    pub is_closed: AtomicBool,
+}
 
 /// The newest context is valid for every unfinished step, because declarations only add to it, and
 /// code is discarded only once the earlier steps are done. It is copied if it changes while a core holds it.

@@ -2,19 +2,17 @@
 //! saved when its field is needed, and carries the kernel's frames.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::atomic::Ordering;
 
-use parking_lot::Mutex;
-use stencil_model::resident::{Peers, Resident, ResidentKernel};
-use stencil_model::{Buffer, FieldId, KernelError, PartitionId, Place, Task};
+use stencil_model::resident::Peers;
+use stencil_model::{Buffer, KernelError, PartitionId, Place, ResidentKernel, Task};
 use stencil_protocol::peer::Content;
 use stencil_protocol::worker::WorkerFault;
 use stencil_protocol::{Assignment, RankId};
 
 use super::context::Context;
 use super::frame;
-use super::partition::Partition;
+use super::partition::{Partition, Residence};
 use super::tape::Stamp;
 
 /// The mesh, for a task that sends and receives while it runs.
@@ -23,39 +21,6 @@ pub trait Network: Send + Sync {
     fn send(&self, assignment: Assignment, to: SocketAddr, parts: &[&[u8]]);
     /// Gives the engine what has come.
     fn poll(&self);
-}
-
-/// The frames that have come for one run's resident kernel.
-#[derive(Default)]
-pub struct KernelFrames {
-    pub frames: Mutex<Vec<Buffer>>,
-    /// Whether the run is over, so that no more will come.
-    pub is_closed: AtomicBool,
-}
-
-/// A partition's resident.
-pub struct Residence {
-    resident: Box<dyn Resident>,
-    /// Its latest task, unless it has been saved since.
-    unsaved: Option<Place>,
-}
-
-impl Residence {
-    pub fn field(&self) -> FieldId {
-        self.resident.field()
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.resident.bytes()
-    }
-
-    pub fn is_unsaved(&self) -> bool {
-        self.unsaved.is_some()
-    }
-
-    pub fn take_busy(&self) -> Duration {
-        self.resident.take_busy()
-    }
 }
 
 /// Brings the field of the partition's resident up to date, if it has one.

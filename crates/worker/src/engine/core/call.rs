@@ -51,7 +51,7 @@ impl KernelCall {
     ) -> Result<(), WorkerFault> {
         let mut checks: RectangleChecks = take(&mut partition.checks);
         let mut residence = partition.residence.take();
-        if let Some(field) = residence.as_ref().map(|residence| residence.field())
+        if let Some(field) = residence.as_ref().map(|residence| residence.resident.field())
             && bound.launch.writes.contains(&field)
         {
             partition.set_field(field, Buffer::default());

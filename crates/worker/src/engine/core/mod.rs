@@ -147,7 +147,7 @@ impl Core {
 
     /// For how long the partition's resident has computed in the task, if there is a resident.
     pub(crate) fn take_resident_time(&self) -> Option<Duration> {
-        Some(self.partition.as_ref()?.residence.as_ref()?.take_busy())
+        Some(self.partition.as_ref()?.residence.as_ref()?.resident.take_busy())
     }
 
     /// How long the task took last time, if it has run before.
