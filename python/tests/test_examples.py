@@ -10,7 +10,7 @@ from support import HERE, run, start, wait_for
 EXAMPLES = HERE.parent.parent / "examples"
 
 
-@pytest.mark.parametrize("name", ["heat.py", "pagerank.py"])
+@pytest.mark.parametrize("name", ["heat.py", "pagerank.py", "shallow_water/channel.py"])
 def test_small_examples(cluster, name):
     expected, _ = run("run", EXAMPLES / name, "--reference")
     assert "digest" in expected
