@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Times the global ocean under Open MPI and under Stencil in turn, on all the cores of this host.
-# Each run prints a line of JSON. Runs of one size must have one digest.
+# Times the global ocean under a plain MPI driver, a tuned one and Stencil in turn, on all the cores
+# of this host. Each run prints a line of JSON. Runs of one size must have one digest.
 #
 #     bench/mpi/global_ocean.sh [TURNS] [DEGREES:STEPS]...
 set -euo pipefail
@@ -16,6 +16,7 @@ for _ in $(seq "$turns"); do
   for size in "${sizes[@]}"; do
     options=(--degrees "${size%:*}" --steps "${size#*:}" --warmup 20)
     python "$job" "${options[@]}" --mpi "$cores"
+    python "$job" "${options[@]}" --mpi "$cores" --tuned
     python "$job" "${options[@]}" --cluster "$cluster" 2>/dev/null
   done
 done

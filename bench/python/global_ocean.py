@@ -25,6 +25,7 @@ import mpi_ocean
 from world import FLAGS, World, digest
 
 SOURCES = [*model.SOURCES, Path(__file__).resolve().with_suffix(".f90")]
+TUNED = (SOURCES[-1].parents[1] / "mpi" / "tuned_ocean" / "driver.cpp", "-lstdc++")
 YEAR_S, DAY_S = 365 * 86400, 86400
 
 
@@ -47,7 +48,7 @@ def prepare(folder, args):
 def report(args, world, seconds, rounds, eta, sums):
     step_s = seconds / (args.steps - args.warmup)
     return {
-        "under": "mpi" if args.mpi else "stencil",
+        "under": ("tuned mpi" if args.tuned else "mpi") if args.mpi else "stencil",
         "degrees": args.degrees,
         "digest": digest([eta, np.array(sums, np.uint64)])[:16],
         "step_ms": round(step_s * 1e3, 2),
@@ -73,7 +74,8 @@ def under_stencil(job, args, world, kernels):
 
 
 def under_mpi(args, world):
-    seconds, rounds, planes = mpi_ocean.run(world, args.mpi, args.steps, args.warmup)
+    driver = TUNED if args.tuned else mpi_ocean.DRIVER
+    seconds, rounds, planes = mpi_ocean.run(world, args.mpi, args.steps, args.warmup, driver=driver)
     low, high = planes[1:].view(np.uint32).reshape(-1, 2).T
     sums = [high.sum(dtype=np.uint64), low.sum(dtype=np.uint64)]
     return report(args, world, seconds, rounds, planes[0], sums)
@@ -87,6 +89,7 @@ def main():
     parser.add_argument("--steps", type=int, default=200)
     parser.add_argument("--warmup", type=int, default=0, help="steps that are not timed")
     parser.add_argument("--mpi", type=int, metavar="RANKS", help="run the MPI version instead")
+    parser.add_argument("--tuned", action="store_true", help="with --mpi: the hand-tuned driver")
     parser.add_argument("--prepare", type=Path, metavar="FOLDER")
     parser.add_argument("--name")
     parser.add_argument("--cluster")

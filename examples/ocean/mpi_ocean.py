@@ -7,20 +7,25 @@ import argparse
 import os
 import subprocess
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 from world import EXCHANGES_A_ROUND, FLAGS, ROUNDS_MAX, TOLERANCE, World, digest
 
-SOURCES = [Path(__file__).resolve().with_name(name) for name in ("physics.f90", "mpi_ocean.f90")]
+PHYSICS = Path(__file__).resolve().with_name("physics.f90")
+DRIVER = (PHYSICS.with_name("mpi_ocean.f90"),)
 # As stencil.build has them.
 OPTIMISATION = ["-O3", "-ffp-contract=off", *FLAGS]
 
 
-def prepare(world: World, folder: str | Path, compiler: list[str]) -> None:
+def prepare(
+    world: World, folder: str | Path, compiler: list[str], driver: Sequence[str | Path] = DRIVER
+) -> None:
     """Builds the program `ocean` in `folder`, and writes its input `world` there."""
     rows, columns = world.sea.shape
-    subprocess.run([*compiler, *OPTIMISATION, *SOURCES, "-o", "ocean"], cwd=folder, check=True)
+    line = [*compiler, *OPTIMISATION, PHYSICS, *driver, "-o", "ocean"]
+    subprocess.run(line, cwd=folder, check=True)
     with open(Path(folder, "world"), "wb") as file:
         sizes = columns, rows, len(world.dz), EXCHANGES_A_ROUND, ROUNDS_MAX
         np.array(sizes, np.int32).tofile(file)
@@ -29,11 +34,11 @@ def prepare(world: World, folder: str | Path, compiler: list[str]) -> None:
             getattr(world, name).tofile(file)
 
 
-def run(world, ranks, steps, warmup=0, options=()):
+def run(world, ranks, steps, warmup=0, options=(), driver=DRIVER):
     """Returns the seconds after the warm-up, the solver's rounds, and the final state's planes."""
     rows, columns = world.sea.shape
     with tempfile.TemporaryDirectory() as folder:
-        prepare(world, folder, ["mpif90"])
+        prepare(world, folder, ["mpif90"], driver)
         as_root = ["--allow-run-as-root"] if os.geteuid() == 0 else []
         program = ["./ocean", "world", "result", steps, warmup]
         line = map(str, ["mpirun", *as_root, *options, "-n", ranks, *program])

@@ -35,7 +35,7 @@ def under_mpi(example):
     mpi_ocean, world, _ = example
     # Ranks may outnumber the cores.
     options = ["--oversubscribe", "--bind-to", "none", "--mca", "mpi_yield_when_idle", "1"]
-    return lambda steps, ranks=1: mpi_ocean.run(world, ranks, steps, options=options)[2]
+    return lambda steps, ranks=1, **more: mpi_ocean.run(world, ranks, steps, 0, options, **more)[2]
 
 
 @pytest.fixture(scope="module")
@@ -45,6 +45,11 @@ def expected(example, under_mpi):
 
 def test_mpi_gives_the_same_bits_on_several_blocks(under_mpi):
     assert under_mpi(3, ranks=6).tobytes() == under_mpi(3).tobytes()
+
+
+def test_so_does_the_tuned_mpi_driver(under_mpi):
+    driver = FOLDER / "../../bench/mpi/tuned_ocean/driver.cpp", "-lstdc++"
+    assert under_mpi(3, ranks=5, driver=driver).tobytes() == under_mpi(3).tobytes()
 
 
 def test_water_crosses_the_fold_and_none_is_lost(example, under_mpi):
