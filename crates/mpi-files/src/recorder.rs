@@ -114,7 +114,12 @@ impl Recorder {
         }
         // A file that has lost this name is synced by the rank that renamed it.
         let is_plain = |it: Metadata| it.is_file() || it.is_dir();
-        for path in self.unsynced.iter().filter(|it| it.symlink_metadata().is_ok_and(is_plain)) {
+        self.unsynced.retain(|it| it.symlink_metadata().is_ok_and(is_plain));
+        // This starts writing them all, so that their syncs share one commit of the file system's log.
+        for file in self.unsynced.iter().flat_map(File::open) {
+            _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+        }
+        for path in &self.unsynced {
             if_there(sync(path)).with_context(|| format!("syncing `{}`", path.display()))?;
         }
         self.unsynced.clear();
