@@ -17,7 +17,7 @@ use self::Effect::*;
 use self::PathAt::{Plain, Relative};
 use crate::Recorder;
 use crate::recorder::is_stored;
-use crate::trap::Call;
+use crate::system_call::Call;
 
 /// Which argument is a path.
 #[derive(Clone, Copy)]

@@ -18,6 +18,8 @@ mod inputs;
 mod recorder;
 mod store;
 #[cfg(target_arch = "x86_64")]
+mod system_call;
+#[cfg(target_arch = "x86_64")]
 mod trap;
 mod undo;
 

@@ -53,6 +53,8 @@ pub struct Recorder {
     unsynced: BTreeSet<PathBuf>,
     /// The files that were open then.
     held: Vec<(PathBuf, Version)>,
+    /// The first epoch of the period that began then.
+    saved_period: u64,
     /// The file system's time then.
     saved_at: Option<SystemTime>,
     /// When the file system's clock will have moved on from that.
@@ -76,6 +78,7 @@ impl Recorder {
             versions: Versions::default(),
             unsynced: BTreeSet::new(),
             held: Vec::new(),
+            saved_period: 0,
             saved_at: None,
             quiet_until: None,
             interruptions: Vec::new(),
@@ -123,7 +126,8 @@ impl Recorder {
             if_there(sync(path)).with_context(|| format!("syncing `{}`", path.display()))?;
         }
         self.unsynced.clear();
-        let folder = self.store.begin_period(epoch + 1)?.folder(&self.store.root);
+        self.saved_period = epoch + 1;
+        let folder = self.store.begin_period(self.saved_period)?.folder(&self.store.root);
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
         let times = Timestamps { last_access: now, last_modification: now };
         rustix::fs::utimensat(CWD, &folder, &times, AtFlags::empty())?;
@@ -136,6 +140,13 @@ impl Recorder {
     pub fn resume(&mut self, job: u64, attempt: u32) -> Result<()> {
         let store = Store::find(&self.working_directory, job, attempt)?;
         store.check_gate()?;
+        let latest = self.store.periods(u64::MAX).map_or(u64::MAX, |it| it.1[0].epoch);
+        ensure!(
+            latest >= self.saved_period,
+            "the ranks' files have been put back to an earlier checkpoint"
+        );
+        // Another job numbers its epochs afresh.
+        self.saved_period = 0;
         let created = store.root.join("created").metadata()?.modified()?;
         if let Some(saved_at) = self.saved_at.filter(|&it| it < created) {
             // A clock that counts whole seconds may not have moved on after the checkpoint.

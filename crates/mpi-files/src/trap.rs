@@ -4,50 +4,17 @@
 //! without passing through any that can be replaced.
 #![allow(unsafe_code)]
 
-use std::arch::naked_asm;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::RawFd;
 
 use anyhow::{Context, Result};
-use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, c_int, c_long, c_void};
+use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, c_int, c_void};
 
 use crate::calls::{self, Effect};
+use crate::system_call::{Call, unwatched};
 
 const SIGSYS_BIT: u64 = 1 << (libc::SIGSYS - 1);
-
-/// A system call that has not been made yet.
-#[repr(C)]
-#[derive(Clone, Copy)]
-pub struct Call {
-    pub number: c_long,
-    pub arguments: [usize; 6],
-}
-
-impl Call {
-    /// Returns its result, or its error number negated.
-    ///
-    /// # Safety
-    /// The call must be sound with these arguments.
-    pub unsafe fn make(&self) -> isize {
-        let ([a, b, c, d, e, f], result) = (self.arguments, &mut 0);
-        // SAFETY: the caller's promise. The instruction changes only the registers that are named.
-        unsafe {
-            std::arch::asm!(
-                "call {}", sym unwatched, inlateout("rax") self.number => *result,
-                in("rdi") a, in("rsi") b, in("rdx") c, in("r10") d, in("r8") e, in("r9") f,
-                lateout("rcx") _, lateout("r11") _,
-            );
-        }
-        *result
-    }
-}
-
-/// The one place from which the filter lets every call pass.
-#[unsafe(naked)]
-unsafe extern "C" fn unwatched() {
-    naked_asm!("syscall", "ret")
-}
 
 pub fn install(own_fds: Range<RawFd>) -> Result<()> {
     calls::note_standard_streams();

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::{format, machine, sentence};
+use crate::{machine, sentence};
 
 /// A kind of processor. Libraries choose their code by it as they start, and different code may
 /// round differently, so an image needs the same kind and not merely a better one.
@@ -103,11 +103,6 @@ pub struct Fingerprint {
 }
 
 impl Fingerprint {
-    /// Reads it from the start of an image.
-    pub fn of_image(mut image: &[u8]) -> Result<Self, String> {
-        format::Layout::take(&mut image).map(|it| it.fingerprint).map_err(sentence)
-    }
-
     /// Names the first thing that this machine lacks.
     pub fn check_machine(&self) -> Result<(), String> {
         self.processor.check().map_err(sentence)?;

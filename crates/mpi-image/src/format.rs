@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::maps::{ADDRESS_END, PAGE, overlap};
-use crate::{Fingerprint, RESERVED};
+use crate::{Fingerprint, RESERVED, sentence};
 
 pub const MAGIC: &[u8] = b"stencil rank 1\n";
 pub const RUN_HEADER_BYTES: usize = 16;
@@ -76,6 +76,13 @@ impl Layout {
         self.regions.iter().all(is_sound)
             && self.regions.is_sorted_by(|a, b| a.range.end <= b.range.start)
             && [self.stack_pointer, self.thread_pointer].iter().all(is_mapped)
+    }
+}
+
+impl Fingerprint {
+    /// Reads it from the start of an image.
+    pub fn of_image(mut image: &[u8]) -> Result<Self, String> {
+        Layout::take(&mut image).map(|it| it.fingerprint).map_err(sentence)
     }
 }
 

@@ -19,6 +19,7 @@ pub const TESTS: Functions = named![
     an_output_that_someone_has_shortened_fails_the_replay,
     a_changed_input_fails_the_replay,
     what_cannot_be_undone_is_refused,
+    an_image_is_refused_if_the_files_are_from_before_it,
     files_on_another_file_system_are_undone_if_it_is_shared,
     a_resumed_export_refuses_files_that_the_old_job_went_on_to_change,
 ];
@@ -272,6 +273,13 @@ fn a_changed_input_fails_the_replay() {
         job.roll_back(1).unwrap();
         assert_eq!(job.start_rank(0, Some(&image)).is_ok(), order == "read input");
     }
+}
+
+fn an_image_is_refused_if_the_files_are_from_before_it() {
+    let mut job = Job::new();
+    let image = run(&mut job, &["write output 1"]).unwrap().save();
+    job.roll_back(0).unwrap();
+    assert_says(job.start_rank(0, Some(&image)), "put back to an earlier checkpoint");
 }
 
 fn what_cannot_be_undone_is_refused() {
