@@ -65,6 +65,7 @@ nav:
       - docs/ensembles.md
       - docs/restarting.md
       - docs/native-kernels.md
+      - docs/mpi.md
       - docs/tuning.md
       - docs/reproducibility.md
       - docs/checking.md
