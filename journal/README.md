@@ -136,6 +136,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [trail-of-the-driver.md](trail-of-the-driver.md): the driver marks a file before it changes it, so that a rerun knows even if it dies at once.
 - [cheaper-surveys.md](cheaper-surveys.md): comparing packages for less, with no special cases; and what each part of the Python package costs in lines.
 - [marks-beside-the-files.md](marks-beside-the-files.md): a rerun may not depend on a file that is ahead of it; and the cases that cannot be told apart.
+- [unheard-failures.md](unheard-failures.md): why a rerun began a new job on a changed input, and the rule that ends that.
 
 ## Operating
 

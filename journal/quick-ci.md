@@ -65,3 +65,15 @@ took 47, 123 hosts 38, 40 controllers 27, drivers about 25, workers 12 and nodes
   That is what failed above, and we had no quiet host on which to show that it is now safe.
 
 These changes alone do not reach 15 minutes.
+
+## A full disk
+
+A run of 976f7fa3 hung in the Python tests until its limit of 90 minutes. The stage's output ended in the
+middle of a word, exactly 4,096 bytes in, which is what make's buffer file does on a full disk. That is the
+only evidence, since the run was not repeated. The disk had about 30 GB free at the start, the builds took 11,
+and pytest's folders held 19, because it keeps every test's files. The README said 10 in all.
+
+Nearly 9 GB were the shared clusters' folders, where each controller's log holds the large captures. The rest
+were exports and the clusters of single tests. Files over 1 MiB are now deleted as each test or shared cluster
+ends, and `make test` refuses to start without room. pytest's own `tmp_path_retention_policy` was not used: it
+gives a later test the same path, and a shared cluster remembers paths.

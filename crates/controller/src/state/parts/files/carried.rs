@@ -6,8 +6,6 @@
 use serde::{Deserialize, Serialize};
 use stencil_model::files::{FileUse, Version};
 
-use super::path::Deed;
-
 /// A checkpoint is cut near the newest of a file's changes, so the ones in the middle can go.
 const VERSIONS_MAX: usize = 256;
 /// Begins the line of a file that no task has written.
@@ -36,9 +34,9 @@ impl Carried {
 
     /// Whether a driver's change counts although no task of this job has used the path. A set-up may
     /// write an input anew, but what it writes to a file of tasks is only what the exported job began with.
-    pub fn follows_driver(&self, is_in_loop: bool, deed: Deed) -> bool {
+    pub fn follows_driver(&self, is_in_loop: bool, is_write: bool) -> bool {
         match self.exported {
-            Some(_) => deed == Deed::Write && (is_in_loop || self.is_input),
+            Some(_) => is_write && (is_in_loop || self.is_input),
             None => !self.versions.is_empty(),
         }
     }

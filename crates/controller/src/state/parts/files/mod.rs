@@ -226,7 +226,8 @@ impl Ledger {
                             (&mut history.carried, history.last_task.is_some());
                         if let Some((_, base)) = in_place.take_if(|it| it.0 == path) {
                             carried.on_change_in_place(place, (base, left), saved);
-                        } else if is_used || carried.follows_driver(is_in_loop, deed) {
+                        } else if is_used || carried.follows_driver(is_in_loop, deed == Deed::Write)
+                        {
                             carried.on_driver(place, left, saved);
                         }
                     }
