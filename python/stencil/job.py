@@ -436,9 +436,14 @@ class Job(JobCore):
     ) -> Output:
         """Starts a Zarr v3 store for `fields` of one grid, in a folder that every machine sees.
 
+        A path that ends in `.nc` gives a NetCDF file instead. With `{year}` in its name, and
+        perhaps `{month}`, `{day}` and `{hour}`, it gives a file for each such period.
+
         Args:
             dims: The names of the grid's axes; by default its own.
             coords: The coordinates along some of the fields' axes, by name, in place of the grid's.
+                One with an item for each cell or face, such as a tripolar grid's latitude, needs a
+                name that no axis has.
             attrs: More attributes, for fields, coordinates and `time` by name, or under `/`.
             dtype: "float32" writes floats in single precision.
             levels: The indices to keep, as a list or a slice, of each field's first axis that is
@@ -449,7 +454,6 @@ class Job(JobCore):
             overwrite: Whether to replace another job's output. Other files are never replaced.
         """
         options = Options(dims, coords or {}, attrs or {}, dtype, levels, mean, start)
-        files.note_output(self._native, venue.resolve(path))
         output = Output(self, venue.resolve(path), fields, options, overwrite)
         self._outputs.append(output)
         return output

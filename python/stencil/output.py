@@ -1,4 +1,4 @@
-"""Periodic output as compressed, sharded Zarr v3 (`journal/zarr-output.md`).
+"""Periodic output as compressed, sharded Zarr v3 (`journal/zarr-output.md`), or as NetCDF.
 
 A record goes through three steps. Two launches gather it in a few tiles, which keep it in a staging
 field that checkpoints hold like any other, and start writing it in the background. The next such
@@ -25,7 +25,10 @@ from stencil._driver.core import JobCore
 from stencil._io import cf, records, store
 from stencil._io.description import Options, describe
 from stencil._io.manifest import UNNAMED, Export, Newcomer
+from stencil._io.netcdf_files import Pattern
+from stencil._io.netcdf_store import NetcdfStore
 from stencil._io.stages import Stages
+from stencil._shipping import files
 from stencil.errors import BadInput, Error
 from stencil.fields import LocalField, TiledField
 from stencil.launches import Uncompared, halo, write
@@ -37,7 +40,7 @@ _PUBLISH_EVERY_S = 0.1
 
 
 class Output:
-    """A Zarr store that grows along `time`. `Job.output` makes one.
+    """A Zarr store or NetCDF file that grows along `time`. `Job.output` makes one.
 
     Readers see only complete, committed records, once each, whatever crashes. A record appears
     when the workers have got past the next `write`, after `flush`, or when the job finishes.
@@ -54,14 +57,19 @@ class Output:
         grids = {getattr(field, "grid", None) for field in fields}
         if len(grids) != 1 or None in grids:
             raise BadInput("an output takes one or more fields, all tiled on the same grid")
-        if path.endswith((".nc", ".nc4")):
-            raise BadInput("output is Zarr, not NetCDF; name it .zarr, and convert it with xarray")
+        if path.endswith(".nc4"):
+            raise BadInput("NetCDF output is in the classic format, not NetCDF-4; name it .nc")
         if any(other.path == path for other in job._outputs):
             raise BadInput(f"this job already writes to {path}")
         self.path: str = path
-        """The store's folder."""
+        """The Zarr store's folder, or the NetCDF file or its pattern."""
+        pattern = Pattern.of(path)
+        self._folder = pattern.folder if pattern else path
+        files.note_output(job._native, self._folder)
+        if pattern:
+            files.note_output(job._native, path, pattern.matches)
         self._job, self._fields, self._grid = job, fields, fields[0].grid
-        self._variables, contents = describe(fields, options)
+        self._variables, contents = describe(fields, options, is_netcdf=bool(pattern))
         self._start, self._is_start_given = contents.mean_start, options.start is not None
         self._time_attrs = contents.attrs["time"]
         self._is_mean = self._start is not None
@@ -69,7 +77,11 @@ class Output:
         export = newcomer.export
         stages = Stages(export.folder if export else "", self._grid._tiling, self._variables)
         try:
-            self._store = store.Store(path, newcomer, contents, stages.staged)
+            self._store = (
+                NetcdfStore(pattern, newcomer, contents, self._variables)
+                if pattern
+                else store.Store(path, newcomer, contents, stages.staged)
+            )
         except Error:
             if newcomer.is_in_own_record:
                 # The job is sound, and can go on once its folder is back.
@@ -221,7 +233,7 @@ class Output:
         writers, edges = records.choose_writers(tiling, tiles, self._variables)
         self._gather.rewire(edges)
         workspace, first = self._store.workspace, min(tiles, default=0)
-        plan = records.Plan(self.path, workspace, tiling, self._variables, writers, first)
+        plan = records.Plan(self._folder, workspace, tiling, self._variables, writers, first)
         # A kernel is shipped again unless it is the same object.
         self._kernel = cache(lambda function: partial(function, plan))
 

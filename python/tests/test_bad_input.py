@@ -246,7 +246,7 @@ def test_mistakes_in_the_driver_are_refused_at_once_and_harm_nothing(job, tmp_pa
         r"job.grid\(..., halo=2\)": lambda: halo(u, 2),
         "a number for each axis": lambda: job.grid((4, 4), 4),
         r"`u` lies on the workers; fetch\(\) it": lambda: np.mean(u),
-        "Zarr, not NetCDF": lambda: job.output(tmp_path / "out.nc", u),
+        "not NetCDF-4": lambda: job.output(tmp_path / "out.nc4", u),
         "days since": lambda: job.output(tmp_path / "out", u).write(np.datetime64("2000-01-01")),
         "partition 9 is not in the job": lambda: few.fetch([9]),
         "not a shared library": lambda: stencil.Library(__file__),

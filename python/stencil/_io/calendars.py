@@ -42,9 +42,12 @@ class Clock(NamedTuple):
     is_arbitrary: bool = False
     """Whether the units are one file's among several, so that no script can mean them."""
 
-    @property
-    def has_dates(self) -> bool:
-        return " since " in self.units
+    def date(self, time: float) -> Any:
+        """The date that a number stands for."""
+        with _cftime(f"find the date of {time} in `{self.units}`") as cftime:
+            if not np.isfinite(time):
+                raise ValueError("it is not finite")
+            return cftime.num2date(time, self.units, self.calendar)
 
     def convert(self, times: Array, own: Clock, what: str) -> Array:
         """Counts times of another clock on this one. Each keeps its date and its time of day, and
@@ -89,9 +92,8 @@ class Clock(NamedTuple):
 
     def show(self, time: float) -> str:
         """A time, for a message."""
-        with suppress(BadInput), _cftime("show a date") as cftime:
-            if self.has_dates and np.isfinite(time):
-                return f"{time:.15g} ({cftime.num2date(time, self.units, self.calendar)})"
+        with suppress(BadInput):
+            return f"{time:.15g} ({self.date(time)})"
         return f"{time:.15g}"
 
     def _count(self, cftime: Any, dates: Any) -> Array:

@@ -17,10 +17,16 @@ def needed_bytes(path: str, dataset: Any) -> int:
     with open(path, "rb") as file:
         ends = [
             start + size + ((records or 1) - 1) * stride
-            for start, (size, records) in zip(_starts(file), layouts, strict=True)
+            for start, (size, records) in zip(starts(file), layouts, strict=True)
             if records != 0
         ]
     return max(ends, default=0)
+
+
+def record_bytes(dataset: Any) -> dict[str, int]:
+    """The room that each variable takes in a record, if a record has several."""
+    layouts = {name: _layout(it) for name, it in dataset.variables.items()}
+    return {name: _padded(size) for name, (size, count) in layouts.items() if count is not None}
 
 
 def _layout(variable: Any) -> tuple[int, int | None]:
@@ -34,7 +40,7 @@ def _padded(size: int) -> int:
     return size + -size % 4
 
 
-def _starts(file: BinaryIO) -> Iterator[int]:
+def starts(file: BinaryIO) -> Iterator[int]:
     """Where each variable begins, which the library does not tell."""
     version = file.read(4)[3]
     width = 8 if version == 5 else 4

@@ -104,7 +104,8 @@ class Contents:
         dtype = "uint8" if is_text(values) else values.dtype.name
         self._add(name, describe_array(values.shape, values.shape, dtype), dims, attrs)
         for field in self.fields if name not in dims else ():
-            if {*dims} <= {*self.dims[field]}:
+            is_chosen = "coordinates" in self._given.get(field, {})
+            if {*dims} <= {*self.dims[field]} and not is_chosen:
                 self.attrs[field]["coordinates"] += f" {name}"
 
     def coordinate_file(self, name: str) -> tuple[str, bytes]:

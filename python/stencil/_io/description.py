@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
+from copy import deepcopy
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -12,12 +13,14 @@ from numpy.typing import ArrayLike, DTypeLike
 from stencil._io import cf
 from stencil._io.axes import Axes
 from stencil._io.contents import Contents
-from stencil._io.coordinates import is_text
+from stencil._io.coordinates import geographic_kind, is_text
 from stencil._io.labels import Labels, attrs_of
 from stencil._io.variables import Levels, Variable
 from stencil.errors import BadInput
 from stencil.fields import TiledField
-from stencil.task import Array
+from stencil.task import Array, unmasked
+
+_DEGREES = {"latitude": "degrees_north", "longitude": "degrees_east"}
 
 
 @dataclass(frozen=True)
@@ -34,7 +37,9 @@ class Options:
     """When the first mean begins, if the script says."""
 
 
-def describe(fields: Sequence[TiledField], options: Options) -> tuple[list[Variable], Contents]:
+def describe(
+    fields: Sequence[TiledField], options: Options, is_netcdf: bool
+) -> tuple[list[Variable], Contents]:
     """How each field is written, and the store's metadata and coordinates."""
     axes, coords = fields[0].grid._axes, options.coords
     dims = tuple(options.dims or axes.default_dims())
@@ -49,10 +54,13 @@ def describe(fields: Sequence[TiledField], options: Options) -> tuple[list[Varia
     renamed: dict[str, str] = {}
     lengths: dict[str, int] = {}
     chosen: dict[str, Array] = {}
+    planes: list[tuple[str, ...]] = []
     kept: dict[str, list[int] | None] = {}
     for field in fields:
         names = field._dims_among(dims)
-        renamed |= zip(field._dims_among(axes.default_dims()), names, strict=True)
+        own = field._dims_among(axes.default_dims())
+        renamed |= zip(own, names, strict=True)
+        planes.append(tuple(own[axis] for axis in field._layout.split))
         unsplit = [
             dim for dim, kind in zip(names, field._layout.kinds, strict=True) if kind == "whole"
         ]
@@ -62,7 +70,7 @@ def describe(fields: Sequence[TiledField], options: Options) -> tuple[list[Varia
         is_float = field.dtype.kind == "f"
         dtype = field.dtype if is_float or not options.is_mean else np.dtype("float64")
         dtype = np.dtype(options.dtype or dtype) if dtype.kind == "f" else dtype
-        variable = Variable.of(field, names, levels, dtype)
+        variable = Variable.of(field, names, levels, dtype, is_netcdf)
         chosen |= {names[axis]: indices for axis, indices in variable.levels.items()}
         contents.levels[field.name] = cut = {
             axis: indices.tolist()
@@ -83,7 +91,7 @@ def describe(fields: Sequence[TiledField], options: Options) -> tuple[list[Varia
         asked = options.levels if isinstance(options.levels, Mapping) else chosen or ["levels"]
         if unknown := [dim for dim in asked if dim not in chosen]:
             raise BadInput(f"no field of this output has an axis of {unknown} that is not split")
-    _add_coordinates(contents, axes, renamed, lengths, chosen, coords)
+    _add_coordinates(contents, axes, renamed, lengths, chosen, coords, planes)
     if unknown := [name for name in options.attrs if name not in contents.attrs]:
         raise BadInput(
             f"there are attrs for `{unknown[0]}`, but the output holds {[*contents.arrays]}"
@@ -98,10 +106,12 @@ def _add_coordinates(
     lengths: Mapping[str, int],
     levels: Mapping[str, Array],
     given: Mapping[str, ArrayLike],
+    planes: Sequence[tuple[str, ...]],
 ) -> None:
     """Adds the `given` coordinates, and all others that the grid knows.
 
-    `renamed` has the output's name for each of the fields' axes. The rest go by those names.
+    `renamed` has the output's name for each of the fields' axes. The rest go by those names, but
+    for `planes`, which has the split axes of each field.
     """
     found: dict[str, tuple[Sequence[str], Array, cf.Attributes]]
     found = {dim: ([dim], np.arange(lengths[dim]), {}) for dim in levels}
@@ -111,17 +121,38 @@ def _add_coordinates(
         is_free = contents.can_add(name) and (name not in lengths or dims == [name])
         if is_free and _is_writable(values):
             found[name] = dims, values, attrs
-    for dim, each in given.items():
-        values = np.asarray(each)
-        if values.shape != (lengths.get(dim),) or not _is_writable(values):
+    shapes = {plane: tuple(lengths[renamed[it]] for it in plane) for plane in planes}
+    for name, each in given.items():
+        dims, values, attrs = [name], np.asarray(each), attrs_of(each)
+        if values.ndim == axes.count > 1 and name not in lengths:
+            plane, values = _on_plane(name, each, axes, shapes)
+            dims, kind = [renamed[it] for it in plane], geographic_kind(name, attrs)
+            # Without these, CDO would not know the grid.
+            attrs = {"standard_name": kind, "units": _DEGREES[kind], **attrs} if kind else attrs
+        if values.shape != tuple(map(lengths.get, dims)) or not _is_writable(values):
             raise BadInput(
-                f"the coordinate `{dim}` must be a name, a time or a number for each item along "
-                f"one of {[*lengths]}"
+                f"the coordinate `{name}` must be a name, a time or a number for each item along "
+                f"one of {[*lengths]}, or have another name and an item for each cell or face"
             )
-        found[dim] = [dim], values, attrs_of(each) or axes.attrs.get(dim, {})
+        found[name] = dims, values, attrs or axes.attrs.get(name, {})
     for name, (its_dims, values, attrs) in found.items():
         index = np.ix_(*(levels.get(dim, np.arange(lengths[dim])) for dim in its_dims))
         contents.add_coordinate(name, its_dims, values[index], attrs)
+
+
+def _on_plane(
+    name: str, given: ArrayLike, axes: Axes, shapes: Mapping[tuple[str, ...], tuple[int, ...]]
+) -> tuple[tuple[str, ...], Array]:
+    """The split axes whose `shapes` suit a coordinate, if any do, and its items in their order."""
+    what = f"the coordinate `{name}`"
+    values, labels = unmasked(given, what), Labels.of(given)
+    for plane, shape in shapes.items():
+        laid = values
+        if labels and axes.dims and sorted(shape) == sorted(values.shape):
+            laid = deepcopy(axes).align(labels, plane, what).take(values)
+        if laid.shape == shape:
+            return plane, laid
+    return (), values
 
 
 def _is_writable(values: Array) -> bool:

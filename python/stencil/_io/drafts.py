@@ -8,10 +8,12 @@ from __future__ import annotations
 
 import secrets
 import shutil
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import BinaryIO
 
-from stencil._io.disk import listing, replace_file
+from stencil._io.disk import listing, sync
 from stencil._io.workspace import workspaces
 from stencil.errors import Refused
 
@@ -35,15 +37,28 @@ class Drafts:
 
     def write(self, key: str, content: bytes) -> None:
         """Replaces a file of the store, unless another driver has taken over."""
+        with self.replacing(self._root / key) as file:
+            file.write(content)
+
+    @contextmanager
+    def replacing(self, path: Path) -> Iterator[BinaryIO]:
+        """The same, for a file that is written bit by bit. It outlives a power cut."""
+        draft = self.folder / f"draft-{len(self._renames or ())}"
         try:
+            with open(draft, "wb") as file:
+                yield file
+            sync(draft)
             if self._renames is None:
-                replace_file(self._root / key, content, self.folder / "draft")
+                draft.replace(path)
+                sync(path.parent)
             else:
-                draft = self.folder / f"draft-{len(self._renames)}"
-                replace_file(draft, content, self.folder / "draft")
-                self._renames.append((draft, self._root / key))
+                self._renames.append((draft, path))
         except FileNotFoundError:
             raise taken_over(self._root) from None
+
+    @property
+    def are_renames_put_off(self) -> bool:
+        return self._renames is not None
 
     def fenced(self, file: Path) -> Path:
         """A path to a file in the workspace that works only as long as the drafts exist."""

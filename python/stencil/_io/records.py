@@ -14,7 +14,7 @@ import json
 import os
 import queue
 import threading
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
@@ -25,7 +25,6 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 
 from stencil import _native
-from stencil._io.contents import encode
 from stencil._io.tiling import Tiling
 from stencil._io.variables import SHARD_BYTES, Variable
 from stencil._io.workspace import STAMP, deposit, note_name
@@ -71,15 +70,10 @@ class Plan:
             shard = tuple(slice(i * n, i * n + n) for i, n in zip(at, lengths, strict=True))
             yield _Part(at, int(self.writers[number][at]), _within(shard, own), _within(own, shard))
 
-    def key(self, record: int, number: int, shard: Sequence[int]) -> str:
-        """The path in the store of a shard of the variable with this number."""
-        variable = self.variables[number]
-        return f"{variable.name}/{_native.ZarrArray(variable.description).key([record, *shard])}"
-
     def keys(self, record: int) -> list[str]:
-        """The same for all the shards of a record."""
-        written = enumerate(np.argwhere(writers >= 0).tolist() for writers in self.writers)
-        return [self.key(record, number, shard) for number, shards in written for shard in shards]
+        """The paths in the store of all the shards of a record."""
+        written = zip(self.variables, self.writers, strict=True)
+        return [it.key(record, at) for it, by in written for at in np.argwhere(by >= 0).tolist()]
 
 
 def choose_writers(
@@ -241,8 +235,7 @@ def assemble(plan: Plan, writer: int, record: int, staged: Array) -> Iterator[tu
             items, messages = messages[: box.nbytes], messages[box.nbytes :]
             box[...] = items.view(variable.dtype).reshape(box.shape)
     for (number, at), items in shards.items():
-        array = _native.ZarrArray(plan.variables[number].description)
-        yield plan.key(record, number, at), encode(array, items)
+        yield plan.variables[number].key(record, at), plan.variables[number].encode(items)
 
 
 def _within(box: Box, frame: Box) -> Box:

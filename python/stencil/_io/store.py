@@ -40,7 +40,7 @@ from stencil._shipping.files import unobserved
 from stencil.errors import BadInput, Error
 
 
-class _Record(NamedTuple):
+class Record(NamedTuple):
     """A record in the workspace."""
 
     times: dict[str, bytes]
@@ -243,7 +243,7 @@ class Store:
                 if int(record_name) < records and tenure in tenures:
                     self._drafts.fenced(workspace / name).unlink(missing_ok=True)
 
-    def _find(self, record: int, author: Author) -> _Record | None:
+    def _find(self, record: int, author: Author) -> Record | None:
         """A job's record, as the last of its drivers to launch it had it. That one was committed.
 
         Files are opened by name, since a listing of a shared folder may be out of date.
@@ -253,7 +253,7 @@ class Store:
             if (stamp := read_file(workspace / deposit_name(tenure, record, STAMP))) is not None:
                 time, iteration, keys = json.loads(stamp)
                 times = self._stamped(record, time, iteration).items()
-                return _Record(
+                return Record(
                     {key: chunk for key, chunk in times if read_file(self._root / key) != chunk},
                     {
                         self._root / key: workspace / deposit_name(tenure, record, key)
@@ -266,7 +266,7 @@ class Store:
         folders = (self._root / name / "c" / str(record) for name in self._contents.fields)
         return {it for folder in folders for it in folder.rglob("*") if not it.is_dir()}
 
-    def _is_in_place(self, record: int, found: _Record) -> bool:
+    def _is_in_place(self, record: int, found: Record) -> bool:
         return (
             not found.times
             and self._in_place(record) <= found.shards.keys()
@@ -292,6 +292,9 @@ class Store:
             if self._is_in_place(record, found):
                 return
             self._withdraw(record)
+        self._place(record, found)
+
+    def _place(self, record: int, found: Record) -> None:
         placed = [*(self._root / key for key in found.times), *found.shards]
         for to in placed:
             to.parent.mkdir(parents=True, exist_ok=True)
@@ -372,6 +375,10 @@ class Store:
             self._move_back(manifest.shown, manifest.jobs.get(manifest.mover, Author()))
             self._delete_unshown(manifest.shown)
             manifest.mover = mover
+        self._write_metadata(manifest)
+        self.manifest = manifest
+
+    def _write_metadata(self, manifest: Manifest) -> None:
         for name in self._growing:
             self._metadata[name]["shape"][0] = manifest.shown
             self._drafts.write(f"{name}/zarr.json", json.dumps(self._metadata[name]).encode())
@@ -380,7 +387,6 @@ class Store:
         self._drafts.write(
             "zarr.json", zarr_group(json.dumps(attrs), json.dumps(self._metadata)).encode()
         )
-        self.manifest = manifest
 
     @contextmanager
     def _explained(self) -> Iterator[None]:

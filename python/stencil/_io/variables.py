@@ -9,9 +9,11 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 import numpy as np
 
+from stencil._io import netcdf
 from stencil._io.cf import no_data
-from stencil._io.contents import describe_array
+from stencil._io.contents import describe_array, encode
 from stencil._io.layout import Layout
+from stencil._native import ZarrArray
 from stencil.errors import BadInput
 from stencil.task import Array, Task
 
@@ -41,12 +43,17 @@ class Variable:
     """If it is staggered and has land, whether each face is. A task knows only its cells."""
     description: str
     """For `ZarrArray`."""
+    is_netcdf: bool
     fill_values: tuple[Any, ...] = ()
     """The field's items that stand for missing ones."""
 
     @staticmethod
     def of(
-        field: TiledField, dims: Sequence[str], levels: Mapping[str, Levels], dtype: np.dtype[Any]
+        field: TiledField,
+        dims: Sequence[str],
+        levels: Mapping[str, Levels],
+        dtype: np.dtype[Any],
+        is_netcdf: bool,
     ) -> Variable:
         """`dims` names all the field's axes."""
         layout, land = field._layout, field.grid._land
@@ -57,12 +64,24 @@ class Variable:
         shape = tuple(len(chosen.get(axis, range(n))) for axis, n in enumerate(field.shape))
         layout = replace(layout, shape=shape, halo=0, has_ghosts=False)
         shard, chunk = _shard_and_chunk(layout, dtype.itemsize)
+        if is_netcdf:
+            shard = chunk = _band(layout, dtype.itemsize)
         face_land = None
         if land is not None and "faces" in layout.kinds:
             flat = tuple(n if axis in layout.split else 1 for axis, n in enumerate(shape))
             face_land = replace(layout, shape=flat).land(land).copy()
         description = describe_array([0, *shape], [1, *shard], dtype.name, [1, *chunk])
-        return Variable(field.name, layout, chosen, dtype, shard, face_land, description)
+        return Variable(field.name, layout, chosen, dtype, shard, face_land, description, is_netcdf)
+
+    def key(self, record: int, shard: Sequence[int]) -> str:
+        """The path in the store of one of its shards."""
+        return f"{self.name}/{ZarrArray(self.description).key([record, *shard])}"
+
+    def encode(self, items: Array) -> bytes:
+        """The file of a shard with these items."""
+        if self.is_netcdf:
+            return netcdf.encode(items, self.fill_values)
+        return encode(ZarrArray(self.description), items)
 
     def select(self, tile: Array) -> Array:
         """The chosen levels of a tile of the field."""
@@ -99,6 +118,14 @@ def _indices(dim: str, length: int, levels: Levels) -> Array:
     if not indices.size:
         raise BadInput(f"`{dim}` takes a slice or a list of its {length} indices, not {levels}")
     return indices
+
+
+def _band(layout: Layout, item_bytes: int) -> list[int]:
+    """A shard of whole rows, each of whose levels is one run of bytes in a NetCDF file."""
+    shard, axis = [max(length, 1) for length in layout.shape], layout.split[0]
+    bands = -(-prod(shard) * item_bytes // SHARD_BYTES)
+    shard[axis] = -(-shard[axis] // bands)
+    return shard
 
 
 def _shard_and_chunk(layout: Layout, item_bytes: int) -> tuple[list[int], list[int]]:

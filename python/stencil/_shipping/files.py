@@ -9,7 +9,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache, lru_cache
 from itertools import islice
@@ -44,7 +44,7 @@ _thread = _Thread()
 _is_users_file = lru_cache(4096)(is_users_file)
 _jobs: dict[_native.Job, int] = {}
 """The open jobs, each with the thread that drives it."""
-_outputs: dict[_native.Job, tuple[str, ...]] = {}
+_outputs: dict[_native.Job, tuple[tuple[Path, Callable[[str], bool] | None], ...]] = {}
 _has_unheard_code = False
 _children_before: set[str] | None = None
 """The process's children before it started a program unobserved, until the next launch."""
@@ -106,16 +106,21 @@ def review_programs() -> None:
         _children_before = None
 
 
-def note_output(job: _native.Job, folder: str) -> None:
-    """Call it before `job` writes an output in `folder`."""
-    if path := _files.resolve(folder, True):
+def note_output(job: _native.Job, given: str, names: Callable[[str], bool] | None = None) -> None:
+    """Call it before `job` writes an output there, or in files beside it with these `names`."""
+    if path := _files.resolve(given, True):
         job.note_output(path)
-        _outputs[job] = *_outputs.get(job, ()), os.path.join(path, "")
+        _outputs[job] = *_outputs.get(job, ()), (Path(path), names)
 
 
 def is_in_output(path: str) -> bool:
-    """Whether it lies in the folder of an open job's output."""
-    return any(map(path.startswith, [*_outputs.values()]))
+    """Whether it is a part of an open job's output."""
+    it = Path(path)
+    return any(
+        it.is_relative_to(own) or (names and it.parent == own.parent and names(it.name))
+        for outputs in [*_outputs.values()]
+        for own, names in outputs
+    )
 
 
 def note_change(path: str, access: file_events.Access) -> None:

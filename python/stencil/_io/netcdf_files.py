@@ -1,0 +1,257 @@
+"""The files of a NetCDF output: their names, which records each has, and who may change them."""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import os
+import re
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+from stencil._io.disk import listing, read_file, sync
+from stencil._io.drafts import Drafts, taken_over
+from stencil._io.netcdf import COUNT, Piece, Template
+from stencil.errors import BadInput
+
+_DIGITS = {"year": 4, "month": 2, "day": 2, "hour": 2}
+_INDEX = "files.json"
+_OPEN = Path("open")
+"""A file in the workspace. While a driver has a file open to change it, this says which."""
+_COPY_BYTES = 16 << 20
+_HASHED_BYTES = 1 << 20
+
+
+class Pattern:
+    """The path of a NetCDF output, such as `ocean.nc` or `ocean_{year}-{month}.nc`."""
+
+    def __init__(self, path: str) -> None:
+        self.path = Path(path)
+        self.folder = f"{path}.stencil"
+        """It has the manifest, the time axis and the workspace, as a Zarr store does."""
+        self._words = re.split(rf"\{{({'|'.join(_DIGITS)})\}}", self.path.name)
+        self.parts = self._words[1::2]
+        """The parts of a date that names have."""
+        is_whole = {*self.parts} == {*[*_DIGITS][: len({*self.parts})]}
+        if not is_whole or re.search(r"\{.*\}", f"{self.path.parent}{self._words[::2]}"):
+            raise BadInput(
+                f"{path} is no pattern of dates; a file's own name may hold {{year}}, then "
+                "{month} too, then {day}, and then {hour}"
+            )
+
+    @staticmethod
+    def of(path: str) -> Pattern | None:
+        """None if `path` is that of a Zarr store."""
+        return Pattern(path) if path.endswith(".nc") else None
+
+    def file(self, date: dict[str, int]) -> Path:
+        """The file for a date."""
+        words = [*self._words]
+        words[1::2] = (f"{date.get(it, 0):0{_DIGITS[it]}}" for it in self.parts)
+        return self.path.with_name("".join(words))
+
+    def matches(self, name: str) -> bool:
+        """Whether some date before the year 10,000 gives a file this name."""
+        words = [*map(re.escape, self._words)]
+        words[1::2] = (r"\d" * _DIGITS[it] for it in self.parts)
+        return bool(re.fullmatch("".join(words), name))
+
+
+class _File(NamedTuple):
+    first: int
+    """The number of its first record."""
+    date: dict[str, int]
+
+
+class Index:
+    """The files that an output has made. It only reads."""
+
+    def __init__(self, pattern: Pattern, template: Template, workspace: str) -> None:
+        self._pattern, self._template, self._root = pattern, template, Path(pattern.folder)
+        self._workspace = self._root / workspace
+        try:
+            saved = json.loads(read_file(self._root / _INDEX) or "{}")
+            self._files = [_File(*it) for it in saved.get("files", ())]
+        except (AttributeError, TypeError, ValueError):
+            raise BadInput(f"{self._root / _INDEX} is damaged; put a sound one back") from None
+        self._headers: dict[str, int] = saved.get("headers", {})
+        """The length of each header that a driver has used, by its digest."""
+
+    def check(self, shown: int) -> None:
+        """Fails if a file is in the output's way, or if its only file lacks the `shown` records."""
+        folder, own = self._pattern.path.parent, {self._pattern.file(it.date) for it in self._files}
+        for name in filter(self._pattern.matches, listing(folder)):
+            if folder / name not in own:
+                raise _in_the_way(folder / name)
+        if shown and not self._pattern.parts:
+            self._require(_File(0, {}), shown)
+
+    def check_cut(self, records: int) -> None:
+        """Fails unless the output can be cut back to so many records."""
+        if (file := self._holder(records)).first < records:
+            self._require(file, records)
+
+    def has(self, record: int, pieces: Iterable[Piece]) -> bool:
+        """Whether a record that is shown has these bytes."""
+        file = self._holder(record)
+        if (end := self._offset(file, record + 1)) is None:
+            return False
+        start = end - self._template.record_bytes
+        with open(self._path(file), "rb") as opened:
+            return all(os.pread(opened.fileno(), len(it), start + at) == it for at, it in pieces)
+
+    def _holder(self, record: int) -> _File:
+        at = bisect_right(self._files, record, key=lambda it: it.first)
+        return self._files[at - 1] if at else _File(0, {})
+
+    def _hidden(self, file: _File) -> Path:
+        """Where a file lies until its first record is shown."""
+        return self._workspace / f"file-{file.first}"
+
+    def _path(self, file: _File) -> Path:
+        hidden = self._hidden(file)
+        return hidden if hidden.exists() else self._pattern.file(file.date)
+
+    def _offset(self, file: _File, record: int) -> int | None:
+        """Where a record begins, if the file is as it was written and has all those before it."""
+        with suppress(FileNotFoundError), open(self._path(file), "rb") as opened:
+            for digest, length in reversed(self._headers.items()):
+                if _digest(os.pread(opened.fileno(), min(length, _HASHED_BYTES), 0)) == digest:
+                    offset = length + (record - file.first) * self._template.record_bytes
+                    return offset if offset <= os.fstat(opened.fileno()).st_size else None
+        return None
+
+    def _require(self, file: _File, record: int) -> int:
+        if (offset := self._offset(file, record)) is None:
+            raise BadInput(
+                f"{self._pattern.file(file.date)} is missing or has been changed, and the job has "
+                "more records for it; put it back as it was, or name a new output"
+            )
+        return offset
+
+
+class Files(Index):
+    """One driver's access to the files.
+
+    Records are written in place, so an earlier driver that is only paused could still write to a
+    file that it has open. Its successor therefore replaces that one file by a copy.
+    """
+
+    def __init__(
+        self, pattern: Pattern, template: Template, workspace: str, drafts: Drafts
+    ) -> None:
+        super().__init__(pattern, template, workspace)
+        self._drafts = drafts
+        self._renewed = -1
+        """The first record of a file that is known to have this driver's header."""
+        left_open = read_file(self._workspace / _OPEN)
+        for file in (it for it in self._files if str(it.first).encode() == left_open):
+            if (path := self._path(file)).exists():
+                self._copy(path, b"", 0, path.stat().st_size)
+        drafts.delete(self._workspace / _OPEN)
+
+    def append(self, record: int, date: dict[str, int], pieces: Iterable[Piece]) -> None:
+        """Writes a record that is not shown yet. If time goes back, it stays in the last file."""
+        if all(it.date != date for it in self._files):
+            self._begin(_File(record, date))
+        file, header = self._holder(record), self._template.header
+        end, path = self._require(file, record), self._path(file)
+        size = (record - file.first) * self._template.record_bytes
+        if file.first != self._renewed:
+            with open(path, "rb") as opened:
+                found = opened.read(len(header))
+            # Attributes and coordinates are not in the job's record, so this driver's may differ.
+            if (header := _counting(header, found[COUNT])) != found:
+                self._save(self._files)
+                self._copy(path, header, end - size, end)
+            self._renewed = file.first
+        with self._changing(file) as changed:
+            needed = len(header) + size + self._template.record_bytes
+            changed.truncate(max(needed, changed.seek(0, os.SEEK_END)))
+            for offset, content in pieces:
+                changed.seek(len(header) + size + offset)
+                changed.write(content)
+
+    def show(self, records: int) -> None:
+        """Has readers see so many records. If this driver dies, the next one's call finishes it."""
+        if (kept := [it for it in self._files if it.first < records]) != self._files:
+            for file in reversed(self._files[len(kept) :]):
+                self._drafts.delete(self._path(file))
+            sync(self._pattern.path.parent)
+            self._save(kept)
+        changed, end = [], records
+        for file in reversed(kept):
+            changed.append((file, end))
+            if not self._hidden(file).exists():
+                break
+            end = file.first
+        for file, end in reversed(changed):
+            self._end_at(file, end)
+            if (hidden := self._hidden(file)).exists():
+                self._drafts.fenced(hidden).replace(self._pattern.file(file.date))
+                sync(self._pattern.path.parent)
+
+    def _begin(self, file: _File) -> None:
+        if os.path.lexists(path := self._pattern.file(file.date)):
+            raise _in_the_way(path)
+        self._drafts.write(str(self._hidden(file)), self._template.header)
+        self._save([*self._files, file])
+
+    def _save(self, files: list[_File]) -> None:
+        header = self._template.header
+        headers = (self._headers if files else {}) | {_digest(header): len(header)}
+        self._drafts.write(_INDEX, json.dumps({"headers": headers, "files": files}).encode())
+        self._files, self._headers = files, headers
+
+    def _end_at(self, file: _File, record: int) -> None:
+        # A file that is complete may have been moved away or compressed.
+        if (size := self._offset(file, record)) is None:
+            return
+        count, path = (record - file.first).to_bytes(8), self._path(file)
+        with open(path, "rb") as opened:
+            start = opened.read(COUNT.stop)
+        if start[COUNT] == count and path.stat().st_size == size:
+            return
+        if self._drafts.are_renames_put_off:
+            return self._copy(path, _counting(start, count), COUNT.stop, size)
+        with self._changing(file) as changed:
+            os.pwrite(changed.fileno(), count, COUNT.start)
+            os.fsync(changed.fileno())
+            changed.truncate(size)
+
+    @contextmanager
+    def _changing(self, file: _File) -> Iterator[BinaryIO]:
+        """If the drafts still exist once the file is open, any successor will find the mark."""
+        mark = self._drafts.fenced(_OPEN)
+        mark.write_text(str(file.first))
+        with open(self._path(file), "r+b") as opened:
+            if not self._drafts.folder.exists():
+                raise taken_over(self._root)
+            yield opened
+            opened.flush()
+            os.fsync(opened.fileno())
+        mark.unlink()
+
+    def _copy(self, path: Path, header: bytes, start: int, end: int) -> None:
+        """Replaces a file by a new one, which has `header` and then some of its bytes."""
+        with open(path, "rb") as old, self._drafts.replacing(path) as new:
+            new.write(header)
+            old.seek(start)
+            for at in range(start, end, _COPY_BYTES):
+                new.write(old.read(min(_COPY_BYTES, end - at)))
+
+
+def _counting(header: bytes, count: bytes) -> bytes:
+    return header[: COUNT.start] + count + header[COUNT.stop :]
+
+
+def _digest(header: bytes) -> str:
+    """It leaves out the count, and the later items of large coordinates."""
+    return hashlib.sha256(header[COUNT.stop : _HASHED_BYTES]).hexdigest()
+
+
+def _in_the_way(path: Path) -> BadInput:
+    return BadInput(f"{path} is not known to be this output's; move it, or choose another name")
