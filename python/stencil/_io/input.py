@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stencil import _native
-from stencil._io import cf
+from stencil._io import cf, recent
 from stencil._io.axes import Alignment, Axes
 from stencil._io.formats import Stored, open_variable
 from stencil._io.layout import Layout
@@ -141,7 +141,8 @@ class Source:
         The job records them, so a replay that reads other values fails.
         """
         at = None if record < 0 else record
-        with open_variable(self._path, self._variable) as stored:
+        opener = recent.open_items if self._layout else open_variable
+        with opener(self._path, self._variable) as stored:
             layout = self._layout or self._lay_out(stored, deepcopy(self._axes), at)
             self._check(stored, layout, at)
             items = layout.take(stored, self._target.layout.index(task.index), at)
