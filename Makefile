@@ -22,7 +22,7 @@ GROUPS := "test-python lint-python $(MORE_BUSY_SUITES)" "test-rust" \
 FAILURES := target/failed-stages
 stages = $(MAKE) --no-print-directory --jobs $(call share,$(1)) --output-sync=recurse --keep-going
 
-.PHONY: system-tools faketime g++ gdb gfortran strace network-tools mpi chromium toolchain room \
+.PHONY: system-tools faketime g++ gdb gfortran strace network-tools mpi ncdump chromium toolchain room \
 	debug-build python other-pythons wheel docs audit clean demo formats fuzz lint lint-python \
 	test test-quick test-wheel test-rust test-sim \
 	test-planted test-known-issues test-root test-slurm test-python test-python-faults test-other-pythons test-dashboard
@@ -92,7 +92,7 @@ test-rust: debug-build network-tools test-sim
 test-sim: debug-build
 	$(IDLE) testing/rust-tests.sh --test=sim
 
-test-python: python gdb mpi strace
+test-python: python gdb mpi ncdump strace
 	.venv/bin/python $(call pytest,2)
 
 test-python-faults: python debug-build
@@ -161,7 +161,7 @@ python: toolchain gfortran .venv/ready
 	.venv/bin/pip install -q --group dev
 	touch $@
 
-system-tools: toolchain network-tools gfortran g++ gdb faketime strace mpi chromium
+system-tools: toolchain network-tools gfortran g++ gdb faketime strace mpi ncdump chromium
 
 # The fault tests cut networks with these. Without them, those tests are skipped with a warning.
 network-tools:
@@ -177,6 +177,10 @@ gfortran g++ gdb faketime strace:
 mpi:
 	@command -v mpif90 >/dev/null || { apt-get update -q && apt-get install -qy libopenmpi-dev openmpi-bin; } || \
 		{ echo "Install Open MPI first"; exit 1; }
+
+ncdump:
+	@command -v ncdump >/dev/null || { apt-get update -q && apt-get install -qy netcdf-bin; } || \
+		{ echo "Install NetCDF's programs first"; exit 1; }
 
 chromium:
 	@command -v chromium >/dev/null || command -v chromium-browser >/dev/null || \

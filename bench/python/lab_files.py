@@ -5,6 +5,7 @@ wind, and `output` writes records of 13 MB. --scale multiplies the number of cel
 """
 
 import functools
+import json
 import os
 import sys
 import tempfile
@@ -12,15 +13,17 @@ import time
 
 import netCDF4
 import numpy as np
+import psutil
 import xarray
-from support import HERE, cluster, options, report
+from support import HERE, cluster, command, options, report
 
 import stencil
 from stencil import out, write
 
 RECORDS, STEPS, DAYS = 24, 6, "days since 2000-01-01"
+CLOCKS = "ms_a_record", "workers_cpu_ms", "python_kernels_cpu_ms", "driver_cpu_ms"
 WAYS = {
-    "records": ["none", "kernel", "read", "forcing"],
+    "records": ["none", "wait", "kernel", "read", "forcing"],
     "ocean": ["none", "daily", "every step"],
     "output": ["none", "run.zarr", "run.nc"],
 }
@@ -36,15 +39,28 @@ def save_wind(folder, shape):
     return path, items.astype(float)
 
 
-def timed_steps(job, count, first, step, settle):
+def clocks(args):
+    """The seconds so far of each of `CLOCKS`."""
+    now = time.perf_counter()
+    status = json.loads(command("status", "--cluster", args.where, "--json"))
+    local = [] if args.cluster else status["processes"]
+    workers = [psutil.Process(it["pid"]) for it in local if it["role"] == "worker"]
+    hosts = [host for worker in workers for host in worker.children()]
+    groups = workers, hosts, [psutil.Process()]
+    used = (sum(sum(it.cpu_times()[:2]) for it in group) for group in groups)
+    return np.array([now, *used])
+
+
+def timed_steps(job, args, count, first, step, settle):
     """The seconds that the steps from `first` on take."""
     for number in job.steps(count):
         if number == first:
             settle()
-            start = time.perf_counter()
+            start = [*clocks(args)]
+            start[0] = time.perf_counter()
         step(number)
     settle()
-    return time.perf_counter() - start
+    return clocks(args) - start
 
 
 def blend(u, before, after, weight):
@@ -76,13 +92,15 @@ def records(job, folder, way, args):
         for record in () if number % STEPS else range(day + bool(day), day + 2):
             if way == "kernel":
                 job.launch(load, stencil.TASK, out(held[record % 2]), record)
+            elif way == "wait":
+                float(u.max())
             elif way == "read":
                 held[record % 2].read(path, "wind", at=record)
         job.launch(blend, write(u), held[day % 2], held[1 - day % 2], number / STEPS - day)
 
     count, expected = STEPS * (RECORDS - 1), np.zeros(grid.shape)
-    seconds = timed_steps(job, count, 3 * STEPS, step, lambda: float(u.sum()))
-    for day in np.arange(count) / STEPS if way != "none" else ():
+    seconds = timed_steps(job, args, count, 3 * STEPS, step, lambda: float(u.sum()))
+    for day in np.arange(count) / STEPS if way not in ("none", "wait") else ():
         blend(expected, items[int(day)], items[int(day) + 1], day % 1)
     assert np.array_equal(u.fetch(), expected)
     return seconds / (RECORDS - 4)
@@ -104,7 +122,9 @@ def ocean(job, folder, way, args):
             wind.at(number / daily)
         model.step()
 
-    seconds = timed_steps(job, 10 + args.days * daily, 10, step, lambda: float(model.eta.sum()))
+    seconds = timed_steps(
+        job, args, 10 + args.days * daily, 10, step, lambda: float(model.eta.sum())
+    )
     assert np.array_equal(wind.at(1).fetch()[world.sea], items[1][world.sea])
     return seconds / args.days
 
@@ -123,7 +143,9 @@ def output(job, folder, way, args):
             store.write(number)
 
     count = 12 * args.between
-    seconds = timed_steps(job, count, 2 * args.between, step, store.flush if store else job.wait)
+    seconds = timed_steps(
+        job, args, count, 2 * args.between, step, store.flush if store else job.wait
+    )
     if store:
         for _ in range(count):
             items += 0.1
@@ -141,10 +163,12 @@ def main():
     parser.add_argument("--between", type=int, default=1, help="steps for each record of `output`")
     args = parser.parse_args()
     with cluster(args) as where:
+        args.where = where
         for way in (args.ways or WAYS[args.case]) * args.repeats:
             with tempfile.TemporaryDirectory() as folder, stencil.Job(cluster=where) as job:
                 seconds = globals()[args.case](job, folder, way, args)
-            report(args, case=args.case, way=way, scale=args.scale, ms_a_record=1e3 * seconds)
+            figures = dict(zip(CLOCKS, (1e3 * seconds).tolist(), strict=True))
+            report(args, case=args.case, way=way, scale=args.scale, **figures)
 
 
 if __name__ == "__main__":

@@ -115,6 +115,7 @@ def test_times_in_any_order_and_of_any_kind(job):
     noons = datetime(2000, 1, 5, 12), np.datetime64("2000-01-05T12", "ns"), timedelta(hours=108)
     for noon in (*noons, cftime.datetime(2000, 1, 5, 12), np.float32(4.5), job.variable(4.5)):
         same(wind.at(noon).fetch(), linear(WIND, 4.5))
+    same(wind.at(datetime.fromisoformat("2000-01-05T09:00+09:00")).fetch(), WIND[4])
     labelled = wind.at(date(2000, 1, 3)).to_xarray()
     xarray.testing.assert_identical(labelled, dataset(WIND, range(12)).wind[2].drop_vars("time"))
 
@@ -246,6 +247,7 @@ def test_levels_faces_and_land(job):
         (lambda it: it, {"span": (0, date(2000, 1, 13))}, "no value at 12 .*wind_a.nc"),
         (lambda it: it, {"period": 11}, "must be longer"),
         (lambda it: it, {"period": timedelta(365)}, "no record between 11 .* and 0 "),
+        (lambda it: it, {"period": np.timedelta64(1, "Y")}, "`period` cannot be"),
         (lambda it: it, {"calendar": "lunar"}, "cannot use the calendar"),
         (lambda it: it, {"time_units": "fortnights"}, "cannot convert the times"),
         (lambda it: it, {"method": "cubic"}, "`method` is one of"),

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from datetime import date, timedelta
+from datetime import UTC, date, timedelta
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -61,6 +61,8 @@ class Clock(NamedTuple):
         """A number, a date, or a duration since the date of the units, as a number."""
         if isinstance(time, np.datetime64):
             time = time.astype("datetime64[us]").item()
+        if getattr(time, "tzinfo", None):
+            time = time.astimezone(UTC)
         if not (isinstance(time, date) or hasattr(time, "calendar")):
             return self.duration(time, what)
         with _cftime(f"count {what} in `{self.units}`") as cftime:
@@ -71,7 +73,8 @@ class Clock(NamedTuple):
 
     def duration(self, duration: Any, what: str) -> float:
         """A number or a duration, as a number."""
-        if isinstance(duration, np.timedelta64):
+        # NumPy's years and months have average lengths, which no calendar has.
+        if isinstance(duration, np.timedelta64) and np.datetime_data(duration.dtype)[0] not in "YM":
             duration = duration.astype("timedelta64[us]").item()
         if isinstance(duration, timedelta):
             with _cftime(f"count {what} in `{self.units}`") as cftime:

@@ -88,7 +88,8 @@ def encode(items: Array, fill_values: Sequence[Any] = ()) -> bytes:
 
 def _define(dataset: Any, contents: Contents, store_id: str) -> None:
     dataset.set_fill_off()
-    attrs = contents.attrs["/"] | {"stencil_output": store_id}
+    # CDO warns if a field names `iteration` among its coordinates. xarray finds it here too.
+    attrs = contents.attrs["/"] | {"coordinates": "iteration", "stencil_output": store_id}
     dataset.setncatts({key: _attribute(it) for key, it in attrs.items()})
     coords, metadata = {}, contents.metadata()
     # A resumed script may list its fields in another order, and must still make the same records.
@@ -101,6 +102,8 @@ def _define(dataset: Any, contents: Contents, store_id: str) -> None:
                 coords[name] = np.strings.encode(coords[name])[..., None].view("S1")
                 dims, shape, dtype = [*dims, f"{name}_length"], coords[name].shape, "S1"
                 attrs["_Encoding"] = "utf-8"
+        if named := [it for it in str(attrs.pop("coordinates", "")).split() if it != "iteration"]:
+            attrs["coordinates"] = " ".join(named)
         if dtype == "bool":
             dtype, attrs["dtype"] = "int8", "bool"
         if name in contents.fields and dtype.startswith("float"):

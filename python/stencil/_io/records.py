@@ -96,7 +96,9 @@ def choose_writers(
             spans = (variable.cells(axis, at[axis]) for axis in layout.split)
             nearby = ids[np.ix_(*itertools.starmap(tiling.covering, enumerate(spans)))]
             if senders := nearby[nearby >= 0].tolist():
-                chosen[at] = writer = senders[(len(senders) // 2 + turn) % len(senders)]
+                # Several of NetCDF's shards may lie in one row of tiles.
+                nth = len(senders) // 2 + turn + sum(at) * variable.is_netcdf
+                chosen[at] = writer = senders[nth % len(senders)]
                 edges.update((sender, writer) for sender in senders)
             elif variable.dtype.kind != "f" and variable.land_value and tiles:
                 chosen[at] = min(tiles)

@@ -24,6 +24,8 @@ SHARD_BYTES = 64 << 20
 """A shard holds about this much at most before it is compressed. One task gathers it."""
 _CHUNK_BYTES = 1 << 20
 """And so does a chunk, which is the least that a reader must decompress."""
+_BANDS_WANTED, _BAND_BYTES_MIN = 16, 1 << 20
+"""Readers of NetCDF never see shards. So those are small, for many tiles to share the writing."""
 
 Levels: TypeAlias = Sequence[int] | slice
 
@@ -123,7 +125,8 @@ def _indices(dim: str, length: int, levels: Levels) -> Array:
 def _band(layout: Layout, item_bytes: int) -> list[int]:
     """A shard of whole rows, each of whose levels is one run of bytes in a NetCDF file."""
     shard, axis = [max(length, 1) for length in layout.shape], layout.split[0]
-    bands = -(-prod(shard) * item_bytes // SHARD_BYTES)
+    size = prod(shard) * item_bytes
+    bands = max(-(-size // SHARD_BYTES), min(size // _BAND_BYTES_MIN, _BANDS_WANTED))
     shard[axis] = -(-shard[axis] // bands)
     return shard
 
