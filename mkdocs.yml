@@ -62,6 +62,7 @@ nav:
       - docs/control-flow.md
       - docs/files.md
       - docs/forcing.md
+      - docs/netcdf.md
       - docs/ensembles.md
       - docs/restarting.md
       - docs/native-kernels.md
