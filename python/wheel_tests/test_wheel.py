@@ -77,3 +77,17 @@ def test_it_has_the_headers_and_can_unwind_through_cpp(programs, tmp_path):
     path = f"{programs}:{Path(shutil.which('g++')).parent}"
     for where in "--reference", "--machines 1 --cores 1":
         assert "x" * 40 in shell(f"stencil run driver.py {where}", tmp_path, path, code=1).stderr
+
+
+def test_it_builds_and_runs_mpi_programs(programs, tmp_path):
+    (tmp_path / "size.f90").write_text(
+        "use mpi_f08\ncall MPI_Init()\ncall MPI_Comm_size(MPI_COMM_WORLD, n)\n"
+        "print *, n\ncall MPI_Finalize()\nend\n"
+    )
+    path, launch = f"{programs}:/usr/bin:/bin", "stencil mpirun --reference -n 4 ./a.out"
+    in_fortran = shell(f"stencil mpif90 size.f90 && {launch}", tmp_path, path)
+    assert in_fortran.stdout.split() == ["4"] * 4
+    in_c = shell(
+        f"stencil mpicc '{ROOT}/python/tests/mpi_rules.c' && {launch} posted", tmp_path, path
+    )
+    assert in_c.stdout.split() == ["1", "2", "3"]

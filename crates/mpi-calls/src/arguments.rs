@@ -6,6 +6,7 @@
 use std::ffi::CStr;
 
 use crate::Result;
+use crate::constants::{ANY_SOURCE, ANY_TAG, STATUS_SIZE, UNDEFINED};
 
 /// Storage whose addresses stand for `MPI_BOTTOM`, `MPI_IN_PLACE`, `MPI_UNWEIGHTED`,
 /// `MPI_STATUS_IGNORE` and `MPI_STATUSES_IGNORE`, in that order. Fortran sees a common block.
@@ -94,9 +95,10 @@ pub struct Status {
     bytes: [u32; 2],
 }
 
+const _: () = assert!(size_of::<Status>() == 4 * STATUS_SIZE as usize);
+
 impl Status {
-    pub(crate) const EMPTY: Self =
-        Self::new(crate::constants::ANY_SOURCE, crate::constants::ANY_TAG, 0);
+    pub(crate) const EMPTY: Self = Self::new(ANY_SOURCE, ANY_TAG, 0);
 
     pub(crate) const fn new(source: i32, tag: i32, bytes: usize) -> Self {
         Self { source, tag, error: 0, bytes: [bytes as u32, (bytes >> 32) as u32] }
@@ -167,7 +169,7 @@ pub struct OutIndex(Out<i32>, i32);
 
 impl OutIndex {
     pub(crate) fn set(self, index: Option<usize>) {
-        self.0.set(index.map_or(crate::constants::UNDEFINED, |it| it as i32 + self.1));
+        self.0.set(index.map_or(UNDEFINED, |it| it as i32 + self.1));
     }
 }
 

@@ -1,7 +1,7 @@
 //! MPI's named constants, without their prefix `MPI_`.
 
+use crate::elements::{ELEMENTS, OPERATORS};
 use crate::handles::{Comm, Datatype, Errhandler, File, Group, Info, Op, Request};
-use crate::reduction::{ELEMENTS, OPERATORS};
 
 macro_rules! constants {
     ($($name:ident: $type:ident = $value:expr;)*) => {
@@ -33,7 +33,7 @@ constants! {
     ANY_TAG: i32 = -1;
     PROC_NULL: i32 = -2;
     UNDEFINED: i32 = -32766;
-    STATUS_SIZE: i32 = (size_of::<crate::arguments::Status>() / 4) as i32;
+    STATUS_SIZE: i32 = 5;
     MAX_PROCESSOR_NAME: i32 = 256;
     MAX_ERROR_STRING: i32 = 256;
     MAX_LIBRARY_VERSION_STRING: i32 = 256;

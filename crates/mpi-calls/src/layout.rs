@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use crate::Result;
 use crate::arguments::{Choice, UserFunction};
-use crate::reduction::Element;
+use crate::elements::Element;
 
 /// Where the bytes of one item of a datatype lie. A message holds them packed, in this order.
 #[derive(Clone, Default)]

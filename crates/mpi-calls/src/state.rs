@@ -3,13 +3,14 @@
 use std::rc::Rc;
 
 use crate::arguments::{Choice, natural};
-use crate::calls::files::OpenFile;
-use crate::calls::requests::Pending;
 use crate::communicator::{CONTEXTS, Communicator, Members, Topology};
+use crate::elements::{ELEMENTS, OPERATORS};
 use crate::handles::{Comm, Datatype, File, Group, Op, Request, Table};
 use crate::layout::{Buffer, Layout};
 use crate::matching::Matcher;
-use crate::reduction::{ELEMENTS, OPERATORS, Operator};
+use crate::open_file::OpenFile;
+use crate::pending::Pending;
+use crate::reduction::Combiner;
 use crate::trees::Collective;
 use crate::{Result, Transport};
 
@@ -32,9 +33,9 @@ pub struct Mpi {
     pub(crate) comms: Table<Comm, Rc<Communicator>>,
     pub(crate) groups: Table<Group, Members>,
     pub(crate) datatypes: Table<Datatype, Rc<Layout>>,
-    pub(crate) operators: Table<Op, Operator>,
+    pub(crate) operators: Table<Op, Combiner>,
     pub(crate) requests: Table<Request, Pending>,
-    pub(crate) files: Table<File, OpenFile>,
+    pub(crate) files: Table<File, (Rc<Communicator>, OpenFile)>,
 }
 
 impl Mpi {
@@ -55,7 +56,7 @@ impl Mpi {
             comms: Table::new(comms),
             groups: Table::new([Members::default()]),
             datatypes: Table::new(ELEMENTS.iter().map(|it| Rc::new(Layout::of_element(it.1)))),
-            operators: Table::new(OPERATORS.iter().map(|it| it.1)),
+            operators: Table::new(OPERATORS.iter().map(|it| Combiner::Predefined(it.1))),
             requests: Table::new([]),
             files: Table::new([]),
         }

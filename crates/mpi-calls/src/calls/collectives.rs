@@ -1,9 +1,9 @@
 //! The collectives that move data without combining it.
 
 use super::prelude::*;
-use super::requests::Pending;
 use crate::communicator::Topology;
 use crate::layout::Buffer;
+use crate::pending::Pending;
 use crate::trees::{Exchange, check_size};
 
 /// How a call divides memory into a part for each peer.

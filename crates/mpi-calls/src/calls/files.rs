@@ -1,57 +1,23 @@
 //! The part of MPI-IO that reads or writes a distributed array as one file.
 
 use std::ffi::OsStr;
-use std::os::unix::{ffi::OsStrExt, fs::FileExt};
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
-use std::rc::Rc;
-use std::{fs, io, ops::Range};
 
 use super::prelude::*;
 use crate::communicator::Communicator;
-use crate::layout::Layout;
-use crate::reduction::Element;
+use crate::open_file::OpenFile;
 use crate::trees::Collective;
-
-pub(crate) struct OpenFile {
-    file: fs::File,
-    path: PathBuf,
-    comm: Rc<Communicator>,
-    /// This rank sees the bytes that `view` selects, when it is repeated from `origin` on.
-    origin: Offset,
-    view: Rc<Layout>,
-    /// How many of those bytes it has passed.
-    position: usize,
-}
 
 fn synchronize(mpi: &mut Mpi, comm: &Communicator) -> Result {
     Collective::begin(&mut mpi.matcher, comm).concatenate(Vec::new()).map(drop)
 }
 
-/// Passes the next `size` bytes of the view. `access` gets each piece's range within those bytes,
-/// and its offset in the file. No rank returns before all have done their part.
-fn transfer(
-    mpi: &mut Mpi,
-    fh: File,
-    size: usize,
-    status: Out<Status>,
-    mut access: impl FnMut(&fs::File, Range<usize>, u64) -> io::Result<()>,
-) -> Result {
-    let open = mpi.files.get_mut(fh)?;
-    ensure!(size == 0 || open.view.size > 0, "the file's view is empty");
-    let (first, end) = (open.position, open.position + size);
-    let (mut passed, mut result) = (0, Ok(()));
-    open.view.for_each_run(end.div_ceil(open.view.size.max(1)), |start, length| {
-        let (from, to) = (passed.max(first), end.min(passed + length));
-        if from < to && result.is_ok() {
-            let offset = open.origin + start as Offset + (from - passed) as Offset;
-            result = access(&open.file, from - first..to - first, offset as u64);
-        }
-        passed += length;
-    });
-    result.map_err(|error| format!("{}: {error}", open.path.display()))?;
-    open.position = end;
+/// Ends a read or a write. No rank returns before all have done their part.
+fn complete(mpi: &mut Mpi, fh: File, size: usize, status: Out<Status>) -> Result {
     status.set(Status::new(ANY_SOURCE, ANY_TAG, size));
-    let comm = open.comm.clone();
+    let comm = mpi.files.get(fh)?.0.clone();
     synchronize(mpi, &comm)
 }
 
@@ -77,8 +43,7 @@ pub fn file_open(
     let first = (comm.rank == 0).then(|| open(amode != access)).transpose()?;
     synchronize(mpi, &comm)?;
     let file = first.map_or_else(|| open(false), Ok)?;
-    let view = Layout::of_element(Element::Opaque(1)).into();
-    fh.set(mpi.files.add(OpenFile { file, path, comm, origin: 0, view, position: 0 }));
+    fh.set(mpi.files.add((comm, OpenFile::new(file, path))));
     Ok(())
 }
 
@@ -94,8 +59,7 @@ pub fn file_set_view(
     ensure!(datarep.get().eq_ignore_ascii_case(b"native"), "Stencil provides only \"native\" data");
     ensure!(disp >= 0, "the displacement {disp} is negative");
     mpi.datatypes.get(etype)?;
-    let open = mpi.files.get_mut(fh)?;
-    (open.origin, open.view, open.position) = (disp, mpi.datatypes.get(filetype)?.clone(), 0);
+    mpi.files.get_mut(fh)?.1.set_view(disp, mpi.datatypes.get(filetype)?.clone());
     Ok(())
 }
 
@@ -109,7 +73,8 @@ pub fn file_write_all(
 ) -> Result {
     let buffer = mpi.buffer(buf, count, datatype)?;
     let data = buffer.pack();
-    transfer(mpi, fh, data.len(), status, |file, range, at| file.write_all_at(&data[range], at))
+    mpi.files.get_mut(fh)?.1.write(&data)?;
+    complete(mpi, fh, data.len(), status)
 }
 
 /// Reading past the end of the file is an error.
@@ -123,15 +88,13 @@ pub fn file_read_all(
 ) -> Result {
     let buffer = mpi.buffer(buf, count, datatype)?;
     let mut data = vec![0; buffer.size()];
-    transfer(mpi, fh, data.len(), status, |file, range, at| {
-        file.read_exact_at(&mut data[range], at)
-    })?;
+    mpi.files.get_mut(fh)?.1.read(&mut data)?;
     buffer.unpack(&data);
-    Ok(())
+    complete(mpi, fh, data.len(), status)
 }
 
 pub fn file_close(mpi: &mut Mpi, fh: Out<File>) -> Result {
-    let OpenFile { file, comm, .. } = mpi.files.remove(fh.replace(FILE_NULL))?;
+    let (comm, file) = mpi.files.remove(fh.replace(FILE_NULL))?;
     drop(file);
     synchronize(mpi, &comm)
 }

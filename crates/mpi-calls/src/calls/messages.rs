@@ -1,7 +1,8 @@
 //! Messages from one rank to another. Every send is buffered, so it is complete when it returns.
 
 use super::prelude::*;
-use super::requests::{Pending, poll};
+use super::requests::poll;
+use crate::pending::Pending;
 
 const FROM_NOBODY: Status = Status::new(PROC_NULL, ANY_TAG, 0);
 
@@ -88,7 +89,7 @@ pub fn recv(
     comm: Comm,
     status: Out<Status>,
 ) -> Result {
-    status.set(post(mpi, buf, count, datatype, source, tag, comm)?.wait(mpi)?);
+    status.set(post(mpi, buf, count, datatype, source, tag, comm)?.wait(&mut mpi.matcher)?);
     Ok(())
 }
 

@@ -1,8 +1,8 @@
 //! The collectives that combine values. All use the order that `trees` describes.
 
 use super::prelude::*;
-use super::requests::Pending;
-use crate::reduction::{Operator, Reduction};
+use crate::pending::Pending;
+use crate::reduction::{Combiner, Reduction};
 
 fn reduction(
     mpi: &Mpi,
@@ -14,7 +14,7 @@ fn reduction(
 ) -> Result<Reduction> {
     let input =
         mpi.buffer(if sendbuf.is_in_place() { recvbuf } else { sendbuf }, count, datatype)?;
-    Ok(Reduction { operator: *mpi.operators.get(op)?, datatype, input })
+    Ok(Reduction { combiner: *mpi.operators.get(op)?, datatype, input })
 }
 
 fn combine(mpi: &mut Mpi, reduction: &Reduction, comm: Comm) -> Result<Vec<u8>> {
@@ -73,7 +73,7 @@ pub fn iallreduce(
 
 /// Values are always combined in the order of ranks, so it does not matter whether they commute.
 pub fn op_create(mpi: &mut Mpi, user_fn: UserFunction, _commute: Flag, op: Out<Op>) -> Result {
-    op.set(mpi.operators.add(Operator::User(user_fn)));
+    op.set(mpi.operators.add(Combiner::User(user_fn)));
     Ok(())
 }
 

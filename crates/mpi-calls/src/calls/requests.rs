@@ -1,38 +1,13 @@
 //! Waiting for non-blocking calls, and testing them.
 
-use std::rc::Rc;
-
 use super::prelude::*;
-use crate::matching::Receive;
-use crate::trees::Exchange;
-
-/// What a request stands for.
-pub(crate) enum Pending {
-    Done(Status),
-    Receive(Rc<Receive>),
-    Collective(Exchange),
-}
+use crate::pending::Pending;
 
 impl Pending {
+    /// Gives the program a request for this.
     pub(super) fn defer(self, mpi: &mut Mpi, request: Out<Request>) -> Result {
         request.set(mpi.requests.add(self));
         Ok(())
-    }
-
-    pub(super) fn wait(self, mpi: &mut Mpi) -> Result<Status> {
-        match self {
-            Self::Done(status) => Ok(status),
-            Self::Receive(receive) => Ok(mpi.matcher.wait(&receive)?.0),
-            Self::Collective(exchange) => exchange.wait(&mut mpi.matcher).map(|()| Status::EMPTY),
-        }
-    }
-
-    fn is_done(&self) -> bool {
-        match self {
-            Self::Done(_) => true,
-            Self::Receive(receive) => receive.is_done(),
-            Self::Collective(exchange) => exchange.is_done(),
-        }
     }
 }
 
@@ -62,7 +37,7 @@ fn poll_all(mpi: &mut Mpi, requests: &[Request], flag: Out<Flag>) -> Result<bool
 pub fn wait(mpi: &mut Mpi, request: Out<Request>, status: Out<Status>) -> Result {
     status.set(match request.replace(REQUEST_NULL) {
         REQUEST_NULL => Status::EMPTY,
-        request => mpi.requests.remove(request)?.wait(mpi)?,
+        request => mpi.requests.remove(request)?.wait(&mut mpi.matcher)?,
     });
     Ok(())
 }

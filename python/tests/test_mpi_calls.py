@@ -1,0 +1,164 @@
+"""The MPI library and its compilers. Results come from Open MPI, or from the documented rules."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+from mpi_scenarios import generate
+from support import HERE, PATIENCE_S, finish, run, start
+
+OPEN_MPI = "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1"
+# Open MPI 4.1.4's default code for files gave five results in six runs of one program.
+OPEN_MPI += " --mca io ^ompio"
+SHAPES = [("c", 1), ("c", 4), ("c", 7), ("mpif.h", 2), ("mpi", 3), ("mpi_f08", 5)]
+SEEDS = range(int(os.environ.get("MPI_SEEDS", len(SHAPES))))
+
+
+@pytest.fixture(scope="module", autouse=True)
+def cache(tmp_path_factory):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
+        yield
+
+
+@pytest.fixture(scope="module")
+def rules(cache, tmp_path_factory):
+    """Runs a case of mpi_rules.c."""
+    folder = tmp_path_factory.mktemp("rules")
+    run("mpicc", "-Wall", "-Werror", HERE / "mpi_rules.c", cwd=folder)
+    return lambda *case, ranks=4, code=0: run(
+        "mpirun", "--reference", "-n", ranks, "./a.out", *case, cwd=folder, code=code
+    )
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_generated_program_writes_what_it_does_under_open_mpi(seed, tmp_path):
+    language, ranks = SHAPES[seed % len(SHAPES)]
+    compiler, name, *options = ["mpicc", "p.c"] if language == "c" else ["mpif90", "p.f90"]
+    if language != "c":
+        options = ["-ffree-line-length-none", "-fallow-argument-mismatch"]
+    (tmp_path / name).write_text(generate(language, ranks, seed))
+    build = [compiler, "-w", *options, f"../{name}"]
+    theirs, ours = tmp_path / "theirs", tmp_path / "ours"
+    theirs.mkdir(), ours.mkdir()
+    variables = {**os.environ, "TMPDIR": str(theirs)}
+    for line in build, [*OPEN_MPI.split(), "-n", str(ranks), "./a.out"]:
+        subprocess.run(line, cwd=theirs, env=variables, check=True, input=b"", timeout=PATIENCE_S)
+    run(*build, cwd=ours)
+    run("mpirun", "--reference", "-n", ranks, "./a.out", cwd=ours)
+    expected, found = (
+        {it.name: it.read_bytes() for it in at.glob("out.*")} for at in (theirs, ours)
+    )
+    assert len(expected) > ranks and found.keys() == expected.keys()
+    for name, content in expected.items():
+        assert found[name].split(b"\n") == content.split(b"\n"), name
+
+
+def test_every_call_is_in_a_test():
+    header = Path(run("mpicc", "--include-folder")[0].strip(), "mpi.h").read_text()
+    calls = set(re.findall(r"^(?:int|double) (MPI_\w+)\(", header, re.M))
+    sources = [generate(*shape, seed) for seed, shape in enumerate(SHAPES)]
+    sources += [(HERE / "mpi_rules.c").read_text(), FIXED_FORM]
+    assert len(calls) > 61 and not calls - set(re.findall(r"MPI_\w+", "".join(sources)))
+
+
+@pytest.mark.parametrize(
+    ("case", "printed"),
+    [
+        ("race", "1 2 3 11 12 13"),
+        ("cause", "3 1"),
+        ("posted", "1 2 3"),
+        ("polling", "1 4"),
+        ("farm", "1 2 3 1 2 3 1 2"),
+        ("identity", "1 1e-06 1 rank2 5 MPI_SUCCESS Stencil"),
+        ("large", str(3 << 20)),
+        ("synchronous", "1"),
+    ],
+)
+def test_a_result_does_not_depend_on_which_rank_is_slow(rules, case, printed):
+    assert [rules(case, slow)[0].strip() for slow in range(4)] == [printed] * 4
+
+
+def test_every_reduction_adds_in_the_documented_order(rules):
+    values = [[1 / (3 + 7 * rank + i) for rank in range(6)] for i in range(20)]
+    expected = [((a + b) + (c + d)) + (e + f) for a, b, c, d, e, f in values]
+    assert expected != [a + b + c + d + e + f for a, b, c, d, e, f in values]
+    assert [*map(float.fromhex, rules("sums", ranks=6)[0].split())] == expected * 3
+
+
+@pytest.mark.parametrize(
+    ("case", "message"),
+    [
+        ("early", "MPI_Barrier: it was called before MPI_Init"),
+        ("synchronous-race", "MPI_Recv: Stencil does not provide MPI_ANY_SOURCE"),
+        ("deadlock", "deadlock"),
+        ("truncated", "sent 8 bytes to a buffer of 4"),
+        ("short", "MPI_Bcast: this rank expected 8 bytes, but was sent 4"),
+        ("uneven", "MPI_Allreduce: the ranks passed different counts"),
+        ("operator", "does not provide this operator for this datatype"),
+        ("swapped", "is not an MPI_Datatype"),
+        ("nobody", "MPI_Send: there is no rank 4"),
+        ("null", "the MPI_Comm is null"),
+    ],
+)
+def test_a_bad_call_ends_the_job(rules, case, message):
+    assert message in rules(case, code=1)[1]
+
+
+def test_an_abort_gives_its_code(rules):
+    assert "MPI_Abort" in rules("abort", code=7)[1]
+
+
+FIXED_FORM = """\
+      program old
+      implicit none
+      include 'mpif.h'
+      character*12 name
+      integer e, n, t, a(6), b(3)
+      data a /1, 2, 3, 4, 5, 6/
+      call MPI_Init(e)
+      call MPI_Type_hvector(3, 1, 8, MPI_INTEGER, t, e)
+      call MPI_Type_commit(t, e)
+      call MPI_Gather(a, 1, t, b, 3, MPI_INTEGER, 0, MPI_COMM_SELF, e)
+      call MPI_Get_processor_name(name, n, e)
+      print '(a, 5i2)', name, n, b, e
+      call MPI_Finalize(e)
+      end
+"""
+
+
+def test_a_parallel_build_in_steps_shares_a_new_cache(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    (tmp_path / "old.f").write_text(FIXED_FORM)
+    for build in [
+        start("mpif90", "-O3", "-c", "old.f", f"-o{n}.o", cwd=tmp_path) for n in range(4)
+    ]:
+        assert finish(build) == ("", "")
+    assert run("mpif90", "0.o", cwd=tmp_path) == ("", "")
+    printed, _ = run("mpirun", "--reference", "-n", 1, "./a.out", cwd=tmp_path)
+    assert printed == "rank0        5 1 3 5 0\n"
+
+
+def test_what_is_not_provided_is_refused_by_name_in_the_build(tmp_path):
+    (tmp_path / "a.f90").write_text("use mpi\ncall MPI_Win_fence(0, 0, i)\nend")
+    (tmp_path / "a.c").write_text("#include <mpi.h>\nint main() { MPI_Win_fence(0, 0); }")
+    assert "mpi_win_fence" in run("mpif90", "a.f90", cwd=tmp_path, code=1)[1]
+    assert "MPI_Win_fence" in run("mpicc", "a.c", cwd=tmp_path, code=1)[1]
+    option = "-fdefault-integer-8"
+    assert option in run("mpif90", option, "a.f90", cwd=tmp_path, code=2)[1]
+
+
+def test_the_library_replaces_none_of_a_programs_mathematics():
+    def defined(*file):
+        return set(
+            subprocess.check_output(
+                ["nm", "-gj", "--defined-only", "--without-symbol-versions", *file], text=True
+            ).split()
+        )
+
+    ours = defined(Path(run("mpicc", "--include-folder")[0].strip(), "libstencil_mpi.a"))
+    libm = subprocess.check_output(["cc", "-print-file-name=libm.so.6"], text=True).strip()
+    assert "MPI_Init" in ours and "cbrt" in defined("-D", libm)
+    assert not ours & defined("-D", libm)
