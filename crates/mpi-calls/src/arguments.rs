@@ -7,6 +7,7 @@ use std::ffi::CStr;
 
 use crate::Result;
 use crate::constants::{ANY_SOURCE, ANY_TAG, STATUS_SIZE, UNDEFINED};
+use crate::handles::Handle;
 
 /// Storage whose addresses stand for `MPI_BOTTOM`, `MPI_IN_PLACE`, `MPI_UNWEIGHTED`,
 /// `MPI_STATUS_IGNORE` and `MPI_STATUSES_IGNORE`, in that order. Fortran sees a common block.
@@ -62,6 +63,7 @@ argument!([] OnlyInC, |_: *mut u8| Self, |_, _| Self);
 
 /// What C passes by value.
 pub trait Value: Copy {}
+impl<H: Handle> Value for H {}
 impl Value for i32 {}
 impl Value for Aint {}
 impl Value for Offset {}

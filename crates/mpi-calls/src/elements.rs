@@ -154,7 +154,7 @@ impl Element {
     }
 
     /// Returns `None` if the operator does not apply to this element.
-    fn combine(self, operator: Operator, left: &[u8], right: &mut [u8]) -> Option<()> {
+    pub fn combine(self, operator: Operator, left: &[u8], right: &mut [u8]) -> Option<()> {
         use std::cmp::Ordering::{Equal, Greater, Less};
         let (first, second) = self.sizes();
         let size = first + second.unwrap_or(0);

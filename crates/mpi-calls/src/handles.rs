@@ -45,7 +45,6 @@ macro_rules! handles {
                 }
             }
 
-            impl crate::arguments::Value for $name {}
         )*
     };
 }

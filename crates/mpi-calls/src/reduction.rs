@@ -31,7 +31,7 @@ impl Reduction {
                 return Ok(self.input.apply(function, self.datatype.into(), [&left, &right]));
             }
         };
-        let done = self.input.element().and_then(|it| it.combine(self.operator, &left, &mut right));
+        let done = self.input.element().and_then(|it| it.combine(operator, &left, &mut right));
         ensure!(done.is_some(), "Stencil does not provide this operator for this datatype");
         Ok(right)
     }
