@@ -269,6 +269,9 @@ class Scenarios:
         self.all("MPI_Bcast", "MPI_BOTTOM", 1, kind, 0, self.comm)
 
     def try_a_file(self) -> None:
+        if self.depth:
+            # Open MPI 4.1.4 sometimes aborts or hangs in opening a file on a derived communicator.
+            return
         file, kind, name = Item("File"), Item("Datatype"), b"out.f%d" % self.draw.getrandbits(40)
         width, origin = self.draw.randint(1, 4), Wide(self.draw.randrange(0, 20, 4))
         for call, data, mode in ("write", A, "CREATE + MPI_MODE_RDWR"), ("read", B, "RDONLY"):
