@@ -11,34 +11,34 @@ use rustix::fs::{Advice, fadvise};
 /// How much is written or read at once. Smaller files go through the page cache.
 pub(crate) const BLOCK_BYTES: usize = 2 << 20;
 
-/// How many unused blocks a process keeps, since clearing one costs as much as filling it.
-const SPARE_MAX: usize = 16;
+/// How many blocks are mapped at once. One takes no memory until it is used.
+const BLOCKS_PER_MAPPING: usize = 32;
 
-static SPARE: Mutex<Vec<MmapMut>> = Mutex::new(Vec::new());
+/// The unused blocks, the latest last. None is ever unmapped: a change to the address space can hold
+/// up every thread of a busy process (`journal/stalling-stores.md`), and the next save needs as many.
+static SPARE: Mutex<Vec<&'static mut [u8]>> = Mutex::new(Vec::new());
 
 /// Memory for one block, with any contents. The system pins memory page by page for each direct
 /// transfer, so it is one huge page if it can be.
 #[derive(Debug)]
-pub(super) struct Block(Option<MmapMut>);
+pub(super) struct Block(Option<&'static mut [u8]>);
 
 impl Block {
     pub fn new() -> io::Result<Self> {
-        if let Some(spare) = SPARE.lock().pop() {
-            return Ok(Self(Some(spare)));
+        let mut spare = SPARE.lock();
+        if spare.is_empty() {
+            let memory = MmapMut::map_anon(BLOCKS_PER_MAPPING * BLOCK_BYTES)?;
+            // It is only advice.
+            let _ = memory.advise(memmap2::Advice::HugePage);
+            spare.extend(Box::leak(Box::new(memory)).chunks_exact_mut(BLOCK_BYTES));
         }
-        let memory = MmapMut::map_anon(BLOCK_BYTES)?;
-        // It is only advice.
-        let _ = memory.advise(memmap2::Advice::HugePage);
-        Ok(Self(Some(memory)))
+        Ok(Self(spare.pop()))
     }
 }
 
 impl Drop for Block {
     fn drop(&mut self) {
-        let mut spare = SPARE.lock();
-        if spare.len() < SPARE_MAX {
-            spare.extend(self.0.take());
-        }
+        SPARE.lock().extend(self.0.take());
     }
 }
 

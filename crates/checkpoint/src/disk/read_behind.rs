@@ -53,7 +53,6 @@ pub(super) struct ReadBehind {
     stamp: Stamp,
     /// How much has been read back.
     offset: u64,
-    block: Option<Block>,
     /// The hash of the tail, which is in the page cache until the file is synced.
     tail_hash: u64,
 }
@@ -61,8 +60,7 @@ pub(super) struct ReadBehind {
 impl ReadBehind {
     /// For an empty file.
     pub fn begin(file: &File) -> Option<Self> {
-        let block = Some(Block::new().ok()?);
-        Some(Self { stamp: Stamp::of(file)?, offset: 0, block, tail_hash: xxh3_64(&[]) })
+        Some(Self { stamp: Stamp::of(file)?, offset: 0, tail_hash: xxh3_64(&[]) })
     }
 
     /// Whether nobody else has changed the file since the latest write.
@@ -74,11 +72,10 @@ impl ReadBehind {
     pub fn follow(mut self, file: &File, written: &[u8], is_direct: bool) -> Option<Self> {
         self.stamp = Stamp::of(file)?;
         if written.len() < BLOCK_BYTES {
-            // The file may now wait for a batch of others, and should hold no memory meanwhile.
-            return Some(Self { block: None, tail_hash: xxh3_64(written), ..self });
+            return Some(Self { tail_hash: xxh3_64(written), ..self });
         }
-        let block = self.block.as_mut().filter(|_| is_direct)?;
-        file.read_exact_at(block, self.offset).ok()?;
+        let mut block = Block::new().ok().filter(|_| is_direct)?;
+        file.read_exact_at(&mut block, self.offset).ok()?;
         self.offset += BLOCK_BYTES as u64;
         (block[..] == *written).then_some(self)
     }

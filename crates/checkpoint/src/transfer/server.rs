@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use stencil_net::{Access, Listener, Service};
 use stencil_protocol::PackId;
@@ -18,6 +19,8 @@ use crate::{Folder, Store, StoreError};
 /// How many transfers and orders run at once. More wait to be accepted. Writes, which may take
 /// minutes, get only half of the places.
 const SESSIONS_MAX: usize = 2 * WRITES_MAX;
+/// An idle thread stays for the next save, since starting one changes the address space four times.
+const THREAD_IDLE_MAX: Duration = Duration::from_secs(3600);
 const ORDERS_MAX: usize = 4096;
 const EVENTS_MAX: usize = 65_536;
 
@@ -43,7 +46,7 @@ impl StoreServer {
         std::thread::Builder::new().name("store".into()).spawn(move || {
             let mut builder = Builder::new_current_thread();
             builder.enable_all().thread_name("store");
-            builder.max_blocking_threads(SESSIONS_MAX);
+            builder.max_blocking_threads(SESSIONS_MAX).thread_keep_alive(THREAD_IDLE_MAX);
             match builder.build() {
                 Ok(runtime) => runtime.block_on(run(folder, listen, access, started)),
                 Err(error) => drop(started.send(Err(error.into()))),

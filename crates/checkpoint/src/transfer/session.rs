@@ -31,16 +31,24 @@ const SEARCH_REST_MAX: Duration = Duration::from_secs(30);
 
 /// How many writes a store takes at once.
 pub const WRITES_MAX: usize = if cfg!(test) { 4 } else { 256 };
+/// How many of them work at once, for each core. That keeps a disk busy. With dozens, the node's
+/// heartbeat and the holder of any lock would wait behind them all (`journal/stalling-stores.md`).
+const TURNS_PER_CORE: usize = 4;
 
 /// The writes that a store is taking.
 pub struct Writes {
     places: Semaphore,
+    /// Held while a chunk is checked and written, and never while waiting for the network. They are
+    /// given in order, so no write falls silent while others move.
+    turns: Semaphore,
     moved: Mutex<Instant>,
 }
 
 impl Writes {
     pub fn new() -> Self {
-        Self { places: Semaphore::new(WRITES_MAX), moved: Mutex::new(Instant::now()) }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let turns = Semaphore::new(TURNS_PER_CORE * cores);
+        Self { places: Semaphore::new(WRITES_MAX), turns, moved: Mutex::new(Instant::now()) }
     }
 
     fn note_progress(&self) {
@@ -99,7 +107,9 @@ async fn receive(
             let mut writer = store.write(pack)?;
             while !writer.is_whole() {
                 frames.expect(connection, writer.bytes_to_come());
-                writer.append(within(SILENCE_MAX, frames.recv(connection)).await?)?;
+                let chunk = within(SILENCE_MAX, frames.recv(connection)).await?;
+                let _turn = writes.turns.acquire().await;
+                writer.append(chunk)?;
                 writes.note_progress();
             }
             writers.push(writer);
