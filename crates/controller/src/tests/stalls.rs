@@ -3,8 +3,9 @@
 use stencil_model::{Failure, Iteration, Place};
 use stencil_protocol::client::{Exporting, Reply, Request, RetryKey};
 use stencil_protocol::status::EventKind;
-use stencil_protocol::worker::{FromWorker, WorkerFault};
+use stencil_protocol::worker::{FromWorker, ToWorker, WorkerFault};
 
+use super::faults::excluded;
 use super::*;
 use crate::TICK_MS;
 
@@ -149,4 +150,54 @@ fn why_says_so_when_the_log_commits_nothing() {
     world.log_stalled = false;
     world.run(3000);
     assert!(!why(&mut world).contains("log"));
+}
+
+/// Runs for `seconds`, in which the `faulty` machine's links are down for 2.5 s of every 3.5 s, and
+/// only the link `from` one machine `to` another is reported. Returns each set that was left out.
+fn with_stalling_links(
+    (world, driver): &mut (World, Driver),
+    faulty: Option<usize>,
+    [from, to]: [usize; 2],
+    seconds: u64,
+) -> Vec<String> {
+    let addresses = Vec::from_iter(world.machines.iter().map(|it| it.worker.logic.info.address));
+    let mut left_out = Vec::new();
+    for half_second in 0..2 * seconds {
+        world.worker_says(from, FromWorker::LinkStalls { address: addresses[to], percent: 70 });
+        for (tester, message) in std::mem::take(&mut world.sent) {
+            let ToWorker::TestLink { address } = message else { continue };
+            if half_second % 7 >= 5
+                || faulty.is_none_or(|it| it != tester && addresses[it] != address)
+            {
+                world.worker_says(tester, FromWorker::LinkWorks { address });
+            }
+        }
+        driver.run(world, 500);
+        left_out.push(excluded(world).join(" "));
+    }
+    left_out.dedup();
+    left_out
+}
+
+#[test]
+fn of_one_stalling_link_the_end_whose_other_links_stall_too_is_left_out() {
+    for machines in [3, 5] {
+        for (faulty, link) in [(1, [1, 2]), (1, [2, 1]), (2, [1, 2]), (2, [2, 1])] {
+            let left_out =
+                with_stalling_links(&mut running(machines, |_| ()), Some(faulty), link, 10);
+            assert_eq!(left_out, ["", &format!("m{faulty}")], "{link:?} of {machines}");
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_was_left_out_for_anothers_stalling_links_changes_places_with_it() {
+    for (machines, link) in [(3, [0, 1]), (3, [1, 0]), (5, [0, 1]), (5, [1, 0])] {
+        let mut cluster = running(machines, |_| ());
+        assert_eq!(with_stalling_links(&mut cluster, None, [1, 2], 16), ["", "m2"]);
+        assert_eq!(with_stalling_links(&mut cluster, Some(1), link, 12), ["m2", "m1 m2"]);
+        let later = with_stalling_links(&mut cluster, Some(1), link, 24);
+        assert_eq!(later[..2], ["m1 m2", "m1"], "{link:?} of {machines}");
+        assert!(cluster.0.rollbacks("job").is_empty());
+    }
 }

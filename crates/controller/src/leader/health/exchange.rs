@@ -7,10 +7,12 @@
 use stencil_protocol::MachineName;
 
 use super::machine::STUTTER_WINDOWS;
-use super::quarantine::{STEADY_SHARE_MAX, STUTTER_MARGIN, STUTTER_SHARE_MIN, cost_of_replacing};
+use super::quarantine::{
+    STEADY_SHARE_MAX, STUTTER_MARGIN, STUTTER_SHARE_MIN, cost_of_replacing, kept_out_by_one,
+};
 use super::stutter_loss::Loss;
 use super::{Health, Review};
-use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
+use crate::state::{Job, Op, Quarantine};
 
 impl Health {
     /// Whether the machine has made way for another that it cannot reach.
@@ -61,11 +63,7 @@ impl Health {
             has_cost_more || loss.stalled_ms >= least_ms
         };
         let overdue = Vec::from_iter(state.live.values().filter(is_overdue));
-        let is_in = |machine: &&MachineName| !state.excluded.contains_key(*machine);
-        let (busy, idle, lost) = state.excluded.iter().find_map(|(idle, exclusion)| {
-            let Exclusion::Quarantined(Quarantine { until, .. }) = exclusion else { return None };
-            let QuarantineEnd::Probation { peers, .. } = until else { return None };
-            let [busy] = Vec::from_iter(peers.iter().filter(is_in))[..] else { return None };
+        let (busy, idle, lost) = kept_out_by_one(state).find_map(|(idle, busy)| {
             overdue.iter().find(|job| job.allocation.has_ranks_on(busy))?;
             let lost =
                 self.machines.get(busy)?.lost_share(STUTTER_WINDOWS, now.ms, &self.tolerances);

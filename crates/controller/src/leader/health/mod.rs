@@ -11,8 +11,9 @@
 //! - `round_trips`: the time that jobs lose to a machine's slow network, which counts as a stutter.
 //!   `link_trips` times the links between workers for it.
 //! - `exchange`: the eviction of the working end of a broken link, in favour of the other.
-//! - `stalls`: the eviction of one end of a link that keeps stalling.
+//! - `stalls`: the eviction of one end of a link that keeps stalling. `comparison` finds which.
 
+mod comparison;
 mod exchange;
 mod incidents;
 mod link_trips;
@@ -58,6 +59,8 @@ pub(super) struct Health {
     /// When the first machine last said that its link to the second keeps stalling, and for what
     /// share of the time.
     stalling_links: BTreeMap<(MachineName, MachineName), (u64, f64)>,
+    /// The tests of the two ends of one such link, while they last.
+    comparison: Option<comparison::Comparison>,
     /// What each running job has lost to a stutter that goes on.
     stutter_losses: BTreeMap<JobId, stutter_loss::Loss>,
     /// The latest quarantine or readmission.

@@ -6,8 +6,9 @@ use stencil_protocol::worker::{ToWorker, WorkerInfo};
 use super::incidents::was_replay_cut;
 use super::machine::STUTTER_WINDOWS;
 use super::{Health, Review};
-use crate::leader::Output;
+use crate::State;
 use crate::leader::recovery::could_go_on;
+use crate::leader::{Output, Registry};
 use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
 
 /// A machine stutters if it loses this share of its time, beyond what a typical machine loses.
@@ -48,7 +49,7 @@ impl Health {
         }
         let op = self.readmission(review, out).or_else(|| self.eviction(review));
         let op = op.or_else(|| self.exchange(review));
-        if let Some(op) = op.or_else(|| self.eviction_for_stalls(review)) {
+        if let Some(op) = op.or_else(|| self.eviction_for_stalls(review, out)) {
             (self.proposal, self.next_review_ms) = (out.propose(op), now.ms);
         }
     }
@@ -191,8 +192,7 @@ impl Health {
         let peers = peers.iter().filter(|peer| !state.excluded.contains_key(peer));
         let mut all_work = true;
         for other in peers.filter_map(|peer| registry.usable_on(peer)).take(TESTED_PEERS_MAX) {
-            registry.tell_worker(out, own, ToWorker::TestLink { address: other.address });
-            registry.tell_worker(out, other, ToWorker::TestLink { address: own.address });
+            test_both_ways(own, other, registry, out);
             all_work &= self.link_works(machine, &other.name.machine, now.ms);
         }
         all_work
@@ -209,6 +209,27 @@ impl Health {
         shares.iter_mut().for_each(|(_, share)| *share -= median);
         shares
     }
+}
+
+/// Has each of two workers test its link to the other.
+pub(super) fn test_both_ways(
+    one: &WorkerInfo,
+    other: &WorkerInfo,
+    registry: &Registry,
+    out: &mut Output,
+) {
+    registry.tell_worker(out, one, ToWorker::TestLink { address: other.address });
+    registry.tell_worker(out, other, ToWorker::TestLink { address: one.address });
+}
+
+/// Each machine that is kept out only by its link to one other, with that other.
+pub(super) fn kept_out_by_one(state: &State) -> impl Iterator<Item = (&MachineName, &MachineName)> {
+    state.excluded.iter().filter_map(|(machine, exclusion)| {
+        let Exclusion::Quarantined(Quarantine { until, .. }) = exclusion else { return None };
+        let QuarantineEnd::Probation { peers, .. } = until else { return None };
+        let mut working = peers.iter().filter(|it| !state.excluded.contains_key(it));
+        Some((machine, working.next()?)).filter(|_| working.next().is_none())
+    })
 }
 
 /// Whether one more machine may be quarantined for a stutter. Those that are out for their links take

@@ -8,10 +8,21 @@ use std::collections::BTreeSet;
 use stencil_protocol::MachineName;
 use stencil_protocol::words::list;
 
+use super::comparison::Comparison;
 use super::links::BrokenLinks;
-use super::quarantine::{STUTTER_MARGIN, cost_of_losing};
+use super::quarantine::{STUTTER_MARGIN, cost_of_replacing, kept_out_by_one};
 use super::{Health, Review};
+use crate::leader::Output;
 use crate::state::{Op, Quarantine, QuarantineEnd};
+
+/// A machine whose links keep stalling.
+pub(super) struct Suspect {
+    pub machine: MachineName,
+    /// Where those links lead.
+    pub peers: BTreeSet<MachineName>,
+    /// The share of the time for which the worst of them stalls.
+    pub lost: f64,
+}
 
 impl Health {
     /// A worker says that its link to another has stalled for so much of the time.
@@ -30,7 +41,7 @@ impl Health {
 
     /// Quarantines the machine with the worst links, if its jobs would be faster without it and
     /// without all the others that would have to follow.
-    pub(super) fn eviction_for_stalls(&mut self, review: Review) -> Option<Op> {
+    pub(super) fn eviction_for_stalls(&mut self, review: Review, out: &mut Output) -> Option<Op> {
         let Review { state, registry, now, .. } = review;
         let is_in = |machine: &MachineName| !state.excluded.contains_key(machine);
         self.stalling_links.retain(|(from, to), (at_ms, _)| {
@@ -39,15 +50,37 @@ impl Health {
         let links = BTreeSet::from_iter(self.stalling_links.keys().cloned());
         let graph = BrokenLinks::around_latest([&links].into_iter());
         let cover = graph.cover();
-        let &machine = cover.first().filter(|_| cover.len() <= registry.quarantine_room(state))?;
-        let own = links.iter().filter(|(from, to)| from == machine || to == machine);
-        let lost = own.map(|link| self.stalling_links[link].1).reduce(f64::max)?;
-        let hosted = state.live.values().filter(|job| job.allocation.has_ranks_on(machine));
-        let cost = hosted.map(|job| cost_of_losing(machine, job, review)).reduce(f64::max)?;
-        if lost < cost * cover.len() as f64 + STUTTER_MARGIN {
+        let compared = self.compare_ends(review, out);
+        let compared = compared.filter(|it| is_in(&it.machine) && it.peers.iter().any(is_in));
+        let Suspect { ref machine, peers, lost } = compared.or_else(|| {
+            let &machine = cover.first()?;
+            let own = links.iter().filter(|(from, to)| from == machine || to == machine);
+            let lost = own.map(|link| self.stalling_links[link].1).reduce(f64::max)?;
+            let peers = BTreeSet::from_iter(graph.others(machine).iter().map(|&it| it.clone()));
+            // Only links with traffic are reported, so one alone does not show which end is at fault.
+            if peers.len() == 1 {
+                let ends = [machine.clone(), peers.first()?.clone()];
+                self.comparison.get_or_insert(Comparison::new(ends, lost));
+                return None;
+            }
+            Some(Suspect { machine: machine.clone(), peers, lost })
+        })?;
+        // The reports of a compared link may have grown old meanwhile.
+        let evictions = cover.len().max(1);
+        // These may have been blamed in its place. They return once it is out, so they leave it room.
+        let freed = kept_out_by_one(state).filter(|&(_, by)| by == machine);
+        let freed = Vec::from_iter(freed.map(|(it, _)| it));
+        if evictions > registry.room_beside(|it| state.is_quarantined(it) && !freed.contains(&it)) {
             return None;
         }
-        let peers = Vec::from_iter(graph.others(machine).iter().map(|&peer| peer.clone()));
+        let hosted = state.live.values().filter(|job| job.allocation.has_ranks_on(machine));
+        let costs =
+            hosted.map(|job| cost_of_replacing(machine, freed.first().copied(), job, review));
+        let cost = costs.reduce(f64::max)?;
+        if lost < cost * evictions as f64 + STUTTER_MARGIN {
+            return None;
+        }
+        let peers = Vec::from_iter(peers);
         let reason = format!(
             "its links to {} keep stalling, for {:.0}% of the time",
             list(&peers),
