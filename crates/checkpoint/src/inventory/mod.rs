@@ -81,6 +81,8 @@ struct Machine {
     backlog: Backlog,
     /// When it was first late with a new pack, unless its store has answered since.
     silent_since_ms: Option<u64>,
+    /// The new packs with which it is late, if it is passed over for nothing else.
+    overdue: BTreeSet<PackId>,
     /// When it last stored a pack in this session.
     stored_at_ms: Option<u64>,
 }
@@ -122,6 +124,7 @@ impl Inventory {
             verifications,
             backlog,
             silent_since_ms,
+            overdue: BTreeSet::new(),
             stored_at_ms,
         };
         self.spread.suspect(machine.packs.iter().copied(), self.now_ms + self.grace_ms);
@@ -159,7 +162,12 @@ impl Inventory {
             FromNode::Stored(pack, bytes) => {
                 machine.packs.insert(pack);
                 machine.stored_at_ms = Some(now_ms);
+                let has_caught_up = machine.overdue.remove(&pack) && machine.overdue.is_empty();
                 let was_repair = self.finish_repair(pack, name);
+                // It was only slow. To pass it over would crowd its copies onto the other disks.
+                if has_caught_up && !was_repair {
+                    self.failed_at_ms.remove(name);
+                }
                 // The other copies may still be on their way.
                 let grace_ms =
                     if was_repair { 0 } else { self.grace_ms + bytes / ASSUMED_BYTES_PER_MS };
@@ -178,13 +186,32 @@ impl Inventory {
                 machine.backlog.on_read(pack, now_ms);
             }
             FromNode::NotStored(pack, _) => {
-                self.failed_at_ms.insert(name.clone(), now_ms);
+                self.note_failure(name);
                 self.postpone_repair(pack, name);
             }
             FromNode::Present(id) if id <= self.confirmation => {
                 machine.answered = machine.answered.max(id)
             }
             _ => {}
+        }
+    }
+
+    /// Passes a machine over for a time, whatever it stores meanwhile.
+    fn note_failure(&mut self, name: &MachineName) {
+        self.machines.get_mut(name).into_iter().for_each(|machine| machine.overdue.clear());
+        self.failed_at_ms.insert(name.clone(), self.now_ms);
+    }
+
+    /// Passes over a holder that is here, but late with a new pack, since it may be cut off from its
+    /// writer. That ends if the pack arrives after all.
+    fn note_overdue(&mut self, name: &MachineName, pack: PackId) {
+        let Some(machine) = self.machines.get_mut(name) else { return };
+        machine.silent_since_ms.get_or_insert(self.now_ms);
+        let before_ms = self.failed_at_ms.insert(name.clone(), self.now_ms);
+        if before_ms.is_none_or(|at_ms| at_ms + SHUN_MS <= self.now_ms) {
+            machine.overdue = [pack].into();
+        } else if !machine.overdue.is_empty() {
+            machine.overdue.insert(pack);
         }
     }
 

@@ -126,8 +126,8 @@ impl Inventory {
     fn expire_repairs(&mut self) {
         let now_ms = self.now_ms;
         let expired = self.repairs.extract_if(.., |_, repair| repair.until_ms <= now_ms);
-        let targets = expired.filter_map(|(_, repair)| repair.target);
-        self.failed_at_ms.extend(targets.map(|target| (target, now_ms)));
+        let targets = Vec::from_iter(expired.filter_map(|(_, repair)| repair.target));
+        targets.iter().for_each(|target| self.note_failure(target));
     }
 
     fn start_repairs<'a>(
@@ -206,16 +206,11 @@ impl Inventory {
         ring: &Copysets,
         has_room: impl Fn(&MachineName) -> bool,
     ) -> Option<(MachineName, ToNode)> {
-        let entry = self.copies.get(pack)?;
+        let entry = self.copies.get(pack)?.clone();
         let planned = manifest.holders(pack);
         if manifest.pending() == Some(pack.checkpoint) {
-            // A holder that is here, but late with a new pack, may be cut off from its writer.
             let late = planned.iter().filter(|name| !entry.holders.contains(name));
-            for name in late {
-                let Some(machine) = self.machines.get_mut(name) else { continue };
-                machine.silent_since_ms.get_or_insert(self.now_ms);
-                self.failed_at_ms.insert(name.clone(), self.now_ms);
-            }
+            late.for_each(|name| self.note_overdue(name, pack));
         }
         // Going round from the shard's first holder keeps repaired packs within few sets.
         let first_holder = planned.first().or(entry.holders.first())?;

@@ -122,6 +122,32 @@ fn a_holder_that_fails_or_is_late_is_passed_over_for_a_while() {
 }
 
 #[test]
+fn a_late_holder_is_used_again_once_its_packs_arrive_unless_it_has_also_failed() {
+    for failure in [None, Some("before"), Some("after")] {
+        let mut world = World::new(5);
+        world.begin(&[0, 1]);
+        let (late, last) = *world.unsent.last().unwrap();
+        let is_overdue = |it: &mut (u16, PackId)| it.0 == late && it.1.shard == last.shard;
+        let overdue = Vec::from_iter(world.unsent.extract_if(.., is_overdue));
+        let fail = |world: &mut World, when| {
+            if failure == Some(when) {
+                world.tell(late, &FromNode::NotStored(last, "full".into()));
+            }
+        };
+        world.deliver(0);
+        fail(&mut world, "before");
+        world.settle(6_000);
+        fail(&mut world, "after");
+        let is_used = overdue.into_iter().map(|(_, pack)| {
+            world.store(late, pack);
+            let copysets = world.inventory.copysets(world.now_ms).unwrap();
+            copysets.of(&machine(late))[0][0].0 == machine(late)
+        });
+        assert_eq!(Vec::from_iter(is_used), [false, failure.is_none()], "{failure:?}");
+    }
+}
+
+#[test]
 fn packs_go_only_when_superseded_or_their_job_has_ended() {
     let mut world = World::new(3);
     world.save(&[0, 1]);
