@@ -29,6 +29,13 @@ impl Comparison {
     pub fn new(ends: [MachineName; 2], lost: f64) -> Self {
         Self { ends, lost, rounds: 0, current: None, failures: Default::default() }
     }
+
+    /// Keeps the worst report of its link, since the first ones understate the loss.
+    pub fn on_link_stalls(&mut self, from: &MachineName, to: &MachineName, lost: f64) {
+        if self.ends.contains(from) && self.ends.contains(to) {
+            self.lost = self.lost.max(lost);
+        }
+    }
 }
 
 impl Health {

@@ -36,6 +36,7 @@ impl Health {
         if from != to {
             let share = f64::from(percent) / 100.0;
             self.stalling_links.insert((from.clone(), to.clone()), (now_ms, share));
+            self.comparison.iter_mut().for_each(|it| it.on_link_stalls(from, to, share));
         }
     }
 
