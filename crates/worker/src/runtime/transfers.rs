@@ -21,8 +21,10 @@ pub struct Transfers {
 
 impl Transfers {
     pub fn new(access: Access, timeouts: Timeouts, cores: usize) -> std::io::Result<Self> {
+        // A worker may have more cores than CPUs. More threads would only delay the node's heartbeat.
+        let cpus = std::thread::available_parallelism().map_or(cores, usize::from);
         let runtime = Builder::new_multi_thread()
-            .worker_threads(THREADS_MAX.min(cores))
+            .worker_threads(THREADS_MAX.min(cores).min(cpus))
             .thread_name("checkpoints")
             .enable_all()
             .build()?;
