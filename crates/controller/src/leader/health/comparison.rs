@@ -1,17 +1,27 @@
 //! Finds which end of a stalling link is at fault, by testing each one's links to other machines
 //! (`journal/bugs/wrong-end-of-a-stalling-link.md`).
 
-use stencil_protocol::MachineName;
+use std::collections::BTreeSet;
 
-use super::quarantine::test_both_ways;
-use super::stalls::Suspect;
+use stencil_protocol::MachineName;
+use stencil_protocol::worker::{ToWorker, WorkerInfo};
+
 use super::{Health, Review};
-use crate::leader::Output;
+use crate::leader::{Output, Registry};
 
 /// There is one round in each review. So many span one of a worker's windows, and so an outage.
 const ROUNDS_MAX: usize = 12;
 /// An end is at fault once it has failed this many more rounds than the other.
 const LEAD_MIN: usize = 3;
+
+/// A machine whose links keep stalling.
+pub(super) struct Suspect {
+    pub machine: MachineName,
+    /// Where those links lead.
+    pub peers: BTreeSet<MachineName>,
+    /// The share of the time for which the worst of them stalls.
+    pub lost: f64,
+}
 
 /// In each round, both ends test their links to the same third machine, whose own faults so cancel out.
 pub(super) struct Comparison {
@@ -72,4 +82,15 @@ impl Health {
         let peers = faulty.iter().flat_map(|&end| &failures[end]).chain([&ends[1 - blamed]]);
         Some(Suspect { machine: ends[blamed].clone(), peers: peers.cloned().collect(), lost })
     }
+}
+
+/// Has each of two workers test its link to the other.
+pub(super) fn test_both_ways(
+    one: &WorkerInfo,
+    other: &WorkerInfo,
+    registry: &Registry,
+    out: &mut Output,
+) {
+    registry.tell_worker(out, one, ToWorker::TestLink { address: other.address });
+    registry.tell_worker(out, other, ToWorker::TestLink { address: one.address });
 }

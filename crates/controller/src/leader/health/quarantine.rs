@@ -3,12 +3,13 @@
 use stencil_protocol::MachineName;
 use stencil_protocol::worker::{ToWorker, WorkerInfo};
 
+use super::comparison::test_both_ways;
 use super::incidents::was_replay_cut;
 use super::machine::STUTTER_WINDOWS;
 use super::{Health, Review};
 use crate::State;
+use crate::leader::Output;
 use crate::leader::recovery::could_go_on;
-use crate::leader::{Output, Registry};
 use crate::state::{Exclusion, Job, Op, Quarantine, QuarantineEnd};
 
 /// A machine stutters if it loses this share of its time, beyond what a typical machine loses.
@@ -209,17 +210,6 @@ impl Health {
         shares.iter_mut().for_each(|(_, share)| *share -= median);
         shares
     }
-}
-
-/// Has each of two workers test its link to the other.
-pub(super) fn test_both_ways(
-    one: &WorkerInfo,
-    other: &WorkerInfo,
-    registry: &Registry,
-    out: &mut Output,
-) {
-    registry.tell_worker(out, one, ToWorker::TestLink { address: other.address });
-    registry.tell_worker(out, other, ToWorker::TestLink { address: one.address });
 }
 
 /// Each machine that is kept out only by its link to one other, with that other.

@@ -8,21 +8,12 @@ use std::collections::BTreeSet;
 use stencil_protocol::MachineName;
 use stencil_protocol::words::list;
 
-use super::comparison::Comparison;
+use super::comparison::{Comparison, Suspect};
 use super::links::BrokenLinks;
 use super::quarantine::{STUTTER_MARGIN, cost_of_replacing, kept_out_by_one};
 use super::{Health, Review};
 use crate::leader::Output;
 use crate::state::{Op, Quarantine, QuarantineEnd};
-
-/// A machine whose links keep stalling.
-pub(super) struct Suspect {
-    pub machine: MachineName,
-    /// Where those links lead.
-    pub peers: BTreeSet<MachineName>,
-    /// The share of the time for which the worst of them stalls.
-    pub lost: f64,
-}
 
 impl Health {
     /// A worker says that its link to another has stalled for so much of the time.
