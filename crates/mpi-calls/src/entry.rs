@@ -52,6 +52,7 @@ pub fn enter<T>(name: &str, call: impl FnOnce(&mut Mpi) -> Result<T>) -> T {
 }
 
 #[cfg(feature = "library")]
+#[allow(unused_unsafe)]
 mod symbols {
     use crate::{arguments::*, calls, handles::*};
 

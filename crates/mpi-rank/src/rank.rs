@@ -14,7 +14,10 @@ use crate::shared::{Header, Order, Report, Ring, Round, Segment, Slot, now};
 const BYTES_PER_TICK: usize = 8 << 10;
 /// A standstill takes this many, so an iteration has room for several.
 const SETTLE_TICKS: u32 = 16;
-/// A rank that waits keeps its CPU for this long, or offers it to others if they need it.
+/// A rank that has waited this long offers its CPU to others, even if no CPU seems to be short:
+/// Linux often wakes a rank on the CPU of the one that waits for it (journal/mpi-calls.md).
+const SPIN_WITHOUT_YIELD: Duration = Duration::from_micros(2);
+/// A rank that has waited this long sleeps.
 const SPIN: Duration = Duration::from_micros(200);
 /// Nothing wakes a sender that waits for room, so it looks this often.
 const ROOM_POLL: Duration = Duration::from_micros(100);
@@ -224,7 +227,7 @@ impl Rank {
             if self.busy_since > began + SPIN {
                 slot.bell.sleep(awaited, sleep_max, is_over);
                 self.busy_since = self.busy_since.max(slot.bell.woken_at());
-            } else if is_crowded {
+            } else if is_crowded || self.busy_since > began + SPIN_WITHOUT_YIELD {
                 std::thread::yield_now();
             } else {
                 std::hint::spin_loop();
