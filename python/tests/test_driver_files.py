@@ -612,3 +612,16 @@ def test_a_resume_needs_a_file_of_tasks_as_it_was_exported(cluster, tmp_path, mo
     total.write_text(kept)
     cluster.run(*line, *resume)
     assert total.read_text() == "104\n"
+
+
+def test_a_first_fetch_may_follow_the_rewrite_of_a_file(drive, tmp_path):
+    """The fetch hashes that file, which the driver's observer must not be asked about."""
+    script = """
+    u = begin()
+    number = int(open("count").read())
+    open("count", "w").write(str(number + 1))
+    print(u.fetch().sum())
+    """
+    (tmp_path / "count").write_text("0")
+    assert drive("run", script)[0] == "0.0"
+    assert (tmp_path / "count").read_text() == "1"

@@ -1,6 +1,7 @@
 //! The files that a driver's process uses, as the preloaded library or Python's own hooks show them.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
@@ -39,8 +40,8 @@ pub struct Files {
 struct Shared(Arc<Mutex<Uses>>);
 
 impl Shared {
-    fn lock(&self) -> MutexGuard<'_, Uses> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock(&self) -> Unobserved<MutexGuard<'_, Uses>> {
+        Unobserved::new(self.0.lock().unwrap_or_else(PoisonError::into_inner))
     }
 }
 
@@ -198,12 +199,45 @@ pub fn access(name: &str) -> PyResult<FileAccess> {
     })
 }
 
+/// A guard during whose life this thread's uses of files are Stencil's own, and are not reported.
+///
+/// The observer takes the locks of [`Files`] and of every job. A thread that reported a use while it
+/// held one would wait for ever, so those locks are only handed out in this.
+pub struct Unobserved<G> {
+    guard: G,
+    was_paused: bool,
+}
+
+impl<G> Unobserved<G> {
+    pub fn new(guard: G) -> Self {
+        Self { guard, was_paused: set_paused(true) }
+    }
+}
+
+impl<G> Drop for Unobserved<G> {
+    fn drop(&mut self) {
+        set_paused(self.was_paused);
+    }
+}
+
+impl<G: Deref> Deref for Unobserved<G> {
+    type Target = G::Target;
+
+    fn deref(&self) -> &G::Target {
+        &self.guard
+    }
+}
+
+impl<G: DerefMut> DerefMut for Unobserved<G> {
+    fn deref_mut(&mut self) -> &mut G::Target {
+        &mut self.guard
+    }
+}
+
 /// Runs `action`, whose uses of files are Stencil's own.
-pub fn unobserved<T>(action: impl FnOnce() -> T) -> T {
-    let was_paused = set_paused(true);
-    let outcome = action();
-    set_paused(was_paused);
-    outcome
+fn unobserved<T>(action: impl FnOnce() -> T) -> T {
+    let _unobserved = Unobserved::new(());
+    action()
 }
 
 impl Files {
@@ -288,12 +322,12 @@ impl Files {
     /// Why the script may not make this use, if it may not.
     fn denial(&self, path: &str, access: &str) -> PyResult<Option<String>> {
         let access = self::access(access)?;
-        Ok(unobserved(|| self.shared.lock().denial(path, access)))
+        Ok(self.shared.lock().denial(path, access))
     }
 
     /// Notes a use that is about to be made, and that the library will not show.
     fn note(&self, path: &str, access: &str) -> PyResult<()> {
-        self::access(access).map(|access| unobserved(|| self.shared.lock().note(path, access)))
+        self::access(access).map(|access| self.shared.lock().note(path, access))
     }
 
     /// Tells the open jobs that the script has code which only the library could have observed.
@@ -322,7 +356,7 @@ impl Files {
         if how == TrailUse::Creation {
             uses.creating = Some(path.into());
         }
-        unobserved(|| uses.note_for_reruns(path, how));
+        uses.note_for_reruns(path, how);
         Ok(())
     }
 

@@ -20,7 +20,7 @@ use stencil_model::{
 };
 
 use crate::convert::*;
-use crate::files::{self, unobserved};
+use crate::files::{self, Unobserved};
 use crate::launch::Launch;
 use crate::process::{Unforked, exit_now, on_exit};
 
@@ -92,7 +92,7 @@ impl Job {
     ) -> PyResult<()> {
         let driver = self.own()?.clone();
         on_exit(move |code| {
-            let Ok(mut driver) = driver.try_lock() else { return };
+            let Ok(mut driver) = driver.try_lock().map(Unobserved::new) else { return };
             let Driver { job, bar, .. } = &mut *driver;
             let began = Instant::now();
             job.set_interrupt(Arc::new(move || began.elapsed() > FINISH_AT_EXIT_MAX));
@@ -126,9 +126,9 @@ impl Job {
         self.driver.get().ok_or_else(|| BadInput::new_err(why))
     }
 
-    fn driver(&self) -> PyResult<MutexGuard<'_, Driver>> {
+    fn driver(&self) -> PyResult<Unobserved<MutexGuard<'_, Driver>>> {
         let busy = |_| BadInput::new_err("the job is in the middle of a call; use one thread");
-        self.own()?.try_lock().map_err(busy)
+        self.own()?.try_lock().map(Unobserved::new).map_err(busy)
     }
 
     pub fn call<T: Send>(
@@ -140,7 +140,7 @@ impl Job {
             use client::Error::{Cancelled, Failed, Refused};
             *has_raised_end |= matches!(error, Failed(_) | Cancelled | Refused(_));
         };
-        unobserved(|| blocking(|| call(job).inspect_err(note_end)))
+        blocking(|| call(job).inspect_err(note_end))
     }
 
     /// Makes no call in the middle of another, as from a signal's handler or a kernel that is checked.
