@@ -93,14 +93,25 @@ int main(int argc, char **argv) {
         if (rank == 0) printf("%d", *v);
     }
     CASE("synchronous") {
-        MPI_Issend(&rank, 1, MPI_INT, rank ^ 1, 0, WORLD, r);
-        *v = take(rank ^ 1), MPI_Wait(r, MPI_STATUS_IGNORE);
+        MPI_Irecv(v, 1, MPI_INT, (rank + 1) % size, 0, WORLD, r);
+        MPI_Ssend(&rank, 1, MPI_INT, (rank + size - 1) % size, 0, WORLD);
+        MPI_Wait(r, MPI_STATUS_IGNORE);
         if (rank == 0) printf("%d", *v);
     }
-    CASE("synchronous-race") {
-        if (rank == 2) MPI_Ssend(v, 1, MPI_INT, 1, 0, WORLD);
-        if (rank == 1) give(0, take(2));
-        if (rank == 0) take(MPI_ANY_SOURCE);
+    CASE("synchronous-to-blocked") {
+        if (rank == 0) MPI_Irecv(v, 1, MPI_INT, 3, 0, WORLD, r), take(1), MPI_Wait(r, MPI_STATUS_IGNORE);
+        if (rank == 1) give(0, take(3));
+        if (rank == 3) MPI_Ssend(&rank, 1, MPI_INT, 0, 0, WORLD), give(1, 0);
+        if (rank == 0) printf("%d", *v);
+    }
+    CASE("synchronous-waits") {
+        if (rank == 1) take(0), MPI_Recv(v, 1, MPI_INT, 0, 5, WORLD, MPI_STATUS_IGNORE);
+        if (rank == 0) {
+            MPI_Issend(&rank, 1, MPI_INT, 1, 5, WORLD, r);
+            MPI_Test(r, v, MPI_STATUS_IGNORE), MPI_Test(r, v + 1, MPI_STATUS_IGNORE);
+            give(1, 0), MPI_Test(r, v + 2, MPI_STATUS_IGNORE);
+            printf("%d %d %d", v[0], v[1], v[2]);
+        }
     }
     CASE("deadlock") take(rank ? 0 : MPI_ANY_SOURCE);
     CASE("truncated") MPI_Send(v, 2, MPI_INT, rank ^ 1, 0, WORLD), take(rank ^ 1);

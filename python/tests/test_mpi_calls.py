@@ -75,6 +75,8 @@ def test_every_call_is_in_a_test():
         ("identity", "1 1e-06 1 rank2 5 MPI_SUCCESS Stencil"),
         ("large", str(3 << 20)),
         ("synchronous", "1"),
+        ("synchronous-to-blocked", "3"),
+        ("synchronous-waits", "0 0 1"),
     ],
 )
 def test_a_result_does_not_depend_on_which_rank_is_slow(rules, case, printed):
@@ -92,7 +94,6 @@ def test_every_reduction_adds_in_the_documented_order(rules):
     ("case", "message"),
     [
         ("early", "MPI_Barrier: it was called before MPI_Init"),
-        ("synchronous-race", "MPI_Recv: Stencil does not provide MPI_ANY_SOURCE"),
         ("deadlock", "deadlock"),
         ("truncated", "sent 8 bytes to a buffer of 4"),
         ("short", "MPI_Bcast: this rank expected 8 bytes, but was sent 4"),

@@ -20,8 +20,8 @@ impl Transport for Streams {
         rank::send(to, parts);
     }
 
-    fn receive(&mut self, from: u32, into: &mut [u8]) {
-        rank::recv(from, into);
+    fn receive(&mut self, from: u32, into: &mut [u8]) -> Option<Vec<usize>> {
+        rank::recv(from, into).err()
     }
 
     fn settle(&mut self, is_polling: bool) -> Vec<usize> {

@@ -39,8 +39,9 @@ pub type Result<T = ()> = std::result::Result<T, String>;
 pub trait Transport {
     /// Appends to a stream, without waiting for the reader.
     fn send(&mut self, to: u32, parts: &[&[u8]]);
-    /// Blocks until `into` is full.
-    fn receive(&mut self, from: u32, into: &mut [u8]);
+    /// Blocks until `into` is full. If a standstill comes before the first byte, it returns what
+    /// [`Self::settle`] would.
+    fn receive(&mut self, from: u32, into: &mut [u8]) -> Option<Vec<usize>>;
     /// Blocks until every rank is blocked, and returns the number of unread bytes from each.
     /// A rank that `is_polling` will carry on even if there are none, so it is not deadlocked.
     fn settle(&mut self, is_polling: bool) -> Vec<usize>;

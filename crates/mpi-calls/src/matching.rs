@@ -4,6 +4,10 @@
 //! `MPI_ANY_SOURCE` takes only a message that had been sent by the last standstill, and of those
 //! the first by Lamport clock and then by rank. So it never takes an effect before its cause.
 //!
+//! A synchronous send waits for a receipt, which is sent when its message is matched. The receiver
+//! may be blocked on another stream, so the sender asks for a standstill, at which every rank reads
+//! all its streams.
+//!
 //! Posting a receive costs a scan of the unmatched messages, and reading a message costs a scan of
 //! the unmatched receives.
 
@@ -15,6 +19,9 @@ use crate::arguments::Status;
 use crate::constants::ANY_TAG;
 use crate::layout::Buffer;
 use crate::{Result, Transport};
+
+/// The context of receipts.
+const RECEIPTS: u64 = u64::MAX;
 
 /// What a sender labels a message with.
 #[derive(Clone, Copy)]
@@ -43,19 +50,13 @@ impl Pattern {
     }
 }
 
-/// What a rank knows of the events that led to its present. Each message carries its sender's.
-#[derive(Clone, Copy, Default)]
-struct History {
-    lamport_clock: u64,
-    has_synchronous_send: bool,
-}
-
 #[derive(Clone, Copy)]
 struct Header {
     /// The world rank at the other end. It is not sent.
     stream: u32,
     envelope: Envelope,
-    history: History,
+    lamport_clock: u64,
+    wants_receipt: bool,
     size: usize,
 }
 
@@ -64,23 +65,23 @@ type HeaderBytes = [[u8; 8]; 4];
 impl Header {
     fn encode(self) -> HeaderBytes {
         let Envelope { context, source, tag } = self.envelope;
-        let history =
-            self.history.lamport_clock << 1 | u64::from(self.history.has_synchronous_send);
-        [context, (source as u64) << 32 | tag as u64, history, self.size as u64]
-            .map(u64::to_le_bytes)
+        let stamp = self.lamport_clock << 1 | u64::from(self.wants_receipt);
+        [context, (source as u64) << 32 | tag as u64, stamp, self.size as u64].map(u64::to_le_bytes)
     }
 
     fn decode(stream: u32, bytes: HeaderBytes) -> Self {
-        let [context, address, history, size] = bytes.map(u64::from_le_bytes);
+        let [context, address, stamp, size] = bytes.map(u64::from_le_bytes);
         Self {
             stream,
             envelope: Envelope { context, source: (address >> 32) as i32, tag: address as i32 },
-            history: History {
-                lamport_clock: history >> 1,
-                has_synchronous_send: history & 1 == 1,
-            },
+            lamport_clock: stamp >> 1,
+            wants_receipt: stamp & 1 == 1,
             size: size as usize,
         }
+    }
+
+    fn receipt_tag(&self) -> i32 {
+        self.lamport_clock as i32 & i32::MAX
     }
 
     fn status(&self) -> Status {
@@ -126,7 +127,7 @@ impl Receive {
 
 pub(crate) struct Matcher {
     transport: Box<dyn Transport>,
-    history: History,
+    lamport_clock: u64,
     /// Unmatched messages. Those of one sender are in order, and the settled ones come first.
     messages: VecDeque<Message>,
     /// Unmatched receives, in the order of posting.
@@ -136,29 +137,44 @@ pub(crate) struct Matcher {
 impl Matcher {
     pub fn new(transport: Box<dyn Transport>) -> Self {
         let (messages, receives) = Default::default();
-        Self { transport, history: History::default(), messages, receives }
+        Self { transport, lamport_clock: 0, messages, receives }
     }
 
     pub fn send(&mut self, stream: u32, envelope: Envelope, data: &[u8]) {
-        self.history.lamport_clock += 1;
-        let header = Header { stream, envelope, history: self.history, size: data.len() };
+        self.write(stream, envelope, data, false);
+    }
+
+    /// Returns the receive of the receipt.
+    pub fn send_synchronously(
+        &mut self,
+        stream: u32,
+        envelope: Envelope,
+        data: &[u8],
+    ) -> Result<Rc<Receive>> {
+        let tag = self.write(stream, envelope, data, true).receipt_tag();
+        self.post(Pattern { context: RECEIPTS, tag, stream: Some(stream) }, None)
+    }
+
+    fn write(
+        &mut self,
+        stream: u32,
+        envelope: Envelope,
+        data: &[u8],
+        wants_receipt: bool,
+    ) -> Header {
+        self.lamport_clock += 1;
+        let (lamport_clock, size) = (self.lamport_clock, data.len());
+        let header = Header { stream, envelope, lamport_clock, wants_receipt, size };
         self.transport.send(stream, &[header.encode().as_flattened(), data]);
+        header
     }
 
-    /// A synchronous send is buffered like any other. Only a call that observes the order of events
-    /// could tell, so [`Self::check_order_is_observable`] refuses those that it could affect.
-    pub fn note_synchronous_send(&mut self) {
-        self.history.has_synchronous_send = true;
-    }
-
-    pub fn check_order_is_observable(&self) -> Result {
-        ensure!(
-            !self.history.has_synchronous_send,
-            "Stencil does not provide MPI_ANY_SOURCE, MPI_Test, MPI_Testall, MPI_Iprobe or \
-             MPI_Waitany after MPI_Ssend or MPI_Issend; use MPI_Send or MPI_Isend if the program \
-             does not rely on their waiting"
-        );
-        Ok(())
+    fn complete(&mut self, receive: &Receive, header: &Header, data: Vec<u8>) -> Result {
+        if header.wants_receipt {
+            let receipt = Envelope { context: RECEIPTS, source: 0, tag: header.receipt_tag() };
+            self.send(header.stream, receipt, &[]);
+        }
+        receive.complete(header, data)
     }
 
     pub fn post(&mut self, pattern: Pattern, buffer: Option<Buffer>) -> Result<Rc<Receive>> {
@@ -180,14 +196,14 @@ impl Matcher {
     }
 
     /// The message that a receive would get if it were posted now, if that is known.
-    pub fn peek(&self, pattern: &Pattern) -> Result<Option<Status>> {
+    pub fn peek(&self, pattern: &Pattern) -> Option<Status> {
         let index = self.available(pattern, self.receives.len())?;
-        Ok(index.map(|it| self.messages[it].header.status()))
+        Some(self.messages[index].header.status())
     }
 
     pub fn probe(&mut self, pattern: &Pattern) -> Result<Status> {
         loop {
-            if let Some(status) = self.peek(pattern)? {
+            if let Some(status) = self.peek(pattern) {
                 return Ok(status);
             }
             self.advance(pattern, self.first_for(pattern).is_some())?;
@@ -196,12 +212,18 @@ impl Matcher {
 
     /// Waits for a standstill, and matches all that had been sent by then.
     pub fn settle(&mut self, is_polling: bool) -> Result {
-        for (stream, mut unread) in (0..).zip(self.transport.settle(is_polling)) {
+        let unread = self.transport.settle(is_polling);
+        self.on_standstill(unread)
+    }
+
+    fn on_standstill(&mut self, unread: Vec<usize>) -> Result {
+        for (stream, mut unread) in (0..).zip(unread) {
             while unread > 0 {
-                unread -= size_of::<HeaderBytes>() + self.read(stream)?.size;
+                let header = self.read(stream)?.expect("unread bytes need no waiting");
+                unread -= size_of::<HeaderBytes>() + header.size;
             }
         }
-        let order = |it: &Message| (it.header.history.lamport_clock, it.header.envelope.source);
+        let order = |it: &Message| (it.header.lamport_clock, it.header.envelope.source);
         self.messages.make_contiguous().sort_by_key(order);
         self.messages.iter_mut().for_each(|it| it.is_settled = true);
         let mut position = 0;
@@ -213,11 +235,13 @@ impl Matcher {
 
     /// Blocks until more is known. Returns whether a message for the pattern came and is unmatched.
     fn advance(&mut self, pattern: &Pattern, is_held: bool) -> Result<bool> {
-        let Some(stream) = pattern.stream.filter(|_| !is_held) else {
+        let Some(stream) = pattern.stream.filter(|_| !is_held && pattern.context != RECEIPTS)
+        else {
             return self.settle(false).map(|()| false);
         };
         let unmatched = self.messages.len();
-        Ok(pattern.accepts(&self.read(stream)?) && self.messages.len() > unmatched)
+        Ok(self.read(stream)?.is_some_and(|it| pattern.accepts(&it))
+            && self.messages.len() > unmatched)
     }
 
     fn first_for(&self, pattern: &Pattern) -> Option<usize> {
@@ -225,31 +249,30 @@ impl Matcher {
     }
 
     /// The pattern's first message, unless one of the first `earlier` receives may yet take it.
-    fn available(&self, pattern: &Pattern, earlier: usize) -> Result<Option<usize>> {
-        let Some(index) = self.first_for(pattern) else { return Ok(None) };
+    fn available(&self, pattern: &Pattern, earlier: usize) -> Option<usize> {
+        let index = self.first_for(pattern)?;
         let message = &self.messages[index];
-        if pattern.stream.is_none() {
-            self.check_order_is_observable()?;
-        }
         let is_held = pattern.stream.is_none() && !message.is_settled
             || self.receives.range(..earlier).any(|it| it.pattern.accepts(&message.header));
-        Ok((!is_held).then_some(index))
+        (!is_held).then_some(index)
     }
 
     fn try_match(&mut self, position: usize) -> Result<bool> {
-        let index = self.available(&self.receives[position].pattern, position)?;
+        let index = self.available(&self.receives[position].pattern, position);
         let Some(message) = index.and_then(|it| self.messages.remove(it)) else { return Ok(false) };
         let receive = self.receives.remove(position).expect("the position was just used");
-        receive.complete(&message.header, message.data).map(|()| true)
+        self.complete(&receive, &message.header, message.data).map(|()| true)
     }
 
     /// Reads one message, straight into its receive's buffer if no wildcard was posted before that.
-    fn read(&mut self, stream: u32) -> Result<Header> {
+    /// Returns `None` if a standstill came instead.
+    fn read(&mut self, stream: u32) -> Result<Option<Header>> {
         let mut bytes = HeaderBytes::default();
-        self.transport.receive(stream, bytes.as_flattened_mut());
+        if let Some(unread) = self.transport.receive(stream, bytes.as_flattened_mut()) {
+            return self.on_standstill(unread).map(|()| None);
+        }
         let header = Header::decode(stream, bytes);
-        self.history.lamport_clock = self.history.lamport_clock.max(header.history.lamport_clock);
-        self.history.has_synchronous_send |= header.history.has_synchronous_send;
+        self.lamport_clock = self.lamport_clock.max(header.lamport_clock);
 
         let first = self.receives.iter().position(|it| it.pattern.accepts(&header));
         let certain =
@@ -262,13 +285,14 @@ impl Matcher {
             data = vec![0; header.size];
             &mut data
         });
-        self.transport.receive(stream, into);
+        let standstill = self.transport.receive(stream, into);
+        assert!(standstill.is_none(), "a message is sent whole");
         if let Some(receive) = receive {
-            receive.complete(&header, data)?;
+            self.complete(&receive, &header, data)?;
         } else {
             self.messages.push_back(Message { header, data, is_settled: false });
             first.map(|position| self.try_match(position)).transpose()?;
         }
-        Ok(header)
+        Ok(Some(header))
     }
 }

@@ -56,8 +56,9 @@ pub fn send(to: u32, parts: &[&[u8]]) {
     with(|rank| rank.send(to, parts))
 }
 
-/// Waits for the next bytes of the stream from a rank.
-pub fn recv(from: u32, into: &mut [u8]) {
+/// Waits for the next bytes of the stream from a rank, which must all belong to one [`send`].
+/// If a standstill comes first, it reads nothing, and gives what [`settle`] would.
+pub fn recv(from: u32, into: &mut [u8]) -> Result<(), Vec<usize>> {
     with(|rank| rank.recv(from, into))
 }
 

@@ -107,46 +107,54 @@ impl Rank {
         }
     }
 
-    pub fn recv(&mut self, from: u32, mut into: &mut [u8]) {
+    pub fn recv(&mut self, from: u32, mut into: &mut [u8]) -> Result<(), Vec<usize>> {
         while !into.is_empty() {
             let left = self.inboxes[from as usize].left_in_packet;
             self.inboxes[from as usize].left_in_packet = if left == 0 {
                 let mut header = Header::default();
-                self.read(from, bytemuck::bytes_of_mut(&mut header));
+                self.read(from, bytemuck::bytes_of_mut(&mut header))?;
                 if header.round.iteration() == self.round.iteration() {
                     self.clock = self.clock.max(header.clock);
                 }
                 header.len as usize
             } else {
                 let part = into.split_off_mut(..left.min(into.len())).expect("it is that long");
-                self.read(from, part);
+                self.read(from, part)?;
                 left - part.len()
             };
             self.has_progressed = true;
         }
+        Ok(())
     }
 
     /// Reads bytes of one packet. A packet arrives whole, so they are in one place or in none.
-    fn read(&mut self, from: u32, into: &mut [u8]) {
+    fn read(&mut self, from: u32, into: &mut [u8]) -> Result<(), Vec<usize>> {
         let (ring, sender) = (self.segment.ring(from, self.id), self.segment.slot(from));
         while self.inboxes[from as usize].pop(into) == 0 {
             let round = self.round;
             // This is looked at first, since the sender's last bytes come before its stop.
             let has_stopped = from == self.id || sender.has_stopped_in(round);
             if from != self.id && ring.pop(into) > 0 {
-                return;
+                break;
             } else if has_stopped {
-                self.block();
+                if self.block() == Order::RUN_SETTLED {
+                    return Err(self.unread());
+                }
             } else {
                 let has_news = || ring.available() > 0 || sender.has_stopped_in(round);
                 self.wait(Some(from), SLEEP_MAX, has_news);
             }
         }
+        Ok(())
     }
 
     pub fn settle(&mut self) -> Vec<usize> {
         self.spend(SETTLE_TICKS);
         while self.block() != Order::RUN_SETTLED {}
+        self.unread()
+    }
+
+    fn unread(&mut self) -> Vec<usize> {
         self.empty_rings();
         self.inboxes.iter().map(|inbox| inbox.sent_before(self.round)).collect()
     }

@@ -1,7 +1,8 @@
-//! Messages from one rank to another. Every send is buffered, so it is complete when it returns.
+//! Messages from one rank to another. A send has copied its data by the time it returns.
 
 use super::prelude::*;
 use super::requests::poll;
+use crate::layout::Buffer;
 use crate::pending::Pending;
 
 const FROM_NOBODY: Status = Status::new(PROC_NULL, ANY_TAG, 0);
@@ -36,6 +37,21 @@ pub fn isend(
     Pending::Done(Status::EMPTY).defer(mpi, request)
 }
 
+fn send_synchronously(
+    mpi: &mut Mpi,
+    buffer: &Buffer,
+    dest: i32,
+    tag: i32,
+    comm: Comm,
+) -> Result<Pending> {
+    let comm = mpi.comms.get(comm)?;
+    if dest == PROC_NULL {
+        return Ok(Pending::Done(Status::EMPTY));
+    }
+    let (stream, envelope) = (comm.members[comm.check_rank(dest)?], comm.envelope(tag)?);
+    mpi.matcher.send_synchronously(stream, envelope, &buffer.pack()).map(Pending::Receive)
+}
+
 pub fn ssend(
     mpi: &mut Mpi,
     buf: Choice,
@@ -45,8 +61,8 @@ pub fn ssend(
     tag: i32,
     comm: Comm,
 ) -> Result {
-    mpi.matcher.note_synchronous_send();
-    send(mpi, buf, count, datatype, dest, tag, comm)
+    let buffer = mpi.buffer(buf, count, datatype)?;
+    send_synchronously(mpi, &buffer, dest, tag, comm)?.wait(&mut mpi.matcher).map(drop)
 }
 
 pub fn issend(
@@ -59,8 +75,8 @@ pub fn issend(
     comm: Comm,
     request: Out<Request>,
 ) -> Result {
-    mpi.matcher.note_synchronous_send();
-    isend(mpi, buf, count, datatype, dest, tag, comm, request)
+    let buffer = mpi.buffer(buf, count, datatype)?;
+    send_synchronously(mpi, &buffer, dest, tag, comm)?.defer(mpi, request)
 }
 
 fn post(
@@ -140,7 +156,7 @@ pub fn iprobe(
     status: Out<Status>,
 ) -> Result {
     let pattern = mpi.comms.get(comm)?.pattern(source, tag)?;
-    let has_come = |mpi: &Mpi| pattern.map_or(Ok(true), |it| Ok(mpi.matcher.peek(&it)?.is_some()));
+    let has_come = |mpi: &Mpi| pattern.map_or(Ok(true), |it| Ok(mpi.matcher.peek(&it).is_some()));
     if poll(mpi, flag, has_come)? { probe(mpi, source, tag, comm, status) } else { Ok(()) }
 }
 

@@ -20,7 +20,6 @@ pub(super) fn poll(
     if !is_ready(mpi)? {
         mpi.matcher.settle(true)?;
     }
-    mpi.matcher.check_order_is_observable()?;
     is_ready(mpi).inspect(|&it| flag.set(it.into()))
 }
 
@@ -62,7 +61,6 @@ pub fn waitany(
 ) -> Result {
     let requests = array_of_requests.read(count)?;
     let chosen = loop {
-        mpi.matcher.check_order_is_observable()?;
         let active = progress(mpi, &requests)?;
         match active.iter().find(|it| it.1 || active.len() == 1) {
             None if !active.is_empty() => mpi.matcher.settle(false)?,
