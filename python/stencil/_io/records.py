@@ -32,8 +32,8 @@ from stencil.errors import BadInput
 from stencil.task import Array, List, Outbox, Task
 
 LEFT_OUT = -1
-_WAITING_BYTES_MAX = 5 * SHARD_BYTES
-"""If a process has more to write, it does so not in the background, but at the next record."""
+_WAITING_MAX = 4
+"""More writers than this in one process do not write in the background, but at the next record."""
 
 Box: TypeAlias = tuple[slice, ...]
 
@@ -160,14 +160,14 @@ def write_output(
     if record != LEFT_OUT and (inbox or task.partition == plan.first_tile):
         header = np.array([record, time, task.iteration, len(inbox), *inbox], np.float64)
         staged.items = np.concatenate([header.view(np.uint8), *inbox.values()])
-        _background().start(plan, tenure, task.partition, staged.items)
+        with suppress(queue.Full):
+            _background().put_nowait((plan, tenure, task.partition, staged.items))
 
 
 def flush_output(plan: Plan, task: Task, staged: List, tenure: int) -> None:
     """Returns once the staged record is on disk, and drops it."""
     if not staged.items.size:
         return
-    _background().wait(plan, task.partition)
     try:
         _save(plan, tenure, task.partition, staged.items)
     except OSError as error:
@@ -181,43 +181,18 @@ def flush_output(plan: Plan, task: Task, staged: List, tenure: int) -> None:
     staged.items = staged.items[:0]
 
 
-class _Background:
-    """The thread that saves a process's records."""
+@cache
+def _background() -> queue.Queue[tuple[Plan, int, int, Array]]:
+    waiting: queue.Queue[tuple[Plan, int, int, Array]] = queue.Queue(_WAITING_MAX)
 
-    def __init__(self) -> None:
-        self._waiting: queue.SimpleQueue[tuple[Plan, int, int, Array]] = queue.SimpleQueue()
-        self._sizes: dict[tuple[str, int], int] = {}
-        """Those of the records that it has yet to save, by output and writer."""
-        self._changed = threading.Condition()
-        threading.Thread(target=self._save_all, daemon=True).start()
-
-    def start(self, plan: Plan, tenure: int, writer: int, staged: Array) -> None:
-        with self._changed:
-            # After a rollback, it may still be saving a later record of this writer.
-            is_busy = (plan.path, writer) in self._sizes
-            if not is_busy and sum(self._sizes.values()) < _WAITING_BYTES_MAX:
-                self._sizes[plan.path, writer] = staged.nbytes
-                self._waiting.put((plan, tenure, writer, staged))
-
-    def wait(self, plan: Plan, writer: int) -> None:
-        """Returns once it has nothing of this writer's to save, so that no work is done twice."""
-        with self._changed:
-            self._changed.wait_for(lambda: (plan.path, writer) not in self._sizes)
-
-    def _save_all(self) -> None:
+    def save_all() -> None:
         while True:
-            plan, tenure, writer, staged = self._waiting.get()
             # Trouble is reported when the record is settled.
-            with suppress(Exception):
-                _save(plan, tenure, writer, staged)
-            del staged
-            with self._changed:
-                del self._sizes[plan.path, writer]
-                self._changed.notify_all()
+            with suppress(OSError, BadInput):
+                _save(*waiting.get())
 
-
-_background = cache(_Background)
-os.register_at_fork(after_in_child=_background.cache_clear)
+    threading.Thread(target=save_all, daemon=True).start()
+    return waiting
 
 
 def _save(plan: Plan, tenure: int, writer: int, staged: Array) -> None:
