@@ -19,7 +19,7 @@ from stencil._io.axes import Alignment, Axes
 from stencil._io.cf import Time
 from stencil._io.formats import open_variable
 from stencil._io.input import Target
-from stencil._io.interpolation import Interpolator, Method, Regridding, Timeline
+from stencil._io.interpolation import Interpolator, Method, Packed, Regridding, Timeline
 from stencil._io.layout import Layout
 from stencil._io.series import Series
 from stencil._io.weights import Weights
@@ -62,7 +62,8 @@ class Forcing(Described):
             weights = venue.resolve(options.weights)
             regridding, records, axes = _regridding(weights, paths[0], records, axes, options)
         self._timeline = _timeline(paths, records, axes if options.align else None, options)
-        self._kernel = Interpolator(self._timeline, layout, regridding, float(options.fill))
+        interpolator = Interpolator(self._timeline, layout, regridding, float(options.fill))
+        self._kernel = Packed(name, interpolator)
         series = self._timeline.series
         self.times = series.times.copy()
         """The times of its records, as the numbers that `at` takes."""

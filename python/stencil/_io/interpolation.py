@@ -8,8 +8,11 @@ a resume, a branch or a new tile could make wrong.
 from __future__ import annotations
 
 import hashlib
+import io
+import pickle
 from dataclasses import dataclass
-from typing import Literal, NamedTuple, TypeAlias
+from functools import lru_cache
+from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -123,7 +126,6 @@ class Interpolator:
     def __init__(
         self, timeline: Timeline, layout: Layout, regridding: Regridding | None, fill: float
     ) -> None:
-        self.__name__ = f"interpolate {timeline.name}"
         self._timeline, self._layout, self._fill = timeline, layout, fill
         self._regridding, self._mapping = regridding, regridding and regridding.digest()
         shared = self._mapping, fill
@@ -167,6 +169,28 @@ class Interpolator:
             items = links.apply(items.reshape(*items.shape[:levels], -1))
             items = np.moveaxis(items, range(levels, len(box)), split)
         return np.where(np.isnan(items), self._fill, items)
+
+
+class Packed:
+    """An `Interpolator` as bytes. All that a kernel captures is checked for changes at each launch
+    and after each task, which would take longer with every file. Bytes cannot change."""
+
+    def __init__(self, name: str, interpolator: Interpolator) -> None:
+        self.__name__ = f"interpolate {name}"
+        pickler = pickle.Pickler(buffer := io.BytesIO(), 4)
+        # A rerun must give the same bytes, whichever of its equal objects are identical.
+        pickler.fast = True
+        pickler.dump(interpolator)
+        self._pickled = buffer.getvalue()
+
+    def __call__(self, *arguments: Any) -> float:
+        return _unpacked(self._pickled)(*arguments)
+
+
+@lru_cache(256)
+def _unpacked(pickled: bytes) -> Interpolator:
+    interpolator: Interpolator = pickle.loads(pickled)
+    return interpolator
 
 
 def _plain(alignment: Alignment) -> object:
