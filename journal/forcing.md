@@ -24,3 +24,27 @@ The hint supposes that records lie in order. Its gain has not been measured: all
 
 **Weights** are indexed by the driver in blocks of 65,536 links, each with a digest and its range of target cells. A tile reads the blocks that reach it. With files from CDO 2.5.0 (bilinear, conservative, nearest,
 and an unstructured source), heights of up to several thousand metres differed from CDO's own remapping by at most 0.005 m. The source was packed, and is unpacked in single precision.
+
+## What it costs
+
+`bench/python/lab_files.py` gave these, on four workers of one core, with a debug build. The host's 32 CPUs had a load of 50 to 190, so wall times are inflated and vary by a factor of two.
+
+| Milliseconds for a record and its six steps | 0.8 MB | 8 MB, one run |
+|---|---|---|
+| No forcing | 6-11 | 62 |
+| No forcing, but the driver waits for one value | 31-49 | |
+| A kernel that keeps the file open | 12-20 | 66 |
+| `grid.forcing` | 30-53 | 102 |
+| `field.read`, with each tile decompressing the record | 92-119, and once 542 | |
+| `field.read`, with each process decompressing it once | 61-88 | 293 |
+
+The target for `read` was 15 ms, and is missed. It promises to wait until the tiles are read, and a wait alone cost more than that here.
+
+The ocean example's wall times varied from 1.8 to 7.5 s for a simulated day, so only CPU time says anything. At one degree its workers use 5.8-7.4 s for a day.
+One call a day added about 0.07 s in Python hosts, or 1.1%. A call in every step added 0.19-0.24 s, or about 3%, and 2.1% at half a degree. The target was 2%.
+Under half of such a task is the kernel; the rest is the host's checks. A built-in kernel for the weighted sum would remove those, and has not been tried.
+
+**A wrong guess** was that what a kernel captures costs nothing once it is shipped. Its guards are tested at each launch and after each task, so a call took 1.1 ms with 10 files and 16.6 ms with 1,000.
+The plan now travels as bytes, and those times are 1.3 and 1.9 ms.
+
+Through weights from 320 by 640 cells, a record took 22 ms for a grid of 64,800 cells, and 25 ms for ten times as many. A host's peak memory was 100 and 121 MiB.

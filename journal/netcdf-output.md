@@ -19,3 +19,22 @@ So a file never shows a record that the manifest lacks, and the next driver need
 A successor that finds the mark replaces that file by a copy. Copying at every takeover would be simpler, but would cost a whole file for each restart.
 
 **CDO 2.5.0** reads the files, and finds the curvilinear grid, the mask, the calendar and the bounds. It warned of `iteration` as a field's coordinate, so that is named in a global attribute, which xarray also reads.
+
+## What it costs
+
+`bench/python/lab_files.py output` writes a record in every step, on four workers of one core. This was a debug build, and the host's 32 CPUs had a load of 50 to 65.
+Writing and syncing 13 MB took 10-14 ms on its disk, and each byte is written twice. The target was 30 ms a record, and is missed.
+
+| Milliseconds for a record of 13 MB | Wall time | CPU time of workers and their hosts |
+|---|---|---|
+| Zarr | 176-204 | 245-253 |
+| NetCDF, with one writer as in Zarr | 127-163 | |
+| **With bands of about 1 MiB, and a writer for each** | 74-100 | 124-134 |
+| And a writer waits for its process's background save, instead of repeating it | 86-129 | 117-146 |
+
+One writer spent about 40 ms of CPU time on a record, mostly in copies, so sharing that work was the gain. The wait lost, and was removed; see the commit "Have a writer wait for its own process's background save".
+It did cut Zarr's times to 137-170 and 163-207 ms, so it may be worth another trial where records follow each other closely.
+Each worker still needs over 30 ms of CPU time, since the items are copied about ten times between a field and its file. Going below that needs the gathering to be done outside Python.
+
+Records of 130 MB took 596 and 783 ms, under a load of 160. The peak memory of a worker went from 67 to 306 MiB, and that of a host from 100 to 353 MiB.
+The workers' own CPU time grew faster than the data, from about 35 ms to 590 and 930 ms. The cause was not found.
