@@ -13,10 +13,12 @@ from pathlib import Path
 import numpy as np
 from world import EXCHANGES_A_ROUND, FLAGS, ROUNDS_MAX, TOLERANCE, World, digest
 
+from stencil._libraries.levels import best_flags
+
 PHYSICS = Path(__file__).resolve().with_name("physics.f90")
 DRIVER = (PHYSICS.with_name("mpi_ocean.f90"),)
-# As stencil.build has them.
-OPTIMISATION = ["-O3", "-ffp-contract=off", *FLAGS]
+# As stencil.build has them, with the vectors that it would use on this machine.
+OPTIMISATION = ["-O3", "-ffp-contract=off", *best_flags(), *FLAGS]
 
 
 def prepare(

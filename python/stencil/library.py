@@ -13,7 +13,7 @@ from stencil import _native
 from stencil._capture.platform import compares_machines
 from stencil._capture.settings import is_secret
 from stencil._driver import venue
-from stencil._libraries import compiling, linking
+from stencil._libraries import compiling, levels, linking
 from stencil._native import Setup
 from stencil._shipping.first_driver import FirstDriver
 from stencil.errors import BadInput
@@ -90,8 +90,10 @@ class Library:
             raise BadInput(f"cannot read the library {path}: {error.strerror}") from None
         if not code.startswith(b"\x7fELF"):
             raise BadInput(f"{path} is not a shared library; stencil.build makes one from source")
-        shipped, compared = linking.dependencies(Path(path).absolute(), search)
-        files = [("its library", code), *shipped.items()]
+        self._pack({levels.BASELINE: Path(path).absolute()}, search)
+
+    def _pack(self, builds: dict[str, Path], search: Sequence[str]) -> None:
+        files, compared = linking.to_ship(builds, search)
         self._code, *self._habits = _native.pack_library(files, compared, compares_machines())
 
     @staticmethod
@@ -118,6 +120,7 @@ def include_folder() -> Path:
 def build(*sources: str | os.PathLike[str], flags: Sequence[str] = ()) -> Library:
     """Compiles C, C++ and Fortran files, in order, into one library with reproducible arithmetic.
 
+    It is built for several instruction levels, and each machine runs the widest that it can.
     `CC`, `CXX` and `FC` choose the compilers. `flags` are given to every command, after ours.
     A file is compiled again only if it, something that it includes or uses, the flags or the
     compiler have changed. The results are kept for a month in `~/.cache/stencil`.
@@ -125,5 +128,7 @@ def build(*sources: str | os.PathLike[str], flags: Sequence[str] = ()) -> Librar
     if not sources:
         raise BadInput("give stencil.build at least one source file")
     with tempfile.TemporaryDirectory(prefix="stencil-build-") as folder:
-        library = compiling.build([Path(it).absolute() for it in sources], flags, Path(folder))
-        return Library(library, search=[flag[2:] for flag in flags if flag.startswith("-L")])
+        builds = levels.build([Path(it).absolute() for it in sources], flags, Path(folder))
+        library = Library.__new__(Library)
+        library._pack(builds, [flag[2:] for flag in flags if flag.startswith("-L")])
+        return library

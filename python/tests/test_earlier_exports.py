@@ -56,6 +56,18 @@ def test_so_do_its_outputs(cluster: Cluster, tmp_path: Path) -> None:
     np.testing.assert_array_equal(means.u, [start[1:] + 1.5, start[1:] + 13.5])
 
 
+@pytest.mark.parametrize("other", ["more.c", "more.f90"])
+def test_a_resume_says_if_the_last_bits_of_fortran_may_differ(
+    cluster: Cluster, tmp_path: Path, other: str
+) -> None:
+    shutil.copytree(HERE / "exports/2c8e4fa-native", tmp_path, dirs_exist_ok=True)
+    (tmp_path / other).touch()
+    script = tmp_path / "model.py"
+    script.write_text(script.read_text().replace('"mix.c"', f'"mix.c", "{other}"'))
+    out, errors = resume(cluster, other, tmp_path, *SAME)
+    assert out == ANSWERS["native"] and ("other last bits" in errors) == (other == "more.f90")
+
+
 @pytest.mark.parametrize(
     ("fixture", "number", "answer"),
     [

@@ -219,8 +219,14 @@ with stencil.Job() as job:
         (tmp_path / "log").write_text("")
         output, _ = run("run", tmp_path / "sum.py", "--reference", "--", *flags, cwd=folder)
         total, code = output.split()
-        commands = [line.split() for line in (tmp_path / "log").read_text().splitlines()]
-        return int(total), [os.path.basename(it[-3]) for it in commands if "-c" in it], code
+        by_level = {}
+        for words in map(str.split, (tmp_path / "log").read_text().splitlines()):
+            if "-c" in words:
+                level = tuple(it for it in words if it.startswith("-mavx"))
+                by_level.setdefault(level, []).append(os.path.basename(words[-3]))
+        files = by_level.get((), [])
+        assert all(it == files for it in by_level.values())
+        return int(total), files, code
 
     return build
 

@@ -23,7 +23,7 @@ use stencil_model::{
 };
 
 pub use files::{FileRequest, KeptFiles, delete_copies, list_copies_in, store_of_marks};
-pub use native::{Bundle, DriverContext, NativeConfig, SetupCall};
+pub use native::{Bundle, DriverContext, NativeConfig, SetupCall, instruction_levels};
 pub use platform::Platform;
 pub use signature::{Argument, Signature};
 

@@ -44,6 +44,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(export::check_export, module)?)?;
     module.add_function(wrap_pyfunction!(platform::pack_library, module)?)?;
     module.add_function(wrap_pyfunction!(platform::library_facts, module)?)?;
+    module.add_function(wrap_pyfunction!(platform::instruction_levels, module)?)?;
     module.add_function(wrap_pyfunction!(platform::checksum, module)?)?;
     module.add_function(wrap_pyfunction!(platform::sample_maths, module)?)?;
     module.add_function(wrap_pyfunction!(platform::sample_time_zone, module)?)?;

@@ -32,11 +32,13 @@ pub fn pack_library(
 /// What the library in `code` needs of the processor and the C library.
 #[pyfunction]
 pub fn library_facts(code: &[u8]) -> BTreeMap<String, String> {
-    let platform = Bundle::platform_of(code).unwrap_or_default();
-    platform
-        .of_processor()
-        .map(|(name, value)| (format!("{name}, for a library"), format!("{value:x}")))
-        .collect()
+    let facts = Bundle::facts_of(code).into_iter();
+    facts.map(|(name, value)| (format!("{name}, for a library"), value)).collect()
+}
+
+#[pyfunction]
+pub fn instruction_levels() -> Vec<&'static str> {
+    stencil_kernels::instruction_levels()
 }
 
 /// A hash that can be added to many others in a float.

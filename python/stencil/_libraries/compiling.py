@@ -48,9 +48,9 @@ _KEPT_S = 30 * 86400
 """How long an object file stays in the cache without being used."""
 
 
-def build(sources: list[Path], flags: Sequence[str], folder: Path) -> Path:
-    """Builds a library in the empty `folder`, and returns its path."""
-    _native.private_folder(folder)
+def build(sources: list[Path], flags: Sequence[str], folder: Path) -> tuple[Path, list[Path]]:
+    """Builds a library in the new `folder`. Returns its path, and those of its object files."""
+    folder.mkdir()
     languages = {_language(source) for source in sources}
     if "FC" in languages:
         sources = [INCLUDE_FOLDER / "stencil.F90", *sources]
@@ -63,7 +63,36 @@ def build(sources: list[Path], flags: Sequence[str], folder: Path) -> Path:
     link += [_MARKS_THREAD_NUMBERS] if "-fopenmp" in flags and not has_other_code else []
     # With -flto, the linker compiles too.
     _run(linker, [_unnamed(folder), "-gno-record-gcc-switches", *link], folder)
-    return folder / "kernels.so"
+    return folder / "kernels.so", [folder / it for it in objects]
+
+
+def is_fortran(source: Path) -> bool:
+    return _LANGUAGES.get(source.suffix.lower()) == "FC"
+
+
+def plans(sources: list[Path], flags: Sequence[str], folder: Path) -> Iterator[str]:
+    """For each language in `sources`, the commands that its compiler would run."""
+    for language, source in {_language(it): it for it in sources}.items():
+        yield _run(language, [*flags, "-###", "-S", str(source)], folder).stderr
+
+
+def preprocess(source: Path, flags: Sequence[str], folder: Path) -> str:
+    """A C or C++ file as its compiler sees it."""
+    options = [*_FLAGS, f"-I{source.parent}", f"-I{INCLUDE_FOLDER}", *flags]
+    return _run(_language(source), [*options, "-E", "-P", str(source)], folder).stdout
+
+
+def _scalar_maths(source: str, folder: Path) -> list[str]:
+    """Flags that keep gfortran from calling the C library's vector versions of `exp` and the like.
+
+    Those round differently, so an item's result would depend on its place in a row, and thus on the
+    tiles. The flag that leaves out their declarations also hides modules such as `ieee_arithmetic`.
+    """
+    plan = _run("FC", ["-###", "-S", source], folder).stderr
+    if "math-vector-fortran.h" not in plan:
+        return []
+    modules = _run("FC", ["-print-file-name=finclude"], folder).stdout.strip()
+    return ["-nostdinc", "-fintrinsic-modules-path", modules]
 
 
 def _unnamed(folder: Path) -> str:
@@ -84,7 +113,8 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str]) -> str:
     shutil.copy(path, own_folder)
     language, source, folder = _language(path), f"{own_folder.name}/{path.name}", own_folder.parent
     # Fortran would otherwise keep large local arrays in static memory, where writes cause audits.
-    options = [*_FLAGS, *_LINE_NUMBERS, *(["-frecursive"] if language == "FC" else [])]
+    options = [*_FLAGS, *_LINE_NUMBERS]
+    options += ["-frecursive", *_scalar_maths(source, folder)] if language == "FC" else []
     options += [_RENAMES_THREAD_NUMBERS] if "-fopenmp" in flags and language != "FC" else []
     options += [f"-frandom-seed={source}", f"-ffile-prefix-map={INCLUDE_FOLDER}=."]
     options += [*_linked([f"-I{path.parent}"], own_folder), f"-I{INCLUDE_FOLDER}"]
@@ -100,7 +130,7 @@ def _compile(path: Path, own_folder: Path, flags: Sequence[str]) -> str:
     with suppress(OSError):
         if cached:
             # Another driver must never find half a file.
-            Path(shutil.copy(made, cached.with_suffix(f".{folder.name}"))).replace(cached)
+            Path(shutil.copy(made, cached.with_suffix(f".{folder.parent.name}"))).replace(cached)
     return f"{source}.o"
 
 

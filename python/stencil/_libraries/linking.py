@@ -42,6 +42,17 @@ def dependencies(library: Path, search: Sequence[str]) -> tuple[dict[str, bytes]
     return shipped, compared
 
 
+def to_ship(
+    builds: dict[str, Path], search: Sequence[str]
+) -> tuple[list[tuple[str, bytes]], dict[str, str]]:
+    """Like `dependencies`, with a library's first build in front, and its others while they fit."""
+    shipped, compared = dependencies(next(iter(builds.values())), search)
+    own = [(level, path.read_bytes()) for level, path in builds.items()]
+    while own[1:] and sum(len(it) for _, it in (*own, *shipped.items())) > _SHIPPED_BYTES_MAX:
+        own.pop()
+    return [*own, *shipped.items()], compared
+
+
 def is_runtime(name: str) -> bool:
     return bool(_RUNTIMES.fullmatch(Path(name).name))
 

@@ -10,6 +10,7 @@ import numpy as np
 
 from stencil._capture.table import Table, show
 from stencil._driver.core import JobCore
+from stencil._libraries import levels
 from stencil._shipping import kept_hashes
 from stencil._state import (
     edits,
@@ -138,6 +139,8 @@ class Codec:
         named = [(f"state.{name}", it) for name, it in vars(self._state).items()]
         if unpickler.has_code and (saved_code.MARK in saved or not self._code.renew(named)):
             print(saved_code.NOTICE, file=sys.stderr)
+        if isinstance(tied, legacy.Reader) and levels.is_notice_due:
+            print(levels.NOTICE, file=sys.stderr)
         if saved["generators"] is not None:
             python, numpy = pickle.loads(saved["generators"])
             random.setstate(python)

@@ -9,7 +9,7 @@ use crate::{Error, Result};
 
 #[derive(clap::Args)]
 pub(super) struct CpuArg {
-    /// Compute as a processor of this level would, so that all machines of that level or higher can run Python kernels
+    /// Compute as a processor of this level would, so that all machines of that level or higher can run the kernels
     #[arg(long, value_name = "LEVEL")]
     cpu: Option<Level>,
 }
@@ -67,7 +67,7 @@ impl CpuArg {
         self.cpu.map(|level| format!("--cpu={}", level.names()[0]))
     }
 
-    /// Holds NumPy, OpenBLAS, the C library, Numba and JAX in `python` to the level, if there is one.
+    /// Holds NumPy, OpenBLAS, the C library, Numba, JAX and `stencil.build` in `python` to the level, if there is one.
     pub fn apply(&self, python: &mut Command) -> Result<()> {
         let Some(level) = self.cpu else { return Ok(()) };
         let [name, blas, xla] = level.names();

@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 use stencil_model::KernelError;
 
 use super::elf::Elf;
+use super::level::{self, instruction_levels};
 use crate::platform::Platform;
 
 /// A library, the user's other libraries that it links to, and what it needs of a machine.
 #[derive(Serialize, Deserialize)]
 pub struct Bundle {
     /// Each file under the name by which the others link to it. The one with the kernels is first.
+    /// Its builds for wider instruction levels follow it. Each is named after the level that it needs.
     pub(super) files: Vec<(String, Vec<u8>)>,
     /// The names of the libraries that are compared with each machine's own, and not shipped.
     pub(super) compared: Vec<String>,
@@ -39,9 +41,29 @@ impl Bundle {
         postcard::to_stdvec(self).expect("a bundle always encodes")
     }
 
-    /// What the bundle in `code` needs of a machine.
-    pub fn platform_of(code: &[u8]) -> Option<Platform> {
-        Self::decode(code).ok()?.platform
+    /// What the results of the bundle in `code` depend on in the processor and the C library.
+    pub fn facts_of(code: &[u8]) -> BTreeMap<String, String> {
+        let Ok(Self { files, platform: Some(platform), .. }) = Self::decode(code) else {
+            return BTreeMap::new();
+        };
+        let level = Some(files[0].0.clone()).filter(|name| is_level(name));
+        let facts = platform.of_processor().map(|(name, value)| (name, format!("{value:x}")));
+        facts.chain(level.map(|level| ("the instruction level".into(), level))).collect()
+    }
+
+    /// Keeps only the widest build of the kernels that this machine runs.
+    pub(super) fn for_this_machine(mut self) -> Result<Self, KernelError> {
+        let (least, runnable) = (self.files[0].0.clone(), instruction_levels());
+        let wider = self.files[1..].iter().take_while(|(name, _)| is_level(name)).count();
+        let runs = |(name, _): &(String, _)| !is_level(name) || runnable.contains(&&**name);
+        let best = self.files.drain(..=wider).rfind(runs).ok_or_else(|| {
+            KernelError::unlike_machine(format!(
+                "the instruction level, which is {least} for a library that takes minima or maxima \
+                 (give `--cpu` the oldest machine's level)"
+            ))
+        })?;
+        self.files.insert(0, ("its library".into(), best.1));
+        Ok(self)
     }
 
     /// Whether any of the files asks for environment variables.
@@ -70,6 +92,10 @@ impl Bundle {
         };
         self.files.iter().map(parse).collect()
     }
+}
+
+fn is_level(name: &str) -> bool {
+    level::NAMES.contains(&name)
 }
 
 /// Whether a function of this name may take the path of a file. It errs towards yes.
