@@ -243,6 +243,22 @@ fn a_node_that_stutters_while_its_workers_run_is_left_alone() {
 }
 
 #[test]
+fn a_node_may_be_silent_for_twice_the_failure_timeout_only_if_its_workers_answer() {
+    for (is_whole_machine, ms, expected) in [(false, 5000, 0), (false, 7000, 1), (true, 4000, 1)] {
+        let mut world = running(0, 0);
+        let node = world.pids(Role::Node)[0];
+        let pids = if is_whole_machine { world.pids_on(world.host_of(node)) } else { vec![node] };
+        pids.iter().for_each(|&pid| world.pause(pid));
+        world.run_for(ms * MS);
+        assert_eq!(rollbacks(&world), expected, "during a pause of {ms} ms");
+        pids.iter().for_each(|&pid| world.resume(pid));
+        world.run_for(10 * SECOND);
+        assert_eq!(rollbacks(&world), expected, "after a pause of {ms} ms");
+        conclude(world);
+    }
+}
+
+#[test]
 fn a_broken_link_costs_at_most_one_rollback_and_its_machine_returns_soon_after_it_heals() {
     for (seed, seconds) in (0..12).zip([10, 30, 400].into_iter().cycle()) {
         let mut world = running(seed, 0);

@@ -44,9 +44,19 @@ pub struct Node {
     /// The jobs whose drivers it runs, or was told to.
     pub drivers: BTreeSet<JobId>,
     pub heard_ms: u64,
+    /// Whether one of its workers has spoken since its heartbeat became overdue.
+    is_vouched_for: bool,
     pub domain: FailureDomain,
     /// Whether it has been told to stop.
     is_leaving: bool,
+}
+
+impl Node {
+    /// A busy machine can keep any one thread from running for seconds (`journal/stalling-stores.md`).
+    /// So the node gets twice as long if its workers show that the machine lives.
+    fn is_silent(&self, timeouts: Timeouts, now_ms: u64) -> bool {
+        now_ms - self.heard_ms >= timeouts.failure_ms() * (1 + u64::from(self.is_vouched_for))
+    }
 }
 
 #[derive(Default)]
@@ -99,6 +109,7 @@ impl Registry {
             workers,
             drivers,
             heard_ms,
+            is_vouched_for: false,
             domain,
             is_leaving,
         };
@@ -109,13 +120,21 @@ impl Registry {
     /// Notes that a node has spoken, and what it says of its workers and drivers.
     pub fn on_message(&mut self, machine: &MachineName, message: &FromNode, now_ms: u64) {
         let Some(node) = self.nodes.get_mut(machine) else { return };
-        node.heard_ms = now_ms;
+        (node.heard_ms, node.is_vouched_for) = (now_ms, false);
         match message {
             FromNode::Workers(all) => (node.workers, self.changed_ms) = (all.clone(), now_ms),
             FromNode::WorkerEnded(process, _) => node.workers.retain(|it| it != process),
             FromNode::DriverEnded(job, _) => _ = node.drivers.remove(job),
             FromNode::Leaving => node.is_leaving = true,
             _ => {}
+        }
+    }
+
+    /// Notes that the worker on this connection has spoken.
+    pub fn on_worker_message(&mut self, conn: ConnId, now_ms: u64) {
+        let node = self.workers.get(&conn).and_then(|it| self.nodes.get_mut(&it.name.machine));
+        if let Some(node) = node.filter(|node| node.conn.is_some()) {
+            node.is_vouched_for |= now_ms - node.heard_ms >= self.timeouts.overdue_ms();
         }
     }
 
@@ -234,8 +253,7 @@ impl Registry {
 
     /// The connections of the machines whose heartbeats have stopped, and of their workers.
     pub fn silent_conns(&self, now_ms: u64) -> Vec<ConnId> {
-        let is_silent = |node: &Node| now_ms - node.heard_ms >= self.timeouts.failure_ms();
-        let silent = self.nodes.iter().filter(|(_, node)| is_silent(node));
+        let silent = self.nodes.iter().filter(|(_, node)| node.is_silent(self.timeouts, now_ms));
         let conns = silent.flat_map(|(machine, node)| {
             let name = |index| WorkerName { machine: machine.clone(), index };
             let runs = self.sessions.range(name(0)..=name(u32::MAX));
@@ -250,7 +268,8 @@ impl Registry {
     }
 
     pub fn is_silent(&self, machine: &MachineName, now_ms: u64) -> bool {
-        self.quiet_ms(machine, now_ms) >= self.timeouts.failure_ms()
+        let is_silent = |node: &Node| node.is_silent(self.timeouts, now_ms);
+        self.nodes.get(machine).map_or(now_ms >= self.timeouts.failure_ms(), is_silent)
     }
 
     /// Whether a worker that its node once listed is listed no longer.

@@ -16,6 +16,7 @@ impl Leader {
         if let FromWorker::Hello(hello) = &message {
             return self.greet_worker(state, conn, hello);
         }
+        self.registry.on_worker_message(conn, self.now.ms);
         let (Some(worker), now) = (self.registry.worker_on(conn), self.now.ms) else {
             return self.out.close(conn);
         };
