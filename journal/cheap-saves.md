@@ -21,7 +21,7 @@ With the first two changes, waking threads had grown to a quarter of the profile
 its own socket, and sets `SO_RCVLOWAT` while the pack's header promises enough bytes. The sender's bursts are as small as before, so halos wait no longer behind them.
 [An earlier trial](checkpoint-cost.md) of reading seldom had made TCP ten times slower. This differs in that the system knows of the wait, and makes room in the socket.
 
-Fresh huge pages for each file then took 13% of the stores' time to clear, so a process keeps up to 16 blocks. That change was not timed by itself.
+Fresh huge pages for each file then took 13% of the stores' time to clear, so a process kept up to 16 blocks. That change was not timed by itself. It now [keeps them all](stalling-stores.md).
 
 A whole cluster of three machines with 380 MB each, with sleeping tasks, a save every 12 s, and a host load of 190 to 260. Each row has the last three of four saves in one run.
 The worker's figure includes its copies on write, and is the difference of two noisy numbers.

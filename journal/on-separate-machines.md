@@ -64,6 +64,8 @@ The 0.79 of 2c8e4fa had a warm-up of 6 steps and not 12. By the times of its com
 
 ## Why the stores stall
 
+This is what those runs showed. [Later ones](stalling-stores.md) found three causes, refuted the inference about silent machines, and met the target with 235 GiB.
+
 **Wrong guesses.** We first blamed the network, but 52 of the 259 stalls were between a worker and the store on its own machine. No machine was short of memory, and only four of the 82 had run short of memory for TCP.
 We then blamed the transfers' priority, whose [lowering had just been deleted](cheap-saves.md#priority).
 
