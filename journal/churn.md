@@ -57,8 +57,19 @@ Release builds with [cheaper saves that keep their priority](cheap-saves.md). Ea
 **The target is still missed.** The job now gains ground between every two failures from the second on. With stores in memory, a save was acknowledged about 3 s after it began. Each failure also
 costs 3 s to notice. On the quiet machine there were only nine saves, and we infer that its one disk, which writes and reads all three copies, was the limit.
 
-The long stall is always the first. The job loses 24 s of work or more, and its next save is not due before the second failure, so it replays that twice. An earlier first save after a rollback
-would shorten that to about 40 s, by arithmetic. It was not built. To stay under 30 s, the calm schedule would have to lose less.
+The long stall is always the first. The job loses 24 s of work or more, and its next save is not due before the second failure, so it replays that twice.
+
+We guessed that an earlier first save after a rollback would shorten that to about 40 s. A **model** refutes it. It drove the real schedule with 2.4 GB, a cap of 60 s, saves of 3 s and 4 s to recover,
+and struck first at twelve times 5 s apart. Each cell has the least, the median and the longest of those stalls.
+
+| The second failure comes | As it is | With the first save after a quarter of the interval |
+|---|---|---|
+| Never | 29, 47, 59 s | 29, 47, 59 s, and one more save |
+| After 20 s | 58, 85, 110 s | 45, 70, 105 s |
+| After 25 s | 62, 88, 100 s | 63, 89, 112 s |
+| After 30 s | 37, 96, 117 s | 39, 98, 119 s |
+
+So it is not built. One failure alone breaks a bound of 30 s, since the job must repeat what its cap let it lose. To keep that bound, the calm schedule would have to lose less.
 
 ## Snapshots in a neighbour's memory
 

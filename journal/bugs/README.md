@@ -372,3 +372,4 @@ So a case that a file says remains may have ended, and a script that it names in
 | new | [With one thread, OpenMP code that counted on its team went wrong](new-openmp-team-was-counted-on.md) |
 | new | [A task's call on a file failed with no fault](new-end-before-the-answer.md) |
 | new | [The sound end of a stalling link was left out](wrong-end-of-a-stalling-link.md) |
+| new | [A driver waited for its own observer](new-driver-observed-itself.md) |
