@@ -72,6 +72,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [zones.md](zones.md): no pack has all its copies in one zone, or only on preemptible machines.
 - [churn.md](churn.md): saves follow the last few failures; half the pace needs saves of 5 s; what snapshots in memory would buy.
 - [cheap-saves.md](cheap-saves.md): bulk frames, reading behind the writer, fewer wake-ups, and no lowered priority.
+- [stalling-stores.md](stalling-stores.md): three causes of rollbacks and full disks in saves at full speed, and 235 GiB on 300 machines.
 
 ## Faults
 
@@ -109,6 +110,8 @@ An entry describes the code as it was then, so it may name files that have since
 - [north-fold.md](north-fold.md): three links that each supply what they hold, so tiles need not be symmetric; points on the fold are left alone.
 - [global-ocean.md](global-ocean.md): a whole model against MPI; the compiler flag that halved its speed, and where the rest of the time goes.
 - [input-guard.md](input-guard.md): a read-only view and canaries, in place of hashing every native task's inputs twice.
+- [forcing.md](forcing.md): tiles, not the driver, know which records of a forcing they hold.
+- [netcdf-output.md](netcdf-output.md): NetCDF files that show each record once, on top of the Zarr store.
 
 ## Comparing in place of guessing
 
@@ -137,6 +140,11 @@ These replace much of what the entries above say about capture, machines and fil
 - [cheaper-surveys.md](cheaper-surveys.md): comparing packages for less, with no special cases; and what each part of the Python package costs in lines.
 - [marks-beside-the-files.md](marks-beside-the-files.md): a rerun may not depend on a file that is ahead of it; and the cases that cannot be told apart.
 - [unheard-failures.md](unheard-failures.md): why a rerun began a new job on a changed input, and the rule that ends that.
+
+## MPI programs
+
+- [mpi-images.md](mpi-images.md): a rank's checkpoint is its memory, restored by a planned list of system calls.
+- [mpi-files.md](mpi-files.md): ranks' files are undone by blocks, and ranks of lost attempts are fenced.
 
 ## Operating
 
