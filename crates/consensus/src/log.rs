@@ -80,10 +80,11 @@ impl Log {
     }
 
     /// Serves a connection of `Service::Raft` or `Service::Witness`, in the background.
-    pub fn serve(&self, connection: Connection) {
+    pub fn serve(&self, mut connection: Connection) {
         let (member, mut running) = (self.member.clone(), self.running.clone());
         self.runtime.spawn(async move {
             let served = async {
+                connection.move_here()?;
                 match connection.service() {
                     Service::Witness => member.witnesses.serve(connection).await,
                     _ => serve(&member, connection).await,

@@ -12,8 +12,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stencil_net::{Access, Service, connect_within};
 use stencil_protocol::FailureDomain;
-use tokio::sync::mpsc;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Fault;
@@ -48,8 +49,22 @@ pub struct WitnessConfig {
 /// Offers this node as a witness to every controller, until the future is dropped.
 ///
 /// It writes to its disk only if the leader has chosen it as one of a few witnesses, and then for
-/// every commit.
+/// every commit. Commits wait for that, so one thread of its own receives, syncs and answers.
 pub async fn serve_witness(config: WitnessConfig) -> Infallible {
+    let (_running, dropped) = oneshot::channel::<()>();
+    let start = |runtime: Runtime| {
+        std::thread::Builder::new().name("witness".into()).spawn(move || {
+            runtime.spawn(serve(config));
+            _ = runtime.block_on(dropped);
+        })
+    };
+    if let Err(error) = Builder::new_current_thread().enable_all().build().and_then(start) {
+        tracing::warn!(%error, "this node cannot be a witness");
+    }
+    std::future::pending().await
+}
+
+async fn serve(config: WitnessConfig) -> Infallible {
     loop {
         let Err(error) = serve_until_disk_fault(&config).await;
         tracing::warn!(%error, file = %config.file.display(), "this node cannot be a witness");
@@ -58,10 +73,9 @@ pub async fn serve_witness(config: WitnessConfig) -> Infallible {
 }
 
 async fn serve_until_disk_fault(config: &WitnessConfig) -> Result<Infallible, Fault> {
-    let path = config.file.clone();
-    let records = spawn_blocking(move || Records::open(&path)).await??;
+    let records = Records::open(&config.file)?;
     let (learnt, mut addresses) = mpsc::unbounded_channel();
-    let (id, records) = (records.stored.id, Arc::new(Mutex::new(records)));
+    let (id, records) = (records.stored.id, Mutex::new(records));
     let witness = Arc::new(Witness { config: config.clone(), id, records, learnt });
     config.controllers.iter().for_each(|address| witness.learn(address.clone()));
     let (mut dialled, mut sessions) = (BTreeSet::new(), JoinSet::new());
@@ -78,7 +92,7 @@ async fn serve_until_disk_fault(config: &WitnessConfig) -> Result<Infallible, Fa
 struct Witness {
     config: WitnessConfig,
     id: WitnessId,
-    records: Arc<Mutex<Records>>,
+    records: Mutex<Records>,
     learnt: mpsc::UnboundedSender<Address>,
 }
 
@@ -108,8 +122,7 @@ impl Witness {
         let WitnessConfig { access, machine, domain, .. } = &self.config;
         let mut connection =
             connect_within(address, access, Service::Witness, DIAL_TIMEOUT).await?;
-        let records = self.records.clone();
-        let committed = spawn_blocking(move || records.lock().committed()).await?;
+        let committed = self.records.lock().committed();
         let hello = WitnessHello { id: self.id, machine: machine.clone(), committed };
         connection.send(&(hello, domain)).await?;
         // A node that has not been chosen hears nothing at all.
@@ -118,8 +131,8 @@ impl Witness {
         loop {
             let WitnessQuery { group_id, record, history, controllers, silence_max_ms } = query;
             controllers.into_iter().for_each(|address| self.learn(address));
-            let records = self.records.clone();
-            match spawn_blocking(move || records.lock().raise(group_id, record, &history)).await? {
+            let raised = self.records.lock().raise(group_id, record, &history);
+            match raised {
                 Ok(record) => connection.send(&record).await?,
                 Err(disk_fault) => return Ok(disk_fault),
             }

@@ -116,14 +116,6 @@ impl Connections {
         });
     }
 
-    pub fn note_closed(&mut self, inputs: &[Input]) {
-        for input in inputs {
-            if let Input::Closed(conn) = input {
-                self.open.remove(conn);
-            }
-        }
-    }
-
     pub fn carry_out(&mut self, conn: ConnId, instruction: Instruction) {
         let Some(open) = self.open.get(&conn) else { return };
         match instruction {

@@ -1,7 +1,7 @@
 //! Connects a [`Controller`] to sockets, clocks and the replicated log.
 //!
-//! Connections are served by the caller's runtime. The log has threads of its own, and the
-//! controller runs beside them a batch of inputs at a time, so that none can hold up a heartbeat.
+//! Connections are served by the caller's runtime. The log has a thread of its own, and so has the
+//! controller, so that none can hold up a heartbeat (`journal/fewer-wake-ups.md`).
 
 mod callers;
 mod connections;
@@ -11,12 +11,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use callers::CutOffCallers;
-use connections::{Connections, Input};
+use connections::Connections;
 use stencil_consensus::{Log, Update};
 use stencil_net::{Access, Connection, Listener, Service};
 use stencil_protocol::status::Process;
 use stencil_protocol::{FailureDomain, Incarnation, MachineName, Timeouts};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::mpsc;
 use turn::Turns;
 
@@ -114,7 +114,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
         domain,
         ..Process::default()
     };
-    let threads = LogThreads::start()?;
+    let thread = LogThread::start()?;
     let mut config =
         stencil_consensus::Config::new(dir.join(LOG_FOLDER), advertise, controllers, access);
     config.only_joins = only_joins;
@@ -123,7 +123,7 @@ pub async fn serve_on(mut listener: Listener, config: Config) -> Result<(), Serv
     config.machine = machine.0;
     let mut reopened: Option<Instant> = None;
     loop {
-        let (log, updates) = threads.handle.spawn(Log::open(config.clone())).await??;
+        let (log, updates) = thread.handle.spawn(Log::open(config.clone())).await??;
         if trust_disk && reopened.is_none() {
             log.trust_disk();
         }
@@ -144,43 +144,29 @@ async fn run(
     cut_off: CutOffCallers,
     listener: &mut Listener,
     log: &Log,
-    mut updates: mpsc::Receiver<Update>,
+    updates: mpsc::Receiver<Update>,
 ) -> Result<(), ServeError> {
-    let (sender, mut inputs) = mpsc::channel(INPUTS_MAX);
+    let (sender, inputs) = mpsc::channel(INPUTS_MAX);
+    let ((ticker, ticks), (outputs, mut todos)) = (mpsc::channel(1), mpsc::channel(1));
     let mut connections = Connections::new(sender.clone());
-    let mut turns =
-        Turns { controller, cut_off, log: log.clone(), inputs: sender, next_look_ms: 0 };
-    let mut ticks = tokio::time::interval(Duration::from_millis(TICK_MS));
-    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let started = Instant::now();
+    let turns = Turns { controller, cut_off, log: log.clone(), inputs: sender, next_look_ms: 0 };
+    let turns = turns.run(updates, inputs, ticks, outputs);
+    let mut ended = tokio::task::spawn_blocking(|| Handle::current().block_on(turns));
+    let mut timer = tokio::time::interval(Duration::from_millis(TICK_MS));
+    timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
-        let mut batch = Vec::new();
         tokio::select! {
-            connection = listener.accept() => {
-                admit(connection, log, &mut connections);
-                continue;
+            first = listener.accept() => {
+                // After a failover every worker dials at once, and each has 3 s to be heard.
+                let all = std::iter::successors(Some(first), |_| listener.try_accept());
+                all.for_each(|connection| admit(connection, log, &mut connections));
             }
-            update = updates.recv() => {
-                batch.push(Input::Log(update.ok_or_else(|| ServeError::Log("it ended".into()))?));
+            Some(todo) = todos.recv() => {
+                todo.into_iter().for_each(|(conn, it)| connections.carry_out(conn, it));
             }
-            input = inputs.recv() => batch.extend(input),
-            _ = ticks.tick() => {}
+            _ = timer.tick() => ticker.try_send(()).unwrap_or_default(),
+            outcome = &mut ended => return outcome?,
         }
-        // All of them: after a failover every worker dials at once, and each has 3 s to be heard.
-        while let Some(connection) = listener.try_accept() {
-            admit(connection, log, &mut connections);
-        }
-        batch.extend(
-            std::iter::from_fn(|| updates.try_recv().ok()).map(Input::Log).take(INPUTS_MAX),
-        );
-        batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(INPUTS_MAX));
-        connections.note_closed(&batch);
-
-        let now = now(started);
-        let turn = tokio::task::spawn_blocking(move || (turns.take(now, batch), turns));
-        let todo;
-        (todo, turns) = turn.await?;
-        todo?.into_iter().for_each(|(conn, instruction)| connections.carry_out(conn, instruction));
     }
 }
 
@@ -197,21 +183,22 @@ fn now(started: Instant) -> Now {
 }
 
 /// A runtime that may be dropped from within another.
-struct LogThreads {
-    handle: tokio::runtime::Handle,
+struct LogThread {
+    handle: Handle,
     runtime: Option<Runtime>,
 }
 
-impl LogThreads {
+impl LogThread {
     fn start() -> std::io::Result<Self> {
         let name = format!("{}-log", std::thread::current().name().unwrap_or("stencil"));
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.worker_threads(2).thread_name(name).enable_all().build()?;
+        // A commit passes through many short tasks, and each would wake a second thread in vain.
+        let runtime = builder.worker_threads(1).thread_name(name).enable_all().build()?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 }
 
-impl Drop for LogThreads {
+impl Drop for LogThread {
     fn drop(&mut self) {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }

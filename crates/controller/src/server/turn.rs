@@ -1,5 +1,7 @@
 //! The controller's turns: a batch of inputs in, and encoded frames out.
 
+use std::time::Instant;
+
 use stencil_consensus::{Callers, Log, ReplaceError, Update};
 use stencil_formats::{decode, encode};
 use stencil_protocol::client::{Refusal, Reply, ToDriver};
@@ -7,10 +9,13 @@ use stencil_protocol::node::FromNode;
 use stencil_protocol::{Incarnation, MachineName, Term};
 use tokio::sync::mpsc;
 
-use super::ServeError;
 use super::callers::CutOffCallers;
 use super::connections::{Input, Instruction};
+use super::{INPUTS_MAX, ServeError, now};
 use crate::{Action, ConnId, Controller, Now, Outgoing, TICK_MS};
+
+/// What a turn wants done to connections.
+type Todo = Vec<(ConnId, Instruction)>;
 
 /// A controller and its log.
 pub(super) struct Turns {
@@ -24,12 +29,37 @@ pub(super) struct Turns {
 }
 
 impl Turns {
-    /// Returns what is to be done to connections.
-    pub fn take(
-        &mut self,
-        now: Now,
-        inputs: Vec<Input>,
-    ) -> Result<Vec<(ConnId, Instruction)>, ServeError> {
+    /// Takes a turn whenever anything has come, until `ticks` or `outputs` is closed. A turn can be
+    /// long, so this needs a thread to itself.
+    pub async fn run(
+        mut self,
+        mut updates: mpsc::Receiver<Update>,
+        mut inputs: mpsc::Receiver<Input>,
+        mut ticks: mpsc::Receiver<()>,
+        outputs: mpsc::Sender<Todo>,
+    ) -> Result<(), ServeError> {
+        let started = Instant::now();
+        while !ticks.is_closed() {
+            let mut batch = Vec::new();
+            tokio::select! {
+                update = updates.recv() => {
+                    batch.push(Input::Log(update.ok_or_else(|| ServeError::Log("it ended".into()))?));
+                }
+                input = inputs.recv() => batch.extend(input),
+                _ = ticks.recv() => {}
+            }
+            let logged = std::iter::from_fn(|| updates.try_recv().ok());
+            batch.extend(logged.map(Input::Log).take(INPUTS_MAX));
+            batch.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(INPUTS_MAX));
+            let todo = self.take(now(started), batch)?;
+            if !todo.is_empty() && outputs.send(todo).await.is_err() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, now: Now, inputs: Vec<Input>) -> Result<Todo, ServeError> {
         self.controller.on_tick(now);
         let (mut todo, now_ms) = (Vec::new(), now.monotonic_us / 1000);
         if now_ms >= self.next_look_ms {
@@ -52,7 +82,10 @@ impl Turns {
                     }
                     controller.on_node(conn, message);
                 }
-                Input::Closed(conn) => controller.on_closed(conn),
+                Input::Closed(conn) => {
+                    todo.push((conn, Instruction::Close));
+                    controller.on_closed(conn);
+                }
                 Input::CannotReach { leader } => self.cut_off.on_client_complaint(&leader, now_ms),
                 Input::Replace { conn, old, new } => {
                     self.ask_log(|log| replace(log, conn, old, new))
