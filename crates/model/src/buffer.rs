@@ -92,9 +92,14 @@ impl Buffer {
 
     /// Adds `bytes` at the end.
     pub fn append(&mut self, bytes: &[u8]) {
+        self.grow_for_overwrite(bytes.len()).copy_from_slice(bytes);
+    }
+
+    /// Adds `extra` bytes with any contents, and returns them.
+    pub(crate) fn grow_for_overwrite(&mut self, extra: usize) -> &mut [u8] {
         let old = self.len;
-        self.set_len(old + bytes.len());
-        self[old..].copy_from_slice(bytes);
+        self.set_len(old + extra);
+        &mut self[old..]
     }
 
     /// Replaces the contents.

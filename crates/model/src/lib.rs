@@ -27,6 +27,7 @@ mod part;
 mod random;
 mod reduction;
 pub mod resident;
+mod rows;
 mod scalar;
 mod schema;
 pub mod secrets;

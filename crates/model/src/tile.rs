@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::land::{Runs, intersection};
+use crate::rows::Rows;
 use crate::{Buffer, Grid, Land, Side};
 
 pub(crate) type PerAxis<T> = [T; Grid::AXES_MAX];
@@ -118,7 +119,7 @@ impl Tile {
     /// Appends to `out` the strip of state that the neighbour on `side` reads. It has its own copy
     /// of a face that the two share.
     pub fn read_strip(&self, grid: &Grid, side: Side, stored: &[u8], out: &mut Buffer) {
-        let strip = self.towards(grid, side, |axis| {
+        let strip = self.towards(grid.offsets(side), |axis| {
             let shared = self.shared_faces(axis);
             [self.width + shared, self.extent[axis] - shared]
         });
@@ -128,19 +129,28 @@ impl Tile {
     /// Overwrites the margin on `side` with a neighbour's strip, or with zeros if there is none.
     /// Ghost cells are left alone.
     pub fn write_margin(&self, grid: &Grid, side: Side, stored: &mut [u8], strip: Option<&[u8]>) {
-        let moves = || grid.offsets(side).into_iter().enumerate().filter(|it| it.1 != 0);
-        let margin = self.towards(grid, side, |axis| [0, self.width + self.extent[axis]]);
-        let filler = if !grid.corners && moves().count() > 1 { BLANK } else { 0 };
-        match strip {
-            Some(strip) => self.write(&margin, stored, strip),
-            None if moves().any(|(axis, to)| self.has_ghosts[axis][usize::from(to > 0)]) => {}
-            None => self.visit(&margin, |run| stored[run].fill(filler)),
+        let offsets = grid.offsets(side);
+        let moves = || offsets.into_iter().enumerate().filter(|it| it.1 != 0);
+        let margin = self.towards(offsets, |axis| [0, self.width + self.extent[axis]]);
+        if let Some(strip) = strip {
+            self.write(&margin, stored, strip);
+        } else if !moves().any(|(axis, to)| self.has_ghosts[axis][usize::from(to > 0)]) {
+            let filler = if !grid.corners && moves().count() > 1 { BLANK } else { 0 };
+            self.visit_rows(&margin, |rows| rows.fill(stored, filler));
         }
     }
 
     /// Sets every bit that is not state, for a task that is shown margins without an exchange.
     pub fn blank_margins(&self, stored: &mut [u8]) {
-        self.visit_margins(|run| stored[run].fill(BLANK));
+        let (state, mut margin) =
+            (self.state(&self.cells()), self.around(&self.cells(), self.width));
+        for axis in 0..self.axes {
+            for span in [0..state[axis].start, state[axis].end..self.padded(axis)] {
+                margin[axis] = span;
+                self.visit_rows(&margin, |rows| rows.fill(stored, BLANK));
+            }
+            margin[axis] = state[axis].clone();
+        }
     }
 
     /// Visits the runs of bytes that are not state.
@@ -197,15 +207,21 @@ impl Tile {
     pub(crate) fn state(&self, cells: &Rectangle) -> Region {
         let mut region = self.around(cells, 0);
         for (axis, span) in region.iter_mut().enumerate() {
-            let [before, after] = self.has_ghosts[axis];
-            if before && span.start == self.width {
-                span.start = 0;
-            }
-            if after && span.end == self.width + self.extent[axis] {
-                span.end += self.width;
-            }
+            *span = self.with_ghosts(axis, span.clone());
         }
         region
+    }
+
+    /// Extends a `span` of the interior over the ghost cells that adjoin it on `axis`.
+    fn with_ghosts(&self, axis: usize, mut span: Range<usize>) -> Range<usize> {
+        let [before, after] = self.has_ghosts[axis];
+        if before && span.start == self.width {
+            span.start = 0;
+        }
+        if after && span.end == self.width + self.extent[axis] {
+            span.end += self.width;
+        }
+        span
     }
 
     /// The part of `mask` that lies in the interior or within `reach` of it, as indices into that
@@ -248,25 +264,33 @@ impl Tile {
 
     /// Appends `region` of `stored` to `out`, in row-major order and with all of each unsplit axis.
     pub(crate) fn read(&self, region: &Region, stored: &[u8], out: &mut Buffer) {
-        let start = out.len();
-        out.resize(start + self.bytes_in(region));
-        let mut rest = &mut out[start..];
-        self.visit(region, |run| {
-            copy(rest.split_off_mut(..run.len()).expect("it has room"), &stored[run]);
+        let mut rest = out.grow_for_overwrite(self.bytes_in(region));
+        self.visit_rows(region, |rows| {
+            rows.pack(stored, rest.split_off_mut(..rows.bytes()).expect("it has room"));
         });
     }
 
     /// Overwrites `region` of `stored` with what [`Self::read`] gave for one of the same size.
     pub(crate) fn write(&self, region: &Region, stored: &mut [u8], mut source: &[u8]) {
-        self.visit(region, |run| {
-            let bytes = source.split_off(..run.len()).expect("it has the region's size");
-            copy(&mut stored[run], bytes);
+        self.visit_rows(region, |rows| {
+            rows.unpack(
+                source.split_off(..rows.bytes()).expect("it has the region's size"),
+                stored,
+            );
         });
     }
 
     /// Visits the contiguous runs of bytes that make up `region`, in order.
     pub(crate) fn visit(&self, region: &Region, mut visit: impl FnMut(Range<usize>)) {
-        self.visit_from(0, 0..1, region, &mut visit);
+        self.visit_rows(region, |rows| rows.runs().for_each(&mut visit));
+    }
+
+    /// Visits those runs in evenly spaced groups.
+    fn visit_rows(&self, region: &Region, mut visit: impl FnMut(Rows)) {
+        match self.axes {
+            1 => visit(self.rows(0..1, region)),
+            _ => self.visit_from(0, 0..1, region, &mut visit),
+        }
     }
 
     /// `outer` holds row-major indices over the stored axes before `axis` and its repeats.
@@ -275,16 +299,24 @@ impl Tile {
         axis: usize,
         outer: Range<usize>,
         region: &Region,
-        visit: &mut impl FnMut(Range<usize>),
+        visit: &mut impl FnMut(Rows),
     ) {
-        let (Range { start, end }, len, bytes) =
-            (region[axis].clone(), self.padded(axis), self.cell_bytes);
+        let (Range { start, end }, len) = (region[axis].clone(), self.padded(axis));
         let lines = outer.start * self.repeats[axis]..outer.end * self.repeats[axis];
         let spans = lines.map(|line| line * len + start..line * len + end);
-        match axis + 1 == self.axes {
-            true => spans.for_each(|span| visit(span.start * bytes..span.end * bytes)),
+        match axis + 2 == self.axes {
+            true => spans.for_each(|span| visit(self.rows(span, region))),
             false => spans.for_each(|span| self.visit_from(axis + 1, span, region, visit)),
         }
+    }
+
+    /// The runs of `region` along the last axis, with `outer` as for [`Self::visit_from`].
+    #[inline]
+    fn rows(&self, outer: Range<usize>, region: &Region) -> Rows {
+        let (axis, bytes) = (self.axes - 1, self.cell_bytes);
+        let (stride, repeats) = (self.padded(axis) * bytes, self.repeats[axis]);
+        let start = outer.start * repeats * stride + region[axis].start * bytes;
+        Rows { start, len: region[axis].len() * bytes, stride, count: outer.len() * repeats }
     }
 
     fn bytes_in(&self, region: &Region) -> usize {
@@ -292,33 +324,23 @@ impl Tile {
         items.product::<usize>() * self.cell_bytes
     }
 
-    /// The state, except on the axes along which `side` lies. There it is `width` cells from one
-    /// of the two `starts`: the first for a neighbour before the tile, and the second for one after.
-    fn towards(&self, grid: &Grid, side: Side, starts: impl Fn(usize) -> [usize; 2]) -> Region {
-        let mut region = self.state(&self.cells());
-        for (axis, offset) in grid.offsets(side).into_iter().enumerate().filter(|it| it.1 != 0) {
-            let start = starts(axis)[usize::from(offset > 0)];
-            region[axis] = start..start + self.width;
+    /// The state, except on the axes where a neighbour has these `offsets`. There it is `width` cells
+    /// from one of the two `starts`: the first for a neighbour before the tile, and the second for one after.
+    #[inline]
+    fn towards(&self, offsets: PerAxis<i8>, starts: impl Fn(usize) -> [usize; 2]) -> Region {
+        let mut region = Region::default();
+        for (axis, span) in region.iter_mut().enumerate().take(self.axes) {
+            let start = starts(axis)[usize::from(offsets[axis] > 0)];
+            *span = match offsets[axis] {
+                0 => self.with_ghosts(axis, self.width..self.width + self.extent[axis]),
+                _ => start..start + self.width,
+            };
         }
         region
     }
 
     fn shared_faces(&self, axis: usize) -> usize {
         self.is_staggered[axis].into()
-    }
-}
-
-/// Copies a run of bytes. If levels come first, a strip along the last axis is thousands of runs of
-/// an item or two, for which calling `memcpy` takes several times as long as this.
-#[inline]
-fn copy(to: &mut [u8], from: &[u8]) {
-    match from.len() {
-        8 => to[..8].copy_from_slice(&from[..8]),
-        len @ 16..=32 => {
-            to[..16].copy_from_slice(&from[..16]);
-            to[len - 16..len].copy_from_slice(&from[len - 16..]);
-        }
-        _ => to.copy_from_slice(from),
     }
 }
 
