@@ -83,7 +83,10 @@ class Library:
     `search` gives folders in which to look for libraries, after those in `LD_LIBRARY_PATH`.
     """
 
+    _is_any_loaded = False
+
     def __init__(self, path: str | os.PathLike[str], *, search: Sequence[str] = ()) -> None:
+        Library._is_any_loaded = True
         try:
             code = Path(path).read_bytes()
         except OSError as error:

@@ -230,8 +230,16 @@ impl Job {
         self.monitor.expect(Some(Iteration(iterations)));
     }
 
-    fn auto_tiles(&self, shape: Vec<u64>, width: u32, sea: f64) -> PyResult<Vec<u32>> {
-        Ok(self.call(|job| job.auto_tiles(&shape, width, sea))?.tiles)
+    fn auto_tiles(
+        &self,
+        shape: Vec<u64>,
+        width: u32,
+        sea: f64,
+        is_compiled: bool,
+    ) -> PyResult<Vec<u32>> {
+        let sizes =
+            if is_compiled { client::TileSizes::COMPILED } else { client::TileSizes::PYTHON };
+        Ok(self.call(|job| job.auto_tiles(&shape, width, sea, sizes))?.tiles)
     }
 
     fn grid(

@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike
 
 from stencil import _native
 from stencil.errors import BadInput
+from stencil.library import Library
 
 ONE_GRID = (
     'declare one grid of only the axes to split, as in job.grid((ny, nx), dims=("y", "x"), ...), '
@@ -36,7 +37,8 @@ class Tiling:
         if mask is not None and np.size(mask) != prod(shape):
             raise BadInput(f'with tiles="auto" the mask needs an item for each of {shape} cells')
         sea_share = 1 if mask is None else np.count_nonzero(np.asarray(mask)) / prod(shape)
-        tiles = tuple(job.auto_tiles(shape, max(halo, 0), sea_share))
+        # No kernel has been launched yet, so a loaded library is the only sign of their language.
+        tiles = tuple(job.auto_tiles(shape, max(halo, 0), sea_share, Library._is_any_loaded))
         if len(tiles) != len(shape):
             raise BadInput(
                 f'all grids with tiles="auto" have the {len(tiles)} axes of the first; {ONE_GRID}'

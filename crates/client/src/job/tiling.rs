@@ -1,8 +1,8 @@
 //! Chooses the tiles of a grid, for a driver that leaves them to Stencil.
 
 use stencil_model::{Grid, ModelError};
-use stencil_protocol::GrainTuning;
 use stencil_protocol::client::Resources;
+use stencil_protocol::{GrainTuning, TileSizes};
 
 use crate::{Job, Result, TilingBasis};
 
@@ -14,7 +14,13 @@ impl Job {
     /// The job thereby promises that its kernels work on any rectangle: see [`Grid::auto`].
     /// This waits until the job has its workers. All of a job's grids get the same tile counts,
     /// and a driver that is run again gets those in the job's record.
-    pub fn auto_tiles(&mut self, shape: &[u64], width: u32, sea_share: f64) -> Result<Grid> {
+    pub fn auto_tiles(
+        &mut self,
+        shape: &[u64],
+        width: u32,
+        sea_share: f64,
+        sizes: TileSizes,
+    ) -> Result<Grid> {
         if !(1..=Grid::AXES_MAX).contains(&shape.len()) || shape.contains(&0) {
             return Err(ModelError::BadGrid("it needs one to six axes, none empty").into());
         }
@@ -28,7 +34,8 @@ impl Job {
             TilingBasis::Recorded(tiles) => tiles,
             TilingBasis::Resources(resources) => {
                 let (sea_share, tuning) = (sea_share.clamp(1e-3, 1.0), GrainTuning::DEFAULT);
-                Chooser { shape, width: width.max(1).into(), sea_share, resources, tuning }.choose()
+                let width = width.max(1).into();
+                Chooser { shape, width, sea_share, resources, tuning, sizes }.choose()
             }
         };
         Ok(Grid { width, auto: true, ..Grid::new(&tiles) })
@@ -41,10 +48,11 @@ struct Chooser<'a> {
     sea_share: f64,
     resources: Resources,
     tuning: GrainTuning,
+    sizes: TileSizes,
 }
 
 impl Chooser<'_> {
-    /// Tries the counts near those of cubic tiles, and takes the best.
+    /// Tries the counts near those of the ideal tile, and takes the best.
     fn choose(&self) -> Vec<u32> {
         let wanted = self.tiles_wanted();
         let mut best = (f64::INFINITY, Vec::new());
@@ -57,25 +65,35 @@ impl Chooser<'_> {
         best.1
     }
 
+    /// The grid's length on each axis, in units that make the ideal tile a cube.
+    fn lengths(&self) -> Vec<f64> {
+        let mut lengths = Vec::from_iter(self.shape.iter().map(|&cells| cells as f64));
+        lengths[self.shape.len() - 1] /= self.tuning.last_axis_stretch;
+        lengths
+    }
+
     /// How many tiles the grid should have, land included.
     fn tiles_wanted(&self) -> f64 {
         let (Resources { workers, cores, round_trip_us }, tuning) = (self.resources, &self.tuning);
+        let cores = f64::from(cores.max(1)) / self.sea_share;
+        let cells: f64 = self.shape.iter().map(|&cells| cells as f64).product();
         let per_core = (f64::from(round_trip_us) / tuning.round_trip_us_per_tile)
-            .clamp(tuning.tiles_per_core_min, tuning.tiles_per_core_max);
+            .max(cells / self.sizes.cells_cached / cores)
+            .clamp(self.sizes.per_core_min, tuning.tiles_per_core_max);
         let to_balance =
             if workers > 1 { f64::from(workers) * tuning.tiles_per_worker_min } else { 0.0 };
         let narrowest = self.width as f64 * tuning.halos_across_min;
         let wide_enough: f64 =
-            self.shape.iter().map(|&cells| (cells as f64 / narrowest).max(1.0)).product();
-        let cores = f64::from(cores.max(1)) / self.sea_share;
-        (cores * per_core).max(to_balance / self.sea_share).min(wide_enough).max(cores)
+            self.lengths().iter().map(|length| (length / narrowest).max(1.0)).product();
+        let most = wide_enough.min(cells / self.sizes.cells_min);
+        (cores * per_core).max(to_balance / self.sea_share).min(most).max(cores)
     }
 
     /// Extends `tiles` over the remaining axes, which should have about `wanted` tiles together.
     fn search(&self, tiles: &mut Vec<u32>, wanted: f64, visit: &mut impl FnMut(&[u32])) {
-        let rest = &self.shape[tiles.len()..];
-        let Some(&cells) = rest.first() else { return visit(tiles) };
-        let cubic = cells as f64 / cube_side(rest, wanted);
+        let Some(&cells) = self.shape.get(tiles.len()) else { return visit(tiles) };
+        let rest = &self.lengths()[tiles.len()..];
+        let cubic = rest[0] / cube_side(rest, wanted);
         let latitude = if rest.len() > 1 { 2.0 } else { 1.0 };
         let most = (cells / self.width).clamp(1, u32::MAX.into()) as u32;
         let [low, high] = [(cubic / latitude).floor(), (cubic * latitude).ceil()];
@@ -90,8 +108,8 @@ impl Chooser<'_> {
     /// square tile on a coast.
     fn penalty(&self, tiles: &[u32], wanted: f64) -> f64 {
         let count: f64 = tiles.iter().map(|&tiles| f64::from(tiles)).product();
-        let cut = |(&tiles, &cells): (&u32, &u64)| f64::from(tiles) / cells as f64;
-        let surface: f64 = tiles.iter().zip(self.shape).map(cut).sum();
+        let cut = |(&tiles, length): (&u32, f64)| f64::from(tiles) / length;
+        let surface: f64 = tiles.iter().zip(self.lengths()).map(cut).sum();
         // With land, the number of tiles at sea is not known here.
         let per_core = count / f64::from(self.resources.cores.max(1));
         let uneven = if self.sea_share < 1.0 { 0.0 } else { (per_core.ceil() / per_core).ln() };
@@ -109,8 +127,8 @@ impl Chooser<'_> {
 }
 
 /// The side of the cubes that cut `shape` into `tiles`. Axes shorter than that are not cut.
-fn cube_side(shape: &[u64], tiles: f64) -> f64 {
-    let mut lengths: Vec<f64> = shape.iter().map(|&cells| cells as f64).collect();
+fn cube_side(shape: &[f64], tiles: f64) -> f64 {
+    let mut lengths = shape.to_vec();
     loop {
         let side = (lengths.iter().product::<f64>() / tiles).powf(1.0 / lengths.len() as f64);
         match lengths.iter().position(|&length| length < side) {
