@@ -168,7 +168,7 @@ impl Thread<'_> {
         loop {
             let has_mail = shared.has_peers() && shared.receive(&mut self.unflushed);
             let mut reach = (has_mail || signals.queued(self.index) > 0).then_some(Reach::Usual);
-            if core.runs_long_tasks() || now >= looked + BORROW_INTERVAL * (1 + (*crate::TRIAL & 8)) {
+            if core.runs_long_tasks() || now >= looked + BORROW_INTERVAL {
                 looked = now;
                 left_since = (signals.queued_in_all() > 0).then(|| left_since.unwrap_or(now));
                 let patience = HEAD_START + core.core_change_cost();

@@ -44,7 +44,7 @@ impl SpinPolicy {
     }
 
     pub fn on_task_ended(&mut self, slack: Duration) {
-        self.is_relaxed = slack >= SLACK_AMPLE && *crate::TRIAL & 2 == 0;
+        self.is_relaxed = slack >= SLACK_AMPLE;
     }
 
     pub fn begin(&mut self, now: Instant, tight_task_ended: Option<Instant>) {
@@ -54,9 +54,6 @@ impl SpinPolicy {
 
     /// Whether the core should stay awake a little longer.
     pub fn goes_on(&mut self, now: Instant, is_resting: bool) -> bool {
-        if *crate::TRIAL & 4 != 0 {
-            return now - self.began < LENGTH_MAX;
-        }
         if is_resting && now - self.began >= LENGTH_RESTING {
             return false;
         }

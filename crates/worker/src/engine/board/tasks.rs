@@ -126,9 +126,7 @@ impl Board {
                     || reach == Reach::Any
                     || signals.status(other) != Status::Spinning)
         });
-        if *crate::TRIAL & 1 != 0 && signals.queued(own) > 0 {
-            Some(own)
-        } else if core.runs_long_tasks() {
+        if core.runs_long_tasks() {
             in_reach.min_by_key(|&other| signals.urgency(other))
         } else if signals.queued(own) > 0 {
             Some(own)
