@@ -142,7 +142,7 @@ def test_a_band_that_fails_names_the_cell_of_its_nan(own_cluster, kernels):
         stencil.Job(cluster=own_cluster.folder, workers=2) as job,
     ):
         grid = job.grid(SHAPE, "auto", halo=2, mask=COAST)
-        u, v = (grid.field(name, 1.0, extra=(LEVELS,)) for name in "uv")
+        u, v = (grid.field(name, 1.0, extra=(2 * LEVELS,)) for name in "uv")
         for _ in job.steps(5):
             job.launch(kernels.relax, write(u), v)
             job.launch(kernels.spoil, write(u))

@@ -43,7 +43,7 @@ impl GrainTuning {
         tiles_per_core_max: 9.0,
         round_trip_us_per_tile: 100.0,
         tiles_per_worker_min: 8.0,
-        halos_across_min: 2.0,
+        halos_across_min: 4.0,
         last_axis_stretch: 4.0,
         edges_stage_share_min: 0.25,
         edge_cost_max: 0.25,
@@ -69,7 +69,7 @@ pub struct TileSizes {
 
 impl TileSizes {
     /// For kernels in C, Fortran or Rust, whose tasks cost a few microseconds.
-    pub const COMPILED: Self = Self { per_core_min: 5.0, cells_min: 256.0, cells_cached: 3072.0 };
+    pub const COMPILED: Self = Self { per_core_min: 5.0, cells_min: 256.0, cells_cached: 6144.0 };
     /// For Python kernels, whose tasks cost 25 µs, and about one more for each call of NumPy.
     pub const PYTHON: Self = Self { per_core_min: 3.0, cells_min: 576.0, cells_cached: 65536.0 };
 }

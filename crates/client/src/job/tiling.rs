@@ -142,39 +142,63 @@ fn cube_side(shape: &[f64], tiles: f64) -> f64 {
 mod tests {
     use super::*;
 
-    fn tiles(shape: &[u64], width: u64, [workers, cores, round_trip_us]: [u32; 3]) -> Vec<u32> {
-        let resources = Resources { workers, cores, round_trip_us };
-        Chooser { shape, width, sea_share: 1.0, resources, tuning: GrainTuning::DEFAULT }.choose()
+    fn chooser(
+        shape: &[u64],
+        width: u64,
+        [workers, cores, round_trip_us]: [u32; 3],
+    ) -> Chooser<'_> {
+        let (resources, tuning) =
+            (Resources { workers, cores, round_trip_us }, GrainTuning::DEFAULT);
+        Chooser { shape, width, sea_share: 1.0, resources, tuning, sizes: TileSizes::COMPILED }
+    }
+
+    fn tiles(shape: &[u64], width: u64, resources: [u32; 3]) -> Vec<u32> {
+        chooser(shape, width, resources).choose()
+    }
+
+    fn count(chooser: Chooser<'_>) -> u32 {
+        chooser.choose().iter().product()
     }
 
     #[test]
-    fn a_slow_network_gets_finer_tiles() {
-        assert_eq!(tiles(&[2048, 3072], 1, [4, 32, 40]), [8, 12]);
-        assert_eq!(tiles(&[2048, 4096], 1, [4, 32, 2000]), [12, 24]);
+    fn each_core_gets_five_tiles_that_are_long_on_the_last_axis() {
+        assert_eq!(tiles(&[512, 1280], 1, [4, 32, 40]), [16, 10]);
+    }
+
+    #[test]
+    fn a_slow_network_or_a_large_grid_gets_more_tiles() {
+        assert_eq!(count(chooser(&[512, 1280], 1, [4, 32, 2000])), 9 * 32);
+        assert_eq!(count(chooser(&[2048, 4096], 1, [4, 32, 40])), 9 * 32);
+    }
+
+    #[test]
+    fn python_kernels_get_fewer_tiles() {
+        let compiled = chooser(&[2048, 2048], 1, [4, 32, 40]);
+        assert_eq!(count(Chooser { sizes: TileSizes::PYTHON, ..compiled }), 3 * 32);
     }
 
     #[test]
     fn a_grid_with_land_gets_no_square_tiles() {
         for (shape, cores) in [([1024, 1024], 4), ([1080, 1440], 48), ([180, 360], 16)] {
             for workers in 1..20 {
-                let resources = Resources { workers, cores: cores + workers, round_trip_us: 50 };
-                let tuning = GrainTuning::DEFAULT;
-                let it = Chooser { shape: &shape, width: 1, sea_share: 0.7, resources, tuning };
+                let resources = [workers, cores + workers, 50];
+                let it = Chooser { sea_share: 0.7, ..chooser(&shape, 1, resources) };
                 assert!(!it.may_be_square(&it.choose()), "{shape:?} on {resources:?}");
             }
         }
     }
 
     #[test]
-    fn tiles_stay_wide_unless_cores_would_have_none() {
-        assert_eq!(tiles(&[96, 192], 1, [2, 16, 2000]), [4, 8]);
-        assert_eq!(tiles(&[96, 96], 4, [2, 16, 2000]), [4, 4]);
+    fn tiles_stay_large_and_thick_unless_cores_would_have_none() {
+        assert_eq!(tiles(&[64, 256], 1, [2, 16, 2000]), [8, 8]);
+        assert_eq!(tiles(&[128, 256], 4, [2, 16, 2000]), [8, 4]);
+        assert_eq!(tiles(&[96, 96], 4, [2, 16, 2000]), [8, 2]);
     }
 
     #[test]
     fn any_shape_gets_tiles_as_wide_as_their_halo() {
-        assert_eq!(tiles(&[4, 20_000], 1, [1, 8, 0]), [1, 24]);
-        assert_eq!(tiles(&[20_000, 4], 1, [1, 8, 0]), [24, 1]);
+        assert_eq!(tiles(&[4, 20_000], 1, [1, 8, 0]), [1, 40]);
+        assert_eq!(tiles(&[20_000, 4], 1, [1, 8, 0]), [40, 1]);
         assert_eq!(tiles(&[5, 7], 2, [100, 800, 0]), [2, 3]);
         assert_eq!(tiles(&[1], 1, [100, 800, 0]), [1]);
         assert_eq!(tiles(&[40; 6], 1, [1200, 9600, 0]).iter().product::<u32>(), 9600);
