@@ -79,7 +79,7 @@ impl Sends {
         let mut unused = &mut *halos;
         for &(exchange, stamp) in steps {
             let stored = partition.field(exchange.channel.field, schema).clone();
-            if exchange.readers.is_none() && schema.tiled(exchange.channel.field).is_some() {
+            if *crate::TRIAL & 1 == 0 && exchange.readers.is_none() && schema.tiled(exchange.channel.field).is_some() {
                 partition.reuse_stale_halos(exchange.channel, stamp.attempt, unused);
             }
             let (links, _) = partition.links(exchange);
