@@ -12,7 +12,3 @@ pub use engine::fuzzing;
 pub use engine::{Action, Core, Engine, Restored, ShardData, TaskKind};
 pub use runtime::{Config, StartError, TaskObserver, serve};
 pub use stall_meter::StallMeter;
-
-/// An experiment's switches, as bits.
-pub(crate) static TRIAL: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("TRIAL").map_or(0, |it| it.parse().unwrap()));

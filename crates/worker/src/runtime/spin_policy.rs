@@ -44,7 +44,7 @@ impl SpinPolicy {
     }
 
     pub fn on_task_ended(&mut self, slack: Duration) {
-        self.is_relaxed = slack >= SLACK_AMPLE && *crate::TRIAL & 2 == 0;
+        self.is_relaxed = slack >= SLACK_AMPLE;
     }
 
     pub fn begin(&mut self, now: Instant, tight_task_ended: Option<Instant>) {

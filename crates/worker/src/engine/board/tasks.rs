@@ -131,7 +131,7 @@ impl Board {
         } else if signals.queued(own) > 0 {
             Some(own)
         } else if reach > Reach::Usual {
-            in_reach.filter(|&other| *crate::TRIAL & 4 == 0 || reach == Reach::Any || signals.queued(other) > 1).min_by_key(|&other| Reverse(signals.queued(other)))
+            in_reach.min_by_key(|&other| Reverse(signals.queued(other)))
         } else {
             None
         }

@@ -64,8 +64,6 @@ impl KernelCall {
             peers.run((task, kernel), bound.place(context, partition.id), &mut residence)
         });
         (partition.checks, partition.residence) = (checks, residence);
-        // The task's sends may now reuse the halos that it has made stale.
-        bound.launch.writes.iter().for_each(|&field| partition.spoil(field, stamp.tick));
         outcome
     }
 

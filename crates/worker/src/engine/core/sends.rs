@@ -77,11 +77,8 @@ impl Sends {
     pub fn cut(&mut self, schema: &Schema, partition: &mut Partition) {
         let (steps, halos) = self.with_room(partition);
         let mut unused = &mut *halos;
-        for &(exchange, stamp) in steps {
+        for &(exchange, _) in steps {
             let stored = partition.field(exchange.channel.field, schema).clone();
-            if *crate::TRIAL & 1 == 0 && exchange.readers.is_none() && schema.tiled(exchange.channel.field).is_some() {
-                partition.reuse_stale_halos(exchange.channel, stamp.attempt, unused);
-            }
             let (links, _) = partition.links(exchange);
             let own = unused.split_off_mut(..links.len()).expect("each link has a place");
             if stored.is_shared() && are_messages(schema, exchange) {
