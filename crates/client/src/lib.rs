@@ -70,7 +70,7 @@ pub use reference::ReferenceBackend;
 pub use session::{End, RUN_AHEAD_BYTES_MAX, Session};
 pub use stencil_model as model;
 pub use stencil_protocol as protocol;
-pub use stencil_protocol::TileSizes;
+pub use stencil_protocol::TileCellsMax;
 pub use stencil_protocol::words;
 
 /// The most that one statement may carry, since each must fit in one entry of the controllers' log.

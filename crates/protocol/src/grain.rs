@@ -4,9 +4,11 @@
 /// `journal/automatic-tiles.md` and `journal/flat-tiles.md` have the measurements behind them.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct GrainTuning {
+    /// The fewest tiles for each core: enough to balance uneven load.
+    pub tiles_per_core_min: f64,
     /// The most tiles for each core. More would hide no further latency.
     pub tiles_per_core_max: f64,
-    /// Up to that, each core gets one tile for each so many microseconds of a round trip. This
+    /// Between those, each core gets one tile for each so many microseconds of a round trip. This
     /// is about what a Python task costs, so more tiles never cost more than the wait they hide.
     pub round_trip_us_per_tile: f64,
     /// The fewest tiles for each of several workers, so that one tile is a small step for the
@@ -15,6 +17,8 @@ pub struct GrainTuning {
     /// Tiles are not made narrower than this many halo depths, unless cores would have no tile.
     /// It bounds the share of a tile that is copied as halos.
     pub halos_across_min: f64,
+    /// Nor do they have fewer cells than this, which bounds the share of time spent between kernels.
+    pub tile_cells_min: f64,
     /// Tiles are about this many times as long on their last axis as on the others. Kernels' inner
     /// loops run along it, and a halo across it touches a cache line in every row.
     pub last_axis_stretch: f64,
@@ -40,10 +44,12 @@ pub struct GrainTuning {
 impl GrainTuning {
     /// What every job uses.
     pub const DEFAULT: Self = Self {
+        tiles_per_core_min: 3.0,
         tiles_per_core_max: 9.0,
         round_trip_us_per_tile: 100.0,
         tiles_per_worker_min: 8.0,
-        halos_across_min: 4.0,
+        halos_across_min: 6.0,
+        tile_cells_min: 576.0,
         last_axis_stretch: 4.0,
         edges_stage_share_min: 0.25,
         edge_cost_max: 0.25,
@@ -55,21 +61,14 @@ impl GrainTuning {
     };
 }
 
-/// The tiles that suit one kind of kernel. They follow from what a task costs besides its work.
+/// The most cells that a tile should have, so that a kernel's planes fit in a core's cache. Larger
+/// tiles are divided, as far as [`GrainTuning::tiles_per_core_max`] allows.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct TileSizes {
-    /// Tiles for each core on a fast network: enough to balance uneven load.
-    pub per_core_min: f64,
-    /// Tiles have at least this many cells, unless cores would have no tile.
-    pub cells_min: f64,
-    /// Larger tiles are divided, so that a kernel's planes fit in a core's cache, as far as
-    /// [`GrainTuning::tiles_per_core_max`] allows.
-    pub cells_cached: f64,
-}
+pub struct TileCellsMax(pub f64);
 
-impl TileSizes {
-    /// For kernels in C, Fortran or Rust, whose tasks cost a few microseconds.
-    pub const COMPILED: Self = Self { per_core_min: 5.0, cells_min: 256.0, cells_cached: 6144.0 };
-    /// For Python kernels, whose tasks cost 25 µs, and about one more for each call of NumPy.
-    pub const PYTHON: Self = Self { per_core_min: 3.0, cells_min: 576.0, cells_cached: 65536.0 };
+impl TileCellsMax {
+    /// For kernels in C, Fortran or Rust.
+    pub const COMPILED: Self = Self(4096.0);
+    /// For Python kernels, whose tasks cost 25 µs, and more for each call of NumPy.
+    pub const PYTHON: Self = Self(65536.0);
 }

@@ -28,7 +28,7 @@ pub mod worker;
 
 pub use core_time::CoreTime;
 pub use domain::{CorrelatedLoss, FailureDomain};
-pub use grain::{GrainTuning, TileSizes};
+pub use grain::{GrainTuning, TileCellsMax};
 pub use ids::*;
 pub use stencil_placement::{Epoch, RankId};
 pub use timeouts::{InvalidTimeouts, Timeouts};

@@ -237,9 +237,9 @@ impl Job {
         sea: f64,
         is_compiled: bool,
     ) -> PyResult<Vec<u32>> {
-        let sizes =
-            if is_compiled { client::TileSizes::COMPILED } else { client::TileSizes::PYTHON };
-        Ok(self.call(|job| job.auto_tiles(&shape, width, sea, sizes))?.tiles)
+        let cells_max =
+            if is_compiled { client::TileCellsMax::COMPILED } else { client::TileCellsMax::PYTHON };
+        Ok(self.call(|job| job.auto_tiles(&shape, width, sea, cells_max))?.tiles)
     }
 
     fn grid(

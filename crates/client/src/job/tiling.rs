@@ -2,7 +2,7 @@
 
 use stencil_model::{Grid, ModelError};
 use stencil_protocol::client::Resources;
-use stencil_protocol::{GrainTuning, TileSizes};
+use stencil_protocol::{GrainTuning, TileCellsMax};
 
 use crate::{Job, Result, TilingBasis};
 
@@ -19,7 +19,7 @@ impl Job {
         shape: &[u64],
         width: u32,
         sea_share: f64,
-        sizes: TileSizes,
+        cells_max: TileCellsMax,
     ) -> Result<Grid> {
         if !(1..=Grid::AXES_MAX).contains(&shape.len()) || shape.contains(&0) {
             return Err(ModelError::BadGrid("it needs one to six axes, none empty").into());
@@ -35,7 +35,7 @@ impl Job {
             TilingBasis::Resources(resources) => {
                 let (sea_share, tuning) = (sea_share.clamp(1e-3, 1.0), GrainTuning::DEFAULT);
                 let width = width.max(1).into();
-                Chooser { shape, width, sea_share, resources, tuning, sizes }.choose()
+                Chooser { shape, width, sea_share, resources, tuning, cells_max }.choose()
             }
         };
         Ok(Grid { width, auto: true, ..Grid::new(&tiles) })
@@ -48,7 +48,7 @@ struct Chooser<'a> {
     sea_share: f64,
     resources: Resources,
     tuning: GrainTuning,
-    sizes: TileSizes,
+    cells_max: TileCellsMax,
 }
 
 impl Chooser<'_> {
@@ -78,14 +78,14 @@ impl Chooser<'_> {
         let cores = f64::from(cores.max(1)) / self.sea_share;
         let cells: f64 = self.shape.iter().map(|&cells| cells as f64).product();
         let per_core = (f64::from(round_trip_us) / tuning.round_trip_us_per_tile)
-            .max(cells / self.sizes.cells_cached / cores)
-            .clamp(self.sizes.per_core_min, tuning.tiles_per_core_max);
+            .max(cells / self.cells_max.0 / cores)
+            .clamp(tuning.tiles_per_core_min, tuning.tiles_per_core_max);
         let to_balance =
             if workers > 1 { f64::from(workers) * tuning.tiles_per_worker_min } else { 0.0 };
         let narrowest = self.width as f64 * tuning.halos_across_min;
         let wide_enough: f64 =
             self.lengths().iter().map(|length| (length / narrowest).max(1.0)).product();
-        let most = wide_enough.min(cells / self.sizes.cells_min);
+        let most = wide_enough.min(cells / tuning.tile_cells_min);
         (cores * per_core).max(to_balance / self.sea_share).min(most).max(cores)
     }
 
@@ -149,7 +149,14 @@ mod tests {
     ) -> Chooser<'_> {
         let (resources, tuning) =
             (Resources { workers, cores, round_trip_us }, GrainTuning::DEFAULT);
-        Chooser { shape, width, sea_share: 1.0, resources, tuning, sizes: TileSizes::COMPILED }
+        Chooser {
+            shape,
+            width,
+            sea_share: 1.0,
+            resources,
+            tuning,
+            cells_max: TileCellsMax::COMPILED,
+        }
     }
 
     fn tiles(shape: &[u64], width: u64, resources: [u32; 3]) -> Vec<u32> {
@@ -161,7 +168,8 @@ mod tests {
     }
 
     #[test]
-    fn each_core_gets_five_tiles_that_are_long_on_the_last_axis() {
+    fn tiles_are_long_on_the_last_axis_and_fit_in_the_cache() {
+        assert_eq!(tiles(&[192, 512], 1, [4, 32, 40]), [12, 8]);
         assert_eq!(tiles(&[512, 1280], 1, [4, 32, 40]), [16, 10]);
     }
 
@@ -174,7 +182,7 @@ mod tests {
     #[test]
     fn python_kernels_get_fewer_tiles() {
         let compiled = chooser(&[2048, 2048], 1, [4, 32, 40]);
-        assert_eq!(count(Chooser { sizes: TileSizes::PYTHON, ..compiled }), 3 * 32);
+        assert_eq!(count(Chooser { cells_max: TileCellsMax::PYTHON, ..compiled }), 3 * 32);
     }
 
     #[test]
@@ -190,17 +198,17 @@ mod tests {
 
     #[test]
     fn tiles_stay_large_and_thick_unless_cores_would_have_none() {
-        assert_eq!(tiles(&[64, 256], 1, [2, 16, 2000]), [8, 8]);
-        assert_eq!(tiles(&[128, 256], 4, [2, 16, 2000]), [8, 4]);
+        assert_eq!(tiles(&[96, 192], 1, [2, 16, 2000]), [8, 4]);
+        assert_eq!(tiles(&[192, 384], 4, [2, 16, 2000]), [8, 4]);
         assert_eq!(tiles(&[96, 96], 4, [2, 16, 2000]), [8, 2]);
     }
 
     #[test]
     fn any_shape_gets_tiles_as_wide_as_their_halo() {
-        assert_eq!(tiles(&[4, 20_000], 1, [1, 8, 0]), [1, 40]);
-        assert_eq!(tiles(&[20_000, 4], 1, [1, 8, 0]), [40, 1]);
+        assert_eq!(tiles(&[4, 20_000], 1, [1, 8, 0]), [1, 24]);
+        assert_eq!(tiles(&[20_000, 4], 1, [1, 8, 0]), [24, 1]);
         assert_eq!(tiles(&[5, 7], 2, [100, 800, 0]), [2, 3]);
         assert_eq!(tiles(&[1], 1, [100, 800, 0]), [1]);
-        assert_eq!(tiles(&[40; 6], 1, [1200, 9600, 0]).iter().product::<u32>(), 9600);
+        assert_eq!(count(chooser(&[40; 6], 2, [1200, 9600, 0])), 9600);
     }
 }
