@@ -23,6 +23,7 @@ def no_scratch_from_other_tests():
 def no_compiled_code_from_other_tests():
     files._has_unheard_code, files._children_before = False, None
     files._on_compiled_code.cache_clear()
+    stencil.Library._is_any_loaded = False
 
 
 def drop_large_files(folder: Path) -> None:
