@@ -86,7 +86,6 @@ class Library:
     _is_any_loaded = False
 
     def __init__(self, path: str | os.PathLike[str], *, search: Sequence[str] = ()) -> None:
-        Library._is_any_loaded = True
         try:
             code = Path(path).read_bytes()
         except OSError as error:
@@ -96,6 +95,7 @@ class Library:
         self._pack({levels.BASELINE: Path(path).absolute()}, search)
 
     def _pack(self, builds: dict[str, Path], search: Sequence[str]) -> None:
+        Library._is_any_loaded = True
         files, compared = linking.to_ship(builds, search)
         self._code, *self._habits = _native.pack_library(files, compared, compares_machines())
 
