@@ -122,7 +122,7 @@ def test_a_histogram_with_as_many_bins_as_a_tile_has_cells():
 
 
 def test_a_histogram_is_not_refused_for_the_size_of_a_part(job):
-    sea, classes = RANDOM.random((2, 40, 60)) < 0.7
+    sea, classes = RANDOM.random((2, 120, 120)) < 0.7
     h = job.grid(sea.shape, "auto", mask=sea).field("h", classes * 1)
     rows, columns = (span.stop - span.start for span in h.index(0))
     # The strip along a tile's edge is cut at this odd index.
