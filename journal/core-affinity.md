@@ -57,3 +57,21 @@ and 0.913-0.921 after. The ring lost up to a point: 0.828-0.846 against 0.821-0.
   cores that never rested gave 43, waking two at a time 43, and cores that always stayed awake 42. Those are single runs, and a second set was spoilt by the host. The 45 tiles
   make about 2,500 solver tasks a step, so the time fits a serial cost of over 10 µs a task. We have no profile of that. A remedy needs more than one lock for each worker.
 - A Python task on a core that is not pinned still costs over 100 µs around a long kernel, presumably because the worker's thread must be woken on another CPU. No remedy has been measured.
+
+## Under the engine without a lock
+
+`0.1ms` then took 2.6 times as long as MPI, or about 340 µs a step. We suspected the Python driver, and were wrong. It takes 14 to 39 µs of CPU a step, and had issued its last step when an eighth of the run or less was over.
+
+The new engine has two ways around the wait above, and we suspect those. An idle core borrows at once from any core that is not idle and awake, even one that is only handing in its task.
+And a task that a change of cores has stretched beyond 200 µs counts as long, so that its core goes on to take the tasks of others.
+
+The commit "Try three rules that keep short tasks on their cores" can add the cost of a change to either limit, for all partitions or only for tight ones. It has a script that compares them.
+These are two alternating runs of a development build, with a load of 110 to 160 on 32 cores.
+
+| | As it is | Both limits raised, for tight partitions |
+|---|---|---|
+| Tasks that changed cores | 45%, 48% | 27%, 23% |
+| Microseconds of a median task | 255, 228 | 234, 173 |
+| Microseconds a step | 1,051, 806 | 1,309, 1,049 |
+
+On so busy a host the rule loses, presumably because a core that has lost its CPU is waited for longer. It has not been timed on a quiet one, which is the case that it is for, so it was not kept.

@@ -151,7 +151,7 @@ impl Thread<'_> {
         self.pass_on();
         while !self.spin(core) {
             self.shared.sleep(self.index, &mut self.unflushed);
-            if self.start(core, reach_after(Duration::ZERO, core)) {
+            if self.start(core, Reach::Unattended) {
                 break;
             }
             self.pass_on();
@@ -171,7 +171,10 @@ impl Thread<'_> {
             if core.runs_long_tasks() || now >= looked + BORROW_INTERVAL {
                 looked = now;
                 left_since = (signals.queued_in_all() > 0).then(|| left_since.unwrap_or(now));
-                reach = reach.max(left_since.map(|since| reach_after(now - since, core)));
+                let patience = HEAD_START + core.core_change_cost();
+                let others =
+                    |since| if now >= since + patience { Reach::Any } else { Reach::Unattended };
+                reach = reach.max(left_since.map(others));
             }
             if let Some(reach) = reach {
                 if self.start(core, reach) {
@@ -225,17 +228,6 @@ impl Thread<'_> {
         self.shared.activity.end(self.index);
         core.set_waited(began - std::mem::replace(&mut self.idle_since, ended));
         core.take_resident_time().unwrap_or(ended - began)
-    }
-}
-
-/// Where an idle core may look, once tasks have `waited` in other cores' queues for so long.
-fn reach_after(waited: Duration, core: &Core) -> Reach {
-    if waited >= HEAD_START + core.core_change_cost() {
-        Reach::Any
-    } else if waited >= core.attachment(1) {
-        Reach::Unattended
-    } else {
-        Reach::Usual
     }
 }
 

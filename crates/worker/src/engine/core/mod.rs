@@ -113,15 +113,6 @@ impl Core {
         self.forecast.core_change_cost
     }
 
-    /// That cost, if this bit of `STENCIL_RULE` is set. Its bit 4 limits the rules to tight partitions.
-    pub(crate) fn attachment(&self, bit: u32) -> Duration {
-        static RULE: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-            std::env::var("STENCIL_RULE").ok().and_then(|it| it.parse().ok()).unwrap_or(0)
-        });
-        let applies = *RULE & bit != 0 && (*RULE & 4 == 0 || self.is_tight());
-        if applies { self.core_change_cost() } else { Duration::ZERO }
-    }
-
     /// What the task does.
     pub fn task_kind(&self) -> TaskKind {
         self.kind
@@ -308,7 +299,7 @@ impl Core {
     /// core's scratch memory may be in any state, so it is dropped.
     pub(super) fn release(&mut self, elapsed: Duration) -> Result<Box<Partition>, WorkerFault> {
         if !self.launches.is_empty() && self.kind != TaskKind::Edges {
-            self.runs_short_tasks = elapsed < LONG_TASK + self.attachment(2);
+            self.runs_short_tasks = elapsed < LONG_TASK;
         }
         let Some(fault) = self.fault.take() else {
             return Ok(self.partition.take().expect("a core with a task has its partition"));
