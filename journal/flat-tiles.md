@@ -62,6 +62,17 @@ Nor were tiles that follow the coasts: a grid's rows and columns of tiles still 
 - **Tiles are at least six halos thick, and have at least 576 cells.** With the stretch, that is the area that the old rule of 24 halos a side allowed.
 - **Halos are copied as evenly spaced runs,** with the size chosen once for each plane and not for each run, and a buffer is not zeroed before it is filled (`model/src/rows.rs`).
 
+## Results
+
+The copy alone, by `halo_cost` in `crates/model/examples`: microseconds for 40 levels, which come first, with halos of two. Each is the least of 200 tries, in two runs on a busy host.
+
+| Tile's side | Cut, before | After | Fill, before | After |
+|---|---|---|---|---|
+| 32 | 7.0, 6.6 | 3.4, 4.5 | 6.0, 5.9 | 4.4, 5.4 |
+| 96 | 18.4, 17.7 | 8.5, 10.5 | 15.5, 15.6 | 11.7, 12.0 |
+
+The rule as finally chosen has not been timed against the old one, on this ocean or on any other job. The tables above show no clear gain from it.
+
 ## Wrong guesses
 
 - We took a compiled task to cost a few microseconds, as on the ring. With eight neighbours, land and cold caches it costs as much as a NumPy task.
