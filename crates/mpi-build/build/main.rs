@@ -29,7 +29,7 @@ fn main() -> Result {
 fn build_library(out: &Path) -> Result {
     let object = out.join("stencil_mpi.o");
     let mut cargo = Command::new(env::var("CARGO")?);
-    cargo.args(["rustc", "--package=stencil-mpi-calls", "--features=library", "--offline"]);
+    cargo.args(["rustc", "--package=stencil-mpi-calls", "--offline"]);
     cargo.args([
         "--crate-type=staticlib",
         "--profile=mpi-library",
@@ -37,7 +37,7 @@ fn build_library(out: &Path) -> Result {
         &env::var("TARGET")?,
     ]);
     cargo.arg("--target-dir").arg(out.join("target"));
-    cargo.arg("--").arg(format!("--emit=obj={}", object.display()));
+    cargo.args(["--", "--cfg=mpi_library"]).arg(format!("--emit=obj={}", object.display()));
     cargo.env("STENCIL_MPI_SYMBOLS", out.join("symbols.rs")).env_remove("RUSTC_WORKSPACE_WRAPPER");
     run(&mut cargo)?;
     run(Command::new("ar").arg("crsD").arg(out.join("libstencil_mpi.a")).arg(object))

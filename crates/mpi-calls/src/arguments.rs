@@ -14,7 +14,7 @@ use crate::handles::Handle;
 #[repr(C, align(64))]
 struct Markers([i32; 16]);
 
-#[cfg_attr(feature = "library", unsafe(export_name = "stencil_mpi_markers_"))]
+#[cfg_attr(mpi_library, unsafe(export_name = "stencil_mpi_markers_"))]
 static mut MARKERS: Markers = Markers([0; 16]);
 
 /// Which word of the markers an address is, if any.

@@ -51,7 +51,8 @@ pub fn enter<T>(name: &str, call: impl FnOnce(&mut Mpi) -> Result<T>) -> T {
     result.unwrap_or_else(|why| rank::refuse(&format!("{name}: {why}")))
 }
 
-#[cfg(feature = "library")]
+/// The C and Fortran symbols. Only the build script of `stencil-mpi-build` compiles them.
+#[cfg(mpi_library)]
 #[allow(unused_unsafe)]
 mod symbols {
     use crate::{arguments::*, calls, handles::*};
