@@ -26,6 +26,21 @@ for three controllers and three machines, and 300 steps of one launch whose sum 
 | Nodes: the same | 50, 3.0 | 31, 2.6 |
 | Controllers and nodes of an idle job: turns a second, and milliseconds | 2,484, 122 | 1,266, 129 |
 
+The step has not been timed again on a quiet host.
+
+## What it costs elsewhere
+
+These runs alternated, with the same builds and a load of 150 to 260. The first three rows are from `stencil bench control`.
+
+| | Before | After |
+|---|---|---|
+| Iterations a second with 200 workers | 2,784, 2,893 | 2,751, 2,806 |
+| The leader's cores for that | 0.48, 0.46 | **0.59, 0.51** |
+| Iterations a second with 1,200 workers | 345, 432 | 360, 359 |
+| Seconds to upload 288 MB, in which no leader changed | 7.8, 6.1 | 6.7, 6.6 |
+
+So a leader of many workers may use more CPU. We infer that its turns are smaller, since one now begins with the first report that has been read.
+
 ## What was not built
 
 - **Turns on the thread of the sockets.** That would save four more hand-overs in a step. But at 1,200 workers the encryption and the turns need a core each, and a long turn would keep new members of the log from connecting.
