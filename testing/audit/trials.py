@@ -10,12 +10,14 @@ import random
 import re
 import shutil
 import signal
+import subprocess
 import time
 import warnings
 
 import numpy as np
 import xarray
 
+import ranks
 from lab import HERE
 from load import json_lines, wait_for
 
@@ -45,7 +47,7 @@ class Trials:
         self.lab, self.load, self.rng = lab, load, random.Random(f"trials {seed}")
 
     def run(self):
-        for trial in itertools.cycle([self.checks, self.strangers, self.tallies, self.branches, self.replay, self.draws, self.crash, self.branches]):
+        for trial in itertools.cycle([self.images, self.checks, self.strangers, self.tallies, self.branches, self.replay, self.draws, self.crash, self.branches]):
             wait_for(lambda: not self.load.is_held, PATIENCE_S)
             if self.load.is_ending:
                 return
@@ -144,6 +146,32 @@ class Trials:
         steps = iteration + 12
         code, result, said = self.finish(self.start(job := name + "-resumed", ["tally", files, steps], "--resume-from", export))
         self.note("resume beside later files", job, code, said, result, None if code else str(steps), "tally-")
+
+    def images(self, name: str) -> None:
+        """An MPI job goes on beyond an export and is cancelled. Its resume must undo what it wrote meanwhile, or name a file."""
+        (files := self.lab.folder / "shared" / name).mkdir()
+        spec = {"ranks": 3, "steps": 300, "salt": self.rng.randrange(1 << 22), "program": str(self.lab.folder / "ranks"), "stencil": self.lab.stencil}
+
+        def start(job: str, *options: object) -> subprocess.Popen:
+            with open(log := self.folder / f"driver-{job}.log", "wb") as file:
+                driver = self.lab.spawn(HOST, "mpirun", "-n", spec["ranks"], "--name", job, "--use-workers", 1, "--wdir", files, *options,
+                                        spec["program"], spec["steps"], spec["salt"], ranks.STEP_US, stdout=file, stderr=file)  # fmt: skip
+            driver.log = log
+            return driver
+
+        driver = start(name)
+        try:
+            wait_for(lambda: driver.poll() is not None or "step 12 " in driver.log.read_text(), PATIENCE_S)
+            if driver.poll() is not None:
+                raise Inconclusive(f"it ended before its export: {driver.log.read_text()[-300:]}")
+            export, _ = self.export(name, 1)
+            time.sleep(1)
+        finally:
+            any(driver.poll() is not None or self.load.request("cancel", name, name) for _ in range(30))
+            self.finish(driver)
+        code, _, said = self.finish(start(job := name + "-resumed", "--resume-from", export))
+        got, right = (None, None) if code else (ranks.files_in(files), ranks.expected(spec)["files"])
+        self.note("resume of ranks", job, code, said, got, right, re.escape(f"{files}/"))
 
     def lose_worker(self, name, kernel):
         """The result is the field's sum less the sum of the values that the driver was told."""
