@@ -16,10 +16,12 @@
 //! ```
 
 mod audit;
+mod auto_tiles;
 mod dead_fields;
 mod driver;
 mod input_monitor;
 mod kernel;
+mod mix;
 mod plan;
 mod script;
 mod stamp;
@@ -31,6 +33,7 @@ pub use audit::{Audit, WRONG_INPUT};
 pub use dead_fields::dead_fields;
 pub use input_monitor::{FIRST_TASK, FirstTask, INPUT_MONITOR, InputMonitor};
 pub use kernel::BLEND;
+pub use mix::MIX;
 pub use script::{Call, record};
 use stencil_client::model::{FieldId, Iteration, Registry, Scalar, ValueId};
 use stencil_client::{Job, Result};
@@ -55,6 +58,8 @@ pub struct Program {
     /// Whether tiled fields have unsplit axes anywhere and halos of their own depth, and launches
     /// take padded views of them.
     pub has_layouts: bool,
+    /// Whether it is instead a program on automatic tiles, for which the last four settings mean nothing.
+    pub has_auto_tiles: bool,
 }
 
 /// One thing that a program's driver was told.
@@ -77,6 +82,7 @@ impl Program {
             has_dead_fields: false,
             has_branches: false,
             has_layouts: false,
+            has_auto_tiles: false,
         }
     }
 
@@ -94,7 +100,8 @@ impl Program {
         told: &mut dyn FnMut(Answer),
         goes_on: &mut dyn FnMut(&mut Job) -> Result<bool>,
     ) -> Result<()> {
-        driver::drive(self, job, told, goes_on)
+        let drive = if self.has_auto_tiles { auto_tiles::drive } else { driver::drive };
+        drive(self, job, told, goes_on)
     }
 
     /// Runs it to the end as `job`, and returns every answer.
@@ -103,6 +110,11 @@ impl Program {
         self.drive(&mut job, &mut |answer| answers.push(answer))?;
         job.finish()?;
         Ok(answers)
+    }
+
+    /// For its job's spec: how many launches should share an exchange, however fast the network is.
+    pub fn ghost_zones(&self) -> Option<u32> {
+        self.has_auto_tiles.then_some(2 + (self.seed % 5) as u32)
     }
 
     /// The right answers.
@@ -119,6 +131,7 @@ impl Program {
 /// Adds the programs' kernels, which count the inputs that they check in `audit`.
 pub fn register(registry: &mut Registry, audit: Arc<Audit>) {
     kernel::register(registry, audit);
+    registry.add(MIX, mix::Mix);
 }
 
 /// The programs' kernels alone.

@@ -27,6 +27,8 @@ pub struct Part {
     reads: Vec<Arc<Buffer>>,
     writes: Vec<Buffer>,
     reductions: Vec<Accumulator>,
+    /// The cells of one field, on their way back to the tile.
+    results: Buffer,
 }
 
 impl Part {
@@ -68,6 +70,16 @@ impl Part {
             ..*whole
         }
         .run(kernel)
+    }
+
+    /// Writes its results into the fields of `whole`.
+    pub fn copy_back(&mut self, whole: &mut Task<'_>) {
+        for (index, &field) in whole.launch.writes.iter().enumerate() {
+            let (tile, cells) = (whole.tile(field).expect("it is tiled"), &self.cells);
+            self.results.clear();
+            part_of(whole, field, cells).read_cells(cells, &self.writes[index], &mut self.results);
+            tile.write_cells(cells, &mut whole.writes[index], &self.results);
+        }
     }
 
     /// Whether the kernel has changed the filler around a field that it writes.

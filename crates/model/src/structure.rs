@@ -144,16 +144,7 @@ impl Structure {
         exists: impl Fn(PartitionId) -> bool,
     ) -> Vec<Link> {
         match self.schema.topology(topology) {
-            Topology::Grid(grid) if grid.contains(partition) => {
-                let mut links = Vec::new();
-                grid.visit_neighbours(partition, |side, neighbour| {
-                    if exists(neighbour) {
-                        links.push(Link { side, neighbour, sends: true, receives: true });
-                    }
-                });
-                links
-            }
-            Topology::Grid(_) => Vec::new(),
+            Topology::Grid(grid) => grid.links(partition, exists),
             Topology::Graph | Topology::Gather => {
                 let key = |neighbour| (partition, topology, PartitionId(neighbour));
                 let Some(page) = self.graph_links.get(&(partition.0 / PAGE_IDS)) else {

@@ -274,6 +274,8 @@ pub enum EventKind {
     Hung { reason: String },
     /// The job gave up its workers, or its place in the queue, until a driver comes for it.
     Suspended { reason: String },
+    /// From here on, up to so many launches of these kernels share one exchange between workers.
+    GhostZones { launches: Vec<(String, u32)> },
 }
 
 /// Begins a printed line that is a Python kernel's log record, in JSON, for its driver's loggers.

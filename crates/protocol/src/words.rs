@@ -24,6 +24,11 @@ pub fn event(kind: &EventKind) -> String {
         EventKind::Imported { folder } => format!("read from {folder}"),
         EventKind::Hung { reason } => format!("hung: {reason}"),
         EventKind::Suspended { reason } => format!("suspended: {reason}"),
+        EventKind::GhostZones { launches } if launches.is_empty() => "no ghost zones".to_owned(),
+        EventKind::GhostZones { launches } => {
+            let each = launches.iter().map(|(name, count)| format!("{count} launches of `{name}`"));
+            format!("ghost zones: one exchange for up to {}", Vec::from_iter(each).join(", "))
+        }
         EventKind::Finished => "finished".to_owned(),
         EventKind::Failed { reason } => format!("failed: {reason}"),
     }

@@ -32,8 +32,8 @@ pub use plate::{flawed_plate, layered_plate, plate};
 pub use ring::{fickle_ring, ring, ring_of_several_kernels};
 pub use run::{run, run_program};
 pub use setup::{
-    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LAYOUT_SEEDS,
-    LONE_LOSS_SEEDS, START_AGAIN_SEEDS, Setup,
+    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GHOST_ZONE_SEEDS, GRAY_SEEDS,
+    LAYOUT_SEEDS, LONE_LOSS_SEEDS, START_AGAIN_SEEDS, Setup,
 };
 pub use staggered::staggered_plate;
 pub use sweep::{Sweep, sweep};

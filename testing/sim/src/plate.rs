@@ -17,7 +17,6 @@ const FLAW_BEGINS: u64 = 40;
 
 pub(crate) fn register(registry: &mut Registry) {
     registry.add(ABSORB, Absorb);
-    crate::staggered::register(registry);
     for name in [BLUR, FLAWED] {
         registry.add(name, move |task: &mut Task<'_>| {
             blur(task, name == FLAWED && task.iteration.0 >= FLAW_BEGINS);

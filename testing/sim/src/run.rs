@@ -7,8 +7,8 @@ use stencil_protocol::client::{JobSpec, Request};
 
 use crate::faults::Storm;
 use crate::{
-    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LAYOUT_SEEDS,
-    LONE_LOSS_SEEDS, MS, Report, SECOND, Setup, World, ZONE_SEEDS,
+    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GHOST_ZONE_SEEDS, GRAY_SEEDS,
+    LAYOUT_SEEDS, LONE_LOSS_SEEDS, MS, Report, SECOND, Setup, World, ZONE_SEEDS,
 };
 
 /// One seed in this many has no faults, and only operators who shuffle the placement.
@@ -107,6 +107,7 @@ impl World {
             has_dead_fields: self.setup.seed % LONE_LOSS_SEEDS >= DEAD_FIELD_SEEDS,
             has_branches: self.setup.seed % LONE_LOSS_SEEDS >= BRANCH_SEEDS,
             has_layouts: self.setup.seed % LONE_LOSS_SEEDS >= LAYOUT_SEEDS,
+            has_auto_tiles: GHOST_ZONE_SEEDS.contains(&(self.setup.seed % LONE_LOSS_SEEDS)),
             ..Program::new(dice.any())
         };
         let all: u64 = self.machines.values().map(|machine| u64::from(machine.workers)).sum();
@@ -121,6 +122,7 @@ impl World {
             balance: !dice.one_in(4),
             // These jobs are small, so only small pages ever move to the stores.
             record_page_bytes: 1024 << (program.seed % 6),
+            ghost_zones: program.ghost_zones(),
             ..job_spec(name)
         };
         let (is_submitted, is_held) = (dice.one_in(3), dice.one_in(3));

@@ -26,6 +26,9 @@ pub const DEFAULT_POLICY_SEEDS: u64 = 10_000;
 /// none would, since simulated partitions are quick to send.
 pub const START_AGAIN_SEEDS: u64 = 100 * LONE_LOSS_SEEDS;
 
+/// In each stretch of [`LONE_LOSS_SEEDS`], these offsets run programs on automatic tiles, with ghost zones.
+pub const GHOST_ZONE_SEEDS: std::ops::Range<u64> = 800_000..DEAD_FIELD_SEEDS;
+
 /// What stays the same throughout a run.
 #[derive(Clone, Debug)]
 pub struct Setup {

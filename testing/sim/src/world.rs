@@ -103,6 +103,8 @@ pub struct World {
     pub(crate) is_stormy: bool,
     /// How many times too fast the clocks run by which workers' leases run out.
     pub(crate) lease_clock_rate: u64,
+    /// The round trip that workers say they have measured.
+    pub reported_round_trip: Micros,
     /// Until then, a request to end a drain begins one instead, and all are committed at that moment.
     pub(crate) forced_drains_at: Micros,
     /// What tasks of this iteration send is lost, in attempts before this one.
@@ -144,6 +146,7 @@ impl World {
             fingerprint: 0,
             is_stormy: false,
             lease_clock_rate: 1,
+            reported_round_trip: 0,
             forced_drains_at: 0,
             sabotage: None,
             lasting: None,

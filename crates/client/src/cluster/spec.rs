@@ -26,6 +26,7 @@ pub fn job_spec(name: impl Into<String>) -> JobSpec {
         is_named_as_first: false,
         is_opened_in_loop: false,
         has_epilogue: false,
+        ghost_zones: None,
     }
 }
 
@@ -38,12 +39,15 @@ pub(super) fn with_environment(spec: JobSpec) -> JobSpec {
     // A job that was made from an export for this driver may have ended since.
     let is_rerun = spec.is_rerun || std::env::var("STENCIL_RESUMED").as_ref() == Ok(&spec.name);
     let has_epilogue = submission.is_some();
+    let ghost_zones =
+        spec.ghost_zones.or_else(|| std::env::var("STENCIL_GHOST_ZONES").ok()?.parse().ok());
     with_rerun(JobSpec {
         submission,
         driver_grace_ms,
         debug_folder,
         is_rerun,
         has_epilogue,
+        ghost_zones,
         ..spec
     })
 }

@@ -187,6 +187,8 @@ pub enum AttemptOp {
     },
     /// A lease has run out, and every rank has stopped before the block at this position.
     Recall(Position),
+    /// Let so many launches of each of these kernels share one exchange.
+    GhostZones(BTreeMap<KernelId, u32>),
 }
 
 /// How far ahead of the committed position blocks are sequenced.

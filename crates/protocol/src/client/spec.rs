@@ -81,4 +81,8 @@ pub struct JobSpec {
     /// Whether its driver may have work left when the job has finished. A submitted one then records
     /// even its last fetch, and is run again from the record if it is killed before it exits.
     pub has_epilogue: bool,
+    /// On automatic tiles, how many launches in a row share one exchange between workers. Results
+    /// never depend on it. If `None`, it is chosen for each kernel from the measured delay.
+    #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
+    pub ghost_zones: Option<u32>,
 }

@@ -6,8 +6,8 @@ mod orders;
 mod reports;
 
 pub use orders::{
-    Entry, Grant, Instance, Join, Lease, Order, PackRead, Patch, Plan, Secured, Shard, ShardWrite,
-    ToWorker,
+    Entry, GhostZones, Grant, Instance, Join, Lease, Order, PackRead, Patch, Plan, Secured, Shard,
+    ShardWrite, ToWorker,
 };
 pub use reports::{
     Cause, FromWorker, Hello, KernelHistory, Loads, PartitionLoad, ProbeReply, Report, RunningTask,

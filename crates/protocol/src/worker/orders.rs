@@ -1,12 +1,13 @@
 //! What the leader tells a worker.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stencil_model::{
-    Arg, Declaration, FieldId, Iteration, PartitionId, Schema, Selection, Slice, ValueId,
+    Arg, Declaration, FieldId, Iteration, KernelId, PartitionId, Schema, Selection, Slice, ValueId,
 };
 use stencil_placement::SharePatch;
 use stencil_template::{Fixup, Halos, Template, TemplateId};
@@ -161,6 +162,8 @@ pub enum Order {
     Patch(Box<Patch>),
     /// Save the worker's partitions.
     Checkpoint(Box<ShardWrite>),
+    /// Use these ghost zones from here on, and drop what earlier ones hold.
+    GhostZones(Box<GhostZones>),
 }
 
 impl Order {
@@ -172,6 +175,27 @@ impl Order {
     /// Whether it has the worker load a shared library.
     pub fn declares_native_kernel(&self) -> bool {
         matches!(self, Self::Declare(Declaration::Kernel(kernel)) if kernel.is_native())
+    }
+}
+
+/// What workers need to compute each other's cells again, in place of most exchanges
+/// (`journal/ghost-zones.md`). It holds for one epoch. The default means no ghost zones.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GhostZones {
+    /// How many launches in a row may share one exchange, if the job has fixed that.
+    pub fixed: Option<u32>,
+    /// Otherwise, that number for each kernel for which it is above one.
+    pub by_kernel: BTreeMap<KernelId, u32>,
+    /// The owner of each tile that is in the job, by [`PartitionId`].
+    pub owners: Vec<Option<RankId>>,
+    /// Where each rank can be reached.
+    pub addresses: Vec<(RankId, SocketAddr)>,
+}
+
+impl GhostZones {
+    /// How many launches in a row may share one exchange, if copies must run `kernel` for that.
+    pub fn launches(&self, kernel: KernelId) -> u32 {
+        self.fixed.or(self.by_kernel.get(&kernel).copied()).unwrap_or(1)
     }
 }
 

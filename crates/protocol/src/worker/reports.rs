@@ -70,6 +70,9 @@ pub enum FromWorker {
     /// From the root: a lease has run out, and no rank will begin the block at this position. Sent
     /// again in each new session, until that block is recalled.
     Stopped(Assignment, Position),
+    /// From the root of a job on automatic tiles, now and then: for how many microseconds a launch
+    /// of each kernel keeps its cores busy.
+    LaunchTimes(Assignment, Vec<(KernelId, u32)>),
 }
 
 /// A worker that is not busy, and whose probe reply stays the same, has done nothing in between.

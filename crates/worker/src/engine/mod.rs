@@ -8,6 +8,7 @@ mod frame;
 #[cfg(any(test, fuzzing))]
 #[path = "tests/fuzzing.rs"]
 pub mod fuzzing;
+mod ghosts;
 mod inbox;
 mod kernel_history;
 mod load;

@@ -118,6 +118,11 @@ impl PartitionTimes {
         self.kernels.iter().filter_map(move |it| Some((it.kernel, it.cost_ns(first, current)?)))
     }
 
+    /// The kernels that it remembers.
+    pub fn kernels(&self) -> impl Iterator<Item = KernelId> {
+        self.kernels.iter().map(|times| times.kernel)
+    }
+
     /// How long the latest such task took, if one has run.
     pub fn latest(&self, kernel: KernelId, kind: TaskKind) -> Option<Duration> {
         let times = self.kernels.iter().find(|times| times.kernel == kernel)?;

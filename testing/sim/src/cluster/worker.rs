@@ -119,7 +119,10 @@ impl World {
             Incoming::Data(Service::Mesh, frame) => self.hear_frame(pid, frame),
             Incoming::Connected if is_session => {
                 worker.session = Some((id, true));
-                let hello = worker.engine.hello();
+                let mut hello = worker.engine.hello();
+                if let FromWorker::Hello(hello) = &mut hello {
+                    hello.round_trip_us = self.reported_round_trip as u32;
+                }
                 self.send(pid, id, &hello);
             }
             Incoming::Data(_, bytes) if is_session => {
@@ -269,6 +272,9 @@ impl World {
         let time = self.dice.within(usual / 2..=usual * 3 / 2);
         if let TaskKind::Fused { .. } = core.task_kind() {
             self.count("a task runs fused launches");
+        }
+        if core.is_for_copy() {
+            self.count("a task runs in a ghost zone");
         }
         if core.task_kind() != TaskKind::Edges {
             return time;

@@ -5,6 +5,7 @@ mod commit_rules;
 mod costs;
 mod excuses;
 mod fetches;
+mod ghost_zones;
 mod grain;
 mod hangs;
 mod lasting;

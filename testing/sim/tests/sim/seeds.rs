@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use stencil_sim::{
-    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GRAY_SEEDS, LAYOUT_SEEDS,
-    LONE_LOSS_SEEDS, START_AGAIN_SEEDS, Setup, ZONE_SEEDS, run, sweep,
+    BRANCH_SEEDS, DEAD_FIELD_SEEDS, DEFAULT_POLICY_SEEDS, GHOST_ZONE_SEEDS, GRAY_SEEDS,
+    LAYOUT_SEEDS, LONE_LOSS_SEEDS, START_AGAIN_SEEDS, Setup, ZONE_SEEDS, run, sweep,
 };
 
 /// Rare paths, and how often the seeds must reach each: about a third of what they do.
@@ -81,6 +81,19 @@ fn check_seeds(seeds: Range<u64>, paths: &[(&str, u64)]) {
     let is_rare = |(path, least): &&(&str, u64)| sweep.counts.get(path) < Some(least);
     let rare: Vec<_> = paths.iter().filter(is_rare).collect();
     assert!(rare.is_empty(), "{sweep}\nreached too seldom: {rare:#?}");
+}
+
+#[test]
+fn ghost_zones_keep_every_promise() {
+    let paths = [
+        ("a task runs in a ghost zone", 100_000),
+        ("a partition moves", 100),
+        ("a rollback to a checkpoint", 20),
+        ("a worker's grants are recalled", 10),
+    ];
+    for first in [GHOST_ZONE_SEEDS.start, LONE_LOSS_SEEDS + GHOST_ZONE_SEEDS.start] {
+        check_seeds(first..first + 100, &paths);
+    }
 }
 
 #[test]

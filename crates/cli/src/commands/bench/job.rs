@@ -34,6 +34,9 @@ pub(crate) struct JobArgs {
     /// How partitions are dealt to workers: `auto`, `compact` or `scattered`
     #[arg(long, value_name = "STYLE", default_value = "auto")]
     placement: PlacementStyle,
+    /// On automatic tiles, how many launches share one exchange [default: chosen from the delay]
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
+    ghost_zones: Option<u32>,
     /// Wait for this many workers and use no more [default: all that are idle]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     use_workers: Option<u32>,
@@ -80,6 +83,7 @@ impl JobArgs {
             templates: !self.no_templates,
             balance: !self.no_balance,
             placement: self.placement,
+            ghost_zones: self.ghost_zones,
             driver_grace_ms: self.grace.ms(),
             ..job_spec(self.name.clone().unwrap_or_else(unique))
         }

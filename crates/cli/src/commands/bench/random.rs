@@ -6,6 +6,9 @@ use stencil_programs::Program;
 use super::job::JobArgs;
 use crate::{Context, Error, Result};
 
+/// One program in this many is on automatic tiles, and has ghost zones.
+const AUTO_TILES_EVERY: u64 = 4;
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// Decides the first program
@@ -35,6 +38,7 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
             iterations,
             partitions_max,
             sleep_us_max: args.task_us,
+            has_auto_tiles: seed % AUTO_TILES_EVERY == AUTO_TILES_EVERY - 1,
             ..Program::new(seed)
         };
         let with_seed = |error| {
@@ -44,7 +48,9 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         let right = program.reference().map_err(with_seed)?;
         let given = match &site {
             Some(site) => {
-                site.cluster.open(args.job.spec("random")).and_then(|job| program.run(job))
+                let mut spec = args.job.spec("random");
+                spec.ghost_zones = spec.ghost_zones.or(program.ghost_zones());
+                site.cluster.open(spec).and_then(|job| program.run(job))
             }
             None => program.reference(),
         };

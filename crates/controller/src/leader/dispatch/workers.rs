@@ -4,6 +4,7 @@ use stencil_protocol::Assignment;
 use stencil_protocol::worker::{self, FromWorker, ToWorker, WorkerFault};
 
 use crate::leader::Leader;
+use crate::leader::job::ghost_zones;
 use crate::state::{AttemptOp, Job};
 use crate::{ConnId, State};
 
@@ -55,6 +56,7 @@ impl Leader {
             | FromWorker::WorkerFault(assignment, _)
             | FromWorker::Stopped(assignment, _)
             | FromWorker::Loads(assignment, _)
+            | FromWorker::LaunchTimes(assignment, _)
             | FromWorker::Waits(assignment, _) => *assignment,
         };
         if self.jobs.get(assignment.job).is_some_and(|led| led.ranks.is_assigned(assignment, conn))
@@ -119,6 +121,11 @@ impl Leader {
                 }
                 led.load_cache.on_loads(rank, &loads, now.ms);
                 led.balancer.on_loads(rank, &loads);
+            }
+            FromWorker::LaunchTimes(_, times) => {
+                if let Some(launches) = ghost_zones::review(job, &times) {
+                    out.propose_for_attempt(job, AttemptOp::GhostZones(launches));
+                }
             }
             FromWorker::Stopped(_, position) => {
                 out.propose_for_attempt(job, AttemptOp::Recall(position));

@@ -5,6 +5,7 @@ mod commit;
 mod driver;
 mod driver_absence;
 mod fetch;
+pub(super) mod ghost_zones;
 mod hosting;
 mod notices;
 mod pace;

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stencil_model::{Debugging, Failure, Layout, Structure};
+use stencil_model::{Debugging, Failure, KernelId, Layout, Structure};
 use stencil_placement::{Footprint, Placement};
 use stencil_protocol::client::{InputFiles, JobSpec, Outcome, Receipt};
 use stencil_protocol::status::{EventKind, JobState, JobStatus, ScriptState, Traffic};
@@ -96,6 +96,9 @@ pub(crate) struct Job {
     sequenced_max: Mark,
     /// The status as the job ended.
     last_status: Option<Box<JobStatus>>,
+    /// How many launches of each kernel share one exchange, where the leader has chosen several.
+    #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
+    pub ghost_zones: BTreeMap<KernelId, u32>,
 }
 
 impl Job {
@@ -306,6 +309,7 @@ impl Job {
             AttemptOp::AcknowledgeProvisionally(it) => self.acknowledge(*it, false, cx),
             AttemptOp::Rollback(rollback) => self.roll_back(*rollback, cx),
             AttemptOp::FallBack { is_checked } => self.fall_back(is_checked, cx),
+            AttemptOp::GhostZones(launches) => self.set_ghost_zones(launches, cx),
             AttemptOp::Recall(position) => self.recall(position, cx),
             AttemptOp::Hung(iteration, reason) => {
                 self.events.push(cx.time_ms, iteration, EventKind::Hung { reason })

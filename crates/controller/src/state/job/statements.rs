@@ -178,6 +178,7 @@ impl Job {
                 templates: asked.templates && spec.templates,
                 balance: asked.balance && spec.balance,
                 placement: spec.placement,
+                ghost_zones: asked.ghost_zones.or(spec.ghost_zones),
                 driver_grace_ms: asked.driver_grace_ms.or(spec.driver_grace_ms),
                 record_page_bytes: asked.record_page_bytes,
                 // A retried job is debugged only if its new driver asks for that again.

@@ -81,7 +81,7 @@ impl Board {
             }
         };
         self.refresh(local);
-        let (id, cursor, kind) = (partition.id, partition.cursor, core.task_kind());
+        let (id, cursor, kind) = (partition.slot(), partition.cursor, core.task_kind());
         self.note_kernel(local, cursor, core, elapsed);
         self.keep_files(&local.view, cursor, core);
         // After its edges, the partition stays at the launch for the whole task.

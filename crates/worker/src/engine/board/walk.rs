@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use parking_lot::Mutex;
-use stencil_model::{Buffer, PartitionId, Selection};
+use stencil_model::{Buffer, Failure, PartitionId, Selection};
 use stencil_protocol::RankId;
 use stencil_protocol::worker::WorkerFault;
 
@@ -25,6 +25,7 @@ enum Stop {
     /// A patch moves it to this rank, or else removes it from the job.
     Departs(Option<RankId>),
     Inconsistent(&'static str),
+    Failed(Box<Failure>),
 }
 
 /// Any task that runs no kernel saves the partition's resident.
@@ -75,6 +76,10 @@ impl<'a> Walker<'a> {
                 slot.state = State::Departing;
                 self.notify(Notice::Departs(self.id, to));
             }
+            Stop::Failed(failure) => {
+                slot.state = State::Woken;
+                self.notify(Notice::Fault(WorkerFault::Failed(*failure)));
+            }
             Stop::Inconsistent(why) => {
                 slot.state = State::Woken;
                 let why = format!("partition {} {why}", self.id);
@@ -96,8 +101,10 @@ impl<'a> Walker<'a> {
             _ => {}
         }
         partition.cursor = partition.cursor.next();
+        // Copies cannot be moved, and their work is not the job's, so they are no part of the load.
+        let is_copy = partition.is_copy;
         if let Some(tally) = &step.tally
-            && tally.pass(slot.take_terms(load(slot)))
+            && tally.pass(if is_copy { [0; 3] } else { slot.take_terms(load(slot)) })
         {
             self.has_news = true;
             if step.reduces() {
@@ -139,7 +146,7 @@ impl<'a> Walker<'a> {
     fn take_step(&mut self, partition: &mut Partition, inbox: &mut Inbox) -> Result<(), Stop> {
         let View { context, tape, .. } = self.view;
         let (schema, here, id) = (&*context.schema, context.assignment.rank, partition.id);
-        let TapeStep { work, stamp, .. } =
+        let TapeStep { work, stamp, stretch, .. } =
             tape.get(partition.cursor).ok_or(Stop::Wait(State::Idle))?;
         match work {
             Work::Mark(_) => {}
@@ -158,12 +165,20 @@ impl<'a> Walker<'a> {
                 inbox.forget_before(sent.tick.position);
                 let halos =
                     inbox.batch(*sent, links).ok_or(Stop::Wait(State::Receiving(*sent, links)))?;
-                if !partition.hold(*exchange, *sent, halos, self.pool) {
+                if !partition.holds(*exchange) {
+                    let outcome = partition.consume((*exchange, *sent), halos, schema);
+                    outcome.map_err(|failure| Stop::Failed(failure.into()))?;
+                    self.pool.recycle_all(halos);
+                } else if !partition.hold(*exchange, *sent, halos, self.pool) {
                     return Err(Stop::Inconsistent("was sent a halo over a link that it lacks"));
                 }
             }
             Work::Launch(launch, params) => {
-                if partition.is_member(id, launch.over) {
+                let has_task = match partition.is_copy {
+                    true => stretch.and_then(|(_, step)| partition.cells_at(step)).is_some(),
+                    false => partition.is_member(id, launch.over),
+                };
+                if has_task {
                     let known = params.iter().all(|cell| cell.get().is_some());
                     return Err(Stop::Wait(if known {
                         State::Ready(TaskKind::Launch)
@@ -174,6 +189,11 @@ impl<'a> Walker<'a> {
                 if !launch.receives.is_empty() {
                     let kept = partition.keep_messages(launch, context.assignment.attempt);
                     kept.ok_or(Stop::Inconsistent("was about to keep stale messages"))?;
+                }
+            }
+            Work::Stretch(opening) => {
+                if !partition.begin_stretch(opening) {
+                    return Err(Stop::Inconsistent("has changed a field that its copies keep"));
                 }
             }
             Work::Upload(field, slices) => {

@@ -29,7 +29,7 @@ pub struct KernelCall {
     held: Vec<usize>,
     reductions: Vec<Accumulator>,
     hidden_land: HiddenLand,
-    /// The memory in which edges are computed.
+    /// The memory in which edges and copies are computed.
     part: Part,
     /// The files that the task has used.
     pub files: Vec<FileUse>,
@@ -81,6 +81,23 @@ impl KernelCall {
             let (_, owners) = partition.links(sends[0].0);
             let is_remote = |link: usize| owners[link] != context.assignment.rank;
             Ok(edges::compute((task, kernel), &mut part, sends, is_remote, outgoing).is_ok())
+        });
+        self.part = part;
+        outcome
+    }
+
+    /// Runs the launch on those cells of a copy that later steps need. All that the kernel sees is as
+    /// in the owner's task, so a failure here is one of that task.
+    pub fn run_copy(
+        &mut self,
+        context: &Context,
+        partition: &mut Partition,
+        bound: &Bound,
+    ) -> Result<(), WorkerFault> {
+        let mut part = take(&mut self.part);
+        let outcome = self.lend(context, partition, bound, None, |task, kernel, copy| {
+            part.copy_from(task, copy.cells_at(bound.step).expect("it has a task").clone());
+            part.run(task, kernel).map(|()| part.copy_back(task))
         });
         self.part = part;
         outcome

@@ -49,6 +49,8 @@ struct Bound {
     params: SmallVec<[Scalar; 4]>,
     iteration: Iteration,
     serial: Serial,
+    /// Which step of its template it is, if it is in a stretch.
+    step: u32,
 }
 
 /// One task, and the scratch memory that one thread reuses from task to task.
@@ -116,6 +118,11 @@ impl Core {
     /// What the task does.
     pub fn task_kind(&self) -> TaskKind {
         self.kind
+    }
+
+    /// Whether the task is that of a copy of another worker's tile, in a ghost zone.
+    pub fn is_for_copy(&self) -> bool {
+        self.partition.as_ref().is_some_and(|partition| partition.is_copy)
     }
 
     /// The first kernel that the task runs, if any.
@@ -209,6 +216,9 @@ impl Core {
         call.files.clear();
         match self.kind {
             TaskKind::Send => residents::save(partition)?,
+            TaskKind::Launch if partition.is_copy => {
+                call.run_copy(context, partition, &launches[0])?
+            }
             TaskKind::Launch | TaskKind::Trial => {
                 call.run_tile(context, partition, &launches[0], (*stamp, network.as_deref()))?
             }
@@ -267,7 +277,8 @@ impl Core {
             }
             let params = params.iter().map(|cell| cell.get().expect("its values are known"));
             let (launch, iteration, serial) = (launch.clone(), step.iteration, step.serial);
-            self.launches.push(Bound { launch, params: params.collect(), iteration, serial });
+            let step = step.stretch.map_or(0, |(_, step)| step);
+            self.launches.push(Bound { launch, params: params.collect(), iteration, serial, step });
             cursor = cursor.next();
         }
         partition.sent_until = self.sends.list(tape, cursor);

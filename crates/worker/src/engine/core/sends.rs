@@ -1,12 +1,15 @@
 //! Cuts the halos that a task sends, and posts those for other workers.
 
-use stencil_model::{Buffer, Failure, Halo, Layout, PartitionId, Schema, depends_on_tiles, halo};
+use stencil_model::{
+    Buffer, Failure, Halo, Layout, PartitionId, Schema, Side, depends_on_tiles, halo,
+};
 use stencil_protocol::RankId;
 use stencil_protocol::peer::Content;
 use stencil_protocol::worker::WorkerFault;
 
 use super::Bound;
 use crate::engine::context::Context;
+use crate::engine::ghosts::{Leg, Route};
 use crate::engine::partition::Partition;
 use crate::engine::splitting::edges::{self, EarlyEdges, HaloHash};
 use crate::engine::tape::{Cursor, Exchange, Stamp, Tape, Work};
@@ -28,6 +31,7 @@ pub struct Sends {
 pub struct Outgoing<'a> {
     pub exchange: Exchange,
     pub stamp: Stamp,
+    /// The reader's slot.
     pub reader: PartitionId,
     pub owner: RankId,
     pub halo: &'a mut Halo,
@@ -78,9 +82,22 @@ impl Sends {
         let (steps, halos) = self.with_room(partition);
         let mut unused = &mut *halos;
         for &(exchange, _) in steps {
+            if partition.is_copy && partition.planned(exchange.route).is_none() {
+                continue;
+            }
             let stored = partition.field(exchange.channel.field, schema).clone();
             let (links, _) = partition.links(exchange);
             let own = unused.split_off_mut(..links.len()).expect("each link has a place");
+            if let Route::Sends(Leg::Refresh(field)) = exchange.route {
+                let wanted = partition.planned(exchange.route).into_iter().flat_map(|it| &it.cells);
+                for (cells, halo) in wanted.zip(own) {
+                    (halo.side, halo.from) = (Side(0), partition.id);
+                    halo.data.clear();
+                    let tile = schema.tile(field, partition.id).expect("only tiles are copied");
+                    tile.read_cells(cells, &stored, &mut halo.data);
+                }
+                continue;
+            }
             if stored.is_shared() && are_messages(schema, exchange) {
                 // Their readers will want them there, and would otherwise hold two copies.
                 own.iter_mut().for_each(|halo| halo.data = stored.alike(0));
@@ -93,12 +110,16 @@ impl Sends {
     pub fn outgoing(&mut self, partition: &Partition) -> impl Iterator<Item = Outgoing<'_>> {
         let routes = self.steps.iter().flat_map(|&(exchange, stamp)| {
             let (links, owners) = partition.links(exchange);
-            (0..links.len()).map(move |index| (exchange, stamp, links[index], owners[index]))
+            let planned = partition.planned(exchange.route);
+            (0..links.len()).map(move |index| {
+                let reader = planned.map_or(links[index].neighbour, |it| it.slots[index]);
+                (exchange, stamp, reader, owners[index])
+            })
         });
-        routes.zip(&mut self.halos).map(|((exchange, stamp, link, owner), halo)| Outgoing {
+        routes.zip(&mut self.halos).map(|((exchange, stamp, reader, owner), halo)| Outgoing {
             exchange,
             stamp,
-            reader: link.neighbour,
+            reader,
             owner,
             halo,
         })

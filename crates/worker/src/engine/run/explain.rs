@@ -4,16 +4,22 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use stencil_model::PartitionId;
+use stencil_placement::Branch;
 use stencil_protocol::worker::{
     Cause, FromWorker, KernelHistory, Loads, PartitionLoad, RunningTask, Wait,
 };
 
 use super::Run;
+use crate::engine::TaskKind;
 use crate::engine::board::{Slot, State};
+use crate::engine::ghosts::tile_in;
 use crate::engine::load::Load;
 use crate::engine::tape::{Cursor, TapeStep, Work};
 
 const WAITS_MAX: usize = 8;
+
+/// The root tells its launches' times after ever more grants, up to this many.
+const LAUNCH_TIMES_GRANTS_MAX: u64 = 256;
 
 /// A task that is shorter than this raises no limit of the leader's.
 const BRIEF_MS: u64 = 500;
@@ -22,11 +28,8 @@ impl Run {
     pub fn tell_loads(&mut self, most: usize) {
         let mut partitions = self.each_slot(|partition, slot| {
             let Load { iteration_ns, state_bytes } = slot.load;
-            (slot.state != State::Away).then_some(PartitionLoad {
-                partition,
-                iteration_ns,
-                state_bytes,
-            })
+            (slot.state != State::Away && partition == tile_in(partition))
+                .then_some(PartitionLoad { partition, iteration_ns, state_bytes })
         });
         partitions.sort_unstable_by_key(|load| (Reverse(load.iteration_ns), load.partition));
         partitions.truncate(most);
@@ -44,6 +47,29 @@ impl Run {
         let loads =
             Loads { partitions, exchanges_per_mille, exchange_bytes, kernels, resident_bytes: 0 };
         self.outbox.tell(|assignment| FromWorker::Loads(assignment, loads));
+    }
+
+    /// Gives the leader what it needs to choose the depth of ghost zones, if that is due.
+    pub(super) fn tell_launch_times(&mut self) {
+        let grants = self.grants_done;
+        let is_due = grants.is_power_of_two() || grants.is_multiple_of(LAUNCH_TIMES_GRANTS_MAX);
+        let is_root = matches!(self.unroller.branch, Branch::Inside { parent: None, .. });
+        if !(is_due && is_root && self.has_peers() && self.context.schema.auto_tiles().is_some()) {
+            return;
+        }
+        let latest = self.each_slot(|id, Slot { times, .. }| {
+            let latest = |kernel| Some((kernel, times.latest(kernel, TaskKind::Launch)?));
+            (id == tile_in(id)).then(|| Vec::from_iter(times.kernels().filter_map(latest)))
+        });
+        let mut sums = BTreeMap::<_, f64>::new();
+        for (kernel, time) in latest.into_iter().flatten() {
+            *sums.entry(kernel).or_default() +=
+                time.as_secs_f64() * 1e6 / self.board.cores() as f64;
+        }
+        if !sums.is_empty() {
+            let times = sums.into_iter().map(|(kernel, us)| (kernel, us as u32)).collect();
+            self.outbox.tell(|assignment| FromWorker::LaunchTimes(assignment, times));
+        }
     }
 
     pub fn tell_waits(&mut self) {
@@ -66,7 +92,7 @@ impl Run {
             let step = self.tape.get(cursor)?;
             let Work::Launch(launch, _) = &step.work else { return None };
             let (kernel, iteration, tick) = (launch.kernel, step.iteration, step.stamp.tick);
-            let place = self.context.place(kernel, Some(id), iteration);
+            let place = self.context.place(kernel, Some(tile_in(id)), iteration);
             let has_history = self.kernel_histories.has_history(kernel, tick);
             Some(RunningTask { place, kernel, attempt: step.stamp.attempt, tick, has_history })
         })
@@ -136,7 +162,7 @@ impl Run {
         Some(Wait {
             tick: stamp.tick,
             iteration,
-            partition: Some(id),
+            partition: Some(tile_in(id)),
             kernel: self.next_kernel(cursor),
             cause,
         })

@@ -20,6 +20,10 @@ impl Homes {
         self.cores[&id]
     }
 
+    pub fn has(&self, id: PartitionId) -> bool {
+        self.cores.contains_key(&id)
+    }
+
     /// Shares out those of `arrivals` that have no home among the cores that have fewest. Each core
     /// gets a compact block of the job's first grid, or else consecutive partitions.
     pub fn add(&mut self, arrivals: impl Iterator<Item = PartitionId>, schema: &Schema) {

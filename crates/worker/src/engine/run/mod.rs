@@ -13,6 +13,7 @@ mod moves;
 mod outbox;
 mod publish;
 mod reduce;
+mod stretches;
 mod unroll;
 mod watermark;
 
@@ -63,6 +64,10 @@ pub struct Run {
     board: Arc<Board>,
     publisher: Publisher,
     homes: Homes,
+    /// Those of the copies in ghost zones, by the tiles that they copy.
+    copy_homes: Homes,
+    /// How many grants it has finished.
+    grants_done: u64,
     /// The arrivals on the tape of partitions that have yet to make them, earliest first.
     expected: FxHashMap<PartitionId, VecDeque<Expected>>,
     reductions: Reductions,
@@ -109,6 +114,8 @@ impl Run {
             values: Values::default(),
             publisher: Publisher::default(),
             homes: Homes::new(board.cores()),
+            copy_homes: Homes::new(board.cores()),
+            grants_done: 0,
             board,
             expected: FxHashMap::default(),
             reductions: Reductions::default(),
@@ -333,6 +340,8 @@ impl Run {
                 Work::Mark(Mark::Values(first, cells)) => self.watermark.add_values(first, &cells),
                 Work::Mark(Mark::Granted(until)) => {
                     self.context.drop_discarded(until);
+                    self.grants_done += 1;
+                    self.tell_launch_times();
                     self.watermark.advance(until, self.worker_load.total(), &mut self.outbox);
                 }
                 Work::Upload(_, slices) => *slices.write() = Vec::new(),

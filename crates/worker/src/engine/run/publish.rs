@@ -93,7 +93,9 @@ impl Run {
 /// a step has none if the next one of its order stands for it.
 fn is_counted<'a>(cursor: Cursor, mut steps: impl Iterator<Item = &'a TapeStep>) -> bool {
     let Some(step) = steps.next().filter(|step| step.partitions > 0) else { return false };
-    let key = |step: &TapeStep| (step.work.audience(), step.stamp.tick.position);
+    let key = |step: &TapeStep| {
+        (step.work.audience(), step.stamp.tick.position, step.stretch.map(|it| it.0))
+    };
     step.reduces()
         || step.work.audience() == Audience::Patched
         || cursor.0.is_multiple_of(COUNTED_EVERY)

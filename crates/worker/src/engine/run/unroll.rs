@@ -13,7 +13,8 @@ use stencil_template::{Halos, Step, Template};
 
 use super::Run;
 use super::audiences::Audiences;
-use crate::engine::tape::{Exchange, Fetch, Mark, Stamp, TapeStep, Work};
+use crate::engine::ghosts::{Route, Zones};
+use crate::engine::tape::{Cursor, Exchange, Fetch, Mark, Stamp, TapeStep, Work};
 use crate::engine::values::Cell;
 
 /// Rounds with no launch need no core, so they run under the engine's lock, where not even a
@@ -31,12 +32,15 @@ pub struct Unroller {
     serial: Serial,
     pub audiences: Audiences,
     pub branch: Branch,
+    pub zones: Zones,
+    /// Where the stretch that is being unrolled opens, and how many copies take part in it.
+    pub stretch: Option<(Cursor, u32)>,
     queue: VecDeque<Queued>,
     templates: Vec<Arc<Template>>,
     /// The block being unrolled.
     template: Option<Arc<Template>>,
     frame: Frame,
-    /// Sends whose receives have not been unrolled.
+    /// Sends whose receives have not been unrolled. A stretch's exchanges nest within the template's.
     in_flight: Vec<(Halos, Stamp)>,
 }
 
@@ -49,6 +53,8 @@ enum Queued {
 #[derive(Default)]
 struct Frame {
     next_step: usize,
+    /// Whether that step has been tried, and waits for a value.
+    is_waiting: bool,
     args: Vec<Cell>,
     registers: Vec<Cell>,
     first_value: ValueId,
@@ -76,6 +82,8 @@ impl Unroller {
             serial: Serial::default(),
             audiences: Audiences::default(),
             branch: Branch::Outside,
+            zones: Zones::default(),
+            stretch: None,
             queue: VecDeque::new(),
             templates,
             template: None,
@@ -118,12 +126,22 @@ impl Run {
 
     /// Appends a step, and wakes the idle partitions of its audience.
     pub(super) fn push(&mut self, work: Work) {
-        let Unroller { stamp, iteration, serial, .. } = self.unroller;
-        let partitions = self.unroller.audiences.partitions(work.audience()).len() as u32;
+        let Unroller { stamp, iteration, serial, stretch, .. } = self.unroller;
+        let partitions = self.unroller.audiences.partitions(work.audience()).len() as u32
+            + stretch.map_or(0, |(_, copies)| copies);
+        let stretch = stretch.map(|(opening, _)| (opening, self.unroller.frame.next_step as u32));
         self.call(work.audience());
         // A tick must be the same on every worker, and marks are not, so they take no tick.
         self.unroller.stamp.tick.step += u64::from(!matches!(work, Work::Mark(_)));
-        self.tape.push(TapeStep { stamp, iteration, serial, partitions, tally: None, work });
+        self.tape.push(TapeStep {
+            stamp,
+            iteration,
+            serial,
+            partitions,
+            tally: None,
+            work,
+            stretch,
+        });
     }
 
     /// Pushes whole exchanges: every send, then every receive.
@@ -132,20 +150,21 @@ impl Run {
         all: impl Iterator<Item = Halos> + Clone,
         new_links_only: bool,
     ) {
-        all.clone().for_each(|halos| self.push_send(halos, new_links_only));
-        all.for_each(|halos| self.push_receive(halos, new_links_only));
+        let all = all.map(|it| Exchange { new_links_only, ..Exchange::new(it, Route::Owners) });
+        all.clone().for_each(|exchange| self.push_send(exchange));
+        all.for_each(|exchange| self.push_receive(exchange));
     }
 
-    fn push_send(&mut self, halos @ Halos { channel, readers }: Halos, new_links_only: bool) {
-        self.unroller.in_flight.push((halos, self.unroller.stamp));
-        self.push(Work::Send(Exchange { channel, readers, new_links_only }));
+    pub(super) fn push_send(&mut self, exchange: Exchange) {
+        self.unroller.in_flight.push((exchange.halos(), self.unroller.stamp));
+        self.push(Work::Send(exchange));
     }
 
-    fn push_receive(&mut self, halos @ Halos { channel, readers }: Halos, new_links_only: bool) {
+    pub(super) fn push_receive(&mut self, exchange: Exchange) {
         let in_flight = &mut self.unroller.in_flight;
-        let index = in_flight.iter().position(|&(other, _)| other == halos);
-        let (_, sent) = in_flight.swap_remove(index.expect("a template sends before it receives"));
-        self.push(Work::Receive(Exchange { channel, readers, new_links_only }, sent));
+        let index = in_flight.iter().rposition(|&(other, _)| other == exchange.halos());
+        let (_, sent) = in_flight.remove(index.expect("a template sends before it receives"));
+        self.push(Work::Receive(exchange, sent));
     }
 
     /// Takes the next thing from the queue, unless the gate holds it back.
@@ -188,6 +207,9 @@ impl Run {
             }
             // A worker that has left may be granted blocks until it is told to go.
             Order::Instantiate(_) if self.unroller.has_left() => {}
+            Order::Instantiate(_) if !self.unroller.zones.suit(epoch) => {
+                self.outbox.inconsistent(format!("order {position} has stale ghost zones"))
+            }
             Order::Instantiate(instance) => {
                 if self.begin_block(instance).is_none() {
                     self.outbox.inconsistent(format!(
@@ -201,6 +223,7 @@ impl Run {
                 self.push(Work::Fetch(Arc::new(fetch.into())));
             }
             Order::Patch(patch) => self.unroll_patch(*patch),
+            Order::GhostZones(zones) => self.unroll_ghost_zones(*zones),
             Order::Checkpoint(write) => {
                 let data = write.fields.iter().map(|&field| (field, Vec::new())).collect();
                 self.push(Work::Checkpoint(Arc::new((*write, data).into())));
@@ -209,10 +232,19 @@ impl Run {
     }
 
     fn begin_block(&mut self, instance: Instance) -> Option<()> {
+        let recurs = matches!(instance.plan, Plan::Installed(_));
         let template = match instance.plan {
             Plan::Installed(id) => self.unroller.templates.get(id.index())?.clone(),
             Plan::Once(template) => template,
         };
+        // Planning ghost zones costs more than they save in one run.
+        let loops = |step: &Step| matches!(step, Step::Until { test, .. } if test.rounds_max > 1);
+        let repeated = Some(&template).filter(|it| recurs || it.steps.iter().any(loops));
+        self.unroller.zones.begin_block(
+            repeated,
+            &self.context.schema,
+            self.context.assignment.rank,
+        );
         self.unroller.iteration = instance.iteration;
         self.unroller.serial = Serial { block: instance.record, launch: 0 };
         let frame = &mut self.unroller.frame;
@@ -237,12 +269,22 @@ impl Run {
     /// Unrolls the next step of the block. Returns false if it has to wait for a value.
     fn unroll_step(&mut self, template: Arc<Template>) -> bool {
         let index = self.unroller.frame.next_step;
+        if !self.unroller.frame.is_waiting {
+            // The copies of a loop's next round are refreshed while the loop's test is reduced.
+            if let Some(&Step::Until { test, start }) = template.steps.get(index)
+                && test.rounds_max > 1
+            {
+                self.refresh_copies(start as usize);
+            }
+            self.enter_step(index);
+        }
         let Some(step) = template.steps.get(index) else {
             self.end_block();
             return true;
         };
         let next = self.interpret(index, step);
         self.unroller.frame.next_step = next.unwrap_or(index);
+        self.unroller.frame.is_waiting = next.is_none();
         self.unroller.template = Some(template);
         next.is_some()
     }
@@ -252,8 +294,8 @@ impl Run {
     fn interpret(&mut self, index: usize, step: &Step) -> Option<usize> {
         let frame = &mut self.unroller.frame;
         match step {
-            Step::Send(halos) => self.push_send(*halos, false),
-            Step::Receive(halos) => self.push_receive(*halos, false),
+            Step::Send(halos) => self.unroll_send(index, *halos),
+            Step::Receive(halos) => self.unroll_receive(index, *halos),
             Step::Launch(launch) => self.push_launch(launch),
             Step::Compute(compute) => {
                 let inputs = compute.operands.map(|operand| frame.cell(operand));
@@ -300,7 +342,8 @@ impl Run {
         for (&(_, register), cell) in launch.reductions.iter().zip(&results) {
             frame.registers[register.index()] = cell.clone();
         }
-        let cursor = self.tape.end();
+        let (cursor, tick) = (self.tape.end(), self.unroller.stamp.tick);
+        launch.changes().for_each(|field| self.unroller.zones.on_write(field, tick));
         self.push(Work::Launch(launch.clone(), params));
         self.unroller.serial.launch += 1;
         if let Some(step) = self.tape.get(cursor).filter(|step| step.reduces()) {

@@ -8,6 +8,7 @@ use stencil_model::{Halo, Kernel, KernelError, Launch, Link, Part, Schema, Side,
 use stencil_protocol::Tick;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::engine::ghosts::Route;
 use crate::engine::tape::{Exchange, Stamp};
 
 /// What has become of the edges of the launch at a partition's cursor.
@@ -34,8 +35,9 @@ impl HaloHash {
 /// Whether the edges of `launch` can supply the halos of `exchange`. Those that it can all go
 /// over every link of the grid of the first field that it writes, so that one set of strips serves them.
 pub fn can_supply(schema: &Schema, launch: &Launch, exchange: Exchange) -> bool {
-    let Exchange { channel, readers, new_links_only } = exchange;
+    let Exchange { channel, readers, new_links_only, route } = exchange;
     !new_links_only
+        && route == Route::Owners
         && readers.is_none()
         && launch.writes.contains(&channel.field)
         && schema.tiled(launch.writes[0]).is_some_and(|(tiled, grid)| {

@@ -49,7 +49,7 @@ impl Planner<'_> {
         times: &mut PartitionTimes,
     ) -> TaskKind {
         let is_divisible = self.context.schema.auto_tiles().is_some() && !launch.whole_tiles;
-        if !is_divisible || partition.early_edges != EarlyEdges::NotTried {
+        if !is_divisible || partition.is_copy || partition.early_edges != EarlyEdges::NotTried {
             TaskKind::Launch
         } else if partition.checks.is_due(&self.context.schema, launch.kernel, partition.id) {
             TaskKind::Trial

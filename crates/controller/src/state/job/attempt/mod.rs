@@ -4,6 +4,7 @@
 
 mod commit;
 mod deferral;
+mod ghost_zones;
 mod membership;
 mod patches;
 mod recall;
@@ -70,6 +71,8 @@ pub(crate) struct Run {
     values_unseen: ValueId,
     cache: Cache,
     halos: CurrentHalos,
+    #[serde(default, deserialize_with = "stencil_formats::since::<2, _, _>")]
+    ghost_zones: ghost_zones::Announced,
 }
 
 /// What an attempt with a cap on lost work keeps of its leases.

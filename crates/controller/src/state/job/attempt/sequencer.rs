@@ -174,6 +174,7 @@ impl Job {
     fn order_block(&mut self, block: Block, batch: &mut Batch) {
         let Block { body, mut args, ends_iteration, .. } = block;
         let epoch = self.placement.epoch();
+        self.announce_ghost_zones(batch);
         let lookup = match self.spec.templates {
             true => self.run.cache.lookup(&body),
             false => Lookup::Once(Arc::new(Template::compile(&body))),
@@ -218,6 +219,7 @@ impl Job {
 
     fn order_upload(&mut self, field: FieldId, pieces: Vec<Slice>, batch: &mut Batch) {
         self.run.halos.spoil(field);
+        self.run.ghost_zones.expire();
         self.checkpoints.manifest_mut().mark_written(field);
         let shares = self.by_owner(pieces, |piece| piece.partition).into_iter();
         let orders = shares.map(|(rank, pieces)| (rank, Order::Upload(field, pieces)));

@@ -1,0 +1,78 @@
+//! What a tile or a copy does at the steps of a stretch.
+
+use std::sync::Arc;
+
+use stencil_model::{Failure, Halo, Rectangle, Schema, depends_on_tiles};
+
+use super::plan::{Links, TilePlan};
+use super::{Leg, Opening, Route};
+use crate::engine::partition::Partition;
+use crate::engine::tape::{Cursor, Exchange, Stamp};
+
+/// A partition's part in the latest stretch that it has begun.
+pub struct Membership {
+    /// Where that stretch opens on the tape.
+    pub opening: Cursor,
+    plan: Arc<TilePlan>,
+}
+
+impl Partition {
+    /// Returns false if it has written a field since the tick at which copies were sent it.
+    pub fn begin_stretch(&mut self, Opening { plan, kept, drops_copies }: &Opening) -> bool {
+        if *drops_copies && self.is_copy {
+            *self = Self::copy(self.id, self.cursor);
+        }
+        let plan = plan.get(&self.slot()).cloned();
+        self.stretch = plan.map(|plan| Membership { opening: self.cursor, plan });
+        self.is_copy || kept.iter().all(|&(field, sent)| self.written(field) < Some(sent))
+    }
+
+    /// Whether it keeps the halos of `exchange` for its tasks.
+    pub fn holds(&self, exchange: Exchange) -> bool {
+        match exchange.route {
+            Route::Owners => !self.is_copy,
+            Route::Receives(Leg::Earlier(_)) => self.is_copy,
+            route => matches!(route, Route::Receives(Leg::Step(_))),
+        }
+    }
+
+    /// Uses halos that it does not [hold](Self::holds): those of a refresh, or of a check.
+    pub fn consume(
+        &mut self,
+        (Exchange { channel, route, .. }, sent): (Exchange, Stamp),
+        halos: &[Halo],
+        schema: &Schema,
+    ) -> Result<(), Failure> {
+        let field = channel.field;
+        if let (Some([cells]), [halo]) = (self.planned(route).map(|it| &it.cells[..]), halos) {
+            let (cells, tile) = (cells.clone(), schema.tile(field, self.id).expect("it is tiled"));
+            tile.write_cells(&cells, self.field_mut(field, schema), &halo.data);
+            self.spoil(field, sent.tick);
+        } else if route == Route::Check && !self.is_copy {
+            let held = self.carried_state.held.iter().filter(|held| held.channel == channel);
+            if !held.flat_map(|held| &held.halos).eq(halos) {
+                let (name, id) = (&schema.field(field).name, self.id);
+                let evidence = format!(
+                    "the cells of `{name}` around tile {id} came out differently when they were \
+                     computed again in a ghost zone"
+                );
+                return Err(Failure::Invalid(depends_on_tiles(&evidence).message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Its links in an exchange that follows the plan of its stretch.
+    pub fn planned(&self, route: Route) -> Option<&Links> {
+        match route {
+            Route::Sends(leg) => self.stretch.as_ref()?.plan.sends.get(&leg),
+            Route::Receives(leg) => self.stretch.as_ref()?.plan.receives.get(&leg),
+            Route::Owners | Route::Check => None,
+        }
+    }
+
+    /// The cells that a copy computes at this step of its stretch's template.
+    pub fn cells_at(&self, step: u32) -> Option<&Rectangle> {
+        self.stretch.as_ref()?.plan.launches.get(&step)
+    }
+}

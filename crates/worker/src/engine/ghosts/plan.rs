@@ -1,0 +1,221 @@
+//! Works out what each of a rank's tiles and copies does in a stretch.
+//!
+//! The stretch is walked backwards from the halos that the rank's own tiles read. That gives, for
+//! each copy and launch, the one rectangle that later steps need. So a kernel is never shown a
+//! stale cell. A rank makes the same walk for the ranks near it, to learn what they need of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use stencil_model::{
+    Channel, FieldId, Grid, Launch, Link, PartitionId, Reach, Rectangle, Schema, Side, Topology,
+};
+use stencil_protocol::RankId;
+use stencil_template::Step;
+
+use super::copy_slot;
+use super::stretch::Stretch;
+
+/// The plans of a rank's tiles and copies, by slot.
+pub type Plan = BTreeMap<PartitionId, Arc<TilePlan>>;
+
+/// One of the exchanges of a stretch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Leg {
+    /// Owners send cells of this field to their copies.
+    Refresh(FieldId),
+    /// Copies get halos that their owners held before the stretch.
+    Earlier(Channel),
+    /// The template's exchange that is received at this step.
+    Step(u32),
+}
+
+/// What one tile or copy does in a stretch.
+#[derive(Default)]
+pub struct TilePlan {
+    pub sends: BTreeMap<Leg, Links>,
+    pub receives: BTreeMap<Leg, Links>,
+    /// The cells that a copy computes at each step of the template.
+    pub launches: BTreeMap<u32, Rectangle>,
+}
+
+/// The links of one tile or copy in one leg. The lists are parallel.
+#[derive(Default)]
+pub struct Links {
+    pub links: Vec<Link>,
+    /// The rank and the slot at the other end.
+    pub ranks: Vec<RankId>,
+    pub slots: Vec<PartitionId>,
+    /// What a refresh carries. It is empty in other legs.
+    pub cells: Vec<Rectangle>,
+}
+
+impl Links {
+    fn push(&mut self, (side, neighbour): (Side, PartitionId), rank: RankId, slot: PartitionId) {
+        self.links.push(Link { side, neighbour, sends: true, receives: true });
+        self.ranks.push(rank);
+        self.slots.push(slot);
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Planner<'a> {
+    pub schema: &'a Schema,
+    /// By [`PartitionId`].
+    pub owners: &'a [Option<RankId>],
+    pub steps: &'a [Step],
+    pub stretch: &'a Stretch,
+}
+
+impl Planner<'_> {
+    /// Costs O(exchanges * tiles of the ranks nearby).
+    pub fn plan(self, here: RankId) -> Plan {
+        let Walk { needed, mut tiles, .. } = Walk::through(self, here, true);
+        for ((field, tile), cells) in needed {
+            let copy = tiles.entry(copy_slot(tile)).or_default();
+            let links = copy.receives.entry(Leg::Refresh(field)).or_default();
+            links.push((Side(0), tile), self.owner(tile).expect("land is not copied"), tile);
+            links.cells.push(cells);
+        }
+        for rank in self.ranks_near(here) {
+            for ((field, tile), cells) in Walk::through(self, rank, false).needed {
+                if self.owner(tile) == Some(here) {
+                    let owner = tiles.entry(tile).or_default();
+                    let links = owner.sends.entry(Leg::Refresh(field)).or_default();
+                    links.push((Side(0), tile), rank, copy_slot(tile));
+                    links.cells.push(cells);
+                }
+            }
+        }
+        self.tiles_of(here).for_each(|tile| _ = tiles.entry(tile).or_default());
+        tiles.into_iter().map(|(slot, plan)| (slot, Arc::new(plan))).collect()
+    }
+
+    fn owner(self, tile: PartitionId) -> Option<RankId> {
+        self.owners.get(tile.index()).copied().flatten()
+    }
+
+    fn tiles_of(self, rank: RankId) -> impl Iterator<Item = PartitionId> {
+        let all = (0..self.owners.len() as u32).map(PartitionId);
+        all.filter(move |&tile| self.owner(tile) == Some(rank))
+    }
+
+    fn grid(&self, channel: Channel) -> &Grid {
+        let Topology::Grid(grid) = self.schema.topology(channel.topology) else {
+            unreachable!("a stretch has halos only on grids");
+        };
+        grid
+    }
+
+    fn channel_at(self, receive: usize) -> Channel {
+        let Step::Receive(halos) = self.steps[receive] else { unreachable!("it is an exchange") };
+        halos.channel
+    }
+
+    fn links(self, grid: &Grid, tile: PartitionId) -> Vec<Link> {
+        grid.links(tile, |neighbour| self.owner(neighbour).is_some())
+    }
+
+    /// The other ranks that may copy tiles of `here`. Each exchange reaches one tile further, and
+    /// the earlier halos one more.
+    fn ranks_near(self, here: RankId) -> BTreeSet<RankId> {
+        let Stretch { exchanges, earlier_halos, .. } = self.stretch;
+        let channels = exchanges.iter().map(|it| self.channel_at(it[1]));
+        let channels = channels.chain(earlier_halos.iter().copied());
+        let grids = BTreeMap::from_iter(channels.map(|it| (it.topology, self.grid(it))));
+        let mut reached = BTreeSet::from_iter(self.tiles_of(here));
+        let mut front = Vec::from_iter(reached.iter().copied());
+        for _ in 0..=exchanges.len() {
+            let links = |tile| grids.values().flat_map(move |grid| self.links(grid, tile));
+            let next = front.into_iter().flat_map(links).map(|link| link.neighbour);
+            front = next.filter(|&tile| reached.insert(tile)).collect();
+        }
+        reached.into_iter().filter_map(|tile| self.owner(tile)).filter(|&it| it != here).collect()
+    }
+}
+
+/// One rank's walk from the end of a stretch to its start.
+struct Walk<'a> {
+    planner: Planner<'a>,
+    rank: RankId,
+    /// Whether to fill in `tiles`.
+    is_recording: bool,
+    /// The cells of each field that must be valid in each copy at this step.
+    needed: BTreeMap<(FieldId, PartitionId), Rectangle>,
+    /// The cells of each copy whose later tasks read the halos that are current at this step.
+    readers: BTreeMap<Channel, BTreeMap<PartitionId, Rectangle>>,
+    tiles: BTreeMap<PartitionId, TilePlan>,
+}
+
+impl<'a> Walk<'a> {
+    fn through(planner: Planner<'a>, rank: RankId, is_recording: bool) -> Self {
+        let (needed, readers, tiles) = Default::default();
+        let mut walk = Self { planner, rank, is_recording, needed, readers, tiles };
+        let (stretch, own) = (planner.stretch, Vec::from_iter(planner.tiles_of(rank)));
+        for index in stretch.steps.clone().rev() {
+            if let Step::Launch(launch) = &planner.steps[index] {
+                walk.launch(index as u32, launch);
+            } else if stretch.exchanges.iter().any(|it| it[1] == index) {
+                walk.exchange(Leg::Step(index as u32), planner.channel_at(index), &own);
+            }
+        }
+        stretch.earlier_halos.iter().for_each(|&it| walk.exchange(Leg::Earlier(it), it, &[]));
+        walk
+    }
+
+    fn slot(&self, tile: PartitionId) -> PartitionId {
+        if self.planner.owner(tile) == Some(self.rank) { tile } else { copy_slot(tile) }
+    }
+
+    fn need(&mut self, field: FieldId, tile: PartitionId, cells: &Rectangle) {
+        if self.slot(tile) != tile {
+            include(&mut self.needed, (field, tile), cells);
+        }
+    }
+
+    fn launch(&mut self, index: u32, launch: &Launch) {
+        let mut computed = BTreeMap::new();
+        let written = self.needed.extract_if(.., |(field, _), _| launch.writes.contains(field));
+        written.for_each(|((_, tile), cells)| include(&mut computed, tile, &cells));
+        for (tile, cells) in computed {
+            launch.inputs().for_each(|field| self.need(field, tile, &cells));
+            for &channel in &launch.halos {
+                include(self.readers.entry(channel).or_default(), tile, &cells);
+            }
+            if self.is_recording {
+                self.tiles.entry(copy_slot(tile)).or_default().launches.insert(index, cells);
+            }
+        }
+    }
+
+    /// Accounts for an exchange that serves the later tasks of copies, and all of the `own` tiles.
+    fn exchange(&mut self, leg: Leg, channel: Channel, own: &[PartitionId]) {
+        let planner = self.planner;
+        let grid = planner.grid(channel);
+        let (field, _) = planner.schema.tiled(channel.field).expect("a stretch has tiled fields");
+        let copies = self.readers.remove(&channel).unwrap_or_default();
+        let own = own.iter().filter(|&&tile| grid.contains(tile));
+        for (reader, cells) in own.map(|&tile| (tile, field.cells_of(grid, tile))).chain(copies) {
+            let (reach, to) = (Reach { field, grid, reader, cells: &cells }, self.slot(reader));
+            self.need(channel.field, reader, &reach.in_own_tile());
+            for link in planner.links(grid, reader) {
+                let from = self.slot(link.neighbour);
+                let matters = self.is_recording || from != link.neighbour;
+                let seen = matters.then(|| reach.over(&link)).flatten();
+                seen.iter().for_each(|cells| self.need(channel.field, link.neighbour, cells));
+                // An own tile holds a halo for every link, even an empty one.
+                if self.is_recording && (seen.is_some() || to == reader) {
+                    let receives = &mut self.tiles.entry(to).or_default().receives;
+                    receives.entry(leg).or_default().push(link.key(), self.rank, from);
+                    let back = (grid.opposite(reader, link.side), reader);
+                    let sends = &mut self.tiles.entry(from).or_default().sends;
+                    sends.entry(leg).or_default().push(back, self.rank, to);
+                }
+            }
+        }
+    }
+}
+
+fn include<K: Ord>(all: &mut BTreeMap<K, Rectangle>, key: K, cells: &Rectangle) {
+    all.entry(key).and_modify(|it| it.include(cells)).or_insert_with(|| cells.clone());
+}
