@@ -50,6 +50,7 @@ impl SavedTask {
             partition: self.partition,
             part: self.part.as_ref(),
             is_in_place: false,
+            is_muted: false,
             iteration: self.iteration,
             lineage: None,
             params: &self.params,

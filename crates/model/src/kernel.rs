@@ -27,6 +27,8 @@ pub struct Task<'a> {
     /// Whether `part` is a band of whole rows that is computed in place. The fields then hold the
     /// whole tile, and the task's share of each is its [window](Self::window).
     pub is_in_place: bool,
+    /// Whether what it prints is discarded, because it repeats another worker's task in a ghost zone.
+    pub is_muted: bool,
     /// When it runs.
     pub iteration: Iteration,
     /// Where it stands in its job, if a rollback can repeat it.

@@ -109,7 +109,8 @@ mod tests {
         let channel = Channel { field: FieldId(0), topology: TopologyId(0) };
         let (_, grid) = schema.tiled(channel.field).unwrap();
         let stored = |id: PartitionId, kept: Option<Rectangle>| {
-            let (tile, mut stored) = (schema.tile(FieldId(0), id).unwrap(), schema.initial(FieldId(0), id));
+            let (tile, mut stored) =
+                (schema.tile(FieldId(0), id).unwrap(), schema.initial(FieldId(0), id));
             kept.iter().for_each(|kept| tile.visit(&tile.state(kept), |run| stored[run].fill(1)));
             stored
         };
@@ -129,7 +130,8 @@ mod tests {
     #[test]
     fn no_cell_sees_beyond_its_reach() {
         let folds = [None, Some(Fold::Faces), Some(Fold::Centres)];
-        for (fold, flags) in folds.into_iter().flat_map(|it| (0..128).map(move |flags| (it, flags))) {
+        for (fold, flags) in folds.into_iter().flat_map(|it| (0..128).map(move |flags| (it, flags)))
+        {
             let has = |bit: usize| flags >> bit & 1 == 1;
             let (periodic, width) = (vec![fold.is_none() && has(2), true], 1 + u32::from(has(6)));
             let grid = Grid { periodic, fold, width, corners: has(5), ..Grid::new(&[2, 3]) };

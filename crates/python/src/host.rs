@@ -34,6 +34,9 @@ pub struct Host {
     /// The land in the current task's tile.
     coast: Option<Coast>,
     cells: Option<Rectangle>,
+    /// Whether what the task prints and logs is discarded.
+    #[pyo3(get)]
+    is_muted: bool,
 }
 
 /// What a kernel has returned for one reduction.
@@ -73,8 +76,16 @@ impl Host {
             memory,
             classes: py.import("stencil.task")?.unbind(),
         };
-        let (reductions, bins, coast, cells) = Default::default();
-        Ok(Self { mailbox: Mailbox::open(mailbox)?, views, reductions, bins, coast, cells })
+        let (reductions, bins, coast, cells, is_muted) = Default::default();
+        Ok(Self {
+            mailbox: Mailbox::open(mailbox)?,
+            views,
+            reductions,
+            bins,
+            coast,
+            cells,
+            is_muted,
+        })
     }
 
     /// Makes this process end when its worker does, or says so. If it is idle, it calls `close` first.
@@ -114,6 +125,7 @@ impl Host {
         let mut request: Request<'_> = self.mailbox.read().map_err(broken)?;
         self.reductions = std::mem::take(&mut request.reductions);
         self.bins = std::mem::take(&mut request.bins);
+        self.is_muted = request.is_muted;
         let arguments = request.arguments.iter().map(|given| self.views.of(py, given, &request));
         let arguments = PyTuple::new(py, arguments.collect::<PyResult<Vec<_>>>()?)?;
         (self.coast, self.cells) = (request.coast.take(), request.cells.take());

@@ -141,6 +141,7 @@ fn run_task(
         partition,
         part: None,
         is_in_place: false,
+        is_muted: false,
         iteration,
         lineage: None,
         params,

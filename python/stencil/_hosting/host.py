@@ -38,6 +38,7 @@ class Labelled(io.TextIOBase):
     encoding, errors = "utf-8", "replace"  # Without these, `input` cannot use a terminal.
     place = ("", 0, 0)
     unfinished = ""
+    is_muted = False
 
     def writable(self) -> bool:
         return True
@@ -46,6 +47,8 @@ class Labelled(io.TextIOBase):
         return 1
 
     def write(self, text: str) -> int:
+        if self.is_muted:
+            return len(text)
         *lines, self.unfinished = (self.unfinished + text).split("\n")
         label = "[{}, partition {}, iteration {}] ".format(*self.place)
         for line in lines:
@@ -59,7 +62,9 @@ def serve(host: _native.Host, printer: Labelled) -> None:
     sys.breakpointhook = partial(debugger.stop, kernels)
     has_observer = any(sys.argv[4:])
     while True:
-        answer(host, host.next(), kernels, printer, has_observer)
+        task = host.next()
+        printer.is_muted = host.is_muted
+        answer(host, task, kernels, printer, has_observer)
 
 
 def answer(
@@ -223,7 +228,9 @@ def main(serve: Callable[[_native.Host, Labelled], None] = serve) -> None:
     host.follow_worker(open_files.close)
     sys.stdin = io.StringIO()
     sys.stdout = sys.stderr = printer = Labelled()
-    logging.root.addHandler(Sender(lambda: printer.place))
+    sender = Sender(lambda: printer.place)
+    sender.addFilter(lambda _: not printer.is_muted)
+    logging.root.addHandler(sender)
     serve(host, printer)
 
 

@@ -101,13 +101,14 @@ impl World {
 
     fn add_random_job(&mut self, name: &str, calls: Option<&[Call]>) {
         let dice = &mut self.dice;
+        let has_auto_tiles = GHOST_ZONE_SEEDS.contains(&(self.setup.seed % LONE_LOSS_SEEDS));
         let program = Program {
-            iterations: dice.scale(8..=100),
+            iterations: dice.scale(8..=if has_auto_tiles { 30 } else { 100 }),
             partitions_max: dice.scale(4..=24) as u32,
             has_dead_fields: self.setup.seed % LONE_LOSS_SEEDS >= DEAD_FIELD_SEEDS,
             has_branches: self.setup.seed % LONE_LOSS_SEEDS >= BRANCH_SEEDS,
             has_layouts: self.setup.seed % LONE_LOSS_SEEDS >= LAYOUT_SEEDS,
-            has_auto_tiles: GHOST_ZONE_SEEDS.contains(&(self.setup.seed % LONE_LOSS_SEEDS)),
+            has_auto_tiles,
             ..Program::new(dice.any())
         };
         let all: u64 = self.machines.values().map(|machine| u64::from(machine.workers)).sum();

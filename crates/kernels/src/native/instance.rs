@@ -144,6 +144,7 @@ impl Image {
             let path_of = |name: &str| paths.get(name).map(String::as_str);
             let of_voice = |name: &str| match voice {
                 Voice::Heard => printing::address_of::<false>(name),
+                Voice::Quiet => printing::address_of::<true>(name),
                 Voice::Muted => printing::address_of::<true>(name)
                     .or_else(|| allocations::address_of(name).filter(|_| is_tracked)),
             };
@@ -175,6 +176,8 @@ pub struct Function(usize);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Voice {
     Heard,
+    /// For tasks that [are muted](Task::is_muted). Only what it prints is discarded.
+    Quiet,
     Muted,
 }
 
@@ -430,7 +433,7 @@ impl Instance {
         match self.is_permanent {
             true => std::mem::forget(library),
             false => self.process.modes.isolated(|| match self.process.voice {
-                Voice::Heard => drop(library),
+                Voice::Heard | Voice::Quiet => drop(library),
                 Voice::Muted => {
                     files::thread::run_native(self.process.owner, true, || drop(library))
                 }

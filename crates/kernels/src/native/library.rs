@@ -40,10 +40,12 @@ struct Pooled {
     tasks: BTreeMap<Function, u64>,
     /// The thread that had it last, whose cache holds its scratch arrays.
     thread: ThreadId,
+    /// Whether it is for tasks that [are muted](Task::is_muted).
+    is_muted: bool,
 }
 
 impl Pooled {
-    fn new(image: &Image, instance: Instance) -> Box<Self> {
+    fn new(image: &Image, instance: Instance, is_muted: bool) -> Box<Self> {
         Box::new(Self {
             statics: instance.watch(),
             // What its constructors or `stencil_init` have allocated can change without a variable changing.
@@ -52,6 +54,7 @@ impl Pooled {
             progress: Progress::default(),
             tasks: BTreeMap::new(),
             thread: THREAD.with(Clone::clone),
+            is_muted,
         })
     }
 
@@ -62,13 +65,15 @@ impl Pooled {
     }
 }
 
+type Kept = CachePadded<Mutex<Option<Box<Pooled>>>>;
+
 /// A shipped library, as one process runs it for one job.
 pub struct Library {
     image: Image,
     role: Role,
-    /// The instance that each thread used last. Other threads seldom touch it, so a core's usual
-    /// task shares no lock or cache line with another core.
-    kept: ThreadLocal<CachePadded<Mutex<Option<Box<Pooled>>>>>,
+    /// The instance that each thread used last, for ordinary and for muted tasks. Other threads seldom
+    /// touch it, so a core's usual task shares no lock or cache line with another core.
+    kept: [ThreadLocal<Kept>; 2],
     /// The other instances. One is added whenever none of these can run a task.
     #[allow(clippy::vec_box)]
     idle: Mutex<Vec<Box<Pooled>>>,
@@ -87,7 +92,7 @@ impl Library {
         let (kept, idle, auditors, trials) = Default::default();
         let image = Image::new(&bundle, role == Role::Serial)?;
         let library = Self { image, role, kept, idle, auditors, trials };
-        let first = library.another(environment)?;
+        let first = library.another(environment, false)?;
         if let Some(drivers) = &bundle.platform {
             library.image.platform().check_against(drivers)?;
         }
@@ -104,7 +109,7 @@ impl Library {
     ) -> Result<Callable, KernelError> {
         self.release_kept();
         let idle = self.idle.lock().pop();
-        let pooled = idle.map_or_else(|| self.another(environment), Ok)?;
+        let pooled = idle.map_or_else(|| self.another(environment, false), Ok)?;
         let function = pooled.instance.find(name);
         let setups = Setups::find(setups, is_setup, &pooled.instance, environment, self.role);
         self.idle.lock().push(pooled);
@@ -115,7 +120,7 @@ impl Library {
 
     /// Runs one task.
     pub fn run(&self, kernel: &Callable, task: &mut Task<'_>) -> Result<(), KernelError> {
-        let mut pooled = self.take(kernel)?;
+        let mut pooled = self.take(kernel, task.is_muted)?;
         let has_caught_up = kernel.setups.missed_by(&pooled.progress) == Some(0);
         kernel.setups.catch_up(&mut pooled.instance, &mut pooled.progress, task)?;
         let has_no_data = task.stored().next().is_none() && task.halos.is_empty();
@@ -136,9 +141,9 @@ impl Library {
         outcome?;
         if self.role == Role::Isolated && pooled.may_have_state() {
             let fresh = pooled.instance.reload(&self.image, kernel.environment)?;
-            pooled = Pooled::new(&self.image, fresh);
+            pooled = Pooled::new(&self.image, fresh, false);
         }
-        *self.kept.get_or_default().lock() = Some(pooled);
+        *self.kept[usize::from(task.is_muted)].get_or_default().lock() = Some(pooled);
         if is_checked { Ok(()) } else { self.trials.check(&self.image, kernel, task) }
     }
 
@@ -183,16 +188,18 @@ impl Library {
     }
 
     fn release_kept(&self) {
-        let kept = Vec::from_iter(self.kept.iter().filter_map(|kept| kept.lock().take()));
+        let kept = Vec::from_iter(self.kept.iter().flatten().filter_map(|kept| kept.lock().take()));
         self.idle.lock().extend(kept);
     }
 
     /// Takes the thread's own instance if that has run the kernel before. Otherwise an instance that
     /// has run only other kernels comes first, so that an audit finds whatever they left for this one.
-    fn take(&self, kernel: &Callable) -> Result<Box<Pooled>, KernelError> {
+    fn take(&self, kernel: &Callable, is_muted: bool) -> Result<Box<Pooled>, KernelError> {
         kernel.first_task.call_once(|| self.release_kept());
-        let (thread, mut own) =
-            (THREAD.with(Clone::clone), self.kept.get_or_default().lock().take());
+        let (thread, mut own) = (
+            THREAD.with(Clone::clone),
+            self.kept[usize::from(is_muted)].get_or_default().lock().take(),
+        );
         if let Some(own) = own.take_if(|own| {
             own.thread == thread
                 && own.tasks.contains_key(&kernel.function)
@@ -204,8 +211,10 @@ impl Library {
         idle.extend(own);
         let is_bound = self.image.has_thread_locals();
         let merit = |(index, p): (usize, &Pooled)| {
-            let missed =
-                kernel.setups.missed_by(&p.progress).filter(|_| !is_bound || p.thread == thread)?;
+            let missed = kernel
+                .setups
+                .missed_by(&p.progress)
+                .filter(|_| p.is_muted == is_muted && (!is_bound || p.thread == thread))?;
             let is_untried = !p.tasks.is_empty() && !p.tasks.contains_key(&kernel.function);
             Some((Reverse(missed), is_untried, p.thread == thread, index))
         };
@@ -216,12 +225,17 @@ impl Library {
             }
             None => {
                 drop(idle);
-                self.another(kernel.environment)
+                self.another(kernel.environment, is_muted)
             }
         }
     }
 
-    fn another(&self, environment: Environment) -> Result<Box<Pooled>, KernelError> {
-        Ok(Pooled::new(&self.image, Instance::load(&self.image, environment, Voice::Heard)?))
+    fn another(
+        &self,
+        environment: Environment,
+        is_muted: bool,
+    ) -> Result<Box<Pooled>, KernelError> {
+        let voice = if is_muted { Voice::Quiet } else { Voice::Heard };
+        Ok(Pooled::new(&self.image, Instance::load(&self.image, environment, voice)?, is_muted))
     }
 }

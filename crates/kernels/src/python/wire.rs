@@ -21,6 +21,8 @@ pub struct Request<'a> {
     pub code: &'a [u8],
     /// Where the task runs.
     pub partition: PartitionId,
+    /// Whether what it prints and logs is discarded.
+    pub is_muted: bool,
     /// When it runs.
     pub iteration: Iteration,
     /// What to call it with.

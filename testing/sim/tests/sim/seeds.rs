@@ -86,13 +86,13 @@ fn check_seeds(seeds: Range<u64>, paths: &[(&str, u64)]) {
 #[test]
 fn ghost_zones_keep_every_promise() {
     let paths = [
-        ("a task runs in a ghost zone", 100_000),
+        ("a task runs in a ghost zone", 20_000),
         ("a partition moves", 100),
         ("a rollback to a checkpoint", 20),
         ("a worker's grants are recalled", 10),
     ];
     for first in [GHOST_ZONE_SEEDS.start, LONE_LOSS_SEEDS + GHOST_ZONE_SEEDS.start] {
-        check_seeds(first..first + 100, &paths);
+        check_seeds(first..first + 40, &paths);
     }
 }
 

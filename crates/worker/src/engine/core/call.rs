@@ -146,6 +146,7 @@ impl KernelCall {
             partition: id,
             part: band,
             is_in_place: band.is_some(),
+            is_muted: partition.is_copy,
             iteration: bound.iteration,
             lineage: Some(&lineage),
             params: &bound.params,
