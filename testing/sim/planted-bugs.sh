@@ -99,6 +99,13 @@ ignore_zones() {
     plant checkpoint/src/inventory/spread.rs '**it != FailureDomain::default()' 'it.zone.as_deref() == Some("")'
 }
 
+# The engine's own comparison with the owners is turned off, so that the simulator must see it.
+too_thin_a_ghost_zone() {
+    expected='read wrong inputs' first_seed=800000
+    plant model/src/reach.rs 'top - depth - 2..top' 'top - depth..top'
+    plant worker/src/engine/run/stretches.rs 'if is_checked {' 'if is_checked && step == usize::MAX {'
+}
+
 # plant FILE OLD NEW
 plant() {
     local file=$copy/crates/$1 text
@@ -143,7 +150,8 @@ catch() {
     resume_from_the_older_checkpoint \
     announce_a_replayed_iteration never_hold_back keep_a_pending_checkpoint_through_a_rollback \
     never_end_a_lease recall_from_the_start_of_a_grant \
-    keep_a_machine_whose_link_is_broken bear_with_a_stuck_task_for_long ignore_zones
+    keep_a_machine_whose_link_is_broken bear_with_a_stuck_task_for_long ignore_zones \
+    too_thin_a_ghost_zone
 bugs=("$@") lanes=() code=0
 rm -rf "$built/planted"
 for ((lane = 0; lane < copies && lane < $#; lane++)); do

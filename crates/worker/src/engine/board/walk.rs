@@ -17,7 +17,7 @@ use crate::engine::load::Load;
 use crate::engine::lock::lock;
 use crate::engine::partition::Partition;
 use crate::engine::splitting::{HaloLateness, Planner};
-use crate::engine::tape::{Amendment, TapeStep, Work};
+use crate::engine::tape::{Amendment, Exchange, Stamp, TapeStep, Work};
 
 /// Why a partition cannot take its next step by itself.
 enum Stop {
@@ -142,6 +142,29 @@ impl<'a> Walker<'a> {
         });
     }
 
+    fn receive(
+        &mut self,
+        partition: &mut Partition,
+        inbox: &mut Inbox,
+        exchange: Exchange,
+        sent: Stamp,
+    ) -> Result<(), Stop> {
+        if inbox.contradicts(sent) {
+            return Err(Stop::Inconsistent("was sent a halo from another epoch"));
+        }
+        let links = partition.links(exchange).0.len();
+        inbox.forget_before(sent.tick.position);
+        let halos = inbox.batch(sent, links).ok_or(Stop::Wait(State::Receiving(sent, links)))?;
+        if !partition.holds(exchange) {
+            let outcome = partition.consume((exchange, sent), halos, &self.view.context.schema);
+            outcome.map_err(|failure| Stop::Failed(failure.into()))?;
+            self.pool.recycle_all(halos);
+        } else if !partition.hold(exchange, sent, halos, self.pool) {
+            return Err(Stop::Inconsistent("was sent a halo over a link that it lacks"));
+        }
+        Ok(())
+    }
+
     /// Does what the step at the cursor asks, if that needs no task and no waiting.
     fn take_step(&mut self, partition: &mut Partition, inbox: &mut Inbox) -> Result<(), Stop> {
         let View { context, tape, .. } = self.view;
@@ -157,22 +180,7 @@ impl<'a> Walker<'a> {
                     return Err(Stop::Wait(State::Ready(TaskKind::Send)));
                 }
             }
-            Work::Receive(exchange, sent) => {
-                if inbox.contradicts(*sent) {
-                    return Err(Stop::Inconsistent("was sent a halo from another epoch"));
-                }
-                let links = partition.links(*exchange).0.len();
-                inbox.forget_before(sent.tick.position);
-                let halos =
-                    inbox.batch(*sent, links).ok_or(Stop::Wait(State::Receiving(*sent, links)))?;
-                if !partition.holds(*exchange) {
-                    let outcome = partition.consume((*exchange, *sent), halos, schema);
-                    outcome.map_err(|failure| Stop::Failed(failure.into()))?;
-                    self.pool.recycle_all(halos);
-                } else if !partition.hold(*exchange, *sent, halos, self.pool) {
-                    return Err(Stop::Inconsistent("was sent a halo over a link that it lacks"));
-                }
-            }
+            Work::Receive(exchange, sent) => self.receive(partition, inbox, *exchange, *sent)?,
             Work::Launch(launch, params) => {
                 let has_task = match partition.is_copy {
                     true => stretch.and_then(|(_, step)| partition.cells_at(step)).is_some(),
