@@ -20,6 +20,18 @@ fn random_programs_match_the_reference_on_any_number_of_workers() {
 }
 
 #[test]
+fn random_programs_with_ghost_zones_match_the_reference() {
+    let bed = Bed::new(4, 2);
+    for seed in 0..16 {
+        let program = Program { iterations: 12, has_auto_tiles: true, ..Program::new(seed) };
+        let (workers, ghost_zones) = (Some(2 + seed as u32 % 3), program.ghost_zones());
+        let job = bed.cluster.open(JobSpec { workers, ghost_zones, ..job_spec("random") }).unwrap();
+        let answers = program.run(job).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        assert_eq!(answers, program.reference().unwrap(), "seed {seed}");
+    }
+}
+
+#[test]
 fn random_programs_with_branches_match_the_reference() {
     let bed = Bed::new(4, 2);
     for seed in 0..24 {
