@@ -39,11 +39,11 @@ pub fn drive(
         let count = job.get(rounds)?;
         let count = job.compute(Arithmetic::Add, count, 1.0)?;
         job.assign(rounds, count)?;
-        // A reduced value is just below one, so how many rounds there are depends on the data.
-        let weighted = job.compute(Arithmetic::Multiply, count, reduced)?;
-        let is_early = job.compute(Arithmetic::Less, 1.998, weighted)?;
-        let is_last = job.compute(Arithmetic::LessOrEqual, f64::from(ROUNDS_MAX), count)?;
-        let done = job.compute(Arithmetic::Max, is_early, is_last)?;
+        // A reduced value is just below one, and the limit passes that by the last round. So the number
+        // of rounds depends on the data, and some workers can tell from their own that there is another.
+        let risen = job.compute(Arithmetic::Multiply, count, 0.01)?;
+        let limit = job.compute(Arithmetic::Add, risen, 0.978)?;
+        let done = job.compute(Arithmetic::Less, reduced, limit)?;
         job.end_repeat(done, ROUNDS_MAX)?;
         if iteration % 3 == 0 {
             value = launch_all(job, &after, value)?;
@@ -150,7 +150,7 @@ fn chain(
         }
         let layout = job.structure().schema().tiled(written.id());
         let has_faces = layout.is_some_and(|(tiled, _)| tiled.axes.contains(&Axis::Faces));
-        if !has_faces && random.random_ratio(1, 5) { launch.reduce(Reduce::Max) } else { launch }
+        if !has_faces && random.random_ratio(1, 4) { launch.reduce(Reduce::Max) } else { launch }
     });
     Ok(launches.collect())
 }

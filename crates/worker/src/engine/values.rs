@@ -24,6 +24,11 @@ impl Cell {
         }
     }
 
+    /// Whether both wait for the same value.
+    pub fn is(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Pending(a), Self::Pending(b)) if Arc::ptr_eq(a, b))
+    }
+
     pub fn set(&self, value: Scalar) {
         if let Self::Pending(slot) = self {
             slot.get_or_init(|| value);
@@ -62,6 +67,12 @@ impl Values {
         let out = Cell::pending();
         self.deferred.push((arithmetic, inputs, out.clone()));
         out
+    }
+
+    /// If `cell` waits to learn whether one value is below another, or at most that, those two.
+    pub fn compared_by(&self, cell: &Cell) -> Option<&[Cell; 2]> {
+        let (arithmetic, inputs, _) = self.deferred.iter().rfind(|(.., out)| out.is(cell))?;
+        matches!(arithmetic, Arithmetic::Less | Arithmetic::LessOrEqual).then_some(inputs)
     }
 
     /// Does the arithmetic whose inputs have become known.

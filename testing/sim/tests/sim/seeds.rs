@@ -92,7 +92,7 @@ fn ghost_zones_keep_every_promise() {
         ("a worker's grants are recalled", 10),
     ];
     for first in [GHOST_ZONE_SEEDS.start, LONE_LOSS_SEEDS + GHOST_ZONE_SEEDS.start] {
-        check_seeds(first..first + 40, &paths);
+        check_seeds(first..first + 60, &paths);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use stencil_model::{Accumulator, Iteration, KernelId, Scalar};
+use stencil_model::{Accumulator, Iteration, KernelId, Reduce, Scalar};
 use stencil_placement::Branch;
 use stencil_protocol::peer::Content;
 use stencil_protocol::worker::WorkerFault;
@@ -44,6 +44,8 @@ struct Open {
     children: Vec<RankId>,
     accumulators: Vec<Accumulator>,
     results: Vec<Cell>,
+    /// The kind of each, and for an extreme, that of this worker's terms once it has them all.
+    own_extremes: Vec<(Reduce, Option<Scalar>)>,
     awaits: Awaits,
 }
 
@@ -86,12 +88,20 @@ impl Reductions {
             children: children.clone(),
             accumulators: accumulators.collect(),
             results,
+            own_extremes: launch.reductions.iter().map(|&(reduce, _)| (reduce, None)).collect(),
             awaits: Awaits::Tasks,
         });
     }
 
     pub fn is_open(&self, tick: Tick) -> bool {
         self.by_tick.contains_key(&tick)
+    }
+
+    /// The value of `cell`; or if that will be an `extreme` of all workers' terms, that of this one's.
+    pub fn so_far(&self, cell: &Cell, extreme: Reduce) -> Option<Scalar> {
+        let open = self.by_tick.values().filter_map(|reduction| reduction.open.as_ref());
+        let mut all = open.flat_map(|open| open.results.iter().zip(&open.own_extremes));
+        cell.get().or_else(|| all.find(|(result, own)| result.is(cell) && own.0 == extreme)?.1.1)
     }
 
     /// Whether any totals have become known since the last call.
@@ -114,6 +124,9 @@ impl Reductions {
     pub fn on_all_contributed(&mut self, tick: Tick, context: &Context, outbox: &mut Outbox) {
         if let Some(open) = self.open_mut(tick) {
             open.awaits = Awaits::Children;
+            for ((reduce, own), terms) in open.own_extremes.iter_mut().zip(&open.accumulators) {
+                *own = (*reduce != Reduce::Sum).then(|| terms.finish().ok()).flatten();
+            }
             self.pass_up(tick, context, outbox);
         }
     }

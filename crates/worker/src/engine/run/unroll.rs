@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use stencil_model::{
-    Arg, Failure, Iteration, Launch, Operand, Place, Scalar, Serial, Until, ValueId,
+    Arg, Failure, Iteration, Launch, Operand, Place, Reduce, Scalar, Serial, Until, ValueId,
 };
 use stencil_placement::Branch;
 use stencil_protocol::worker::{Entry, Grant, Instance, Order, Plan, WorkerFault};
@@ -318,7 +318,7 @@ impl Run {
                 frame.registers[record.count.index()] = Cell::Known(count);
             }
             &Step::Until { test, start } => {
-                let done = frame.cell(test.done).get()?.is_true();
+                let done = self.is_loop_done(index, test)?;
                 if self.end_round(index, test, done) {
                     return Some(start as usize);
                 }
@@ -356,6 +356,21 @@ impl Run {
                 );
             }
         }
+    }
+
+    /// The outcome of the test at step `index`, if it is certain. A maximum cannot be below a limit that
+    /// this worker's own terms exceed, so such a loop goes on without waiting for the other workers.
+    fn is_loop_done(&self, index: usize, test: Until) -> Option<bool> {
+        let frame = &self.unroller.frame;
+        let done = frame.cell(test.done);
+        done.get().map(Scalar::is_true).or_else(|| {
+            let [low, high] = self.values.compared_by(&done)?;
+            let low_min = self.reductions.so_far(low, Reduce::Max)?.f64();
+            let high_max = self.reductions.so_far(high, Reduce::Min)?.f64();
+            // In the last round that is allowed, a task's failure elsewhere must be reported first.
+            let earlier = frame.rounds.last().filter(|it| it.0 == index).map_or(0, |it| it.1);
+            (low_min > high_max && earlier + 1 < test.rounds_max).then_some(false)
+        })
     }
 
     /// Counts a round of the loop whose test is step `index`, and says whether to go round again.
