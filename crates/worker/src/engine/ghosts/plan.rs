@@ -116,21 +116,34 @@ impl Planner<'_> {
         grid.links(tile, |neighbour| self.owner(neighbour).is_some())
     }
 
-    /// The other ranks that may copy tiles of `here`. Each exchange reaches one tile further, and
-    /// the earlier halos one more.
+    /// The other ranks that may copy tiles of `here`. A rectangle can fill a corner of a rank's region,
+    /// so distances are taken along each axis by itself.
     fn ranks_near(self, here: RankId) -> BTreeSet<RankId> {
-        let Stretch { exchanges, earlier_halos, .. } = self.stretch;
-        let channels = exchanges.iter().map(|it| self.channel_at(it[1]));
-        let channels = channels.chain(earlier_halos.iter().copied());
-        let grids = BTreeMap::from_iter(channels.map(|it| (it.topology, self.grid(it))));
-        let mut reached = BTreeSet::from_iter(self.tiles_of(here));
-        let mut front = Vec::from_iter(reached.iter().copied());
-        for _ in 0..=exchanges.len() {
-            let links = |tile| grids.values().flat_map(move |grid| self.links(grid, tile));
-            let next = front.into_iter().flat_map(links).map(|link| link.neighbour);
-            front = next.filter(|&tile| reached.insert(tile)).collect();
+        let fields = || self.stretch.fields.iter().filter_map(|&field| self.schema.tiled(field));
+        let (_, grid) = fields().next().expect("a stretch has tiled fields");
+        let step = fields().map(|(_, grid)| grid.thickness_min()).max().unwrap_or(0);
+        let depth = step * (self.stretch.exchanges.len() as u64 + 1);
+        let near_on = |axis: usize| {
+            let count = u64::from(grid.tiles[axis]);
+            let cells = fields().filter_map(|(field, _)| field.cells().nth(axis)).min();
+            let reach = depth.div_ceil((cells.unwrap_or(0) / count).max(1)).min(count);
+            let place = |tile| u64::from(grid.coordinates(tile)[axis]);
+            let around = |at: u64| (at + count - reach..=at + count + reach).map(|it| it % count);
+            let places = BTreeSet::from_iter(self.tiles_of(here).map(place).flat_map(around));
+            let all = (0..self.owners.len() as u32).map(PartitionId);
+            let near = all.filter(|&tile| places.contains(&place(tile)));
+            (
+                BTreeSet::from_iter(near.filter_map(|tile| self.owner(tile))),
+                places.contains(&(count - 1)),
+            )
+        };
+        let (mut ranks, is_near_last_row) = near_on(0);
+        // Across a fold, distant columns are neighbours.
+        if !(is_near_last_row && fields().any(|(_, grid)| grid.fold.is_some())) {
+            (1..grid.tiles.len()).for_each(|axis| ranks = &ranks & &near_on(axis).0);
         }
-        reached.into_iter().filter_map(|tile| self.owner(tile)).filter(|&it| it != here).collect()
+        ranks.remove(&here);
+        ranks
     }
 }
 
