@@ -10,6 +10,7 @@
 
 mod queue;
 mod slot;
+mod stretches;
 mod tasks;
 mod view;
 mod walk;

@@ -7,39 +7,11 @@
 //! *refresh*, in which owners send their copies the cells that the [plan] needs. After that, tiles
 //! and copies exchange halos within the worker.
 
-mod membership;
 mod plan;
+mod slots;
 mod stretch;
 mod zones;
 
-use stencil_model::PartitionId;
-
-pub use self::membership::Membership;
-pub use self::plan::Leg;
+pub use self::plan::{Leg, Links, Route, TilePlan};
+pub use self::slots::{copy_slot, tile_in};
 pub use self::zones::{Opening, Zones};
-
-/// No partition's number has this bit.
-const COPY_BIT: u32 = 1 << 31;
-
-/// The slot of this worker's copy of `tile`.
-pub fn copy_slot(tile: PartitionId) -> PartitionId {
-    PartitionId(tile.0 | COPY_BIT)
-}
-
-/// The partition that `slot` holds, or holds a copy of.
-pub fn tile_in(slot: PartitionId) -> PartitionId {
-    PartitionId(slot.0 & !COPY_BIT)
-}
-
-/// Which links an exchange uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Route {
-    /// Those between owners, as outside any stretch.
-    Owners,
-    /// The same, but the halos are only compared with those that came from copies.
-    Check,
-    /// Those on which the stretch's plan has a partition send in this leg.
-    Sends(Leg),
-    /// Those on which it has it receive.
-    Receives(Leg),
-}

@@ -13,7 +13,7 @@ use stencil_model::{
 use stencil_protocol::RankId;
 use stencil_template::Step;
 
-use super::copy_slot;
+use super::slots::copy_slot;
 use super::stretch::Stretch;
 
 /// The plans of a rank's tiles and copies, by slot.
@@ -28,6 +28,19 @@ pub enum Leg {
     Earlier(Channel),
     /// The template's exchange that is received at this step.
     Step(u32),
+}
+
+/// Which links an exchange uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// Those between owners, as outside any stretch.
+    Owners,
+    /// The same, but the halos are only compared with those that came from copies.
+    Check,
+    /// Those on which the stretch's plan has a partition send in this leg.
+    Sends(Leg),
+    /// Those on which it has it receive.
+    Receives(Leg),
 }
 
 /// What one tile or copy does in a stretch.

@@ -11,6 +11,7 @@ use stencil_protocol::{Epoch, RankId, Tick};
 use stencil_template::Template;
 
 use super::plan::{Leg, Plan, Planner};
+use super::slots::copy_slot;
 use super::stretch::{self, Stretch};
 
 /// A stretch is checked on its first run, and then ever more seldom, down to one run in this many.
@@ -109,7 +110,7 @@ impl Zones {
             Vec::from_iter(stretch.fields.iter().copied().filter(|it| !sent.contains_key(it)));
         sent.extend(due.iter().map(|&field| (field, tick)));
         self.halos.retain(|channel, _| !due.contains(&channel.field));
-        self.copies.extend(plan.range(super::copy_slot(PartitionId(0))..).map(|(&slot, _)| slot));
+        self.copies.extend(plan.range(copy_slot(PartitionId(0))..).map(|(&slot, _)| slot));
         Some((Opening { plan: plan.clone(), kept, drops_copies: false }, due))
     }
 

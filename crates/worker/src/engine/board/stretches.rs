@@ -1,20 +1,10 @@
 //! What a tile or a copy does at the steps of a stretch.
 
-use std::sync::Arc;
+use stencil_model::{Failure, Halo, Schema, depends_on_tiles};
 
-use stencil_model::{Failure, Halo, Rectangle, Schema, depends_on_tiles};
-
-use super::plan::{Links, TilePlan};
-use super::{Leg, Opening, Route};
+use crate::engine::ghosts::{Leg, Opening, Route};
 use crate::engine::partition::Partition;
-use crate::engine::tape::{Cursor, Exchange, Stamp};
-
-/// A partition's part in the latest stretch that it has begun.
-pub struct Membership {
-    /// Where that stretch opens on the tape.
-    pub opening: Cursor,
-    plan: Arc<TilePlan>,
-}
+use crate::engine::tape::{Exchange, Stamp};
 
 impl Partition {
     /// Returns false if it has written a field since the tick at which copies were sent it.
@@ -23,7 +13,7 @@ impl Partition {
             *self = Self::copy(self.id, self.cursor);
         }
         let plan = plan.get(&self.slot()).cloned();
-        self.stretch = plan.map(|plan| Membership { opening: self.cursor, plan });
+        self.stretch = plan.map(|plan| (self.cursor, plan));
         self.is_copy || kept.iter().all(|&(field, sent)| self.written(field) < Some(sent))
     }
 
@@ -60,19 +50,5 @@ impl Partition {
             }
         }
         Ok(())
-    }
-
-    /// Its links in an exchange that follows the plan of its stretch.
-    pub fn planned(&self, route: Route) -> Option<&Links> {
-        match route {
-            Route::Sends(leg) => self.stretch.as_ref()?.plan.sends.get(&leg),
-            Route::Receives(leg) => self.stretch.as_ref()?.plan.receives.get(&leg),
-            Route::Owners | Route::Check => None,
-        }
-    }
-
-    /// The cells that a copy computes at this step of its stretch's template.
-    pub fn cells_at(&self, step: u32) -> Option<&Rectangle> {
-        self.stretch.as_ref()?.plan.launches.get(&step)
     }
 }
