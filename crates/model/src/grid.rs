@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Land, Link, PartitionId, id_type};
+use crate::{Land, PartitionId, id_type};
 
 id_type! {
     /// The direction of a neighbour on a grid: its offset on each axis, plus one, as digits in
@@ -129,19 +129,6 @@ impl Grid {
     pub fn margins(&self) -> impl Iterator<Item = Side> {
         let (codes, centre) = (self.side_codes(), self.side_codes() / 2);
         (0..codes).filter(move |&code| code != centre).map(Side)
-    }
-
-    /// The links of `partition` to those of its neighbours for which `exists` holds.
-    pub fn links(&self, partition: PartitionId, exists: impl Fn(PartitionId) -> bool) -> Vec<Link> {
-        let mut links = Vec::new();
-        if self.contains(partition) {
-            self.visit_neighbours(partition, |side, neighbour| {
-                if exists(neighbour) {
-                    links.push(Link { side, neighbour, sends: true, receives: true });
-                }
-            });
-        }
-        links
     }
 
     /// Calls `visit` with each of [`Self::sides`] that is not past a closed edge, and with the tile there.

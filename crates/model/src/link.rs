@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Buffer, PartitionId, Side};
+use crate::{Buffer, Grid, PartitionId, Side};
 
 /// A partition's tie to one neighbour. The neighbour always has the matching link, even where data
 /// flows only one way. A partition's links are sorted by [`Link::key`].
@@ -22,6 +22,21 @@ impl Link {
     /// The key that tells this link apart from the partition's other links.
     pub fn key(&self) -> (Side, PartitionId) {
         (self.side, self.neighbour)
+    }
+}
+
+impl Grid {
+    /// The links of `partition` to those of its neighbours for which `exists` holds.
+    pub fn links(&self, partition: PartitionId, exists: impl Fn(PartitionId) -> bool) -> Vec<Link> {
+        let mut links = Vec::new();
+        if self.contains(partition) {
+            self.visit_neighbours(partition, |side, neighbour| {
+                if exists(neighbour) {
+                    links.push(Link { side, neighbour, sends: true, receives: true });
+                }
+            });
+        }
+        links
     }
 }
 
