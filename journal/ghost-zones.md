@@ -1,6 +1,58 @@
 # Ghost zones
 
+## The problem
+
+At a quarter of a degree, a step of the Fortran ocean took 310-335 ms on 16 machines of eight cores, which is slower than on one host
+([the record](global-ocean.md)). Its solver makes about eight rounds a step, each of eight launches and a reduction. A launch takes a worker 0.1 to 0.2 ms,
+and is followed by an exchange that takes 2.5 ms or more. The target was 100 ms a step.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Deeper margins on each tile | Not built. It changes the stored layout, repeats work between tiles of one worker, and computes the fold in a turned frame, which changes the bits |
+| One zone for each worker, as one task | Not built. The zone has five times as many cells as a core has, so it must be shared among cores |
+| Whole copies of neighbouring tiles, whose outer cells go stale | Not built. The contract says what a cell's *result* depends on, but not that a kernel survives inconsistent inputs. One that checks its data, indexes by it or iterates on it could fail, crash or hang |
+| **Copies of tiles that compute only the rectangle that is still needed** | Chosen. A kernel sees exactly its owner's inputs, so "works on any rectangle" is all that it must promise. Halos, land and the fold use the existing code, in the owner's orientation |
+
+Since a copy has its owner's inputs, a failure in it is a failure of the owner's task, and is reported at once under the owner's number.
+Waiting for the owner to fail instead would hang on a kernel that fails only on parts.
+
+Ranks do not negotiate. One order lists every tile's owner, and each rank repeats the backward walk for the ranks near it. That order costs a byte or three
+for each tile and rank, at each patch, but only in a job that has ghost zones.
+
+Constants are sent once. Sending them with each refresh would take seven planes for the ocean's two. The refresh for a loop's next round is sent before the
+loop's test is known, so it overlaps the reduction. Neither was measured by itself.
+
+**Tests that need no total.** If a worker's own maximum is above the limit, the loop cannot end, so the worker goes on at once. That needs no snapshot, unlike
+speculation, which was not built. It does not help in the last rounds, when some regions have converged and their workers wait. Its gain was not measured by itself.
+
 ## The question for separate machines
 
 On one host with delayed links, ghost zones shorten the ocean's step, but that host has neither 128 cores nor the limited bandwidth of real links.
 How long is a quarter-degree step on 16 machines of eight cores, with and without them? Does the leader choose the best k there?
+Do finer tiles help or harm there, and does the headline job stay without ghost zones?
+
+## Results
+
+Each figure is one run, in milliseconds a step. The machines are shared and differ between sets, so compare only along a row. Their least round trip was about 2 ms.
+
+| | k = 1 | The leader's choice | k = 8 for every kernel |
+|---|---|---|---|
+| Ocean, 1 degree; one overloaded host, 4 x 2 cores, `bench/grain/delayed.sh 1150` | 419 | 250 | 375 |
+| Ocean, 1/4 degree; first set of 16 x 8 cores, 179 tiles | 251 | 152; 218 while traced | 494 |
+| The same on a second set, with 812 tiles and tests that need no total | 401 | 205; 305 while traced | |
+| Shallow water, 1024 x 2048, 80 steps with their start; first set | 87 | 72 | 55 |
+| The same for 200 steps; second set, finer tiles | 145 | 66 | 83 |
+
+The first row had MPI's digest. In the others, all runs of equal length had one digest.
+
+**The target of 100 ms is missed.** In the traces a round computes for 2 to 5 ms, and lasts 13 to 20. The rest is the wait for about half a megabyte of refresh for each worker,
+and for the reduction behind it. A ghost zone saves waits but no bytes, and these links are tunnels that take the workers' own CPUs. The three-dimensional launches and their exchanges take 45 ms or more.
+
+## What failed
+
+- **One k for all kernels** doubled the step: copies then compute the three-dimensional launches, and are sent their fields. So k is chosen for each kernel.
+- **The reach across a fold was one column short** for faces on a fold through cell centres. I had derived it by hand. One random program in 400 showed it,
+  through the comparison with owners. A test now tries every cell, kind of point and fold against the halo code itself.
+- **A refresh took the stamp of a send** that the template had moved ahead of the stretch, and jobs hung in the simulator. Exchanges now nest.
