@@ -72,3 +72,30 @@ With four ranks pinned to their own CPUs, these are the 20th percentiles in µs,
 
 A small message cannot take less than one transfer of a cache line. Ours takes two in turn, for the ring's
 position and then its data. A flag beside the data should save one, but was not built.
+
+## Outside programs
+
+MITgcm ad2021c and CoMD were built unchanged, and run on four ranks. These are seconds for the whole command
+at commit 7e9c0670, at a load of about 30. The cluster's job had one worker. The runs are shorter than its
+60 s between checkpoints, so they do not show what those cost.
+
+| Case | Open MPI | `--reference` | Cluster |
+|---|---|---|---|
+| `tutorial_baroclinic_gyre`, 600 steps | 2.3, 2.5, 3.3 | 2.3, 2.3, 2.8 | 2.4, 2.8, 3.1 |
+| `global_ocean.cs32x15` with sea ice, 40 steps | 3.2, 3.8, 4.4 | 2.7, 3.2, 4.6 | 2.9, 3.9, 4.4 |
+
+Each then ran on five hosts of the audit's network, through 100 random kills, pauses and network cuts.
+
+| Case | Runs | Recoveries | Files that match Open MPI's, with inputs |
+|---|---|---|---|
+| Gyre, 600 steps | 2 | 39, 41 | 59 of 59 |
+| Cubed sphere, 80 steps | 2 | 41, 53 | 169 of 169 |
+| CoMD, 6,000 steps | 1 | 52 | 2 of 2 |
+
+The comparison leaves out dates, timers, and the names of hosts and compilers. It also ignores the numbers of the
+gyre's NetCDF folders, for which its ranks race under any MPI. Only the second run of each MITgcm case was at 7e9c0670,
+and the others were earlier.
+
+At loads of 130 to 470, ranks on different workers ran hundreds of times slower than on a quiet host, probably since each
+yield lost a time slice. So a gyre of 6,000 steps was given up unfinished, and after the last fault MITgcm's ranks were gathered
+on one worker or CPU.
