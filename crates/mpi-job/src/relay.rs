@@ -165,7 +165,18 @@ impl<'a> Relay<'a> {
                 segment.common.relay.sleep(None, 10 * MESH_POLL, || has_mail() || is_awaited());
                 active = Instant::now();
             } else if now < active + if segment.common.tries(4) { 10 * SPIN } else { SPIN } {
-                std::thread::yield_now();
+                let busy = || {
+                    self.locals
+                        .iter()
+                        .map(|it| segment.slot(it.rank).hash.load(Relaxed))
+                        .fold(0, u64::wrapping_add)
+                };
+                let before = busy();
+                if !segment.common.tries(16) {
+                    std::thread::yield_now();
+                } else if !segment.common.relay.try_yield(|| !is_awaited() || busy() != before) {
+                    segment.common.relay.sleep(None, MESH_POLL, has_mail);
+                }
             } else {
                 segment.common.relay.sleep(None, MESH_POLL, has_mail);
             }

@@ -255,7 +255,12 @@ impl Rank {
                 slot.bell.sleep(awaited, sleep_max, is_over);
                 self.busy_since = self.busy_since.max(slot.bell.woken_at());
             } else if is_crowded || self.busy_since > began + SPIN_WITHOUT_YIELD {
-                std::thread::yield_now();
+                if !self.segment.common.tries(16) {
+                    std::thread::yield_now();
+                } else if !slot.bell.try_yield(|| false) {
+                    slot.bell.sleep(awaited, sleep_max, is_over);
+                    self.busy_since = self.busy_since.max(slot.bell.woken_at());
+                }
             } else {
                 std::hint::spin_loop();
             }
