@@ -9,8 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustix::process::Pid;
-use rustix::thread::{CpuSet, sched_setaffinity};
 use stencil_forensics::{family, oom};
 use stencil_model::Buffer;
 use stencil_mpi_rank::shared::{Header, IMAGE_FD, Order, Report, SEGMENT_FD, VARIABLE, VERSION};
@@ -95,13 +93,6 @@ impl Process {
             self.collect(&mut packets, true)?;
         }
         Ok(())
-    }
-
-    /// Keeps it on these CPUs. If that is refused, it is only slower.
-    pub fn confine(&self, cpus: &[usize]) {
-        let mut set = CpuSet::new();
-        cpus.iter().for_each(|&cpu| set.set(cpu));
-        _ = self.child.as_ref().map(|child| sched_setaffinity(Some(Pid::from_child(child)), &set));
     }
 
     pub fn private_bytes(&self) -> u64 {

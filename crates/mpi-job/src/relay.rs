@@ -79,15 +79,7 @@ impl<'a> Relay<'a> {
         segment
             .common
             .is_crowded
-            .store(!outgoing.is_empty() || locals.len() > spawn::cpus().len(), Relaxed);
-        let trials = std::env::var("STENCIL_MPI_TRIALS").map_or(0, |it| it.parse().unwrap_or(0));
-        segment.common.trials.store(trials, Relaxed);
-        let cpus = spawn::cpus();
-        let is_pinned = locals.len() == cpus.len() && segment.common.tries(1);
-        for (index, local) in locals.iter().enumerate() {
-            let own = if is_pinned { &cpus[index..=index] } else { &cpus };
-            local.process.iter().for_each(|process| process.confine(own));
-        }
+            .store(!outgoing.is_empty() || locals.len() > spawn::cpus(), Relaxed);
         let (backlogs, reports, failed_at, failures, packets, frames) = Default::default();
         Self {
             segment,
@@ -125,7 +117,7 @@ impl<'a> Relay<'a> {
     /// Ranks that share a CPU also count the time for which they wait for each other. This scales
     /// their times, so that the sum is about that for which the worker's CPUs were wanted.
     fn share_out_time(&self) {
-        let (ranks, cpus) = (self.locals.len() as u64, spawn::cpus().len() as u64);
+        let (ranks, cpus) = (self.locals.len() as u64, spawn::cpus() as u64);
         for busy_ns in self.locals.iter().map(|local| &self.segment.slot(local.rank).busy_ns) {
             busy_ns.store(busy_ns.load(Relaxed) / ranks * cpus.min(ranks), Relaxed);
         }
@@ -152,31 +144,12 @@ impl<'a> Relay<'a> {
                 self.announce_failure()?;
             }
             let has_mail = || self.locals.iter().any(|it| segment.outbox(it.rank).available() > 0);
-            let is_awaited = || segment.common.awaiting_mesh.load(Relaxed) > 0;
             if has_worked {
                 active = now;
             } else if self.outgoing.is_empty() {
                 segment.common.relay.sleep(None, CHECK_INTERVAL, has_mail);
-            } else if segment.common.tries(4)
-                && !is_awaited()
-                && self.backlogs.is_empty()
-                && !self.reports.contains_key(&round)
-            {
-                segment.common.relay.sleep(None, 10 * MESH_POLL, || has_mail() || is_awaited());
-                active = Instant::now();
-            } else if now < active + if segment.common.tries(4) { 10 * SPIN } else { SPIN } {
-                let busy = || {
-                    self.locals
-                        .iter()
-                        .map(|it| segment.slot(it.rank).hash.load(Relaxed))
-                        .fold(0, u64::wrapping_add)
-                };
-                let before = busy();
-                if !segment.common.tries(16) {
-                    std::thread::yield_now();
-                } else if !segment.common.relay.try_yield(|| !is_awaited() || busy() != before) {
-                    segment.common.relay.sleep(None, MESH_POLL, has_mail);
-                }
+            } else if now < active + SPIN {
+                std::thread::yield_now();
             } else {
                 segment.common.relay.sleep(None, MESH_POLL, has_mail);
             }

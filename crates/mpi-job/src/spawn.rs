@@ -11,7 +11,7 @@ use std::process::{Child, Command};
 use std::sync::{LazyLock, mpsc};
 
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -62,8 +62,7 @@ pub fn kill(mut child: Child) {
     _ = THREAD.send(Box::new(move || _ = child.wait()));
 }
 
-/// The CPUs that ranks may use.
-pub fn cpus() -> Vec<usize> {
-    let allowed = sched_getaffinity(Some(getpid())).unwrap_or_default();
-    (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect()
+/// How many CPUs the ranks may use.
+pub fn cpus() -> usize {
+    sched_getaffinity(Some(getpid())).map_or(1, |cpus| cpus.count() as usize)
 }

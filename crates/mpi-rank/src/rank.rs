@@ -37,7 +37,6 @@ pub struct Rank {
     /// Whether it has got further since the last standstill.
     pub has_progressed: bool,
     is_finalized: bool,
-    has_unflushed: bool,
     busy_since: Duration,
 }
 
@@ -54,7 +53,6 @@ impl Rank {
             hash: 0,
             has_progressed: true,
             is_finalized: false,
-            has_unflushed: false,
             busy_since: now(),
         };
         rank.stop(Report::Ready);
@@ -91,12 +89,7 @@ impl Rank {
             self.push(self.segment.ring(self.id, to), &parts, Some(reader));
             reader.bell.ring_for(self.id);
         } else {
-            if self.segment.common.tries(8) {
-                self.push(self.segment.outbox(self.id), &parts, None);
-                self.has_unflushed = true;
-            } else {
-                self.tell_relay(&parts);
-            }
+            self.tell_relay(&parts);
         }
     }
 
@@ -109,15 +102,12 @@ impl Rank {
         let is_gone = || reader.is_some_and(|reader| reader.has_ended.load(Relaxed));
         while !ring.push(parts) && !is_gone() {
             let len = parts.iter().map(|part| part.len()).sum();
-            reader.map_or_else(|| self.segment.common.relay.ring(), Slot::press);
+            reader.into_iter().for_each(Slot::press);
             self.wait(None, ROOM_POLL, || ring.has_room(len) || is_gone());
         }
     }
 
     pub fn recv(&mut self, from: u32, mut into: &mut [u8]) -> Result<(), Vec<usize>> {
-        if std::mem::take(&mut self.has_unflushed) {
-            self.segment.common.relay.ring();
-        }
         while !into.is_empty() {
             let left = self.inboxes[from as usize].left_in_packet;
             self.inboxes[from as usize].left_in_packet = if left == 0 {
@@ -152,15 +142,7 @@ impl Rank {
                 }
             } else {
                 let has_news = || ring.available() > 0 || sender.has_stopped_in(round);
-                let (common, is_remote) = (self.segment.common, !sender.is_local.load(Relaxed));
-                if is_remote {
-                    common.awaiting_mesh.fetch_add(1, Relaxed);
-                    common.relay.ring();
-                }
                 self.wait(Some(from), SLEEP_MAX, has_news);
-                if is_remote {
-                    common.awaiting_mesh.fetch_sub(1, Relaxed);
-                }
             }
         }
         Ok(())
@@ -250,17 +232,11 @@ impl Rank {
         let began = self.busy_since;
         while !is_over() {
             self.busy_since = now();
-            if self.busy_since > began + if self.segment.common.tries(2) { 25 * SPIN } else { SPIN }
-            {
+            if self.busy_since > began + SPIN {
                 slot.bell.sleep(awaited, sleep_max, is_over);
                 self.busy_since = self.busy_since.max(slot.bell.woken_at());
             } else if is_crowded || self.busy_since > began + SPIN_WITHOUT_YIELD {
-                if !self.segment.common.tries(16) {
-                    std::thread::yield_now();
-                } else if !slot.bell.try_yield(|| false) {
-                    slot.bell.sleep(awaited, sleep_max, is_over);
-                    self.busy_since = self.busy_since.max(slot.bell.woken_at());
-                }
+                std::thread::yield_now();
             } else {
                 std::hint::spin_loop();
             }

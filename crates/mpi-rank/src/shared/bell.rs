@@ -5,18 +5,12 @@ use std::time::Duration;
 
 const AWAKE: u32 = 0;
 const AWAITS_NO_RANK: u32 = u32::MAX;
-/// A yield that takes longer than this is followed by none for this many times as long, up to a limit.
-const YIELD_MAX: Duration = Duration::from_millis(1);
-const WARY_FACTOR: u32 = 16;
-const WARY_MAX: Duration = Duration::from_millis(200);
 
 /// A futex, which holds what its owner sleeps for: one more than a rank's number, or no rank.
 #[repr(C)]
 pub struct Bell {
     word: AtomicU32,
     woken_at_ns: AtomicU64,
-    /// Until when the owner does not yield.
-    wary_until_ns: AtomicU64,
 }
 
 /// The time by a clock that all processes of a machine share.
@@ -39,22 +33,6 @@ impl Bell {
             self.futex(libc::FUTEX_WAIT, word, &libc::timespec { tv_sec, tv_nsec });
         }
         self.word.store(AWAKE, Ordering::Relaxed);
-    }
-
-    /// Offers the owner's CPU to others, or returns false if it should sleep instead. A busy
-    /// program keeps the CPU for a whole time slice, whereas a sleeper displaces it on waking.
-    pub fn try_yield(&self, is_own_work: impl FnOnce() -> bool) -> bool {
-        let began = now();
-        if (began.as_nanos() as u64) < self.wary_until_ns.load(Ordering::Relaxed) {
-            return false;
-        }
-        std::thread::yield_now();
-        let lost = now() - began;
-        if lost > YIELD_MAX && !is_own_work() {
-            let until = began + (WARY_FACTOR * lost).min(WARY_MAX);
-            self.wary_until_ns.store(until.as_nanos() as u64, Ordering::Relaxed);
-        }
-        true
     }
 
     /// When the owner was last woken, which may be long before it got a CPU.

@@ -20,7 +20,7 @@ use self::ring::Positions;
 pub use self::ring::Ring;
 
 /// Changes with the layout or its meaning, since a model may have been linked by another build.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 2;
 /// The variable that holds `VERSION RANK SIZE` in a rank's environment.
 pub const VARIABLE: &str = "STENCIL_MPI_RANK";
 /// A rank's descriptor of the shared memory.
@@ -211,17 +211,6 @@ pub struct Common {
     pub relay: Bell,
     /// Whether there are too few CPUs for a rank that waits to keep one.
     pub is_crowded: AtomicBool,
-    /// How many ranks wait for bytes from another worker.
-    pub awaiting_mesh: AtomicU32,
-    /// The experiments that are on, as bits.
-    pub trials: AtomicU32,
-}
-
-impl Common {
-    /// Whether this experiment is on.
-    pub fn tries(&self, bit: u32) -> bool {
-        self.trials.load(Ordering::Relaxed) & bit != 0
-    }
 }
 
 /// A view of the shared memory. It starts as zeros.
