@@ -15,6 +15,7 @@ use stencil_protocol::peer::{Content, Header};
 use stencil_protocol::worker::Secured;
 use stencil_protocol::{Assignment, Incarnation, Position, RankId};
 
+use super::spares::Spares;
 use super::tape::Stamp;
 
 type Loaded = OnceLock<Result<Arc<dyn Kernel>, KernelError>>;
@@ -39,6 +40,7 @@ pub struct Context {
     /// The kernels of which a task has taken too long for them to be fused.
     pub slow_kernels: BTreeSet<KernelId>,
     pub kernel_frames: Arc<KernelFrames>,
+    pub spares: Arc<Spares>,
     incarnation: Incarnation,
     /// The places of the saved and the pending checkpoint in the job's record.
     checkpoints: (u64, Option<u64>),
@@ -64,6 +66,7 @@ impl Context {
             addresses: BTreeMap::new(),
             slow_kernels: BTreeSet::new(),
             kernel_frames: Arc::default(),
+            spares: Arc::default(),
             incarnation,
             checkpoints: (0, None),
             kernels,
@@ -120,7 +123,12 @@ impl Context {
 
     /// The kernel's [band size](Kernel::band_bytes), if it has one and has been loaded.
     pub fn band_bytes(&self, id: KernelId) -> Option<usize> {
-        self.kernels[id.index()].get()?.as_ref().ok()?.band_bytes()
+        self.loaded(id)?.band_bytes()
+    }
+
+    /// The kernel, if it has been loaded.
+    pub fn loaded(&self, id: KernelId) -> Option<&dyn Kernel> {
+        self.kernels[id.index()].get()?.as_deref().ok()
     }
 
     /// The header of a frame for another rank of this attempt.

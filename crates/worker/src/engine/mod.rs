@@ -18,6 +18,7 @@ mod partition_times;
 mod residents;
 mod run;
 mod signals;
+mod spares;
 mod splitting;
 mod tape;
 mod task_kind;
@@ -67,6 +68,8 @@ pub enum Action {
     Redial(SocketAddr),
     /// Free the memory that the link to this address keeps from frames that have arrived.
     Trim(SocketAddr),
+    /// Run this on a thread that runs no tasks.
+    Prefault(spares::Prefault),
     /// Write a shard, and call [`Engine::on_not_saved`] if that fails.
     Save {
         /// Whose shard it is.

@@ -62,6 +62,12 @@ impl Transfers {
         self.runtime.spawn(async move { then() });
     }
 
+    /// Runs `work` on a thread that holds up nothing else. A core must not start that thread, which
+    /// would be pinned to the same CPU.
+    pub fn slowly(&self, work: impl FnOnce() + Send + 'static) {
+        self.soon(|| _ = tokio::task::spawn_blocking(work));
+    }
+
     pub fn cancel(&mut self, keep_saving: bool) {
         self.restore.take().iter().for_each(AbortHandle::abort);
         if let Some(save) = self.save.take().filter(|_| !keep_saving) {

@@ -367,6 +367,7 @@ impl World {
                     .for_each(|id| self.abort(pid, id));
             }
             Action::Trim(_) => {}
+            Action::Prefault(work) => work.run(),
             Action::Save { assignment, write, data } => {
                 self.worker(pid).save = Some(self.save_shard(pid, assignment, &write, data));
             }

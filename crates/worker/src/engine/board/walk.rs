@@ -225,6 +225,9 @@ impl<'a> Walker<'a> {
             }
             Work::Checkpoint(_) if partition.has_unsaved_resident() => return Err(SAVE_RESIDENT),
             Work::Checkpoint(shard) => {
+                for (field, spare) in context.spares.take(stamp.tick.position, id) {
+                    partition.set_spare(field, spare);
+                }
                 for (field, pieces) in &mut lock(shard).1 {
                     pieces.push((id, partition.snapshot(*field, schema)));
                 }

@@ -13,6 +13,7 @@ mod moves;
 mod outbox;
 mod publish;
 mod reduce;
+mod spares;
 mod stretches;
 mod unroll;
 mod watermark;

@@ -76,6 +76,11 @@ impl Run {
         amendments.extend(departures.iter().map(|&(id, to)| (id, Amendment::Depart(to))));
         self.unroller.audiences.begin_patch(amendments.keys().copied());
         let stamp = self.unroller.stamp;
+        // Memory can be taken early only if no departure has to make room for it.
+        if departures.is_empty() && self.transfers.is_idle() {
+            let moving = arrivals.iter().filter(|arrival| arrival.from.is_some());
+            self.prefault(moving.map(|arrival| arrival.partition).collect(), false);
+        }
         self.push(Work::Patch(Arc::new(amendments)));
         self.transfers.begin(
             stamp,
@@ -106,6 +111,10 @@ impl Run {
         message: Transfer,
         payload: &[u8],
     ) {
+        if matches!(message, Transfer::Piece { offset: 0 }) {
+            let spares = self.context.spares.take(stamp.tick.position, id);
+            self.transfers.provide(stamp.tick.position, id, spares.into_iter().map(|it| it.1));
+        }
         let frames = &mut Frames(&self.context, &mut self.outbox);
         match self.transfers.on_message(stamp, id, message, payload, frames) {
             Ok(None) => {}
