@@ -132,6 +132,8 @@ pub struct Secured {
     pub saved: u64,
     /// That of the pending one.
     pub pending: Option<u64>,
+    /// Whether another is expected to begin within seconds.
+    pub is_due_soon: bool,
 }
 
 /// An order in its place.

@@ -1,16 +1,15 @@
-//! Memory that is touched in the background, before the order that needs it (`journal/job-start.md`).
+//! Memory for a run's first checkpoint, which is touched beforehand (`journal/job-start.md`).
 //!
-//! A run's first checkpoint copies fields into new memory, and so does a patch. On a virtual machine
-//! the first touch can take ten times as long as the copy, and all partitions would wait for it.
+//! A field that changes while it is being saved is copied. Later checkpoints reuse that memory, but the
+//! first needs new pages, and on a virtual machine those can take ten times as long as the copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use stencil_model::{Buffer, FieldId, PartitionId};
-use stencil_protocol::Position;
 
-/// A buffer that an order will need.
+/// A buffer that the checkpoint will need.
 #[derive(Debug)]
 pub struct Need {
     pub partition: PartitionId,
@@ -20,22 +19,41 @@ pub struct Need {
     pub sharer: Option<fn(&mut Buffer)>,
 }
 
-type Ready = Vec<(FieldId, Buffer)>;
-
-/// The buffers that are ready, for each order and each partition that has yet to reach it.
+/// One run's spare buffers. No field has both a spare and a second copy of its own.
 #[derive(Default)]
-pub struct Spares(Mutex<BTreeMap<(Position, PartitionId), Ready>>);
+pub struct Spares(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// For each partition that is expected at the checkpoint, the buffers that are ready.
+    ready: BTreeMap<PartitionId, BTreeMap<FieldId, Buffer>>,
+    fetched: BTreeSet<FieldId>,
+}
+
+impl State {
+    fn place_for(&mut self, need: &Need) -> Option<&mut BTreeMap<FieldId, Buffer>> {
+        self.ready.get_mut(&need.partition).filter(|_| !self.fetched.contains(&need.field))
+    }
+}
 
 impl Spares {
-    /// The work that would meet the `needs` of the order at `position`.
-    pub fn expect(self: &Arc<Self>, position: Position, needs: Vec<Need>) -> Prefault {
-        self.0.lock().extend(needs.iter().map(|need| ((position, need.partition), Vec::new())));
-        Prefault { spares: Arc::downgrade(self), position, needs }
+    /// The work that would meet these `needs`.
+    pub fn expect(self: &Arc<Self>, needs: Vec<Need>) -> Prefault {
+        self.0.lock().ready.extend(needs.iter().map(|need| (need.partition, BTreeMap::new())));
+        Prefault { spares: Arc::downgrade(self), needs }
     }
 
-    /// What is ready for a partition that has reached that order. No more is made for it.
-    pub fn take(&self, position: Position, partition: PartitionId) -> Ready {
-        self.0.lock().remove(&(position, partition)).unwrap_or_default()
+    /// A fetch leaves the field with a second copy, so it needs no spares.
+    pub fn on_fetch(&self, field: FieldId) {
+        let mut state = self.0.lock();
+        if state.fetched.insert(field) {
+            state.ready.values_mut().for_each(|ready| drop(ready.remove(&field)));
+        }
+    }
+
+    /// What is ready for a partition that has reached a checkpoint, or leaves. It gets no more.
+    pub fn take(&self, partition: PartitionId) -> BTreeMap<FieldId, Buffer> {
+        self.0.lock().ready.remove(&partition).unwrap_or_default()
     }
 }
 
@@ -43,23 +61,22 @@ impl Spares {
 #[derive(Debug)]
 pub struct Prefault {
     spares: Weak<Spares>,
-    position: Position,
     needs: Vec<Need>,
 }
 
 impl Prefault {
     /// Makes each buffer that is still wanted.
     pub fn run(self) {
-        for Need { partition, field, bytes, sharer } in self.needs {
+        for need in self.needs {
             let Some(spares) = self.spares.upgrade() else { return };
-            let key = (self.position, partition);
-            if spares.0.lock().contains_key(&key) {
-                // Unlike `zeroed`, this writes to every page.
-                let mut buffer = Buffer::reserved(bytes);
-                buffer.resize(bytes);
-                sharer.inspect(|share| share(&mut buffer));
-                spares.0.lock().entry(key).and_modify(|ready| ready.push((field, buffer)));
+            if spares.0.lock().place_for(&need).is_none() {
+                continue;
             }
+            // Unlike `zeroed`, this writes to every page.
+            let mut buffer = Buffer::reserved(need.bytes);
+            buffer.resize(need.bytes);
+            need.sharer.inspect(|share| share(&mut buffer));
+            spares.0.lock().place_for(&need).map(|ready| ready.insert(need.field, buffer));
         }
     }
 }
@@ -69,14 +86,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn nothing_is_kept_for_a_partition_that_has_passed_the_order() {
-        let (spares, position) = (Arc::<Spares>::default(), Position(3));
-        let need =
-            |id| Need { partition: PartitionId(id), field: FieldId(2), bytes: 9, sharer: None };
-        let prefault = spares.expect(position, vec![need(0), need(1)]);
-        assert_eq!(spares.take(position, PartitionId(0)), []);
+    fn nothing_is_kept_for_a_fetched_field_or_a_partition_that_has_passed() {
+        let spares = Arc::<Spares>::default();
+        let need = |(id, field)| Need {
+            partition: PartitionId(id),
+            field: FieldId(field),
+            bytes: 9,
+            sharer: None,
+        };
+        let prefault = spares.expect([(0, 2), (1, 0), (1, 1), (1, 2)].map(need).into());
+        assert!(spares.take(PartitionId(0)).is_empty());
+        spares.on_fetch(FieldId(0));
         prefault.run();
-        assert_eq!(spares.take(position, PartitionId(1)), [(FieldId(2), Buffer::zeroed(9))]);
-        assert!(spares.0.lock().is_empty());
+        spares.on_fetch(FieldId(1));
+        assert_eq!(spares.take(PartitionId(1)), [(FieldId(2), Buffer::zeroed(9))].into());
+        assert!(spares.0.lock().ready.is_empty());
     }
 }

@@ -181,3 +181,27 @@ fn a_loop_that_launches_nothing_cannot_hold_the_engine_for_ever() {
     let failure = failure(&mut harness, 0);
     assert!(failure.contains("without launching"), "{failure}");
 }
+
+#[test]
+fn memory_is_prepared_once_when_a_checkpoint_is_due_soon() {
+    let mut harness = ring(3, 1);
+    let large = Field::new("large", Layout::Array { dtype: Dtype::U64, shape: vec![1 << 14] });
+    let launch = Launch { writes: vec![FieldId(1)], ..Launch::default() };
+    let block = once(&Body { ops: vec![Op::Launch(launch)], registers: 0 });
+    harness.grant(vec![Order::Declare(Declaration::Field(large)), Order::Instantiate(block)]);
+    let (assignment, engine) = (harness.assignment(0), &mut harness.workers[0].engine);
+    let prepared = [false, true, true].map(|is_due_soon| {
+        engine.on_leader(ToWorker::Grant(Grant {
+            lease: None,
+            assignment,
+            from: Position(3),
+            until: Position(3),
+            values_logged: ValueId(0),
+            secured: Secured { is_due_soon, ..Secured::default() },
+            entries: Vec::new(),
+        }));
+        let actions = std::iter::from_fn(|| engine.poll());
+        actions.filter(|it| matches!(it, stencil_worker::Action::Prefault(_))).count()
+    });
+    assert_eq!(prepared, [0, 1, 0]);
+}

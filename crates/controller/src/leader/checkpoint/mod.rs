@@ -26,6 +26,8 @@ use crate::state::{Acknowledgement, Advance, AttemptOp, HISTORY_BYTES_MAX, Job, 
 /// A history this large is worth even a provisional checkpoint, if there are too few machines.
 const HISTORY_BYTES_PROVISIONAL: u64 = 512 << 20;
 const OBSERVE_EVERY_MS: u64 = 100;
+/// Workers hear of a checkpoint this early, which lets each touch a few GB of new memory for it.
+const NOTICE_MS: u64 = 3_000;
 /// How long a checkpoint is put off, once its job has got to the place where it was due.
 const DEFERRAL_MS_MAX: u64 = 10_000;
 
@@ -100,6 +102,12 @@ impl Checkpointer {
     /// Call it when the pending checkpoint's order has been recalled.
     pub fn on_withdrawn(&mut self) {
         self.schedule.iter_mut().for_each(Schedule::on_withdrawn);
+    }
+
+    /// Whether workers should prepare for a checkpoint.
+    pub fn is_due_soon(&self, now_ms: u64) -> bool {
+        !self.lacks_stores()
+            && self.schedule.as_ref().is_some_and(|it| it.is_due(now_ms + NOTICE_MS))
     }
 
     /// Whether an acknowledgement is in flight.

@@ -175,6 +175,7 @@ impl Leader {
             (&mut led.checkpoints, &led.cap, led.committer.block_us());
         checkpoints.observe_load(job, ranks, block_us, cap, registry, &mut led.notices, now.ms);
         checkpoints.check_disks(job, inventory, now, out);
+        ranks.expect_checkpoint(checkpoints.is_due_soon(now.ms));
         if checkpoints.is_proposing(out) {
             return;
         }

@@ -35,6 +35,7 @@ pub struct Absence {
 /// The ranks of a job's present attempt. Only the last three fields outlast it.
 #[derive(Default)]
 pub struct Ranks {
+    expects_checkpoint: bool,
     /// `None` unless the job is running.
     attempt: Option<Attempt>,
     /// Where its orders ended when this leader took over, if it had begun by then.
@@ -309,6 +310,11 @@ impl Ranks {
         self.send_recall(job, id, out);
     }
 
+    /// Sets whether grants say that a checkpoint is due soon.
+    pub fn expect_checkpoint(&mut self, is_due_soon: bool) {
+        self.expects_checkpoint = is_due_soon;
+    }
+
     /// Sends the latest recall, unless every rank is past it.
     fn send_recall(&mut self, job: &Job, rank: RankId, out: &mut Output) {
         let orders = job.run.leases.recalled.clone();
@@ -327,6 +333,7 @@ impl Ranks {
                 committed: job.run.committed,
                 saved: job.history.base.record,
                 pending: job.checkpoints.pending.as_ref().map(|it| it.mark.record),
+                is_due_soon: self.expects_checkpoint,
             };
             let grant = batch.grant(job.assignment(rank), from, secured, job.lease(batch));
             self.tell(rank, ToWorker::Grant(grant), out);

@@ -225,9 +225,7 @@ impl<'a> Walker<'a> {
             }
             Work::Checkpoint(_) if partition.has_unsaved_resident() => return Err(SAVE_RESIDENT),
             Work::Checkpoint(shard) => {
-                for (field, spare) in context.spares.take(stamp.tick.position, id) {
-                    partition.set_spare(field, spare);
-                }
+                partition.add_spares(context.spares.take(id));
                 for (field, pieces) in &mut lock(shard).1 {
                     pieces.push((id, partition.snapshot(*field, schema)));
                 }

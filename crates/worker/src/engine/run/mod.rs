@@ -86,6 +86,8 @@ pub struct Run {
     broken: BTreeSet<SocketAddr>,
     /// Whether an [`Action::Yield`] has yet to be answered.
     has_yielded: bool,
+    /// Whether it has neither prepared for a checkpoint nor had one.
+    lacks_spares: bool,
     outbox: Outbox,
 }
 
@@ -130,6 +132,7 @@ impl Run {
             restored,
             broken: BTreeSet::new(),
             has_yielded: false,
+            lacks_spares: true,
             outbox,
         }
     }
@@ -179,8 +182,12 @@ impl Run {
         if grant.until > self.granted() {
             self.gate.on_grant(&grant);
         }
+        let is_due_soon = grant.secured.is_due_soon;
         self.unroller.accept(grant);
         self.advance();
+        if is_due_soon {
+            self.prepare_for_checkpoint();
+        }
     }
 
     pub fn on_recall(&mut self, orders: Range<Position>) {

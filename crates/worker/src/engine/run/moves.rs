@@ -76,11 +76,6 @@ impl Run {
         amendments.extend(departures.iter().map(|&(id, to)| (id, Amendment::Depart(to))));
         self.unroller.audiences.begin_patch(amendments.keys().copied());
         let stamp = self.unroller.stamp;
-        // Memory can be taken early only if no departure has to make room for it.
-        if departures.is_empty() && self.transfers.is_idle() {
-            let moving = arrivals.iter().filter(|arrival| arrival.from.is_some());
-            self.prefault(moving.map(|arrival| arrival.partition).collect(), false);
-        }
         self.push(Work::Patch(Arc::new(amendments)));
         self.transfers.begin(
             stamp,
@@ -111,10 +106,6 @@ impl Run {
         message: Transfer,
         payload: &[u8],
     ) {
-        if matches!(message, Transfer::Piece { offset: 0 }) {
-            let spares = self.context.spares.take(stamp.tick.position, id);
-            self.transfers.provide(stamp.tick.position, id, spares.into_iter().map(|it| it.1));
-        }
         let frames = &mut Frames(&self.context, &mut self.outbox);
         match self.transfers.on_message(stamp, id, message, payload, frames) {
             Ok(None) => {}
@@ -134,6 +125,7 @@ impl Run {
         let mut slot = shared.lock();
         let mut partition = *slot.partition.take().expect("a partition that departs is here");
         partition.residence = None;
+        self.context.spares.take(id);
         partition.carried_state.times = std::mem::take(&mut slot.times);
         (slot.state, slot.load) = (State::Away, Load::default());
         let step = self.tape.get(partition.cursor).expect("it is at the patch");

@@ -14,7 +14,7 @@ use stencil_template::{Halos, Step, Template};
 use super::Run;
 use super::audiences::Audiences;
 use crate::engine::ghosts::{Route, Zones};
-use crate::engine::tape::{Audience, Cursor, Exchange, Fetch, Mark, Stamp, TapeStep, Work};
+use crate::engine::tape::{Cursor, Exchange, Fetch, Mark, Stamp, TapeStep, Work};
 use crate::engine::values::Cell;
 
 /// Rounds with no launch need no core, so they run under the engine's lock, where not even a
@@ -35,7 +35,6 @@ pub struct Unroller {
     pub zones: Zones,
     /// Where the stretch that is being unrolled opens, and how many copies take part in it.
     pub stretch: Option<(Cursor, u32)>,
-    has_checkpoint: bool,
     queue: VecDeque<Queued>,
     templates: Vec<Arc<Template>>,
     /// The block being unrolled.
@@ -85,7 +84,6 @@ impl Unroller {
             branch: Branch::Outside,
             zones: Zones::default(),
             stretch: None,
-            has_checkpoint: false,
             queue: VecDeque::new(),
             templates,
             template: None,
@@ -221,17 +219,14 @@ impl Run {
             }
             Order::Upload(field, pieces) => self.push(Work::Upload(field, Arc::new(pieces.into()))),
             Order::Fetch(selection) => {
+                self.context.spares.on_fetch(selection.field);
                 let fetch = Fetch { selection: *selection, found: Vec::new() };
                 self.push(Work::Fetch(Arc::new(fetch.into())));
             }
             Order::Patch(patch) => self.unroll_patch(*patch),
             Order::GhostZones(zones) => self.unroll_ghost_zones(*zones),
             Order::Checkpoint(write) => {
-                // Later checkpoints reuse the memory of the one before.
-                if !std::mem::replace(&mut self.unroller.has_checkpoint, true) {
-                    let all = self.unroller.audiences.partitions(Audience::Everybody);
-                    self.prefault(all.iter().copied().collect(), true);
-                }
+                self.lacks_spares = false;
                 let data = write.fields.iter().map(|&field| (field, Vec::new())).collect();
                 self.push(Work::Checkpoint(Arc::new((*write, data).into())));
             }

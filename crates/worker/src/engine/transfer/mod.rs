@@ -25,7 +25,7 @@ mod stream;
 
 use std::collections::BTreeMap;
 
-use stencil_model::{Buffer, PartitionId};
+use stencil_model::PartitionId;
 use stencil_protocol::peer::Transfer;
 use stencil_protocol::{Position, RankId};
 
@@ -169,18 +169,6 @@ impl Transfers {
         }
         self.advance(post);
         Ok(arrived)
-    }
-
-    /// Takes memory for the fields of a partition that has been offered.
-    pub fn provide(&mut self, at: Position, id: PartitionId, spares: impl Iterator<Item = Buffer>) {
-        if let Some(writer) = self.patches.get_mut(&at).and_then(|it| it.receiver.writer(id)) {
-            writer.spares.extend(spares);
-        }
-    }
-
-    /// Whether every patch so far is finished.
-    pub fn is_idle(&self) -> bool {
-        self.patches.is_empty()
     }
 
     /// Whether all that the patch at `position` moves to or from this worker has arrived.

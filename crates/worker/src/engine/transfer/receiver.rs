@@ -45,10 +45,6 @@ impl Receiver {
         self.offered
     }
 
-    pub fn writer(&mut self, id: PartitionId) -> Option<&mut Writer> {
-        self.incoming.get_mut(&id)?.writer.as_deref_mut()
-    }
-
     pub fn on_offer(&mut self, id: PartitionId, size: StreamSize) {
         let it = self.incoming.entry(id).or_default();
         if it.total.is_none() {

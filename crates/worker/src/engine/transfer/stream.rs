@@ -89,32 +89,18 @@ pub struct Writer {
     current: Option<Buffer>,
     lengths: VecDeque<usize>,
     filled: Vec<Buffer>,
-    /// Memory that has been touched already, for buffers of the same lengths.
-    pub(super) spares: Vec<Buffer>,
 }
 
 impl Writer {
     pub fn new(size: StreamSize) -> Self {
         let lengths = [size.description.min(size.total) as usize].into();
-        Self {
-            size,
-            description: None,
-            current: None,
-            lengths,
-            filled: Vec::new(),
-            spares: Vec::new(),
-        }
+        Self { size, description: None, current: None, lengths, filled: Vec::new() }
     }
 
     /// Adds the next bytes. Returns `None` if they do not belong to a partition of this size.
     pub fn write(&mut self, mut bytes: &[u8]) -> Option<()> {
         while let Some(&length) = self.lengths.front() {
-            let buffer = self.current.get_or_insert_with(|| {
-                let spare = self.spares.extract_if(.., |spare| spare.len() == length).next();
-                let mut buffer = spare.unwrap_or_else(|| Buffer::reserved(length));
-                buffer.clear();
-                buffer
-            });
+            let buffer = self.current.get_or_insert_with(|| Buffer::reserved(length));
             buffer.append(bytes.split_off(..bytes.len().min(length - buffer.len()))?);
             let Some(full) = self.current.take_if(|buffer| buffer.len() == length) else { break };
             self.lengths.pop_front();
