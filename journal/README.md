@@ -26,6 +26,9 @@ An entry describes the code as it was then, so it may name files that have since
 - [automatic-tiles.md](automatic-tiles.md): tile counts are chosen once from cores and latency; workers then compute edges first, on copies.
 - [crowded-machines.md](crowded-machines.md): with 20 workers on a machine, late wake-ups set the pace; Unix sockets and CPU homes gained nothing.
 - [engine-without-a-lock.md](engine-without-a-lock.md): each core copies the tape and has its own queue; counters were built in place of polled slots, and batches are gone.
+- [ghost-zones.md](ghost-zones.md): computing other workers' cells again, to exchange once for several launches.
+- [flat-tiles.md](flat-tiles.md): wide, flat automatic tiles, and why five a core lose on small grids.
+- [job-start.md](job-start.md): a job's start is the first touch of its memory.
 
 ## Control
 
@@ -39,6 +42,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [replicated-log.md](replicated-log.md): a term of our own, one sync a commit, and elections that stalled on slow disks.
 - [finding-the-leader.md](finding-the-leader.md): 1,200 nodes that ask who leads stop the election; let followers tell them.
 - [recall.md](recall.md): a capped job runs ahead under leases, and its grants are recalled when it slows down.
+- [fewer-wake-ups.md](fewer-wake-ups.md): where the time of a step that the driver reads goes, and the threads that a commit no longer wakes.
 
 ## Placement and patches
 
@@ -112,6 +116,7 @@ An entry describes the code as it was then, so it may name files that have since
 - [input-guard.md](input-guard.md): a read-only view and canaries, in place of hashing every native task's inputs twice.
 - [forcing.md](forcing.md): tiles, not the driver, know which records of a forcing they hold.
 - [netcdf-output.md](netcdf-output.md): NetCDF files that show each record once, on top of the Zarr store.
+- [instruction-levels.md](instruction-levels.md): kernels are built for several instruction levels, with the same bits.
 
 ## Comparing in place of guessing
 
@@ -145,6 +150,7 @@ These replace much of what the entries above say about capture, machines and fil
 
 - [mpi-images.md](mpi-images.md): a rank's checkpoint is its memory, restored by a planned list of system calls.
 - [mpi-files.md](mpi-files.md): ranks' files are undone by blocks, and ranks of lost attempts are fenced.
+- [mpi-calls.md](mpi-calls.md): calls whose results do not depend on timing, and the runs of MITgcm and CoMD.
 
 ## Operating
 
