@@ -50,3 +50,36 @@ Workers learn where ranks are from a complete graph that placement ignores. That
   ordinary receive, being overlooked. Now no rank at all may have got further.
 - A failed rank first failed its task at once. That would lose the usual case, in which rank 0 prints the reason while another rank aborts. A failure is now a
   kind of stop, and rank 0's worker announces it.
+
+## Speed
+
+The targets were 1.1 times Open MPI's time through shared memory and over TCP, and 0.6 with one CPU at a third of its speed. **None has been shown.**
+`bench/mpi/unchanged.py` compares the two on the ocean example, and checks the bits. Two attempts on a separate machine gave nothing: the first lacked a
+package, and the second ran into its time limit, with its output still buffered.
+
+These are single runs on four CPUs of a shared host at a load of about 40. They are too short to hold a checkpoint. Open MPI's own time varied by up to 1.4 times between them.
+
+| Seconds, Stencil against Open MPI | With trial 2 | With trials 1 and 2, and 4 over TCP |
+|---|---|---|
+| Four degrees, shared memory | 3.23, 3.16 | 2.96, 3.44 |
+| One degree, shared memory | 5.42, 4.39 | 4.89, 6.27 |
+| Four degrees, TCP | 3.36, 3.25 | 3.06, 3.64 |
+| One degree, TCP | 7.74, 5.80 | 6.90, 6.22 |
+
+The case with a slow CPU did not finish in 70 s, and we do not know which side took the time. Ranks and relays wait by yielding, which may give a busy
+program a whole time slice for each message. MITgcm across workers took 3 to 24 ms a round at loads of 130 to 300, which suggests that it does.
+
+At first a rank spun for 200 µs without yielding, if there were enough CPUs. On the loaded host that took 13.6 s against Open MPI's 2.0, because Linux stacked
+ranks on one CPU. They now yield after 2 µs.
+
+Commits 5ddf937f and 1a2a0b4a hold five trials, as the bits of `STENCIL_MPI_TRIALS`. They were removed, since the gains above are within the noise.
+
+| Bit | Trial |
+|---|---|
+| 1 | Pin each rank, if there are as many as CPUs |
+| 2 | Yield after 10 µs, and sleep only after 5 ms. It is the nearest to what was kept, which sleeps after 200 µs |
+| 4 | The relay watches the mesh only while a rank waits for it |
+| 8 | Sends wake the relay only at the next receive |
+| 16 | Sleep instead of yielding, after a yield that took over 1 ms |
+
+Two other costs remain. The ranks are idle for the driver's round trip in each iteration. And a rank stands still while its image is copied twice.
