@@ -151,6 +151,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [mpi-images.md](mpi-images.md): a rank's checkpoint is its memory, restored by a planned list of system calls.
 - [mpi-files.md](mpi-files.md): ranks' files are undone by blocks, and ranks of lost attempts are fenced.
 - [mpi-calls.md](mpi-calls.md): calls whose results do not depend on timing, and the runs of MITgcm and CoMD.
+- [mpi-ranks.md](mpi-ranks.md): an iteration ends at a deterministic cut, by logical time.
 
 ## Operating
 
