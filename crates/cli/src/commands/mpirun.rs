@@ -83,7 +83,8 @@ fn show_notices(monitor: &Monitor) {
     while !progress.ended {
         progress = monitor.wait_for_change(&progress, NOTICE_INTERVAL);
         for notice in monitor.take_notices().iter().filter(|notice| !notice.starts_with('[')) {
-            _ = writeln!(std::io::stderr(), "{notice}");
+            // One write, so that no line of a rank comes between the text and its end.
+            _ = std::io::stderr().write_all(format!("{notice}\n").as_bytes());
         }
     }
 }
