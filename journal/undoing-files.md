@@ -27,3 +27,17 @@ Logs are not copied, so their lines can repeat. Copies lie in `.stencil-undo-JOB
 folder that the user can write, and workers delete them when the job ends. They stay while a failed
 job can be retried, and [any worker of their node](breaking-files.md) deletes them afterwards.
 An export holds no copies.
+
+## A worker that wakes
+
+The audit's seed 33201 gave a wrong answer. A machine was paused for six seconds, the job rolled back, and the
+replay updated a C kernel's tally in a file. The old worker then woke, and updated it again before it had heard
+from the leader. NumPy with that one update doubled gave all 633 lines of the wrong answer.
+
+The contract excuses a paused worker that finishes a write. But nothing stopped one from beginning new writes, in
+that task or in the next ones. Now each change first lists the store, and is refused if a later attempt has left
+its name there. The check is repeated after a copy, since syncing that takes most of such a task's time.
+
+The record does not say where the worker was paused, so this may not have saved that run. A pause between the
+check and the file's closing still lets a write through. [MPI ranks](mpi-files.md) have a fence with no such gap,
+which needs every path to go through a link, and open files to be replaced by copies. Kernels should get the same.

@@ -21,6 +21,9 @@ use stencil_paths::stores::is_in_folder;
 use super::copy::{Copy, Original};
 use super::stores::{self, name_for};
 
+/// Begins the name of the mark that an attempt leaves in a store as it first restores a file.
+const RESTORING: &str = "restoring";
+
 /// Keeps and restores files for one task.
 pub struct Undo {
     pub lineage: Lineage,
@@ -40,9 +43,36 @@ impl Undo {
         self.stores.is_empty()
     }
 
-    /// Copies what is at `path`, unless this attempt has done so since the checkpoint. Returns
-    /// whether it has made a copy.
+    /// Precedes each change, and refuses it if the attempt has been replaced. Returns whether it has
+    /// made a copy.
     pub fn keep(&mut self, path: &Path) -> io::Result<bool> {
+        self.check_attempt(path)?;
+        let has_copied = self.copy(path)?;
+        // A copy is synced, so a pause is likeliest to fall there.
+        if has_copied {
+            self.check_attempt(path).inspect_err(|_| self.discard(path))?;
+        }
+        Ok(has_copied)
+    }
+
+    /// Fails if a later attempt has changed or restored any file of this store. A worker that wakes
+    /// from a pause, or is cut off, learns of that here before the leader can tell it.
+    fn check_attempt(&mut self, path: &Path) -> io::Result<()> {
+        let Some(store) = path.parent().and_then(|it| self.store_of(it)) else { return Ok(()) };
+        let attempts = store.read_dir().into_iter().flatten().flatten().filter_map(|entry| {
+            let name = entry.file_name().into_string().ok()?;
+            let attempt = name.strip_prefix(RESTORING).or(name.split_once('-').map(|it| it.1))?;
+            attempt.parse::<u32>().ok()
+        });
+        if attempts.max() > Some(self.lineage.attempt) {
+            let why = format!("`{}` shows a later attempt of the job", store.display());
+            return Err(io::Error::other(why));
+        }
+        Ok(())
+    }
+
+    /// Copies what is at `path`, unless this attempt has done so since the checkpoint.
+    fn copy(&mut self, path: &Path) -> io::Result<bool> {
         let Some((store, place)) = self.place_of_copy(path).filter(|it| !it.1.exists()) else {
             return Ok(false);
         };
@@ -97,7 +127,7 @@ impl Undo {
         // Many tasks may come to read it at once. Some file systems have no locks.
         let lock = File::create(store.join("lock"))?;
         _ = lock.lock();
-        if File::create_new(store.join(format!("restoring{}", self.lineage.attempt))).is_ok() {
+        if File::create_new(store.join(format!("{RESTORING}{}", self.lineage.attempt))).is_ok() {
             self.restore_missing(&store);
         }
         self.restore_while_locked(path)
@@ -292,6 +322,23 @@ mod tests {
         assert_eq!(job.run(3, (5, 5), &[7]), "12347");
         // The next attempt saves a checkpoint before it comes to the file.
         assert_eq!(job.run(4, (6, 6), &[7, 8]), "123478");
+    }
+
+    #[test]
+    fn a_task_may_begin_no_change_once_a_later_attempt_has_changed_or_restored_a_file() {
+        for has_changed in [false, true] {
+            let job = Job::new();
+            let [sum, other] = ["sum", "other"].map(|name| job.0.path().join(name));
+            assert_eq!(job.run(1, (0, 0), &[1]), "1");
+            let mut paused = job.task(1, (0, 0), 2);
+            paused.keep(&sum).unwrap();
+            let mut next = job.task(2, (0, 0), 1);
+            if has_changed { next.keep(&other).map(drop) } else { next.restore(&sum) }.unwrap();
+            for path in [&sum, &other] {
+                assert!(paused.keep(path).unwrap_err().to_string().contains("a later attempt"));
+            }
+            assert_eq!(job.run(2, (0, 0), &[1, 2]), "12");
+        }
     }
 
     #[test]
