@@ -4,6 +4,73 @@ An audit records a cluster's clients and disks while machines fail, and checks t
 [the promises](../testing/promises.md). Each was made by a model
 that wrote none of the system. All figures are real.
 
+## The twenty-second audit
+
+It followed MPI programs, ghost zones, forcing and NetCDF output. **In 993 faults on c5a15a71 those four kept every promise that was checked, and no checkpoint was lost.
+But one job whose tasks keep state in files gave a wrong answer with no error.** The kernel contract admits its cause (X23), and it is not fixed.
+Nine seeds ran side by side for about three minutes each, with a development build, on one host of 32 CPUs whose load reached 237.
+
+| Seed | Shape | Cores a worker | Models | Faults | Breaks |
+|---|---|---|---|---|---|
+| 33201 | apart | 4 | The default lanes | 142 | 105 |
+| 33202 | shared | 2 | `mpi` | 103 | 0 |
+| 33203 | five | 3 | `zoned driven mpi` | 106 | 0 |
+| 33204 | four | 8 | `zoned fold zoned fused graph` | 122 | 0 |
+| 33205 | three | 1 | `driven mpi zoned filed forced` | 101 | 0 |
+| 33206, with twelve kinds of fault | apart | 2 | `mpi zoned mpi driven` | 156 | 0 |
+| 33207 | shared | 2 | `driven laden zoned uneven filed` | 126 | 0 |
+| 33208 | five | 2 | `zoned mpi driven fold` | 135 | 0 |
+| 33211, with two lasting faults and no storm | apart | 2 | `mpi zoned driven` | 2 | 0 |
+
+Of 123 jobs, 102 finished and 21 were cancelled on purpose. 27,983 values, 416 fetches and 4,014 readings of records of output were compared with NumPy, and 2,250 checkpoints and 337 rollbacks with the disks.
+41 MPI jobs went through 93 rollbacks and 280 patches. Their 4,265 files and 27,167 printed lines were right, by Open MPI or, for the one file that MPI leaves open, by the reference run.
+21 jobs had ghost zones in most sampled steps, by their kernels' own log, through 67 rollbacks and 162 patches. No job stalled for over 15 s once faults had settled.
+
+### The wrong answer
+
+All 105 breaks are of one `filed` job: 96 answers and 9 exports, from step 111 on. The job finished normally.
+
+| Time, s | What happened |
+|---|---|
+| 204.2 | Machine m1 was paused. It held partition 4, whose C task of step 109 updates a file in place |
+| 208.5 | The job rolled back without it |
+| 210.5 | Another worker ran that task |
+| 210.7 | m1 woke, and its worker ran the task too, on the file that had just been updated |
+
+We changed the NumPy model to apply that one update twice. It then agreed with all 633 lines of the job's answers, so nothing else went wrong.
+The old worker did not only finish a write: it must also have read the file after it woke. Nothing stops a replaced worker's tasks from using files until it learns that it was replaced.
+MPI ranks pass a gate on the file system, which a rollback removes. Tasks need such a rule too. The seed was not run again.
+
+### Other runs
+
+Seeds 33001 to 33006 tried the new checks on earlier commits, with 286 faults.
+
+| Seed | What happened |
+|---|---|
+| 33006 | **A bug:** `stencil mpirun` wrote a notice and its newline apart, so a rank's line was joined to it in a shared log. c5a15a71 fixes that, and it was not seen again |
+| 33001 | Two breaks, rightly: that commit had no ghost zones yet |
+| 33001, 33002 | A doctored record was missed, since it removed the driver's answers of an MPI job, which has none. It now picks another job |
+
+Seeds 33101 to 33108 and 33111 were started on 83d3c824, just before the last fix arrived. Eight were stopped within half a minute, after 25 faults in all, and have no verdict.
+Seed 33107 could not be stopped safely, since a disk was frozen. It held in 134 faults, but the program was rebuilt under it, so it is not counted.
+
+### What changed in the audit
+
+Promises 86 to 97 are new. So are the models `mpi`, `zoned` and `driven`, a trial that resumes ranks from an export, the checks `mpi_files`, `mpi_prints` and `ghost_zones`, and 13 doctored records, all of which were caught.
+The lanes and the order of trials changed, so an earlier seed now gives other jobs.
+
+Every ghost zone was forced by `STENCIL_GHOST_ZONES`; no job chose one by itself. Instruction levels, MPI from Fortran, aborts of ranks, weights for forcing and most lasting faults were not tried.
+
+### Changed tests
+
+We read the changes to existing tests since 976f7fa3. None was deleted to hide a failure, and no fault test's limit was eased.
+
+- The tiling's unit tests expect the new shapes, as exactly as before. One is narrower: the grid of six axes now has halos of width 2, and width 1 is no longer tested there.
+- Two tests, in `test_fusion.py` and `test_terms.py`, have larger fields for the new tiles, with the same assertions.
+- `test_bad_input.py` expects `.nc4` to be refused, since `.nc` now works.
+- The tests of rebuilding a library and of adding to an input at an export assert more.
+- The simulator's staggered plate uses a more general kernel. Seeds 800,000 to 899,999 of each million now run other and shorter programs; no test had named one.
+
 ## The twenty-first audit
 
 It followed zones, leases and recalls, bounded moves, cheaper saves, read-only views of inputs, and the engine without a lock. **In 769 faults on 4f84e802, no answer was wrong,
