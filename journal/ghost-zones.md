@@ -42,16 +42,27 @@ Each figure is one run, in milliseconds a step. The machines are shared and diff
 | Ocean, 1 degree; one overloaded host, 4 x 2 cores, `bench/grain/delayed.sh 1150` | 419 | 250 | 375 |
 | Ocean, 1/4 degree; first set of 16 x 8 cores, 179 tiles | 251 | 152; 218 while traced | 494 |
 | The same on a second set, with 812 tiles and tests that need no total | 401 | 205; 305 while traced | |
+| The same on a third, very noisy set, with 380 tiles | 365, 493 | 316, 316, 250 | |
 | Shallow water, 1024 x 2048, 80 steps with their start; first set | 87 | 72 | 55 |
 | The same for 200 steps; second set, finer tiles | 145 | 66 | 83 |
+| The same on the third set | 136 | 65 | |
 
-The first row had MPI's digest. In the others, all runs of equal length had one digest.
+The first row had MPI's digest. So did a run of 400 steps on the third set. Otherwise, the runs of one length on one set had one digest.
+The shallow water's differed between the second set and the third, with k = 1 too. Its driver makes the first state with NumPy's `sin` and `exp`, and some machines of the
+third set lacked AVX-512, but that cause was not confirmed.
+
+On the third set, 179 fixed tiles took 531 and 995 ms. The headline job on automatic tiles got no ghost zones there. Its goodput was 0.725, against 0.716 with them
+turned off, and 0.665 on another seed.
 
 **The target of 100 ms is missed.** In the traces a round computes for 2 to 5 ms, and lasts 13 to 20. The rest is the wait for about half a megabyte of refresh for each worker,
 and for the reduction behind it. A ghost zone saves waits but no bytes, and these links are tunnels that take the workers' own CPUs. The three-dimensional launches and their exchanges take 45 ms or more.
 
 ## What failed
 
+- **A tighter bound on which ranks can copy a tile** (f3c8af09) took distances along each axis, to make planning cheaper in large jobs. Beside a pole, a rectangle that holds
+  both a side strip and a strip from across the fold covers its whole tile, and so the zone spreads by a tile at each exchange. An owner then did not send what a copy awaited.
+  The simulator's grids are too small to show that. The ocean hung after the loss of one of 16 machines, and a test on ragged regions then found this fault, though that
+  run was not repeated. The bound is again one link for each exchange.
 - **One k for all kernels** doubled the step: copies then compute the three-dimensional launches, and are sent their fields. So k is chosen for each kernel.
 - **The reach across a fold was one column short** for faces on a fold through cell centres. I had derived it by hand. One random program in 400 showed it,
   through the comparison with owners. A test now tries every cell, kind of point and fold against the halo code itself.

@@ -129,34 +129,21 @@ impl Planner<'_> {
         grid.links(tile, |neighbour| self.owner(neighbour).is_some())
     }
 
-    /// The other ranks that may copy tiles of `here`. A rectangle can fill a corner of a rank's region,
-    /// so distances are taken along each axis by itself.
+    /// The other ranks that may copy tiles of `here`. Each exchange reaches one tile further, and
+    /// the earlier halos one more.
     fn ranks_near(self, here: RankId) -> BTreeSet<RankId> {
-        let fields = || self.stretch.fields.iter().filter_map(|&field| self.schema.tiled(field));
-        let (_, grid) = fields().next().expect("a stretch has tiled fields");
-        let step = fields().map(|(_, grid)| grid.thickness_min()).max().unwrap_or(0);
-        let depth = step * (self.stretch.exchanges.len() as u64 + 1);
-        let near_on = |axis: usize| {
-            let count = u64::from(grid.tiles[axis]);
-            let cells = fields().filter_map(|(field, _)| field.cells().nth(axis)).min();
-            let reach = depth.div_ceil((cells.unwrap_or(0) / count).max(1)).min(count);
-            let place = |tile| u64::from(grid.coordinates(tile)[axis]);
-            let around = |at: u64| (at + count - reach..=at + count + reach).map(|it| it % count);
-            let places = BTreeSet::from_iter(self.tiles_of(here).map(place).flat_map(around));
-            let all = (0..self.owners.len() as u32).map(PartitionId);
-            let near = all.filter(|&tile| places.contains(&place(tile)));
-            (
-                BTreeSet::from_iter(near.filter_map(|tile| self.owner(tile))),
-                places.contains(&(count - 1)),
-            )
-        };
-        let (mut ranks, is_near_last_row) = near_on(0);
-        // Across a fold, distant columns are neighbours.
-        if !(is_near_last_row && fields().any(|(_, grid)| grid.fold.is_some())) {
-            (1..grid.tiles.len()).for_each(|axis| ranks = &ranks & &near_on(axis).0);
+        let Stretch { exchanges, earlier_halos, .. } = self.stretch;
+        let channels = exchanges.iter().map(|it| self.channel_at(it[1]));
+        let channels = channels.chain(earlier_halos.iter().copied());
+        let grids = BTreeMap::from_iter(channels.map(|it| (it.topology, self.grid(it))));
+        let mut reached = BTreeSet::from_iter(self.tiles_of(here));
+        let mut front = Vec::from_iter(reached.iter().copied());
+        for _ in 0..=exchanges.len() {
+            let links = |tile| grids.values().flat_map(move |grid| self.links(grid, tile));
+            let next = front.into_iter().flat_map(links).map(|link| link.neighbour);
+            front = next.filter(|&tile| reached.insert(tile)).collect();
         }
-        ranks.remove(&here);
-        ranks
+        reached.into_iter().filter_map(|tile| self.owner(tile)).filter(|&it| it != here).collect()
     }
 }
 
@@ -244,4 +231,55 @@ impl<'a> Walk<'a> {
 
 fn include<K: Ord>(all: &mut BTreeMap<K, Rectangle>, key: K, cells: &Rectangle) {
     all.entry(key).and_modify(|it| it.include(cells)).or_insert_with(|| cells.clone());
+}
+
+#[cfg(test)]
+mod tests {
+    use stencil_model::{Body, Dtype, Field, Fold, Layout, Op, Tiled, TopologyId};
+    use stencil_protocol::worker::GhostZones;
+    use stencil_template::Template;
+    use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+    use super::super::stretch::find;
+    use super::*;
+
+    #[test]
+    fn owners_send_exactly_what_copies_await_however_ragged_the_regions() {
+        let (periodic, fold) = (vec![false, true], Some(Fold::Faces));
+        let grid = Grid { periodic, fold, width: 4, corners: true, ..Grid::new(&[28, 15]) };
+        let tiled = Tiled::new(Dtype::F64, (TopologyId(0), &grid), &[700, 1440]);
+        let fields = vec![Field::new("field", Layout::Tiled(tiled))];
+        let schema =
+            &Schema { fields, topologies: vec![Topology::Grid(grid)], ..Schema::default() };
+        let halos = vec![Channel { field: FieldId(0), topology: TopologyId(0) }];
+        let launch = Op::Launch(Launch { halos, writes: vec![FieldId(0)], ..Launch::default() });
+        let steps = &Template::compile(&Body { ops: vec![launch; 8], registers: 0 }).steps;
+        let stretch = &find(steps, &GhostZones { fixed: Some(8), ..Default::default() }, schema)[0];
+        for seed in 0..24 {
+            // Each rank has the tiles that are nearest to its own random tile.
+            let distance = |tile: u64, rank: &RankId| {
+                let centre = xxh3_64_with_seed(&rank.0.to_le_bytes(), seed) % 420;
+                (tile / 15).abs_diff(centre / 15) + 2 * (tile % 15).abs_diff(centre % 15)
+            };
+            let ranks = || (0..16).map(RankId);
+            let owner = |tile| ranks().min_by_key(|rank| distance(tile, rank));
+            let owners = &Vec::from_iter((0..420).map(owner));
+            let (mut sent, mut awaited) = (BTreeMap::new(), BTreeMap::new());
+            for here in ranks() {
+                for (slot, plan) in (Planner { schema, owners, steps, stretch }).plan(here) {
+                    let each = |legs: &BTreeMap<Leg, Links>| {
+                        let links = legs.get(&Leg::Refresh(FieldId(0))).into_iter();
+                        Vec::from_iter(
+                            links.flat_map(|it| it.ranks.iter().copied().zip(it.cells.clone())),
+                        )
+                    };
+                    sent.extend(
+                        each(&plan.sends).into_iter().map(|it| ((it.0, copy_slot(slot)), it.1)),
+                    );
+                    awaited.extend(each(&plan.receives).into_iter().map(|it| ((here, slot), it.1)));
+                }
+            }
+            assert!(sent == awaited, "seed {seed}: {} sent, {} awaited", sent.len(), awaited.len());
+        }
+    }
 }
