@@ -40,6 +40,7 @@ end function
     "k.c": """
 #include <stdio.h>
 #include <stdlib.h>
+#include <unistd.h>
 #include <stencil.h>
 int run_script(stencil_task *task) { return system("sh script") ? 1 : STENCIL_OK; }
 int in_c(stencil_task *task) {
@@ -60,6 +61,16 @@ int count_twice(stencil_task *task) {
   static int calls;
   *(double *)stencil_write(task, 0, STENCIL_F64, 1).data += ++calls;
   return count(task);
+}
+int count_when_told(stencil_task *task) {
+  FILE *first = fopen(".stencil-pids", "wx");
+  if (!first) return count(task);
+  fprintf(first, "%d %d", getpid(), getppid());
+  fclose(first);
+  while (access(".stencil-go", F_OK)) usleep(1000);
+  FILE *file = fopen("count", "r+");
+  if (file) fputs("9", file), fclose(file);
+  return fclose(fopen(".stencil-tried", "w")) || !file ? 1 : STENCIL_OK;
 }
 """,
 }
@@ -285,6 +296,33 @@ def test_a_host_changes_no_file_once_its_worker_is_dead(harmed):
         with stencil.Job(cluster=harmed.folder, workers=1) as job:
             job.launch(add, job.grid((1,), (1,)).field("u"), step)
         assert Path(str(step)).exists()
+
+
+def test_a_worker_that_wakes_after_it_was_replaced_begins_no_change(own_cluster, native):
+    def pause():
+        pids = Path(".stencil-pids")
+        paused.extend(map(int, wait_for(lambda: pids.exists() and pids.read_text().split())))
+        for pid in paused:
+            os.kill(pid, signal.SIGSTOP)
+
+    paused = []
+    with stencil.Job(cluster=own_cluster.folder, checkpoint_every=3600) as job:
+        u = job.grid((1,), (1,)).field("u")
+        try:
+            with ThreadPoolExecutor() as pool:
+                pool.submit(pause)
+                job.launch(native.count_when_told, write(u))
+                assert u.fetch().tolist() == [1]
+            Path(".stencil-go").touch()
+            # The node wakes last, since it might end its worker before the task has tried.
+            os.kill(paused[0], signal.SIGCONT)
+            wait_for(Path(".stencil-tried").exists)
+        finally:
+            for pid in paused:
+                os.kill(pid, signal.SIGCONT)
+        assert Path("count").read_text() == "1"
+        job.launch(native.count, write(u))
+        assert u.fetch().tolist() == [3]
 
 
 def test_a_static_program_must_be_declared():
