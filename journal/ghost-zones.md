@@ -49,7 +49,7 @@ Each figure is one run, in milliseconds a step. The machines are shared and diff
 
 The first row had MPI's digest. So did a run of 400 steps on the third set. Otherwise, the runs of one length on one set had one digest.
 The shallow water's differed between the second set and the third, with k = 1 too. Its driver makes the first state with NumPy's `sin` and `exp`, and some machines of the
-third set lacked AVX-512, but that cause was not confirmed.
+third set lacked AVX-512, which is the probable cause. On one host, turning off NumPy's AVX-512 changed the digest, while three levels of the kernels and two clusters gave the same one.
 
 On the third set, 179 fixed tiles took 531 and 995 ms. The headline job on automatic tiles got no ghost zones there. Its goodput was 0.725, against 0.716 with them
 turned off, and 0.665 on another seed.

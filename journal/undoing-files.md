@@ -41,3 +41,7 @@ its name there. The check is repeated after a copy, since syncing that takes mos
 The record does not say where the worker was paused, so this may not have saved that run. A pause between the
 check and the file's closing still lets a write through. [MPI ranks](mpi-files.md) have a fence with no such gap,
 which needs every path to go through a link, and open files to be replaced by copies. Kernels should get the same.
+
+An independent check found two more gaps. A worker that wakes after the job has ended finds no store, and overwrote a
+finished result in a test. And nothing stops it until the replay has touched that file system. It also noted, by reading, that a second
+`recover` from an older log can draw a lower attempt, whose changes are then refused with advice about disk space.
