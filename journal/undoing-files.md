@@ -45,3 +45,4 @@ which needs every path to go through a link, and open files to be replaced by co
 An independent check found two more gaps. A worker that wakes after the job has ended finds no store, and overwrote a
 finished result in a test. And nothing stops it until the replay has touched that file system. It also noted, by reading, that a second
 `recover` from an older log can draw a lower attempt, whose changes are then refused with advice about disk space.
+A lease would close both gaps: each change would wait until its worker had lately heard from the leader. That is not built.
