@@ -76,6 +76,10 @@ impl Reader {
                 return;
             }
             self.buffers.pop_front();
+            // It would also keep the frames that carried the buffer.
+            if self.read >= HUGE_PAGE_BYTES {
+                mimalloc::collect(true);
+            }
             (self.read, self.freed) = (0, 0);
         }
     }
