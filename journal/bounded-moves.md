@@ -56,3 +56,16 @@ We then blamed the ends of freed buffers, but freeing those gains only about 10 
 `cli/tests/jobs/memory.rs` reads real workers' peaks around full swaps, with and without checkpoints.
 With 12 partitions of 16 MiB it failed at a budget of 16 MiB, since it allows the peak to rise by 96 MiB. That case was dropped as the budget was lowered, and is now back.
 In 20 runs of the same swaps at 4 MiB, with a load of 30 to 65, the peak rose by 66 to 86 MiB. In four with checkpoints it reached 469 to 490 MiB, of 522 allowed.
+
+## What the allocator keeps
+
+That test later failed once, with a rise of 102 MiB. These are eight runs of its swaps for each build, side by side, in debug builds at a load of about 55.
+
+| | Rise of the peak, MiB | Workers' CPU-seconds |
+|---|---|---|
+| Before | 74 to 91 | 2.8 to 3.9 |
+| The allocator collects after each large buffer (the commit "Collect the allocator's free memory...") | 60 to 70 | 3.3 to 3.9 |
+| **It keeps nothing while a partition of 2 MiB or more is being sent** | **40 to 45** | 3.3 to 4.3 |
+
+The last costs about a sixth more CPU during a move, and was chosen since a worker that runs out of memory costs a rollback.
+Turning off huge pages gave 42 to 51 in three runs, but would take them from the fields too.

@@ -1,9 +1,12 @@
-//! Gives part of a buffer's memory back to the operating system.
+//! Gives the memory that a move frees back to the operating system.
 
 #![allow(unsafe_code)]
 
+use std::ffi::c_long;
 use std::ops::Range;
 
+use mimalloc::sys::mi_option_purge_delay;
+use parking_lot::Mutex;
 use rustix::mm::{Advice, madvise};
 use stencil_model::Buffer;
 
@@ -26,4 +29,32 @@ pub fn release(buffer: &mut Buffer, range: Range<usize>, grain: usize) -> usize 
     // If the advice is refused, they only stay in memory until the buffer is dropped.
     let _ = unsafe { madvise(bytes[skipped..].as_mut_ptr().cast(), length, advice) };
     range.start + skipped + length
+}
+
+/// While one exists, the allocator gives back at once what is freed (`journal/bounded-moves.md`).
+pub struct EagerRelease(());
+
+/// How many exist, and the allocator's usual delay.
+static EAGER: Mutex<(usize, c_long)> = Mutex::new((0, 0));
+
+impl EagerRelease {
+    pub fn begin() -> Self {
+        let (count, usual) = &mut *EAGER.lock();
+        if *count == 0 {
+            *usual = mimalloc::option_get(mi_option_purge_delay);
+            mimalloc::option_set(mi_option_purge_delay, 0);
+        }
+        *count += 1;
+        Self(())
+    }
+}
+
+impl Drop for EagerRelease {
+    fn drop(&mut self) {
+        let (count, usual) = &mut *EAGER.lock();
+        *count -= 1;
+        if *count == 0 {
+            mimalloc::option_set(mi_option_purge_delay, *usual);
+        }
+    }
 }

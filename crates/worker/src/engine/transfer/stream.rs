@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use stencil_model::{Buffer, FieldId};
 use stencil_protocol::peer::StreamSize;
 
-use super::pages::{self, HUGE_PAGE_BYTES, PAGE_BYTES};
+use super::pages::{self, EagerRelease, HUGE_PAGE_BYTES, PAGE_BYTES};
 use crate::engine::partition::{CarriedState, Partition};
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub struct Reader {
     /// How much of the first buffer has been read, and how much of that has been freed.
     read: usize,
     freed: usize,
+    _eager: Option<EagerRelease>,
 }
 
 impl Reader {
@@ -52,7 +53,8 @@ impl Reader {
             description: description.len() as u64,
             total: buffers.iter().map(|buffer| buffer.len() as u64).sum(),
         };
-        (Self { buffers, read: 0, freed: 0 }, size)
+        let _eager = (size.total >= HUGE_PAGE_BYTES as u64).then(EagerRelease::begin);
+        (Self { buffers, read: 0, freed: 0, _eager }, size)
     }
 
     /// Moves the next `count` bytes to the end of `out`.
@@ -76,10 +78,6 @@ impl Reader {
                 return;
             }
             self.buffers.pop_front();
-            // It would also keep the frames that carried the buffer.
-            if self.read >= HUGE_PAGE_BYTES {
-                mimalloc::collect(true);
-            }
             (self.read, self.freed) = (0, 0);
         }
     }
