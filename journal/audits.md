@@ -71,6 +71,30 @@ We read the changes to existing tests since 976f7fa3. None was deleted to hide a
 - The tests of rebuilding a library and of adding to an input at an export assert more.
 - The simulator's staggered plate uses a more general kernel. Seeds 800,000 to 899,999 of each million now run other and shorter programs; no test had named one.
 
+### Repeated after the fixes
+
+Commit ade322f1 has [a check before each change to a file](undoing-files.md#a-worker-that-wakes), a fix to ghost zones and a change to moves.
+**No check found a break in 617 faults there. Five seeds held, with 511 of them, and one has no verdict.**
+All six ran once, side by side, with `--minutes 3 --lasting none` and a development build, on one host whose load reached about 200.
+
+| Seed | Shape | Cores a worker | Models | Faults | Verdict |
+|---|---|---|---|---|---|
+| 33201 | apart | 4 | The default lanes | 167 | Held |
+| 33301 | apart | 2 | `filed` | 67 | Held |
+| 33302 | shared | 2 | The default lanes | 106 | None: a doctored record was missed |
+| 33303 | five | 2 | `filed mpi zoned driven` | 102 | Held |
+| 33304 | four | 2 | `filed fold graph forced` | 90 | Held |
+| 33305 | three | 1 | `driven mpi filed laden` | 85 | Held |
+
+79 jobs finished. 25,852 values and 831 fetches were compared with NumPy, and 1,933 checkpoints and 215 rollbacks with the disks.
+
+Seed 33302 missed `recovery_uses_an_unacknowledged_checkpoint_after_one_has_failed`, which turns a save into a rollback. It picks a save that no event had passed.
+The check also counts a later task as a sign that a checkpoint was acknowledged, and it found such a sign here. The two disagree still, and the seed was not run again.
+
+That seed 33201 held does not prove the fix: timing differs between runs, and no log shows a refused change.
+`test_a_worker_that_wakes_after_it_was_replaced_begins_no_change` forces the order. It fails on c5a15a71, and passed five times of five with the check.
+A variant in which the worker wakes after the job's end fails with the check too, since the store is gone by then: the worker overwrote the job's result, with no error.
+
 ## The twenty-first audit
 
 It followed zones, leases and recalls, bounded moves, cheaper saves, read-only views of inputs, and the engine without a lock. **In 769 faults on 4f84e802, no answer was wrong,
