@@ -179,6 +179,7 @@ These replace much of what the entries above say about capture, machines and fil
 - [earlier-results.md](earlier-results.md): the figures that were published for the first two versions, and how each was taken.
 - [on-separate-machines.md](on-separate-machines.md): the ring on 16 machines and the ocean on 300; a save at full speed queues a node's threads in `mmap`.
 - [after-the-engine.md](after-the-engine.md): 4f84e802 in turn with 2c8e4fa on one host; every run, and the jobs that got slower.
+- [after-tiles-and-vectors.md](after-tiles-and-vectors.md): flat tiles, wide vectors and fewer wake-ups, timed on one host.
 
 ## The code
 

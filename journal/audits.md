@@ -7,7 +7,7 @@ that wrote none of the system. All figures are real.
 ## The twenty-second audit
 
 It followed MPI programs, ghost zones, forcing and NetCDF output. **In 993 faults on c5a15a71 those four kept every promise that was checked, and no checkpoint was lost.
-But one job whose tasks keep state in files gave a wrong answer with no error.** The kernel contract admits its cause (X23), and it is not fixed.
+But one job whose tasks keep state in files gave a wrong answer with no error.** The kernel contract admits its cause (X23), and it is [only partly fixed](undoing-files.md#a-worker-that-wakes).
 Nine seeds ran side by side for about three minutes each, with a development build, on one host of 32 CPUs whose load reached 237.
 
 | Seed | Shape | Cores a worker | Models | Faults | Breaks |

@@ -71,7 +71,8 @@ The copy alone, by `halo_cost` in `crates/model/examples`: microseconds for 40 l
 | 32 | 7.0, 6.6 | 3.4, 4.5 | 6.0, 5.9 | 4.4, 5.4 |
 | 96 | 18.4, 17.7 | 8.5, 10.5 | 15.5, 15.6 | 11.7, 12.0 |
 
-The rule as finally chosen has not been timed against the old one, on this ocean or on any other job. The tables above show no clear gain from it.
+The tables above show no clear gain from the rule. [Later runs](after-tiles-and-vectors.md) on a disturbed host suggest that it helps the quarter-degree ocean, and slows the headline job and the shallow water.
+It needs a quiet comparison, and should go if that confirms the loss.
 
 ## Wrong guesses
 

@@ -77,3 +77,4 @@ Nearly 9 GB were the shared clusters' folders, where each controller's log holds
 were exports and the clusters of single tests. Files over 1 MiB are now deleted as each test or shared cluster
 ends, and `make test` refuses to start without room. pytest's own `tmp_path_retention_policy` was not used: it
 gives a later test the same path, and a shared cluster remembers paths.
+After the next whole run, pytest's folders held 181 MB, and the clone with its builds 13 GB.
