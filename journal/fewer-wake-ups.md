@@ -26,7 +26,7 @@ for three controllers and three machines, and 300 steps of one launch whose sum 
 | Nodes: the same | 50, 3.0 | 31, 2.6 |
 | Controllers and nodes of an idle job: turns a second, and milliseconds | 2,484, 122 | 1,266, 129 |
 
-The step has not been timed again on a quiet host.
+[Later timings](after-tiles-and-vectors.md) show no clear gain or cost, though this change was not timed alone.
 
 ## What it costs elsewhere
 
