@@ -27,6 +27,19 @@ loop's test is known, so it overlaps the reduction. Neither was measured by itse
 **Tests that need no total.** If a worker's own maximum is above the limit, the loop cannot end, so the worker goes on at once. That needs no snapshot, unlike
 speculation, which was not built. It does not help in the last rounds, when some regions have converged and their workers wait. Its gain was not measured by itself.
 
+## Logs
+
+Copies at first added to logs as their owners did: a test that logs each task's count of cells found 6,900 for 6,000. A log may stay open, so it is not enough to redirect a copy's `open`.
+
+| Option | Verdict |
+|---|---|
+| Drop a copy's writes to a log's descriptor | Not built. The C library's streams and other programs write where the preloaded library cannot see |
+| Redirect to `/dev/null` | Not built. A kernel may read what it has just added, or remove it |
+| **Redirect to a private, empty file, and keep copies apart from owners** | Chosen. Compiled kernels had their own instances for copies already. A Python host is shared until the job opens a log, so other jobs pay nothing |
+
+A private log that stays open is a deleted temporary file, which takes room until the job ends. The first version failed every Fortran job that had a log:
+gfortran looks at a file before it opens it, and that look, with no addition after it, counted as a race with the owners. A copy's looks at logs are now not reported.
+
 ## The question for separate machines
 
 On one host with delayed links, ghost zones shorten the ocean's step, but that host has neither 128 cores nor the limited bandwidth of real links.

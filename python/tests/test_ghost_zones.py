@@ -1,5 +1,6 @@
-"""Ghost zones change no answer, and their copies print nothing."""
+"""Ghost zones change no answer, and their copies print and log nothing."""
 
+import functools
 import re
 
 import numpy as np
@@ -49,3 +50,69 @@ def test_only_owners_print(cluster, language, tmp_path, monkeypatch):
 
     wait_for(lambda: cells_printed() >= WHOLE.size)
     assert cells_printed() == WHOLE.size
+
+
+def logs_in_python(new, old, logs):
+    if logs:
+        with open("reopened", "a") as reopened:
+            print(new.size, file=reopened)
+        print(new.size, file=kept_log())
+    new[...] = old[2:, :-2]
+
+
+@functools.cache
+def kept_log():
+    return open("kept", "a")
+
+
+LOGGING_SOURCES = {
+    "logs.c": IN_C.replace(
+        'printf("cells: %d\\n", (int)(new.shape[0] * new.shape[1]));',
+        """{
+    static FILE *kept;
+    if (!kept) kept = fopen("kept", "a");
+    FILE *reopened = fopen("reopened", "a");
+    fprintf(kept, "%d\\n", (int)(new.shape[0] * new.shape[1]));
+    fprintf(reopened, "%d\\n", (int)(new.shape[0] * new.shape[1]));
+    fclose(reopened);
+  }""",
+    ),
+    "logs.f90": """integer(c_int) function shift(task) bind(C)
+  use stencil
+  type(stencil_task) :: task
+  real(c_double), pointer :: new(:, :), old(:, :)
+  logical :: is_open
+  call stencil_write(task, 1, new)
+  call stencil_read(task, 2, old)
+  if (stencil_real(task, 3) > 0) then
+    inquire(unit=20, opened=is_open)
+    if (.not. is_open) open(20, file="kept", position="append")
+    open(21, file="reopened", position="append")
+    write(20, *) size(new)
+    write(21, *) size(new)
+    close(21)
+  end if
+  new = old(0:size(new, 1) - 1, 2:size(new, 2) + 1)
+  shift = STENCIL_OK
+end function""",
+}
+
+
+@pytest.mark.parametrize("source", ["python", *LOGGING_SOURCES])
+def test_only_owners_add_to_logs(cluster, source, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("STENCIL_GHOST_ZONES", "2")
+    kernel = logs_in_python
+    if source in LOGGING_SOURCES:
+        (tmp_path / source).write_text(LOGGING_SOURCES[source])
+        kernel = stencil.build(tmp_path / source).shift
+    with stencil.Job(f"ghost-zones-{source}", cluster=cluster.folder, workers=3) as job:
+        grid = job.grid(WHOLE.shape, "auto", periodic=True)
+        a, b = grid.field("a", WHOLE), grid.field("b")
+        for step in job.steps(8):
+            # In these steps, no task is also run in parts to test the kernel.
+            job.launch(kernel, out(b), halo(a), float(step in (4, 5, 6)))
+            job.launch(kernel, out(a), halo(b), 0.0)
+        assert (a.fetch() == np.roll(WHOLE, (-16, 16), (0, 1))).all()
+    for log in "reopened", "kept":
+        assert sum(map(int, (tmp_path / log).read_text().split())) == 3 * WHOLE.size, log

@@ -29,6 +29,10 @@ impl JobFiles {
     pub fn has_changes_to_undo(&self) -> bool {
         self.has_changes_to_undo.load(Relaxed)
     }
+
+    pub fn is_log(&self, path: &Path) -> bool {
+        self.logs.lock().contains(path)
+    }
 }
 
 /// The job of a thread's latest task, and the means to undo that task.
@@ -70,8 +74,12 @@ impl Context {
         self.job.logs.lock().insert(path.into());
     }
 
+    pub fn has_logs(&self) -> bool {
+        !self.job.logs.lock().is_empty()
+    }
+
     pub fn is_log(&self, path: &Path) -> bool {
-        self.job.logs.lock().contains(path)
+        self.job.is_log(path)
     }
 }
 

@@ -65,6 +65,8 @@ pub struct Monitor {
     /// The private copies of the muted instance that is running.
     muted: Option<Overlay>,
     muted_refusal: Option<String>,
+    /// What stands for the logs, while a task of a ghost zone runs.
+    private_logs: Option<Overlay>,
     originals: Option<Originals>,
     /// During a trial of the task's terms, whether that has tried to change a file.
     trial: Option<bool>,
@@ -127,6 +129,12 @@ impl Monitor {
     }
 
     fn answer(&mut self, access: Access, path: &Path) -> std::io::Result<Answer> {
+        if let Some(logs) = self.private_logs.as_mut().filter(|_| self.muted.is_none()) {
+            let is_log = access == Access::Append && !self.ledger.has_rewritten(path);
+            if is_log || logs.private(path).is_some() {
+                return logs.answer(access, path, None);
+            }
+        }
         let Some(SetUp { occasion, ledger, repeat, is_muted, .. }) = &mut self.set_up else {
             let is_change =
                 || access.is_change() && !(access == Access::MakeFolder && path.exists());
@@ -274,6 +282,14 @@ impl Monitor {
             set_up.is_muted = true;
             set_up.repeat.get_or_insert_with(|| Repeat::new(KeptFiles::default()));
         }
+    }
+
+    pub fn set_logs_private(&mut self, are_private: bool) {
+        self.private_logs = are_private.then(Overlay::default);
+    }
+
+    pub fn has_logs(&self) -> bool {
+        self.context.has_logs()
     }
 
     /// Begins or ends a trial. Returns whether the task has changed a file, or the trial tried to.

@@ -37,8 +37,10 @@ impl Observed {
 impl Kernel for Observed {
     fn run(&self, task: &mut Task<'_>) -> Result<(), KernelError> {
         let (schema, lineage) = (task.schema, task.lineage.copied());
-        let ((), mut noted) =
-            thread::observe(&self.job, schema, lineage, || self.kernel.run(task))?;
+        let run = || thread::with_logs(task.is_muted, || self.kernel.run(task));
+        let ((), mut noted) = thread::observe(&self.job, schema, lineage, run)?;
+        // A look at a log would otherwise seem to race with the owners' additions.
+        noted.retain(|it| !task.is_muted || it.is_change() || !self.job.is_log(&it.path));
         if !self.has_run.load(Relaxed) {
             noted.append(&mut self.while_loading.lock());
             self.has_run.store(true, Relaxed);

@@ -88,6 +88,27 @@ pub fn run_native<T>(owner: u64, is_muted: bool, action: impl FnOnce() -> T) -> 
     result
 }
 
+/// Runs a task. If it [is muted](stencil_model::Task::is_muted), each log that it opens is a
+/// private file. That may stay open, so whatever has run it may then run only muted tasks.
+pub(super) fn with_logs<T>(is_muted: bool, action: impl FnOnce() -> T) -> T {
+    struct Private;
+    impl Drop for Private {
+        fn drop(&mut self) {
+            with_monitor(|monitor| monitor.set_logs_private(false));
+        }
+    }
+    let _private = is_muted.then(|| {
+        with_monitor(|monitor| monitor.set_logs_private(true));
+        Private
+    });
+    action()
+}
+
+/// Whether the job of this thread's task has opened a log, in any thread or host of this process.
+pub fn has_logs() -> bool {
+    with_monitor(|monitor| monitor.has_logs())
+}
+
 /// Makes the set-up call with this `key`. `action` returns whether plain code would make it once
 /// for all partitions, and not once in each.
 pub fn set_up(

@@ -176,7 +176,7 @@ pub struct Function(usize);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Voice {
     Heard,
-    /// For tasks that [are muted](Task::is_muted). Only what it prints is discarded.
+    /// For tasks that [are muted](Task::is_muted). Only what it prints or logs is discarded.
     Quiet,
     Muted,
 }
@@ -433,8 +433,8 @@ impl Instance {
         match self.is_permanent {
             true => std::mem::forget(library),
             false => self.process.modes.isolated(|| match self.process.voice {
-                Voice::Heard | Voice::Quiet => drop(library),
-                Voice::Muted => {
+                Voice::Heard => drop(library),
+                Voice::Quiet | Voice::Muted => {
                     files::thread::run_native(self.process.owner, true, || drop(library))
                 }
             }),

@@ -35,10 +35,19 @@ type Variables = Vec<(String, String)>;
 /// Answers one request in the calling thread. It is given the paths of a mailbox and of the arena.
 pub type Serve = Box<dyn Fn(&str, &str) -> Result<(), KernelError> + Send + Sync>;
 
-/// One job's idle hosts, by the thread that each serves. They end with the job.
+/// The tasks that a host serves.
+#[derive(PartialEq)]
+struct Duty {
+    thread: ThreadId,
+    /// Whether it runs only muted ones. Those share a host with the others until the job opens a
+    /// log, which may stay open there.
+    is_muted: bool,
+}
+
+/// One job's idle hosts, by the tasks that each serves. They end with the job.
 #[derive(Default)]
 pub(crate) struct Hosts {
-    idle: Mutex<Vec<(ThreadId, Host)>>,
+    idle: Mutex<Vec<(Duty, Host)>>,
     is_closed: AtomicBool,
     /// The driver, if it acts as a host itself, and its mailbox once it has one.
     driver: Option<(Serve, Mutex<Option<Mailbox>>)>,
@@ -98,10 +107,14 @@ impl Hosts {
         accept: impl FnOnce(Reply<'_>) -> Result<T, KernelError>,
     ) -> Result<T, KernelError> {
         let thread = std::thread::current().id();
-        let own = self.idle.lock().extract_if(.., |(owner, _)| *owner == thread).next();
+        let duty_now = || Duty { thread, is_muted: request.is_muted && files::thread::has_logs() };
+        let wanted = duty_now();
+        let own = self.idle.lock().extract_if(.., |(duty, _)| *duty == wanted).next();
         let mut slot = own.map(|(_, host)| host);
         let answer = ask(&mut slot, request, role, &self.is_closed, accept);
-        self.idle.lock().extend(slot.map(|host| (thread, host)));
+        // This task may have opened the job's first log.
+        let duty = duty_now();
+        self.idle.lock().extend(slot.map(|host| (duty, host)));
         if self.is_closed.load(SeqCst) {
             self.close();
         }
