@@ -1,5 +1,5 @@
 STENCIL := target/release/stencil
-PYTHON_SOURCES := python testing/known_issues/test_known_issues.py testing/faults/src crates/dashboard/tests examples bench docs/site
+PYTHON_SOURCES := python testing/known_issues/test_known_issues.py testing/audit testing/faults/src crates/dashboard/tests examples bench docs/site
 
 # The versions that `import stencil` accepts.
 PYTHONS := 3.11 3.12 3.13 3.14
@@ -79,7 +79,6 @@ lint: toolchain
 lint-python: .venv/ready
 	.venv/bin/ruff format --check $(PYTHON_SOURCES)
 	.venv/bin/ruff check $(PYTHON_SOURCES)
-	.venv/bin/ruff check --select F,W testing/audit
 	.venv/bin/mypy
 
 # Run it after changing a type that is sent or stored. The versions follow from what it writes.

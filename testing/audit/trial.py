@@ -1,4 +1,5 @@
-"""The scripts of trials.py: python trial.py count RATE STEPS [OUTPUT], python trial.py tally FOLDER STEPS, or python trial.py KERNEL STOP_FILE [STEPS]"""
+"""The scripts of trials.py: python trial.py count RATE STEPS [OUTPUT], python trial.py tally
+FOLDER STEPS, or python trial.py KERNEL STOP_FILE [STEPS]"""
 
 import functools
 import os
@@ -74,4 +75,9 @@ if __name__ == "__main__":
         elif sys.argv[1] == "tally":
             tally(job, field, *sys.argv[2:])
         else:
-            add_up(job, field, {"gamble": gamble, "draw": draw, "crash": crash}[sys.argv[1]], *sys.argv[2:])
+            add_up(
+                job,
+                field,
+                {"gamble": gamble, "draw": draw, "crash": crash}[sys.argv[1]],
+                *sys.argv[2:],
+            )
