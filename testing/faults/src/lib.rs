@@ -1,9 +1,8 @@
-//! The audit of a real cluster, from outside it (`docs/promises.md`).
+//! The kit of the fault tests (`docs/testing.md`).
 //!
-//! [`record`] is the cluster's clients, and [`disks`] watches one machine's files. Each only writes
-//! a log, so they can run on separate machines. [`check`] merges the logs with a list of the faults
-//! that were injected, and gives the result to `stencil-checker`. A [`lab`] is a cluster on one
-//! host for the fault tests and benchmarks to harm.
+//! A [`lab`] is a cluster on one host for the tests and benchmarks to harm. [`record`] is its
+//! clients, and [`disks`] watches one machine's files. Each only writes a log. [`check`] merges the
+//! logs with a list of the faults that were injected, and gives the result to `stencil-checker`.
 
 pub mod check;
 pub mod disks;
@@ -14,5 +13,5 @@ pub mod log;
 pub mod measure;
 pub mod record;
 
-/// After this first argument, `stencil-audit` is the `stencil` command, with more [`kernels`].
+/// After this first argument, `stencil-lab` is the `stencil` command, with more [`kernels`].
 pub const AS_STENCIL: &str = "stencil";

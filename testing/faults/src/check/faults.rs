@@ -10,8 +10,6 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use stencil_checker::{Fact, JobFact};
 
-use super::calendar::Calendar;
-
 /// How long after its line a damage may take place.
 const DAMAGE_LASTS_US: u64 = 10_000_000;
 
@@ -22,13 +20,10 @@ const STALL_MAX_US: u64 = 60_000_000;
 pub(super) struct Faults(Vec<(u64, String)>);
 
 impl Faults {
-    pub fn add_file(&mut self, path: &Path, calendar: Calendar) -> Result<()> {
+    pub fn add_file(&mut self, path: &Path) -> Result<()> {
         for line in std::fs::read_to_string(path)?.lines().filter(|line| !line.trim().is_empty()) {
             let parsed = line.split_once(' ').and_then(|(at, words)| {
-                Some((
-                    calendar.correct((at.parse::<f64>().ok()? * 1e6) as u64),
-                    words.trim().to_owned(),
-                ))
+                Some(((at.parse::<f64>().ok()? * 1e6) as u64, words.trim().to_owned()))
             });
             self.0.push(parsed.with_context(|| format!("`{line}` is not `SECONDS WORDS`"))?);
         }

@@ -72,10 +72,10 @@ impl Lab {
                 "node --listen {address} --ports {NODE_PORTS} --workers {workers} --cores {cores}"
             ),
         };
-        let mut program = Command::new(&self.audit_program);
+        let mut program = Command::new(&self.program);
         if self.can_cut() {
             program = Command::new("nsenter");
-            program.arg(format!("--net=/run/netns/{host}")).arg(&self.audit_program);
+            program.arg(format!("--net=/run/netns/{host}")).arg(&self.program);
         }
         let machine = if self.shape.shares_machines { host.replace('c', "m") } else { host.into() };
         let mut command =

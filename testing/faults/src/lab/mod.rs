@@ -75,7 +75,7 @@ pub struct Lab {
     /// The nodes' hosts.
     pub machines: Vec<String>,
     shape: Shape,
-    audit_program: PathBuf,
+    program: PathBuf,
     folder: PathBuf,
     network: Network,
     running: Mutex<BTreeMap<String, Child>>,
@@ -84,8 +84,8 @@ pub struct Lab {
 }
 
 impl Lab {
-    /// Starts a cluster afresh in `folder`, from the `stencil-audit` at `audit_program`.
-    pub fn start(audit_program: &Path, folder: &Path, shape: Shape) -> Self {
+    /// Starts a cluster afresh in `folder`, from the `stencil-lab` at `program`.
+    pub fn start(program: &Path, folder: &Path, shape: Shape) -> Self {
         let _ = std::fs::remove_dir_all(folder);
         std::fs::create_dir_all(folder.join("audit")).unwrap();
         let names = |letter, count| (0..count).map(|n| format!("{letter}{n}")).collect::<Vec<_>>();
@@ -94,7 +94,7 @@ impl Lab {
         let network = Network::new(&[&controllers[..], &machines].concat(), shape.loopback);
         let address = |host: &String| format!("{}:{CONTROLLER_PORT}", network.address(host));
         let addresses = controllers.iter().map(address).collect::<Vec<_>>().join(",");
-        let mut init = stencil(Command::new(audit_program), folder, "init --controllers");
+        let mut init = stencil(Command::new(program), folder, "init --controllers");
         init.arg(addresses);
         if let Some((heartbeat, failure)) = shape.timeouts_ms {
             init.arg(format!("--heartbeat={heartbeat}ms"));
@@ -108,7 +108,7 @@ impl Lab {
             machines,
             shape,
             network,
-            audit_program: audit_program.into(),
+            program: program.into(),
             folder: folder.into(),
             running: Mutex::default(),
             excused: Mutex::default(),
@@ -143,7 +143,7 @@ impl Lab {
 
     /// A `stencil` command for this cluster.
     pub fn command(&self, words: &str) -> Command {
-        stencil(Command::new(&self.audit_program), &self.folder, words)
+        stencil(Command::new(&self.program), &self.folder, words)
     }
 
     /// Adds a line to the list of faults.

@@ -1,4 +1,4 @@
-"""The audit's large Python job: automatic tiles of several MiB, dead fields, and declared state.
+"""The tests' large Python job: automatic tiles of several MiB, dead fields, and declared state.
 
 It is run as `solver.py` is, and prints the same lines. Every other job has a kernel that swells
 once, and is killed for it.

@@ -1,4 +1,4 @@
-"""The audit's Python job: a solver loop on the workers, whose kernels check their inputs' version.
+"""The tests' Python job: a solver loop on the workers, whose kernels check their inputs' version.
 
 Run as `solver.py NAME SEED WORKERS CHECKPOINT_EVERY_S [CLUSTER]`. Without a cluster it is the
 reference run. It prints what it is told, as `committed N`, `rounds N` and `data LABEL DIGEST`.
