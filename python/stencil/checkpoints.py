@@ -43,10 +43,9 @@ def open_checkpoint(
                 why = f"`{source}` is no export, nor a job that can be exported: {error}"
                 raise BadInput(why) from None
     fields: xarray.Dataset = xarray.open_zarr(ExportStore(folder), chunks=None)
-    # Outputs keep their records and sums in fields of their own.
-    return fields.drop_vars(
-        [name for name in fields.data_vars if re.match(r"output \d+[: ]", str(name))]
-    )
+    # Outputs keep their records and sums in fields of their own, and regridders their weights.
+    own = re.compile(r"output \d+[: ]|stencil derived: ")
+    return fields.drop_vars([name for name in fields.data_vars if own.match(str(name))])
 
 
 def _holds_exports(folder: Path) -> bool:

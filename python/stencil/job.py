@@ -195,9 +195,8 @@ class Job(JobCore):
                 arrays. The halos of the grid's own fields have their corners in any case.
             star: Promises that kernels never read a halo's corners, as with a five-point stencil.
                 Corners are then not exchanged, and hold NaN, or all ones in integers.
-            mask: True for sea, by cell or by tile. Tiles with no sea are left out of the job,
-                so all its grids must agree on them. All land reads as zero through `halo`, and is
-                left out of reductions, fetches and output.
+            mask: True for sea, by cell or by tile. No kernel runs on a tile with no sea. All land
+                reads as zero through `halo`, and is left out of reductions, fetches and output.
             ghosts: Whether its fields have ghost cells, unless they say otherwise. With a mask,
                 this also keeps the tiles that hold land near the coast.
             dims: The names of the axes, by which fields order theirs, and by which xarray objects

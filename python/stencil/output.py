@@ -15,7 +15,6 @@ import threading
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from functools import cache, partial
-from math import prod
 from pathlib import Path
 from typing import Any
 
@@ -252,7 +251,7 @@ class Output:
     def _check_writers(self) -> None:
         """An export's staged record can be written only by the tiles that it was sent to."""
         tiling, tiles = self._grid._tiling, self._grid.partitions
-        exported = [it for it in self._job._native.exported_partitions() if it < prod(tiling.tiles)]
+        exported = self._grid._among(self._job._native.exported_partitions())
         ours, theirs = (
             [it[:1], *records.choose_writers(tiling, it, self._variables)[0]]
             for it in (tiles, exported)

@@ -77,40 +77,27 @@ class Grid(Topology, GridCore):
         self._periodic, self._fold, self._has_ghosts = tuple(wraps), fold, ghosts
         sea, self._land, inland = self._split_mask(mask)
         self._lacks_coast = not ghosts and (self._land is not None or not all(sea))
-        self._always_land = frozenset(tile for tile, kept in enumerate(sea) if ghosts and not kept)
-        self._check_against_job(sea)
+        self._left_out = frozenset(tile for tile, kept in enumerate(sea) if not kept)
+        self._always_land = self._left_out if ghosts else frozenset()
         # The corners of margins come from diagonal tiles, whether or not those are neighbours.
         self._has_spare_diagonals = not (corners or star) and halo > 0 and len(self.tiles) > 1
         diagonals = corners or self._has_spare_diagonals
         land, inland_bytes = (None if it is None else it.tobytes() for it in (self._land, inland))
         tiles = (self.tiles, tiling.is_auto)
-        self._handle = job._native.grid(
-            tiles, (wraps, fold), halo, diagonals, (sea, self.shape, land, inland_bytes)
-        )
-        job._tiles = max(job._tiles, len(sea))
-        job._grids.append(self)
+        with job._sharing_with(self):
+            self._handle = job._native.grid(
+                tiles, (wraps, fold), halo, diagonals, (sea, self.shape, land, inland_bytes)
+            )
 
     @cached_property
     def _neighbours(self) -> _native.Topology:
         if self._has_spare_diagonals:
-            return self._job._native.without_corners(self._handle)
+            return self._confine(self._job._native.without_corners(self._handle))
         return self._handle
 
     def _facts(self) -> dict[str, object]:
         facts = {"shape": self.shape, "dims": self._axes.dims, "tiles": self.tiles}
         return facts | {"partitions": len(self.partitions), "halo": self.halo}
-
-    def _check_against_job(self, sea: list[bool]) -> None:
-        """A mask cannot drop a partition, and must not flood the land of an earlier grid."""
-        present = set(self._job.partitions)
-        for tile, is_sea in enumerate(sea):
-            if is_sea != (tile in present) and (tile in present or tile < self._job._tiles):
-                mine, jobs = ("sea", "left out of") if is_sea else ("land", "already in")
-                raise BadInput(
-                    f"tile {tile} is {mine} on this grid, but is {jobs} the job; grids share the "
-                    "job's partitions, so give them one mask and one `ghosts`, and launch `over` "
-                    "a subset"
-                )
 
     def _split_mask(self, mask: ArrayLike | None) -> tuple[list[bool], Array | None, Array | None]:
         """Whether each tile is needed; the land, if there is any; and the part of it that holds

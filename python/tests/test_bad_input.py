@@ -289,12 +289,14 @@ def test_masks_on_a_grids_mask_and_inside_a_list():
 
 def test_grids_that_disagree_about_land():
     with stencil.Job(reference=True) as job:
-        job.grid((6,), (3,), mask=[1, 0, 1])
-        for mask in (None, [1, 0, 0]):
-            with pytest.raises(stencil.BadInput, match="share the job's partitions"):
-                job.grid((12,), (3,), mask=mask)
+        u = job.grid((6,), (3,), mask=[1, 0, 1]).field("u")
         job.grid((12,), (4,), mask=[1, 0, 1, 1])
         assert job.partitions == [0, 2, 3]
+        for mask in (None, [1, 0, 0]):
+            v = job.grid((12,), (3,), mask=mask).field(f"{mask}")
+            with pytest.raises(stencil.BadInput, match="leave out different tiles"):
+                job.launch(print, u, v)
+        assert u.grid.partitions == [0, 2]
 
 
 @pytest.mark.parametrize("tiles", [(1100, 1000), (10**6, 10**6), (7,) * 6])

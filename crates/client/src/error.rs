@@ -114,6 +114,14 @@ pub enum Misuse {
         "`{0}` is a scratch field, whose contents end with each iteration, and this iteration is not certain to have overwritten it wherever it is read; give it to a launch as an output, out(field) or out(padded(field)), first, or declare it as an ordinary field"
     )]
     ScratchIsUndefined(String),
+    #[error(
+        "`{kernel}` is given `{first}` and `{second}`, whose grids leave out different tiles as land; give the grids one mask and one `ghosts`, or pass data between them with a regridder"
+    )]
+    UnlikeDomains { kernel: String, first: String, second: String },
+    #[error(
+        "`{0}` cannot go through this grid, because its tiles of land are in the job for another grid, and would count as neighbours; send it through a graph of the grid's partitions"
+    )]
+    NeighboursOnLand(String),
     #[error("there is no repeat loop to end; begin one first")]
     NoLoop,
     #[error("a repeat loop runs at least once; give it a limit of one round or more")]

@@ -149,9 +149,6 @@ impl Structure {
             let kernel = &schema.kernel(launch.kernel).name;
             Err(ModelError::NeedsFixedTiles(format!("`{kernel}` {why}")))
         };
-        if launch.over.is_some() {
-            return refuse("runs over a subset of partitions".into());
-        }
         let mut first = None;
         let halos = launch.halos.iter().map(|channel| &channel.field);
         for &id in launch.reads.iter().chain(&launch.writes).chain(halos) {

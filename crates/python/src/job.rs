@@ -286,6 +286,10 @@ impl Job {
         })
     }
 
+    fn confine(&self, topology: Topology, count: u32, foreign: Vec<u32>) -> PyResult<()> {
+        self.call(|job| job.confine(topology.0, count, partitions(foreign)))
+    }
+
     fn graph(&self) -> PyResult<Topology> {
         self.call(client::Job::graph).map(Topology)
     }

@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import cached_property
 from math import prod
 from typing import Any, Self
@@ -36,8 +37,6 @@ class JobCore(Described):
     _outputs: list[Any]
     _heirs: list[Any]
     """The outputs that take their stores over once the job has loaded its export."""
-    _tiles = 0
-    """The number of tiles in the job's largest grid."""
     _staggered_axes: frozenset[int] = frozenset()
     """The axes of its grids on which some field has faces."""
 
@@ -87,6 +86,24 @@ class JobCore(Described):
         for field in self._fields.values():
             field._label()
 
+    @contextmanager
+    def _sharing_with(self, new: GridCore) -> Iterator[None]:
+        """Surrounds the declaration of a grid and its partitions. No grid gains another's tiles."""
+        present = set(self.partitions)
+        added = set(range(prod(new.tiles))) - new._left_out - present
+        for grid in self._grids:
+            if removed := [it for it in added - grid._left_out if it < prod(grid.tiles)]:
+                raise BadInput(
+                    f"this needs partition {min(removed)}, which an edit has removed from an "
+                    "earlier grid; declare both before the edit"
+                )
+        yield
+        self._grids.append(new)
+        for grid in self._grids:
+            grid._foreign |= grid._left_out & (present if grid is new else added)
+            for handle in (grid._handle, vars(grid).get("_neighbours", grid._handle)):
+                grid._confine(handle)
+
     def _link_corners(self) -> None:
         """Lets tiles see which diagonal ones are gone, where that decides who counts a corner."""
         for grid in self._grids if len(self._staggered_axes) > 1 else ():
@@ -132,14 +149,26 @@ class GridCore(TopologyCore):
     _tiling: Tiling
     _axes: Axes
     _land: Array | None
+    _left_out: frozenset[int] = frozenset()
+    """The tiles that its mask has left out."""
+    _foreign: frozenset[int] = frozenset()
+    """Those of them whose partitions are in the job for another grid."""
     _always_land: frozenset[int]
     """The tiles that its mask has left out, and that would stay land if an edit added them."""
 
     @property
     def partitions(self) -> list[int]:
-        """The tiles that are in the job. A tile's id is its row-major index."""
+        """Its tiles that are in the job. A tile's id is its row-major index."""
+        return self._among(self._job.partitions)
+
+    def _among(self, partitions: list[int]) -> list[int]:
         count = prod(self.tiles)
-        return [partition for partition in self._job.partitions if partition < count]
+        return [it for it in partitions if it < count and it not in self._foreign]
+
+    def _confine(self, handle: _native.Topology) -> _native.Topology:
+        """Keeps launches to its own partitions. `handle` is a topology with its tiles."""
+        self._job._native.confine(handle, prod(self.tiles), [*self._foreign])
+        return handle
 
     def index(self, partition: int) -> tuple[slice, ...]:
         """A tile's place in a global array."""

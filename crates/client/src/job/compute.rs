@@ -32,6 +32,8 @@ impl Job {
         };
         checked.receives = self.structure.schema().mailboxes(&checked.halos).collect();
         self.structure.check_launch(&checked)?;
+        let asked = checked.over;
+        checked.over = self.narrow(&checked)?;
         self.scratch.check_launch(
             self.structure.schema(),
             &mut checked,
@@ -42,7 +44,10 @@ impl Job {
         self.before_op()?;
         self.import.iter_mut().for_each(|import| import.on_written(&checked.writes));
         for &field in &checked.outputs {
-            self.scratch.on_overwritten(self.structure.schema(), field, checked.over, owner.scope);
+            let schema = self.structure.schema();
+            let is_whole = asked.is_none() && self.domains.confines(schema, field);
+            let subset = checked.over.filter(|_| !is_whole);
+            self.scratch.on_overwritten(schema, field, subset, owner.scope);
         }
         self.fingerprinter.on_launch(checked.kernel, launch.captured);
         let is_constant = |array: &&_| self.constants.admit(checked.kernel, &params, array);

@@ -32,7 +32,12 @@ impl Job {
         }
         let whole = Vec::from_iter(pieces.iter().cloned().map(Slice::whole));
         self.structure.check_upload(field, &whole, usize::MAX)?;
-        let is_everywhere = pieces.len() == self.structure.partitions().len();
+        let holds = |id: &&_| self.domains.holds(self.structure.schema(), field, id);
+        if let Some((outside, _)) = pieces.iter().find(|(id, _)| !holds(&id)) {
+            return Err(ModelError::UnknownPartition(*outside).into());
+        }
+        let is_everywhere =
+            pieces.len() == self.structure.partitions().iter().filter(holds).count();
         if !is_everywhere {
             self.scratch.check_read(self.structure.schema(), field, None)?;
         }
@@ -56,6 +61,8 @@ impl Job {
                 }
                 outcome = Err(error);
             }
+            let schema = self.structure.schema();
+            self.import.iter_mut().for_each(|import| import.on_upload(schema, field, &chunk));
             self.backend()?.issue(Statement::Upload(field, chunk))?;
             has_begun = true;
         }

@@ -1,5 +1,7 @@
 //! The calls that change a job's structure.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use stencil_model::*;
 use stencil_protocol::encoded_len;
@@ -59,14 +61,17 @@ impl Job {
         &mut self,
         partitions: impl IntoIterator<Item = PartitionId>,
     ) -> Result<SubsetRef> {
-        let set = partitions.into_iter().collect();
+        self.declare_set(partitions.into_iter().collect()).map(|id| SubsetRef(self.owner, id))
+    }
+
+    pub(super) fn declare_set(&mut self, set: BTreeSet<PartitionId>) -> Result<SetId> {
         let known = self.structure.sets().iter().position(|known| **known == set);
         let id = SetId(known.unwrap_or(self.structure.sets().len()) as u32);
         if known.is_none() {
             self.change(Change::Set(set), "declare a subset")?;
         }
         self.fingerprinter.on_subset(id, &self.structure.sets()[id.index()]);
-        Ok(SubsetRef(self.owner, id))
+        Ok(id)
     }
 
     /// Says how much work partitions are expected to have, in any one unit. The others count as the
@@ -274,8 +279,6 @@ impl Job {
         let is_topology = matches!(change, Change::Declare(Declaration::Topology(_)));
         if !(change.is_on_demand() || (is_topology && self.block.is_in_loop())) {
             self.cut(action)?;
-        } else if matches!(change, Change::Set(_)) {
-            self.outside_loops(action)?;
         }
         self.make_room()?;
         self.structure.apply(&change);

@@ -23,6 +23,13 @@ use crate::session::OTHER_LAUNCHES;
 use crate::{DriverState, Job, Misuse, Param, Result};
 
 const DIFFERS: &str = "the script differs from the exported one";
+/// Begins the names of fields that a driver derives from its grids and uploads once, such as a
+/// regridder's weights. A resumed job keeps its own, so they do not bind it to the exported tiles.
+const DERIVED: &str = "stencil derived: ";
+
+fn is_derived(name: &str) -> bool {
+    name.starts_with(DERIVED)
+}
 
 /// What a driver keeps of its job's export.
 pub(super) struct Import {
@@ -34,12 +41,14 @@ pub(super) struct Import {
     fresh: BTreeSet<String>,
     /// The fields that the script has written before the export is loaded.
     written: BTreeSet<FieldId>,
+    /// The uploads to derived fields that it has made while repeating the export's record.
+    derived: Vec<Statement>,
 }
 
 impl Import {
     pub fn new(origin: Arc<Origin>) -> Self {
-        let (reported, fresh, written) = Default::default();
-        Self { origin, is_loaded: false, reported, fresh, written }
+        let (reported, fresh, written, derived) = Default::default();
+        Self { origin, is_loaded: false, reported, fresh, written, derived }
     }
 
     /// Notes that the script writes these fields. While it repeats a record, that has no effect.
@@ -49,9 +58,18 @@ impl Import {
         }
     }
 
+    /// Keeps an upload to a derived field until the export is loaded, if it has no effect now.
+    pub fn on_upload(&mut self, schema: &Schema, field: FieldId, slices: &[Slice]) {
+        let is_repeating = !self.is_loaded && self.origin.contents.description.record.is_some();
+        if is_repeating && is_derived(&schema.field(field).name) {
+            self.derived.push(Statement::Upload(field, slices.to_vec()));
+        }
+    }
+
     /// Notes that the job has all that the export holds.
     pub fn set_loaded(&mut self) {
         self.is_loaded = true;
+        self.derived.clear();
     }
 
     /// The notice of how this kernel differs from the exported job's, unless that has been given.
@@ -85,7 +103,7 @@ impl Import {
     /// pieces, some field has a piece for each tile, or an earlier version chose them by other rules.
     pub fn binding_tiles(&self) -> Option<Vec<u32>> {
         let description = &self.origin.contents.description;
-        let has_local = description.fields.iter().any(|it| it.is_stored && it.tiles.is_empty());
+        let has_local = self.fields().any(|it| it.is_stored && it.tiles.is_empty());
         let tiled = description.fields.iter().find(|field| !field.tiles.is_empty())?;
         let kernels = description.kernels.iter().filter(|(name, _)| *name != LOAD_KERNEL);
         let mut hashes = kernels.flat_map(|(_, hashes)| hashes);
@@ -93,8 +111,13 @@ impl Import {
         (has_local || description.record.is_some() || is_earlier).then(|| tiled.tiles.clone())
     }
 
+    /// The exported fields that a script may load.
+    fn fields(&self) -> impl Iterator<Item = &FieldDescription> {
+        self.origin.contents.description.fields.iter().filter(|it| !is_derived(&it.name))
+    }
+
     fn exported(&self, name: &str) -> Option<&FieldDescription> {
-        self.origin.contents.description.fields.iter().find(|field| field.name == name)
+        self.fields().find(|field| field.name == name)
     }
 
     fn refusal(&self, why: String) -> Misuse {
@@ -106,7 +129,8 @@ impl Import {
         let description = &self.origin.contents.description;
         check_faces(description).map_err(|why| self.refusal(why))?;
         let (mut found, mut local) = (Comparison::default(), None);
-        for (id, field) in (0..).map(FieldId).zip(&schema.fields) {
+        let declared = (0..).map(FieldId).zip(&schema.fields);
+        for (id, field) in declared.filter(|(_, it)| !is_derived(&it.name)) {
             let (name, ours) = (&field.name, FieldDescription::of(field, schema, false));
             let Some(theirs) = self.exported(name) else {
                 if description.record.is_some() && !self.fresh.contains(name) {
@@ -154,7 +178,7 @@ impl Import {
             }
         }
         let is_declared = |name: &str| schema.fields.iter().any(|field| field.name == name);
-        let dropped = description.fields.iter().filter(|it| !is_declared(&it.name));
+        let dropped = self.fields().filter(|it| !is_declared(&it.name));
         found
             .changes
             .extend(dropped.map(|it| format!("the exported field `{}` is not used", it.name)));
@@ -457,19 +481,18 @@ impl Job {
         let Some(import) = &mut self.import else { return Ok(()) };
         let origin = import.origin.clone();
         let new = import.new_partitions(&self.structure).filter(|_| !compared.is_retiled);
+        statements.append(&mut import.derived);
         import.set_loaded();
         let (name, config) = (LOAD_KERNEL.into(), origin.folder.clone().into());
         let spec = KernelSpec { name, source: KernelSource::Builtin, config };
         let kernel = self.declare_kernel(spec).inspect_err(|_| self.detach())?.id();
-        let launch = |field| {
-            Op::Launch(Launch {
-                kernel,
-                writes: vec![field],
-                whole_tiles: true,
-                ..Launch::default()
-            })
-        };
-        let body = Body { ops: compared.loaded.into_iter().map(launch).collect(), registers: 0 };
+        let mut body = Body::default();
+        for field in compared.loaded {
+            let launch =
+                Launch { kernel, writes: vec![field], whole_tiles: true, ..Launch::default() };
+            let over = self.narrow(&launch).inspect_err(|_| self.detach())?;
+            body.ops.push(Op::Launch(Launch { over, ..launch }));
+        }
         statements.push(Statement::Block(Block { body, ..Block::default() }));
         statements.extend(last);
         self.iteration = self.iteration.max(Iteration(origin.contents.description.iteration));

@@ -11,6 +11,7 @@ mod constants;
 mod cuts;
 mod data;
 mod declare;
+mod domains;
 mod earlier_release;
 mod files;
 mod fingerprint;
@@ -64,6 +65,7 @@ pub struct Job {
     fingerprinter: Fingerprinter,
     constants: constants::Constants,
     scratch: ScratchFields,
+    domains: domains::Domains,
     iteration: Iteration,
     monitor: Monitor,
     /// `None` once the driver has finished or left the job.
@@ -105,6 +107,7 @@ impl Job {
             fingerprinter: Fingerprinter::default(),
             constants: Default::default(),
             scratch: ScratchFields::default(),
+            domains: Default::default(),
             iteration: Iteration(0),
             monitor: backend.monitor(),
             has_resumable_loop: false,

@@ -61,6 +61,7 @@ fn longest_from(
                     waits = waits.max(wait);
                 }
             }
+            Step::Launch(launch) if launch.over.is_some() => break,
             Step::Launch(launch) if !launch.whole_tiles && launch.writes.is_empty() => {}
             Step::Launch(launch) if can_run_on_copies(launch, zones) => {
                 waits_max = waits_max.min(zones.launches(launch.kernel))

@@ -14,11 +14,12 @@ use crate::engine::context::Context;
 /// Whether `launch` can run in place on bands. A reduction should not wait for later launches, and
 /// a kernel that changes a field whose halos it reads would see the last band's results. Nor may it
 /// write what two bands share, which are their margins and the faces between them. And kernels
-/// rely on their arrays being contiguous.
+/// rely on their arrays being contiguous. A launch over a subset may not run where the one before it does.
 pub fn can_fuse(context: &Context, launch: &Launch) -> bool {
     let first_axis = |&field: &FieldId| context.schema.tiled(field).map(|(tiled, _)| tiled.axes[0]);
     let is_own = |field| first_axis(field) == Some(Axis::Cells) && !launch.padded.contains(field);
     !launch.whole_tiles
+        && launch.over.is_none()
         && !launch.writes.is_empty()
         && launch.writes.iter().all(is_own)
         && launch.reads.iter().all(|field| first_axis(field) != Some(Axis::Whole))
