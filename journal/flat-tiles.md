@@ -71,8 +71,17 @@ The copy alone, by `halo_cost` in `crates/model/examples`: microseconds for 40 l
 | 32 | 7.0, 6.6 | 3.4, 4.5 | 6.0, 5.9 | 4.4, 5.4 |
 | 96 | 18.4, 17.7 | 8.5, 10.5 | 15.5, 15.6 | 11.7, 12.0 |
 
-The tables above show no clear gain from the rule. [Later runs](after-tiles-and-vectors.md) on a disturbed host suggest that it helps the quarter-degree ocean, and slows the headline job and the shallow water.
-It needs a quiet comparison, and should go if that confirms the loss.
+The tables above show no clear gain from the rule, and [the next runs](after-tiles-and-vectors.md) were disturbed. So e0917083 and 1729e12a, which differ by the rule and the copy,
+took three more turns on a calmer host. Only the old rule's first turn waited much for real CPUs. Each row had one digest.
+
+| | Old rule | New rule |
+|---|---|---|
+| Fortran ocean at 1 degree, ms a step | 16.5, 14.4, 15.3 | 14.4, 15.3, 13.3 |
+| At 1/2 | 46.8, 43.1, 37.0 | 35.4, 35.3, 33.0 |
+| At 1/4 | 133, 122, 121 | 116, 109, 106 |
+| Goodput of the main job on automatic tiles | 0.779, 0.864, 0.856 | 0.818, 0.842, 0.820 |
+
+The rule stays. It gains the real model a tenth or more on the two larger grids, and costs the spinning benchmark two to four points.
 
 ## Wrong guesses
 

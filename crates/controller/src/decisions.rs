@@ -144,6 +144,9 @@ fn log_command(state: &State, op: &Op) {
         Op::Attempt { job: id, op: AttemptOp::Checkpoint { .. }, .. } => {
             (id, "checkpoint", "a checkpoint is due, and begins".into())
         }
+        Op::Attempt { job: id, op: AttemptOp::Recall(_), .. } => {
+            (id, "recall", "a lease ran out, so the blocks not yet begun are taken back".into())
+        }
         _ => return,
     };
     if let Some(name) = state.live.get(id).map(|job| &job.spec.name) {
