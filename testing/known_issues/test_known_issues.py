@@ -14,6 +14,7 @@ import pytest
 
 HERE = Path(__file__).parent
 CASES = tomllib.loads((HERE / "cases.toml").read_text())
+KIT_PATH = f"{HERE}:{HERE.parents[1] / 'python/tests'}"
 PATIENCE_S = 420
 # A script's processes and mounts end with it, and it cannot signal others. The shell reaps orphans.
 ISOLATED = ["unshare", "--pid", "--kill-child", "--mount-proc", "bash", "-c", '"$@"; exit', "bash"]
@@ -43,7 +44,7 @@ def run(name, folder):
             stdout=output,
             stderr=output,
             cwd=HERE.parents[1],
-            env=os.environ | {"PATH": path, "TMPDIR": own},
+            env=os.environ | {"PATH": path, "PYTHONPATH": KIT_PATH, "TMPDIR": own},
             start_new_session=True,
             preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
             timeout=PATIENCE_S,

@@ -1,8 +1,6 @@
 """A partition costs more away from its first worker, as if it read that machine's own disk. With --control it costs the same."""
 
-import sys
-
-import _kit as kit
+from kit import CONTROL, main, up, write
 
 SCRIPT = """
 import os, sys, time, stencil
@@ -26,13 +24,13 @@ with stencil.Job(balance=sys.argv[1] == "on", placement="compact", checkpoint_ev
     print(time.monotonic() - began)
 """
 
-took = {}
-with kit.folder() as root, kit.Cluster(root, machines=4) as cluster:
-    kit.write("model.py", SCRIPT)
-    for balance in ("off", "on"):
-        got = cluster("run", "model.py", "--", balance, 0 if "--control" in sys.argv else 0.05)
-        if got.returncode != 0:
-            kit.cannot(got.stderr)
-        took[balance] = float(kit.last(got))
-times = f"the job took {took['on']:.0f} s with the balancer, and {took['off']:.0f} s without"
-kit.verdict((took["on"] > 1.5 * took["off"]) * [times], times)
+
+def case():
+    cluster, script = up(machines=4), write("model.py", SCRIPT)
+    runs = (cluster.run("run", script, "--", it, 0 if CONTROL else 0.05) for it in ("off", "on"))
+    off, on = (float(it.checked().out.split()[-1]) for it in runs)
+    if on > 1.5 * off:
+        return f"the job took {on:.0f} s with the balancer, and {off:.0f} s without"
+
+
+main(case)

@@ -3,9 +3,8 @@
 import os
 import re
 import signal
-import sys
 
-import _kit as kit
+from kit import CONTROL, main, need, send, until, up, write
 
 SCRIPT = """
 import os, signal, time, stencil
@@ -25,24 +24,25 @@ with stencil.Job() as job:
 """
 
 
-def kill_leader(cluster):
-    os.kill(next(it["pid"] for it in cluster.status()["processes"] if it["leader"]), signal.SIGKILL)
+def case():
+    cluster = up()
 
+    def kill_leader():
+        send(need(cluster.pids("controller", leader=True), "no controller leads")[:1])
 
-with kit.folder() as root, kit.Cluster(root) as cluster:
-    kit.write("model.py", SCRIPT)
-    driver = cluster.start("run", "model.py", "--name", "sea")
+    driver = cluster.start("run", write("model.py", SCRIPT), "--name", "sea")
     os.waitid(os.P_PID, driver.pid, os.WSTOPPED)
-    kill_leader(cluster)
-    kit.wait_for(lambda: "step" in cluster("logs", "sea").stdout, what="a new leader's first lines")
-    if "--control" not in sys.argv:
-        cluster("up")
-        kill_leader(cluster)
+    kill_leader()
+    need(
+        until(lambda: "step" in cluster.run("logs", "sea").out, 60, 0.1), "no new leader has lines"
+    )
+    if not CONTROL:
+        cluster.run("up")
+        kill_leader()
     driver.send_signal(signal.SIGCONT)
-    said = "".join(driver.communicate(timeout=150))
-    if driver.returncode != 0:
-        kit.cannot(said)
-lost = 1000 - len({*re.findall(r"step (\d+)", said)})
-kit.verdict(
-    bool(lost) * [f"{lost} of 1000 lines never reached the driver"], "every line reached the driver"
-)
+    got = driver.finish().checked()
+    if lost := 1000 - len({*re.findall(r"step (\d+)", got.out + got.errors)}):
+        return f"{lost} of 1000 lines never reached the driver"
+
+
+main(case)

@@ -1,8 +1,6 @@
 """Twelve workers print 28 KB each at once, which is within each one's limit. With --control they print 10 KB."""
 
-import sys
-
-import _kit as kit
+from kit import CONTROL, main, need, up, write
 
 SCRIPT = """
 import sys, time, stencil
@@ -19,14 +17,14 @@ with stencil.Job(balance=False) as job:
         time.sleep(2.5)
 """
 
-size = 10_000 if "--control" in sys.argv else 28_000
-with kit.folder() as root, kit.Cluster(root, machines=12) as cluster:
-    kit.write("model.py", SCRIPT)
-    got = cluster("run", "model.py", "--", size)
-    said = got.stdout + got.stderr
-    if got.returncode != 0 or "cut short" in said:
-        kit.cannot(said[-500:])
-lost = 20 * 12 * size - said.count("#")
-kit.verdict(
-    (lost > 0) * [f"{lost} bytes never reached the driver"], "everything reached the driver"
-)
+
+def case():
+    size = 10_000 if CONTROL else 28_000
+    got = up(machines=12).run("run", write("model.py", SCRIPT), "--", size)
+    said = got.out + got.errors
+    need(got.code == 0 and "cut short" not in said, said[-500:])
+    if (lost := 20 * 12 * size - said.count("#")) > 0:
+        return f"{lost} bytes never reached the driver"
+
+
+main(case)

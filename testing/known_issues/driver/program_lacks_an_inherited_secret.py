@@ -1,6 +1,7 @@
 """A kernel's program picks, by no whole name, a token that only the driver inherited."""
 
-from _kit import NoCase, loop, main
+from _scripts import loop
+from kit import main, up, write
 
 FORCE = """
 def force(u):
@@ -8,14 +9,13 @@ def force(u):
 """
 
 
-def find(case):
-    script = case.write("model.py", loop(FORCE, None, "job.launch(force, write(u))"))
-    case.up("--controllers", "1")
-    wanted, found = (case.run(script, env={it: "5f3a" * 8}) for it in ("HASH_SALT", "HASH_KEY"))
-    if wanted.code != 0:
-        raise NoCase(f"the control failed: {wanted}")
-    is_wrong = found.code == 0 and found.answer != wanted.answer
-    return [f"it gave {found.answer}, and plain Python gives {wanted.answer}"] if is_wrong else []
+def case():
+    script = write("model.py", loop(FORCE, None, "job.launch(force, write(u))"))
+    cluster = up("--controllers", 1)
+    wanted = cluster.run("run", script, env={"HASH_SALT": "5f3a" * 8}).checked()
+    found = cluster.run("run", script, env={"HASH_KEY": "5f3a" * 8})
+    if found.code == 0 and found.answer != wanted.answer:
+        return f"it gave {found.answer}, and plain Python gives {wanted.answer}"
 
 
-main(find)
+main(case)

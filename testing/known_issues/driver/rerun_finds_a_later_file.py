@@ -6,7 +6,7 @@
 
 import sys
 
-from _kit import NoCase, is_wrong, main
+from kit import Process, main, need, up, write
 
 USES = {
     "guard": 'found = int(os.path.exists("done")); found or open("done", "w").close()',
@@ -25,14 +25,14 @@ with stencil.Job("job") as job:
 """
 
 
-def find(case):
-    script = case.write("model.py", SCRIPT % USES[sys.argv[1]])
-    case.up("--controllers", "1")
-    died = case.command(sys.executable, script, "die", env={"STENCIL_CLUSTER": case.cluster})
-    if died.code != 9:
-        raise NoCase(f"the first run gave {died}")
-    found = case.command(sys.executable, script, env={"STENCIL_CLUSTER": case.cluster})
-    return [f"it finds {found.answer}, and plain Python gives 0"] if is_wrong(found, ["0"]) else []
+def case():
+    script = write("model.py", SCRIPT % USES[sys.argv[1]])
+    up("--controllers", 1)
+    died = Process(sys.executable, script, "die").finish()
+    need(died.code == 9, died)
+    found = Process(sys.executable, script).finish()
+    if found.code == 0 and found.answer != ["0"]:
+        return f"it finds {found.answer}, and plain Python gives 0"
 
 
-main(find)
+main(case)

@@ -1,6 +1,7 @@
 """The script keeps a NetCDF file open, and adds a record in each step. Its rerun adds those again."""
 
-from _kit import loop, main
+from _scripts import loop
+from kit import main, up, write
 
 BEFORE = """
 import netCDF4
@@ -19,14 +20,13 @@ if step == 2 and "die" in sys.argv:
 """
 
 
-def find(case):
-    answer = 'len(file["x"])'
-    script = case.write("model.py", loop(BEFORE, None, BODY, answer, steps=5))
-    case.up("--controllers", "1")
-    case.run(script, "--name", "job", "--", "die")
-    found = case.run(script, "--name", "job")
-    is_wrong = found.code == 0 and found.answer != ["5"]
-    return [f"it has {found.answer[0]} records, and plain Python gives 5"] if is_wrong else []
+def case():
+    script = write("model.py", loop(BEFORE, None, BODY, 'len(file["x"])', steps=5))
+    cluster = up("--controllers", 1)
+    cluster.run("run", script, "--name", "job", "--", "die")
+    found = cluster.run("run", script, "--name", "job")
+    if found.code == 0 and found.answer != ["5"]:
+        return f"it has {found.answer[0]} records, and plain Python gives 5"
 
 
-main(find)
+main(case)

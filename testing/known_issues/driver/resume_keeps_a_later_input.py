@@ -1,6 +1,7 @@
 """After an export, the loop first reads an input and then replaces it. A resume reads the last."""
 
-from _kit import NoCase, is_wrong, loop, main
+from _scripts import loop
+from kit import main, need, up, write
 
 BEFORE = """
 from stencil.state import _Pacer
@@ -19,18 +20,17 @@ job.launch(force, write(u)) if step > 2 else job.launch(add, write(u), 1.0)
 """
 
 
-def find(case):
-    script = case.write("model.py", loop(BEFORE, "", BODY, steps=5))
-    case.write("rate", "1")
-    case.up("--controllers", "1")
-    case.run(script, "--name", "job", "--", "die")
-    exported = case.stencil("export", "job", "export")
-    whole = case.run(script, "--name", "job")
-    if exported.code or whole.answer != ["104.0"]:
-        raise NoCase(f"the export gave {exported}, and the job {whole}")
-    found = case.run(script, "--name", "job", "--resume-from", "export")
-    broken = f"the resumed job gives {found.answer}, and plain Python gives 104"
-    return [broken] if is_wrong(found, whole.answer) else []
+def case():
+    script = write("model.py", loop(BEFORE, "", BODY, steps=5))
+    write("rate", "1")
+    cluster = up("--controllers", 1)
+    cluster.run("run", script, "--name", "job", "--", "die")
+    cluster.run("export", "job", "export").checked()
+    whole = cluster.run("run", script, "--name", "job")
+    need(whole.answer == ["104.0"], whole)
+    found = cluster.run("run", script, "--name", "job", "--resume-from", "export")
+    if found.code == 0 and found.answer != whole.answer:
+        return f"the resumed job gives {found.answer}, and plain Python gives 104"
 
 
-main(find)
+main(case)

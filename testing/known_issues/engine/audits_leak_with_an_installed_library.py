@@ -6,10 +6,10 @@ of tables. This allows 800 MiB in all. With `--alone`, the control, it links to 
 
 import sys
 
-import _kit
+from kit import main, up, write
+from support import memory_mib
 
 import stencil
-from stencil import write
 
 MODULE = """
 module physics
@@ -43,17 +43,17 @@ def case():
         items=ITEMS,
         kernels="".join(KERNEL.format(number=number) for number in range(KERNELS)),
     )
-    with _kit.cluster(machines=1, cores=2) as cluster:
-        library = stencil.build(cluster.source("physics.f90", source), flags=flags)
-        (worker,) = cluster.workers()
-        with stencil.Job("tables", cluster=cluster.path) as job:
-            u = job.grid((64, 64), (4, 4)).field("u")
-            for _ in job.steps(STEPS):
-                for number in range(KERNELS):
-                    job.launch(getattr(library, f"stage{number}"), write(u))
-            assert (u.fetch() == KERNELS * STEPS).all()
-            size = round(_kit.memory_mib(worker["pid"]))
-    return size > 800, f"with a table of 40 MiB and two cores, the worker held {size} MiB"
+    (worker,) = up("--controllers", 1, "--workers", 1, machines=1, cores=2).pids("worker")
+    library = stencil.build(write("physics.f90", source), flags=flags)
+    with stencil.Job("tables") as job:
+        u = job.grid((64, 64), (4, 4)).field("u")
+        for _ in job.steps(STEPS):
+            for number in range(KERNELS):
+                job.launch(getattr(library, f"stage{number}"), stencil.write(u))
+        assert (u.fetch() == KERNELS * STEPS).all()
+        size = round(memory_mib(worker))
+    if size > 800:
+        return f"with a table of 40 MiB and two cores, the worker held {size} MiB"
 
 
-_kit.main(case)
+main(case)

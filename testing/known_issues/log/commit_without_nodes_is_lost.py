@@ -2,21 +2,24 @@
 
 The third controller stays absent. No disk that is up has heard of the request, so this is exactly a power cut before it.
 """
-from _kit import *
+
+import time
+
+from kit import main, until
+from lab import Lab
 
 
 def case():
-    with Cluster(controllers=3, nodes=4) as c:
-        c.up()
-        time.sleep(2)
-        c.back_up("c0", "c1")
-        c.kill(*c.nodes)
-        c.ok("submit", "--name", "sea", "--", "sleep", "1000")
-        c.kill(*c.controllers)
-        c.restore("c0", "c1")
-        c.start("c0", "c1", *c.nodes)
-        lost = bool(until(lambda: c.status()["leader"], 120)) and not c.job("sea")
-        return not lost, "the accepted submission is gone" if lost else "it was kept, or the cluster waits"
+    lab = Lab().up()
+    time.sleep(2)
+    lab.back_up("c0", "c1")
+    lab.kill(*lab.nodes)
+    lab.run("submit", "--name", "sea", "--", "sleep", "1000").checked()
+    lab.kill(*lab.controllers)
+    lab.restore("c0", "c1")
+    lab.boot("c0", "c1", *lab.nodes)
+    if until(lambda: lab.status()["leader"], 120) and not lab.job("sea"):
+        return "the accepted submission is gone"
 
 
 main(case)

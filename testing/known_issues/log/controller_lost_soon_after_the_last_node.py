@@ -2,21 +2,22 @@
 
 It held at c052d20. It is the other side of log 11's first case, so both cannot hold at one moment.
 """
-import sys
-from _kit import *
+
+import time
+
+from kit import main
+from lab import Lab
 
 
 def case():
-    with Cluster(controllers=3, nodes=4) as c:
-        c.up()
-        c.kill(*c.nodes)
-        time.sleep(10)
-        c.kill(next(name for name in c.controllers if name != c.leader()))
-        c.start("m4", "m5", "m6")
-        c.drive("sea", 1_000_000)
-        if c.advances("sea", 70):
-            return True, "a job runs on the new nodes"
-        return False, f"no job could run on the new nodes in 70 s: {c.remarks()}"
+    lab = Lab().up()
+    lab.kill(*lab.nodes)
+    time.sleep(10)
+    lab.kill(lab.follower())
+    lab.boot("m4", "m5", "m6")
+    lab.start_job()
+    if not lab.advances(70):
+        return f"no job could run on the new nodes in 70 s: {lab.remarks()}"
 
 
 main(case)

@@ -2,7 +2,12 @@
 
 They are killed with three of four nodes, and start again on their own folders. With --control, their disks are not slow.
 """
-from _kit import *
+
+import time
+from pathlib import Path
+
+from kit import CONTROL, Process, main, need, until, write
+from lab import Lab
 
 # While the file exists, the log's writes wait, as on a slow disk.
 SLOW_DISK = """
@@ -16,29 +21,24 @@ ssize_t pwrite64(int file, const void *bytes, size_t count, off_t at) {
 
 
 def case():
-    with Cluster(controllers=3, nodes=4) as c:
-        (c.root / "slow.c").write_text(SLOW_DISK)
-        subprocess.run(["cc", "-shared", "-fPIC", "slow.c", "-o", "slow.so"], cwd=c.root, check=True)
-        usual, c.env = c.env, c.env | {"LD_PRELOAD": str(c.root / "slow.so")}
-        c.up()
-        c.env = usual
-        leader = c.leader()
-        joiner = next(name for name in c.controllers if name != leader)
-        voters = [name for name in c.controllers if name != joiner]
-        c.kill(joiner)
-        c.wipe(joiner)
-        time.sleep(3)
-        if not CONTROL:
-            (c.root / "slow").touch()
-        c.start(joiner)
-        need(lambda: any(c.data_of(joiner).rglob("log.redb")), 60, "the joiner to start")
-        time.sleep(15)
-        c.kill(*voters, *list(c.nodes)[1:])
-        (c.root / "slow").unlink(missing_ok=True)
-        c.start(*voters)
-        if until(lambda: c.status()["leader"], 70):
-            return True, "a controller leads again"
-        return False, f"all three were up for 70 s, and none led: {c.remarks()}"
+    source = write("slow.c", SLOW_DISK)
+    Process("cc", "-shared", "-fPIC", source, "-o", "slow.so").finish().checked()
+    lab = Lab().up(env={"LD_PRELOAD": str(Path("slow.so").absolute())})
+    joiner = lab.follower()
+    voters = [name for name in lab.controllers if name != joiner]
+    lab.kill(joiner)
+    lab.wipe(joiner)
+    time.sleep(3)
+    if not CONTROL:
+        Path("slow").touch()
+    lab.boot(joiner)
+    need(until(lambda: any(lab.data_of(joiner).rglob("log.redb")), 60), "the joiner did not start")
+    time.sleep(15)
+    lab.kill(*voters, *lab.nodes[1:])
+    Path("slow").unlink(missing_ok=True)
+    lab.boot(*voters)
+    if not until(lambda: lab.status()["leader"], 70):
+        return f"all three were up for 70 s, and none led: {lab.remarks()}"
 
 
 main(case)

@@ -2,8 +2,10 @@
 
 It needs root, for a tmpfs. Pass --control to fill only one.
 """
-import sys
-from _kit import *
+
+import time
+
+from kit import CONTROL, main, mount_small_disk, until, up, write
 
 MODEL = """
     import stencil
@@ -16,18 +18,19 @@ MODEL = """
 
 
 def case():
-    lab = Cluster()
-    for machine in ["m2"] if "--control" in sys.argv else ["m1", "m2"]:
-        mount("-t", "tmpfs", "-o", "size=256k", "none", lab.store(machine))
+    cluster = up("--workers", 1)
+    for machine in ["m2"] if CONTROL else ["m1", "m2"]:
+        mount_small_disk(cluster.folder / machine / "checkpoints", "256k")
     time.sleep(4)
-    driver = lab.start(script("model.py", MODEL), "sea")
+    driver = cluster.start("run", write("model.py", MODEL), "--name", "sea")
     at, since = 0, time.monotonic()
-    while driver.wait(1) is None:
-        if (now := lab.job("sea").get("iteration", at)) > at:
+    while not until(driver.has_ended, 1):
+        if (now := cluster.job("sea").get("iteration", at)) > at:
             at, since = now, time.monotonic()
         if at and time.monotonic() > since + 70:
-            return f"the job stood at iteration {at} of 200 for 70 s: {driver.text.splitlines()[-1]}"
-    need(driver.wait() == 0, driver.text)
+            said = "".join(driver.printed()).splitlines()[-1]
+            return f"the job stood at iteration {at} of 200 for 70 s: {said}"
+    driver.finish().checked()
 
 
 main(case)

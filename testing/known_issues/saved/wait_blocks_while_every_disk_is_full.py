@@ -2,8 +2,10 @@
 
 It needs root, for a tmpfs. Pass --control to leave the disks alone.
 """
-import sys
-from _kit import *
+
+import time
+
+from kit import CONTROL, main, mount_small_disk, until, up, write
 
 MODEL = """
     import numpy as np
@@ -21,13 +23,14 @@ MODEL = """
 
 
 def case():
-    lab = Cluster()
-    for machine in [] if "--control" in sys.argv else ["m0", "m1", "m2"]:
-        mount("-t", "tmpfs", "-o", "size=256k", "none", lab.store(machine))
+    cluster = up("--workers", 1)
+    for machine in [] if CONTROL else ["m0", "m1", "m2"]:
+        mount_small_disk(cluster.folder / machine / "checkpoints", "256k")
     time.sleep(4)
-    driver = lab.start(script("model.py", MODEL), "sea")
-    if driver.wait(70) is None:
-        return f"the wait had not returned after 70 s: {driver.text.splitlines()[-1:]}"
+    driver = cluster.start("run", write("model.py", MODEL), "--name", "sea")
+    if not until(driver.has_ended, 70):
+        said = "".join(driver.printed()).splitlines()[-1:]
+        return f"the wait had not returned after 70 s: {said}"
 
 
 main(case)
