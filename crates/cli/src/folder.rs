@@ -1,11 +1,12 @@
 //! A cluster's folder, and the small files that are kept there and in data folders.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use stencil_durable::Draft;
 
 use crate::{Error, Result, address};
 
@@ -64,11 +65,9 @@ pub(crate) fn write_record(path: &Path, record: &impl Serialize) -> Result<()> {
 pub(crate) fn replace(path: &Path, text: &str) -> Result<()> {
     let folder = path.parent().expect("it is a file in a folder");
     let write = || {
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        writeln!(file, "{text}")?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(folder)?.sync_all()
+        let draft = Draft::new(path, 0o600)?;
+        writeln!(draft.file(), "{text}")?;
+        draft.replace()
     };
     write().map_err(|error| unwritable(folder, &error))
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use stencil_durable::Draft;
 
 use crate::tls::{Credentials, Role, Settings};
 
@@ -122,16 +123,11 @@ impl Access {
     }
 
     fn write_new(&self, path: &Path) -> io::Result<()> {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().unwrap_or(&path);
-        // A temporary file is owner-only from its creation.
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        let draft = Draft::new(path, 0o600)?;
         let contents = &*self.credentials;
         let versioned = Versioned { stencil_access_version: FILE_VERSION, contents };
-        writeln!(file, "{}", serde_json::to_string_pretty(&versioned)?)?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(&path)?;
-        File::open(folder)?.sync_all()
+        writeln!(draft.file(), "{}", serde_json::to_string_pretty(&versioned)?)?;
+        draft.create()
     }
 }
 

@@ -2,10 +2,11 @@
 //!
 //! Every file of data ends in the CRC-32C of the rest, which is Zarr's `crc32c` codec.
 
-use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
+
+use stencil_durable::Draft;
 
 use super::{ExportError, Result, damaged, unusable};
 
@@ -97,15 +98,12 @@ pub(super) fn write_whole(path: &Path, parts: &[&[u8]]) -> Result<()> {
 }
 
 fn write_whole_with(path: &Path, produce: impl FnOnce(Sink) -> Result<()>) -> Result<()> {
-    let temp = path.with_added_extension(format!("{:016x}.tmp", RandomState::new().hash_one(path)));
     let failed = |why| unusable(path, why);
-    let written = fs::File::create(&temp).map_err(failed).and_then(|mut file| {
-        produce(&mut |data| file.write_all(data).map_err(failed))?;
-        file.sync_all().and_then(|()| fs::rename(&temp, path)).map_err(failed)
-    });
-    written.inspect_err(|_| drop(fs::remove_file(&temp)))
+    let draft = Draft::new(path, 0o666).map_err(failed)?;
+    produce(&mut |data| draft.file().write_all(data).map_err(failed))?;
+    draft.replace_without_syncing_folder().map_err(failed)
 }
 
 pub(super) fn sync_folder(path: &Path) -> Result<()> {
-    fs::File::open(path).and_then(|folder| folder.sync_all()).map_err(|why| unusable(path, why))
+    stencil_durable::sync_folder(path).map_err(|why| unusable(path, why))
 }

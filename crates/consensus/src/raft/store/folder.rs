@@ -1,9 +1,10 @@
 //! The `format` file, which is checked before anything in the folder is touched.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use stencil_durable::{Draft, sync_folder};
 use stencil_formats::{FORMAT, LAYOUT, UNNUMBERED_LAYOUTS};
 
 use crate::OpenError;
@@ -61,7 +62,7 @@ pub(crate) fn address(dir: &Path) -> Result<String, OpenError> {
 pub(crate) fn set_aside(dir: &Path) -> Result<PathBuf, OpenError> {
     let aside = (1..).map(|n| damaged_path(dir, n)).find(|path| !path.exists());
     let aside = aside.expect("some number is free");
-    let moved = fs::rename(dir, &aside).and_then(|()| File::open(aside.join(".."))?.sync_all());
+    let moved = fs::rename(dir, &aside).and_then(|()| sync_folder(&aside.join("..")));
     moved.map(|()| aside).map_err(|error| io_error(dir, error))
 }
 
@@ -80,9 +81,9 @@ fn create(dir: &Path, text: &str, create_log: fn(&Path) -> io::Result<()>) -> io
         fs::remove_file(&new_log)?;
     }
     create_log(&new_log)?;
-    File::open(dir)?.sync_all()?;
+    sync_folder(dir)?;
     replace_file(dir, "format", &[text.as_bytes()])?;
-    File::open(dir.join(".."))?.sync_all()
+    sync_folder(&dir.join(".."))
 }
 
 /// Refuses a log that is of a format which this build cannot read. It changes nothing, and leaves
@@ -135,25 +136,19 @@ pub(super) fn replace_file_sparing(
 ) -> io::Result<()> {
     // The log's syncs queue behind ours, so never leave much for one sync to do.
     const SYNC_BYTES: usize = 4 << 20;
-    let draft = dir.join(format!("{name}.new"));
-    let write = || {
-        let mut file = File::create(&draft)?;
-        let mut left: usize = parts.iter().map(|part| part.len()).sum();
-        for chunk in parts.iter().flat_map(|part| part.chunks(SYNC_BYTES)) {
-            if spares_log && left > SYNC_BYTES && !has_room(dir, left as u64) {
-                return Err(io::ErrorKind::StorageFull.into());
-            }
-            file.write_all(chunk)?;
-            left -= chunk.len();
-            if chunk.len() == SYNC_BYTES {
-                file.sync_data()?;
-            }
+    let draft = Draft::of_only_writer(&dir.join(name))?;
+    let mut left: usize = parts.iter().map(|part| part.len()).sum();
+    for chunk in parts.iter().flat_map(|part| part.chunks(SYNC_BYTES)) {
+        if spares_log && left > SYNC_BYTES && !has_room(dir, left as u64) {
+            return Err(io::ErrorKind::StorageFull.into());
         }
-        file.sync_all()
-    };
-    write().inspect_err(|_| drop(fs::remove_file(&draft)))?;
-    fs::rename(draft, dir.join(name))?;
-    File::open(dir)?.sync_all()
+        draft.file().write_all(chunk)?;
+        left -= chunk.len();
+        if chunk.len() == SYNC_BYTES {
+            draft.file().sync_data()?;
+        }
+    }
+    draft.replace()
 }
 
 /// Whether so many bytes would leave 64 MiB free, or a sixteenth of a small disk.
