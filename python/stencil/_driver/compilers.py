@@ -10,6 +10,7 @@ import importlib.util
 import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from importlib.machinery import ModuleSpec
 from typing import Any
 
 in_host = False
@@ -35,19 +36,24 @@ def watch() -> None:
             _tell("note_unseen", thing)
 
 
-class _Finder:
+class PassingFinder:
     """Leaves the finding to the others, which may do the same."""
 
     _is_finding = False
 
-    def find_spec(self, name: str, path: Any = None, target: Any = None) -> Any:
-        if name not in _WATCHERS or name in sys.modules or self._is_finding:
+    def find_with_others(self, name: str) -> ModuleSpec | None:
+        if name in sys.modules or self._is_finding:
             return None
         self._is_finding = True
         try:
-            spec = importlib.util.find_spec(name)
+            return importlib.util.find_spec(name)
         finally:
             self._is_finding = False
+
+
+class _Finder(PassingFinder):
+    def find_spec(self, name: str, path: Any = None, target: Any = None) -> Any:
+        spec = self.find_with_others(name) if name in _WATCHERS else None
         if spec and getattr(spec.loader, "name", None) == name:
             _follow(spec.loader, "exec_module", lambda _: _WATCHERS[name]())
             if in_host and name == "jax":

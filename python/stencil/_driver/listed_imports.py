@@ -5,7 +5,6 @@ process imports this, so it does not import NumPy.
 """
 
 import functools
-import importlib.util
 import sys
 import zlib
 from collections.abc import Iterable, Iterator
@@ -126,22 +125,16 @@ def _note(names: Iterable[str]) -> None:
             first_values[name] = dict(vars(module))
 
 
-class _Finder:
+class _Finder(compilers.PassingFinder):
     """Leaves the finding to the others, and has their spec tell when its import ends."""
 
-    _is_finding = False
     before: set[str] | None = None
     """While a listed library is being imported, the modules that there were before."""
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
-        is_within = _Finder.before is not None
-        if is_within or self._is_finding or compilers.in_host or name in sys.modules:
+        if _Finder.before is not None or compilers.in_host:
             return None
-        self._is_finding = True
-        try:
-            spec = importlib.util.find_spec(name)
-        finally:
-            self._is_finding = False
+        spec = self.find_with_others(name)
         if type(spec) is ModuleSpec:
             spec.__class__ = _WatchedSpec
         return spec

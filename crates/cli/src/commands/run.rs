@@ -36,18 +36,25 @@ pub(crate) struct Args {
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
-    grace: DriverGraceArg,
-    #[command(flatten)]
-    resume: ResumeArg,
-    #[command(flatten)]
-    number: JobNumberArg,
-    #[command(flatten)]
-    debug: DebugArg,
-    #[command(flatten)]
-    cpu: CpuArg,
+    driver: DriverArgs,
     /// Given to the script
     #[arg(last = true, value_name = "ARGS")]
     args: Vec<OsString>,
+}
+
+// The options that `stencil submit` has too.
+#[derive(clap::Args)]
+pub(super) struct DriverArgs {
+    #[command(flatten)]
+    pub grace: DriverGraceArg,
+    #[command(flatten)]
+    pub resume: ResumeArg,
+    #[command(flatten)]
+    pub number: JobNumberArg,
+    #[command(flatten)]
+    pub debug: DebugArg,
+    #[command(flatten)]
+    pub cpu: CpuArg,
 }
 
 /// Replaces this process, so that signals and the exit code need no passing on.
@@ -57,7 +64,7 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
     }
     check_package()?;
     let cluster = args.target.running_cluster(context);
-    if let Some(from) = &args.resume.resume_from {
+    if let Some(from) = &args.driver.resume.resume_from {
         let needs_one = || {
             Error::bad_input("--resume-from needs --cluster, and no size; `stencil up` starts one")
         };
@@ -69,7 +76,7 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
     }
     let mut python = Command::new(interpreter());
     stencil_node::startup::prepare(&mut python).map_err(cannot_start)?;
-    args.cpu.apply(&mut python)?;
+    args.driver.cpu.apply(&mut python)?;
     match args.check {
         true => {
             python.args(["-P", "-m", "stencil._check", if context.json { "json" } else { "text" }])
@@ -77,17 +84,20 @@ pub(crate) fn run(mut args: Args, context: &Context) -> Result<()> {
         false => python.args(["-P", "-m", "stencil._driver.run"]),
     };
     python.arg(&args.script).args(&args.args);
-    match args.resume.resume_from.and(args.name.as_ref()) {
+    match args.driver.resume.resume_from.and(args.name.as_ref()) {
         Some(name) => python.env("STENCIL_RESUMED", name),
         None => python.env_remove("STENCIL_RESUMED"),
     };
     python.envs(args.name.map(|name| ("STENCIL_JOB", name))).env_remove("STENCIL_JOB_NAMER");
-    python.envs(args.number.same_script.then_some(("STENCIL_SAME_SCRIPT", "1")));
-    python.envs(args.number.job_number.map(|number| ("STENCIL_JOB_NUMBER", number.to_string())));
-    python.envs(args.debug.prepare()?.map(|folder| ("STENCIL_DEBUG_FOLDER", folder)));
+    python.envs(args.driver.number.same_script.then_some(("STENCIL_SAME_SCRIPT", "1")));
+    python.envs(
+        args.driver.number.job_number.map(|number| ("STENCIL_JOB_NUMBER", number.to_string())),
+    );
+    python.envs(args.driver.debug.prepare()?.map(|folder| ("STENCIL_DEBUG_FOLDER", folder)));
     python.envs(args.submitted_from.map(|folder| ("STENCIL_SUBMITTED_FROM", folder)));
-    python
-        .envs(args.grace.driver_grace.map(|seconds| ("STENCIL_DRIVER_GRACE", seconds.to_string())));
+    python.envs(
+        args.driver.grace.driver_grace.map(|seconds| ("STENCIL_DRIVER_GRACE", seconds.to_string())),
+    );
     match cluster {
         Some(folder) => python.env("STENCIL_CLUSTER", folder),
         None if args.target.reference => python.env("STENCIL_REFERENCE", "1"),

@@ -5,11 +5,9 @@ use std::path::{Component, Path, PathBuf};
 use stencil_client::{Cluster, job_spec};
 use stencil_protocol::node::Driver;
 
-use super::cpu::CpuArg;
-use super::debug::DebugArg;
-use super::options::{DriverGraceArg, JobNumberArg};
 use super::requests::KeyArg;
-use super::resume::{ResumeArg, await_import, find_origin};
+use super::resume::{await_import, find_origin};
+use super::run::DriverArgs;
 use super::wait;
 use crate::{ClusterArg, Context, Error, Exit, Result};
 
@@ -45,15 +43,7 @@ pub(crate) struct Args {
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
-    grace: DriverGraceArg,
-    #[command(flatten)]
-    resume: ResumeArg,
-    #[command(flatten)]
-    number: JobNumberArg,
-    #[command(flatten)]
-    debug: DebugArg,
-    #[command(flatten)]
-    cpu: CpuArg,
+    driver: DriverArgs,
     #[command(flatten)]
     key: KeyArg,
     /// The script's arguments, or a command. `stencil` there means the cluster's own program
@@ -71,13 +61,14 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
         attach(&mut driver, script, file.clone())?;
         let here = std::env::current_dir().map_err(Error::bad_input)?.display().to_string();
         let runner = ["stencil", "run", &file, "--name", &name, "--submitted-from", &here];
-        let number = args.number.job_number.map(|number| format!("--job-number={number}"));
-        let same = args.number.same_script.then(|| "--same-script".into());
-        let options = number.into_iter().chain(same).chain(args.cpu.word()).chain(["--".into()]);
+        let number = args.driver.number.job_number.map(|number| format!("--job-number={number}"));
+        let same = args.driver.number.same_script.then(|| "--same-script".into());
+        let options =
+            number.into_iter().chain(same).chain(args.driver.cpu.word()).chain(["--".into()]);
         driver.command.splice(..0, runner.map(String::from).into_iter().chain(options));
-    } else if args.cpu.word().is_some() {
+    } else if args.driver.cpu.word().is_some() {
         return Err(Error::bad_input("--cpu is for a script; give it to the command itself"));
-    } else if args.number.job_number.is_some() {
+    } else if args.driver.number.job_number.is_some() {
         return Err(Error::bad_input(
             "--job-number is for a script; give it to the command itself",
         ));
@@ -87,10 +78,10 @@ pub(crate) fn run(args: Args, context: &Context) -> Result<()> {
     }
     let mut spec = job_spec(&name);
     (spec.workers, spec.spares) = (args.workers, args.spares);
-    spec.driver_grace_ms = args.grace.ms();
-    spec.debug_folder = args.debug.prepare()?;
+    spec.driver_grace_ms = args.driver.grace.ms();
+    spec.debug_folder = args.driver.debug.prepare()?;
     let cluster = args.cluster.connect()?;
-    let accepted = match &args.resume.resume_from {
+    let accepted = match &args.driver.resume.resume_from {
         None => args.key.apply(context, |key| cluster.submit(spec, driver, key))?,
         Some(from) => {
             let origin = find_origin(from, Some(&name))?;

@@ -82,6 +82,14 @@ pub(super) struct Mark {
 }
 
 impl Mark {
+    /// The digests and moments after a change at `now`, to a file that had the digest `last`.
+    pub fn for_change(earlier: Option<Self>, last: u64, now: u64) -> Self {
+        let (first, first_until, since) = earlier.map_or((last, now, 0), |it| {
+            (it.first, it.first_until, if it.last == last { it.since } else { it.until + 1 })
+        });
+        Self { first, first_until, last, since: since.min(now), until: now, ..Self::default() }
+    }
+
     /// Whether `found` may show a change that an earlier driver made at the moment `now` or later.
     pub fn is_ahead(&self, found: Found, now: u64) -> bool {
         let is = |digest| digest == found.digest || digest == found.len;
@@ -177,7 +185,7 @@ impl Stores {
         })
     }
 
-    fn lasting_file_for(&self, path: &str) -> Option<PathBuf> {
+    pub fn lasting_file_for(&self, path: &str) -> Option<PathBuf> {
         let file = self.file_for(path)?;
         Some(file.parent()?.with_file_name("replaced").join(file.file_name()?))
     }

@@ -471,22 +471,8 @@ impl OpenTrail {
         if last == ABSENT && !is_log && !is_asked {
             return;
         }
-        let (first, first_until, since) = used.mark.map_or((last, now, 0), |it| {
-            (it.first, it.first_until, if it.last == last { it.since } else { it.until + 1 })
-        });
-        let (since, until) = (since.min(now), now);
-        let mark = Mark {
-            first,
-            first_until,
-            last,
-            since,
-            until,
-            is_made,
-            is_update,
-            is_log,
-            is_doubled,
-            is_unseen: false,
-        };
+        let versions = Mark::for_change(used.mark, last, now);
+        let mark = Mark { is_made, is_update, is_log, is_doubled, ..versions };
         if used.is_replaced {
             _ = self.stores.save_for_resumes(path, &mark, None);
         }

@@ -83,37 +83,22 @@ impl Registry {
     }
 
     pub fn add_node(&mut self, conn: ConnId, hello: Hello, now_ms: u64) {
-        let Hello {
-            machine,
-            incarnation,
-            store,
-            pid,
-            data_dir,
-            marks,
-            workers,
-            drivers,
-            domain,
-            is_leaving,
-            ..
-        } = hello;
-        let (drivers, heard_ms) = (drivers.into_iter().collect(), now_ms);
-        self.machines.insert(conn, machine.clone());
-        let conn = Some(conn);
+        self.machines.insert(conn, hello.machine.clone());
         let node = Node {
-            conn,
-            incarnation,
-            store,
-            pid,
-            data_dir,
-            marks,
-            workers,
-            drivers,
-            heard_ms,
+            conn: Some(conn),
+            incarnation: hello.incarnation,
+            store: hello.store,
+            pid: hello.pid,
+            data_dir: hello.data_dir,
+            marks: hello.marks,
+            workers: hello.workers,
+            drivers: hello.drivers.into_iter().collect(),
+            heard_ms: now_ms,
             is_vouched_for: false,
-            domain,
-            is_leaving,
+            domain: hello.domain,
+            is_leaving: hello.is_leaving,
         };
-        self.nodes.insert(machine, node);
+        self.nodes.insert(hello.machine, node);
         self.changed_ms = now_ms;
     }
 
