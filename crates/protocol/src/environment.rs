@@ -15,7 +15,7 @@ pub const GUARD_MARK_VARIABLE: &str = "STENCIL_GUARD_MARK";
 /// export holds them.
 pub const NOTE: &[u8] = b"The job's first driver had ";
 /// Follows [`NOTE`] in the piece that holds [`Variables`].
-const HEADING: &[u8] = b"these variables:";
+pub(crate) const HEADING: &[u8] = b"these variables:";
 /// Linux seldom starts a program with more.
 const BYTES_MAX: usize = 2 << 20;
 

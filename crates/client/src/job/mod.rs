@@ -33,6 +33,8 @@ use stencil_protocol::{Incarnation, JobId};
 
 use self::block::OpenBlock;
 use self::files::Files;
+#[cfg(fuzzing)]
+pub use self::files::fuzzing;
 pub use self::files::{EarlyUses, FileAccess, FileTools, FileWatch, Spared, TrailUse};
 use self::fingerprint::Fingerprinter;
 use self::import::Import;

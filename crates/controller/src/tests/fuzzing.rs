@@ -1,7 +1,9 @@
 //! Fuzz targets. None may panic, whatever its input: a command that made the state machine panic
 //! would stop every controller, and again at each restart.
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use stencil_formats::{decode, encode};
 use stencil_model::Statement;
 use stencil_protocol::client::{FromDriver, JobSpec, Request, RetryKey};
 
@@ -38,10 +40,17 @@ pub fn client(input: &[u8]) {
     world.fail_over();
 }
 
-/// A log entry or a snapshot. Controllers trust each other, so these are only decoded.
+/// A log entry or a snapshot. Controllers trust each other, so these are not applied.
 pub fn log(input: &[u8]) {
-    drop(postcard::from_bytes::<Command>(input));
-    drop(postcard::from_bytes::<State>(input));
+    migrate::<Command>(input);
+    migrate::<State>(input);
+}
+
+/// What can be read in any format can be stored in this one, and is then read the same.
+fn migrate<T: Serialize + DeserializeOwned>(input: &[u8]) -> bool {
+    let Ok(stored) = decode::<T>(input).map(|it| encode(&it)) else { return false };
+    assert_eq!(encode(&decode::<T>(&stored).unwrap()), stored);
+    true
 }
 
 fn take(step: Step, world: &mut World, driver: &mut Driver) {
@@ -204,6 +213,8 @@ mod seeded {
         record.page_bytes = 64;
         contents.record_tail = vec![0; record.bytes as usize % 64].into();
         contents.description.restart_point = Some(Default::default());
+        let files = ["1f 8 /a", "@5 9 /b"].map(String::from).into();
+        contents.description.kernels.insert(stencil_protocol::export::LOAD_KERNEL.into(), files);
         let mut steps = vec![Step::Resume(Box::new(contents)), Step::Issue(everything())];
         steps.extend([Step::Iterate(9), Step::Issue(statements().swap_remove(1))]);
         steps.extend([Step::KillWorker(1), Step::Iterate(3), Step::Iterate(3)]);
@@ -224,7 +235,18 @@ mod seeded {
             incarnation: <_>::default(),
             op: crate::state::Op::Job(<_>::default(), op),
         };
-        let seeds = [postcard::to_stdvec(&saved_state()), postcard::to_stdvec(&command)];
-        stencil_mangle::check("log", log, &seeds.map(Result::unwrap), 3000);
+        stencil_mangle::check("log", log, &[encode(&saved_state()), encode(&command)], 3000);
+    }
+
+    #[test]
+    fn a_damaged_log_of_the_first_format_causes_no_panic() {
+        // That format has no tag, and zeros decode as almost anything.
+        let with = |(at, byte)| [vec![0; at], vec![byte], vec![0; 600]].concat();
+        let all = (0..12).flat_map(|at| (0..16).map(move |byte| (at, byte))).map(with);
+        for is_sound in [migrate::<Command>, migrate::<State>] {
+            let seeds = Vec::from_iter(all.clone().filter(|seed| is_sound(seed)));
+            assert!(seeds.len() > 20);
+            stencil_mangle::check("log", log, &seeds, 5000);
+        }
     }
 }

@@ -7,6 +7,9 @@
 
 mod access;
 mod exported;
+#[cfg(any(test, fuzzing))]
+#[path = "tests/fuzzing.rs"]
+pub mod fuzzing;
 mod inherited;
 mod known;
 mod marks;

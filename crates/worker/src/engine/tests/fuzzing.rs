@@ -27,6 +27,6 @@ fn damaged_frames_cause_no_panic() {
     // Six numbers of assignment, tick and epoch come before the content's tag.
     let frame = |tag, fill| [&[55, 0, 0, 0, 0, 0, 0, tag][..], &[fill; 48]].concat();
     let seed = |tag, fill| [vec![40, 90], frame(tag, fill).repeat(2)].concat();
-    let seeds: Vec<_> = (0..6).flat_map(|tag| [seed(tag, 0), seed(tag, 1)]).collect();
+    let seeds: Vec<_> = (0..7).flat_map(|tag| [seed(tag, 0), seed(tag, 1)]).collect();
     stencil_mangle::check("frames", frames, &seeds, 10_000);
 }
