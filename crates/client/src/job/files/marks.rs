@@ -85,7 +85,11 @@ impl Mark {
     /// The digests and moments after a change at `now`, to a file that had the digest `last`.
     pub fn for_change(earlier: Option<Self>, last: u64, now: u64) -> Self {
         let (first, first_until, since) = earlier.map_or((last, now, 0), |it| {
-            (it.first, it.first_until, if it.last == last { it.since } else { it.until + 1 })
+            (
+                it.first,
+                it.first_until,
+                if it.last == last { it.since } else { it.until.saturating_add(1) },
+            )
         });
         Self { first, first_until, last, since: since.min(now), until: now, ..Self::default() }
     }
